@@ -72,6 +72,8 @@ of the time. [The manual](../README.md#docs) has today's.
 - [The tail of count latency on four cores](count-latency.md)
 - [What a count costs a gateway](count-cost.md)
 - [A step's numbers, whatever the window](steps-and-windows.md)
+- [A key's scope, and the audit](key-scopes.md)
+- [Places from real files, and their ids](place-ids.md)
 - [Place counts apart from summaries](many-places.md)
 - [Reading one place's own counts](place-columns.md)
 - [A gateway that has just started](cold-gateway.md)

@@ -1,7 +1,5 @@
 package throng.cli;
 
-import throng.cli.places.PlaceFile;
-import throng.cli.places.PlaceOptions;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
@@ -23,6 +21,8 @@ import org.snakeyaml.engine.v2.api.lowlevel.Compose;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 import org.snakeyaml.engine.v2.nodes.ScalarNode;
+import throng.cli.places.PlaceFile;
+import throng.cli.places.PlaceOptions;
 import throng.cluster.ErrorMessages;
 import throng.cluster.folder.ClusterDefinition;
 import throng.cluster.folder.ClusterSpec;
@@ -159,7 +159,8 @@ final class ClusterFile {
   private Map<String, PlaceDefinition> places(
       String name, Duration minStay, Parameters parameters) {
     try {
-      return PlaceFile.read(file.resolveSibling(name), PlaceOptions.withMinStay(minStay), parameters, List.of());
+      return PlaceFile.read(
+          file.resolveSibling(name), PlaceOptions.withMinStay(minStay), parameters, List.of());
     } catch (IOException e) {
       throw new IllegalArgumentException(ErrorMessages.describe(e), e);
     }

@@ -1,12 +1,8 @@
 package throng.cli;
 
-import throng.cli.places.PlaceFile;
-import throng.cli.places.PlaceOptions;
-import throng.proxy.catalog.CatalogValidator;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +11,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import throng.cli.places.PlaceFile;
+import throng.cli.places.PlaceOptions;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.PlaceAdmin;
 import throng.cluster.folder.PlaceDefinition;
@@ -23,6 +21,7 @@ import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.Json;
 import throng.model.Place;
+import throng.proxy.catalog.CatalogValidator;
 
 /** {@code throng place}. */
 @Command(
@@ -32,7 +31,9 @@ import throng.model.Place;
 final class PlaceCommands {
   @Command(name = "add", description = "Count new places, from the next free 5-minute slot.")
   static final class Add extends ClusterCommand {
-    @Parameters(paramLabel = "FILE", description = "GeoJSON Features with names, CSV with name, lat and lon, or a GTFS feed.")
+    @Parameters(
+        paramLabel = "FILE",
+        description = "GeoJSON Features with names, CSV with name, lat and lon, or a GTFS feed.")
     private Path file;
 
     @Mixin private PlaceOptions options;
@@ -47,11 +48,15 @@ final class PlaceCommands {
       try (AdminClient admin = AdminClient.open(dir())) {
         Catalog catalog = admin.catalog();
         Map<String, PlaceDefinition> places =
-            PlaceFile.read(file, options, PlaceFile.newest(admin.parameters(), catalog), catalog.places());
+            PlaceFile.read(
+                file, options, PlaceFile.newest(admin.parameters(), catalog), catalog.places());
         PlaceAdmin change = new PlaceAdmin(admin);
-        print(output, dryRun ? change.tryOut(places, CatalogValidator::checkSize) : change.add(places));
+        print(
+            output,
+            dryRun ? change.tryOut(places, CatalogValidator::checkSize) : change.add(places));
         if (dryRun) {
-          OutputOption.note("Nothing was changed. Without --dry-run, this adds " + places.size() + ".");
+          OutputOption.note(
+              "Nothing was changed. Without --dry-run, this adds " + places.size() + ".");
         }
       }
     }

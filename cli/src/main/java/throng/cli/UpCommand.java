@@ -1,8 +1,5 @@
 package throng.cli;
 
-import java.util.Set;
-import throng.cli.places.PlaceFile;
-import throng.cli.places.PlaceOptions;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
@@ -15,10 +12,13 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import throng.cli.places.PlaceFile;
+import throng.cli.places.PlaceOptions;
 import throng.cluster.LocalCluster;
 import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.ClusterSpec;
@@ -179,7 +179,11 @@ final class UpCommand extends ClusterCommand {
     }
     return places == null
         ? Map.of()
-        : PlaceFile.read(places, PlaceOptions.withMinStay(requireNonNullElse(minStay, Duration.ZERO)), parameters, List.of());
+        : PlaceFile.read(
+            places,
+            PlaceOptions.withMinStay(requireNonNullElse(minStay, Duration.ZERO)),
+            parameters,
+            List.of());
   }
 
   private void checkAgainst(Parameters fixed, Catalog catalog) throws IOException {

@@ -1,8 +1,5 @@
 package throng.cli;
 
-import throng.cli.places.PlaceFile;
-import throng.cli.places.PlaceOptions;
-import throng.model.Place;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -17,11 +14,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.cli.places.PlaceFile;
+import throng.cli.places.PlaceOptions;
 import throng.cluster.folder.PlaceDefinition;
 import throng.index.area.GeoJson;
 import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.model.Parameters;
+import throng.model.Place;
 
 /** Files of places as other programs write them. In the JSON here, ' stands for ". */
 class InputsTest {
@@ -43,7 +43,7 @@ class InputsTest {
   private static Map<String, PlaceDefinition> places(Path file) throws IOException {
     return PlaceFile.read(
         file,
-PlaceOptions.withMinStay(Duration.ofMinutes(1)),
+        PlaceOptions.withMinStay(Duration.ofMinutes(1)),
         Parameters.defaults(new Bounds(9, 44, 11, 46), ClockSource.FEED),
         List.of(new Place(1, "Quay", "POLYGON ((9 44, 9.1 44, 9 44.1, 9 44))", 0, Place.FOREVER)));
   }

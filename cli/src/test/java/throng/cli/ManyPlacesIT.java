@@ -134,6 +134,7 @@ class ManyPlacesIT {
       shapes.put(
           "stop " + i,
           new PlaceDefinition(
+              "stop " + i,
               "POLYGON((%1$s %2$s,%3$s %2$s,%3$s %4$s,%1$s %4$s,%1$s %2$s))"
                   .formatted(west / 1e3, south / 1e3, (west + 2) / 1e3, (south + 2) / 1e3),
               0));

@@ -411,6 +411,32 @@ abstract class MapPageChecks {
     assertThat(browser.address()).isEqualTo(url + "/");
   }
 
+  @Test
+  void aKeyForOnePlaceGetsItsCountsAndNoHeatMapAndLeavesATrail() throws Exception {
+    String own =
+        PartnerIT.throng
+            .ok(
+                "key",
+                "create",
+                "one place",
+                "--dir",
+                DIR,
+                "--places",
+                PLACE,
+                "--history=5m",
+                "--min-step=1m")
+            .out()
+            .strip();
+
+    browser.open(url + "/#key=" + own);
+
+    browser.awaitText("#map-problem", "its own places only");
+    browser.awaitText("#past", "Peak");
+    browser.awaitText("#future", "Next 15 minutes");
+    assertThat(PartnerIT.throng.ok("audit", "--dir", DIR).out())
+        .contains("operator  added key one place (history 5m, min-step 1m, places " + PLACE);
+  }
+
   private void drawAroundThePlace(int[][] corners) {
     browser.find("#draw-polygon").click();
     for (int[] corner : corners) {

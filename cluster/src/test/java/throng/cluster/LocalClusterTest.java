@@ -79,7 +79,8 @@ class LocalClusterTest {
   @Test
   void refusesPlacesThatOverlapFourDeep() {
     PlaceDefinition square =
-        new PlaceDefinition("POLYGON ((10 45, 10.01 45, 10.01 45.01, 10 45.01, 10 45))", 0);
+        new PlaceDefinition(
+            "Square", "POLYGON ((10 45, 10.01 45, 10.01 45.01, 10 45.01, 10 45))", 0);
     assertThatIllegalArgumentException()
         .isThrownBy(
             () ->

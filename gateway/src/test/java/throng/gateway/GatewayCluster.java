@@ -169,6 +169,10 @@ public final class GatewayCluster {
         .thenApply(response -> new Reply(OpenApi.check(request, response)));
   }
 
+  public Routes routes() {
+    return routes.get(gateways.get(0).name());
+  }
+
   public Reply call(Request request) {
     return world.await(send(0, request));
   }

@@ -3,7 +3,6 @@ package throng.model;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
-import java.util.List;
 
 /**
  * A named place, whose different visitors the proxies count. Its shape never changes.

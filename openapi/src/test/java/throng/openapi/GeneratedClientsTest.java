@@ -60,7 +60,8 @@ class GeneratedClientsTest {
     cluster =
         LocalCluster.create(
             home.resolve("c"),
-            ClusterSpec.of(parameters).withPlaces(Map.of("Quay", new PlaceDefinition("Quay", QUAY, 0))));
+            ClusterSpec.of(parameters)
+                .withPlaces(Map.of("Quay", new PlaceDefinition("Quay", QUAY, 0))));
     cluster.tether();
     cluster.start(progress -> {});
     try (Feed feed = Feed.connect(cluster.feedFolder(), (tag, epoch, verdict, sent, at) -> {})) {

@@ -31,7 +31,8 @@ final class Outlines {
   /** A regular polygon with the area of a circle around a point. */
   static Geometry circle(Geometry point, double radius) {
     Outlines near = new Outlines(point);
-    int corners = (int) Math.max(MIN_CORNERS, Math.PI * Math.sqrt(radius / CIRCLE_ERROR_METRES / 2));
+    int corners =
+        (int) Math.max(MIN_CORNERS, Math.PI * Math.sqrt(radius / CIRCLE_ERROR_METRES / 2));
     double angle = 2 * Math.PI / corners;
     Coordinate centre = near.toMetres.transform(point).getCoordinate();
     GeometricShapeFactory circle = new GeometricShapeFactory();

@@ -1,5 +1,6 @@
 package throng.cli.places;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,7 +11,6 @@ import java.util.Optional;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.index.quadtree.Quadtree;
-import com.google.common.collect.Iterables;
 import throng.cluster.folder.PlaceDefinition;
 import throng.index.area.PlaceFeatures.Named;
 import throng.model.Catalog;
@@ -34,7 +34,8 @@ public final class PlaceFile {
   private final Map<String, PlaceDefinition> places = new LinkedHashMap<>();
   private int lastNumber;
 
-  private PlaceFile(PlaceInput input, PlaceOptions options, Parameters parameters, List<Place> known) {
+  private PlaceFile(
+      PlaceInput input, PlaceOptions options, Parameters parameters, List<Place> known) {
     this.input = input;
     this.options = options;
     this.parameters = parameters;
@@ -53,7 +54,9 @@ public final class PlaceFile {
    * @param parameters give the service area and the minimum area that each place is held to
    * @param known the places that the cluster has, or has had
    */
-  public static Map<String, PlaceDefinition> read(Path file, PlaceOptions options, Parameters parameters, List<Place> known) throws IOException {
+  public static Map<String, PlaceDefinition> read(
+      Path file, PlaceOptions options, Parameters parameters, List<Place> known)
+      throws IOException {
     PlaceInput input = PlaceInput.read(file, options.nameProperty);
     PlaceFile read = new PlaceFile(input, options, parameters, known);
     List<String> faults = input.faults();
@@ -82,10 +85,12 @@ public final class PlaceFile {
   private void add(Named named) {
     Geometry drawn = outline(named);
     boolean grow = options.grow && !isLargeEnough(drawn);
-    Geometry shape = grow ? Outlines.grown(drawn, parameters.minCell(), this::isLargeEnough) : drawn;
+    Geometry shape =
+        grow ? Outlines.grown(drawn, parameters.minCell(), this::isLargeEnough) : drawn;
     String id = ids.choose(named, shape);
     PlaceDefinition definition =
-        new PlaceDefinition(named.name(), shape.toText(), named.minStay().orElse(options.minStay).toMillis());
+        new PlaceDefinition(
+            named.name(), shape.toText(), named.minStay().orElse(options.minStay).toMillis());
     Place place = definition.toPlace(lastNumber + 1, id, Place.ALWAYS);
     CatalogValidator.checkOne(parameters, place);
     checkOverlaps(place, shape.getEnvelopeInternal());
@@ -95,7 +100,9 @@ public final class PlaceFile {
     count(place, shape);
     places.put(id, definition);
     if (grow) {
-      input.notes().add("%s: widened '%s' to the minimum area".formatted(named.path(), named.name()));
+      input
+          .notes()
+          .add("%s: widened '%s' to the minimum area".formatted(named.path(), named.name()));
     }
     if (!named.id().isEmpty() && !named.id().equals(id)) {
       input.notes().add("%s has the id '%s', not %s".formatted(named.path(), id, named.id()));
@@ -107,10 +114,16 @@ public final class PlaceFile {
       return place.shape();
     }
     double radius =
-        place.radius()
+        place
+            .radius()
             .or(() -> Optional.ofNullable(options.radius))
             .or(() -> Optional.of(PlaceOptions.TABLE_RADIUS).filter(any -> input.isTable()))
-            .orElseThrow(() -> new IllegalArgumentException("'" + place.name() + "' is a Point, which encloses no area; add it with 'place add --radius'"));
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "'"
+                            + place.name()
+                            + "' is a Point, which encloses no area; add it with 'place add --radius'"));
     if (!(radius >= 1 && radius <= MAX_RADIUS)) {
       throw new IllegalArgumentException("a radius must be from 1 to 100,000 metres");
     }
@@ -123,7 +136,9 @@ public final class PlaceFile {
 
   private void checkOverlaps(Place place, Envelope box) {
     List<Place> near = new ArrayList<>(List.of(place));
-    counted.query(box, found -> {
+    counted.query(
+        box,
+        found -> {
           if (found instanceof Boxed other && other.box.intersects(box)) {
             near.add(other.place);
           }

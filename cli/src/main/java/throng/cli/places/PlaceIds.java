@@ -39,16 +39,22 @@ final class PlaceIds {
 
   /** Throws an {@link IllegalArgumentException} if nothing would tell it from another place. */
   String choose(Named place, Geometry shape) {
-    String id = earlier(place, shape).map(Place::publicId).orElse(isFree(place.id()) ? place.id() : place.name());
+    String id =
+        earlier(place, shape)
+            .map(Place::publicId)
+            .orElse(isFree(place.id()) ? place.id() : place.name());
     String normal = Place.normalName(id);
     boolean byName = normal.equals(place.name());
     if (!byName && idOwners.containsKey(normal)) {
-      throw new IllegalArgumentException("'%s', with the id %s, is counted already".formatted(place.name(), id));
+      throw new IllegalArgumentException(
+          "'%s', with the id %s, is counted already".formatted(place.name(), id));
     }
-    String owner = (byName ? nameOwners : idOwners).getOrDefault(place.name(), idOwners.get(normal));
+    String owner =
+        (byName ? nameOwners : idOwners).getOrDefault(place.name(), idOwners.get(normal));
     if (owner != null) {
       throw new IllegalArgumentException(
-          "two places are named '%s': this, and %s. Rename one, or give each an id".formatted(place.name(), owner));
+          "two places are named '%s': this, and %s. Rename one, or give each an id"
+              .formatted(place.name(), owner));
     }
     return id;
   }
@@ -62,7 +68,9 @@ final class PlaceIds {
     return !id.isEmpty() && ids.count(id) == 1 && !names.contains(id) && known.find(id).isEmpty();
   }
 
-  /** The place that this draws again: it had this name as its id, or this id or name on this ground. */
+  /**
+   * The place that this draws again: it had this name as its id, or this id or name on this ground.
+   */
   private Optional<Place> earlier(Named place, Geometry shape) {
     return known.find(place.id()).stream()
         .filter(old -> old.code().equals(place.id()))
@@ -72,7 +80,8 @@ final class PlaceIds {
             () ->
                 known.find(place.name()).stream()
                     .filter(old -> isRetired(old) && names.count(place.name()) == 1)
-                    .filter(old -> old.code().isEmpty() || place.id().isEmpty() || overlaps(old, shape))
+                    .filter(
+                        old -> old.code().isEmpty() || place.id().isEmpty() || overlaps(old, shape))
                     .findFirst());
   }
 

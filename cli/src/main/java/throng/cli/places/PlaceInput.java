@@ -19,7 +19,8 @@ import throng.index.area.PlaceFeatures;
  *
  * @param notes and {@code faults} are for the user, and may be added to
  */
-record PlaceInput(List<PlaceFeatures.Named> places, boolean isTable, List<String> notes, List<String> faults) {
+record PlaceInput(
+    List<PlaceFeatures.Named> places, boolean isTable, List<String> notes, List<String> faults) {
   private static final String STOPS = "stops.txt";
 
   static PlaceInput read(Path file, @Nullable String nameProperty) throws IOException {
@@ -27,7 +28,10 @@ record PlaceInput(List<PlaceFeatures.Named> places, boolean isTable, List<String
     List<String> notes = new ArrayList<>();
     List<String> faults = new ArrayList<>();
     PlaceFeatures features =
-        new PlaceFeatures(nameProperty, path -> notes.add("skipped " + path + ", which has no geometry"), faults::add);
+        new PlaceFeatures(
+            nameProperty,
+            path -> notes.add("skipped " + path + ", which has no geometry"),
+            faults::add);
     // Whatever the encoding, JSON's first printable byte is a bracket.
     int first = Bytes.asList(bytes).stream().filter(b -> b > ' ').findFirst().orElse((byte) '{');
     boolean table = first != '{' && first != '[';
@@ -35,7 +39,9 @@ record PlaceInput(List<PlaceFeatures.Named> places, boolean isTable, List<String
       PlaceTable rows = table(file, bytes, faults);
       rows.features().forEach(features::add);
       if (rows.partsOfStations() > 0) {
-        notes.add("skipped %d platforms and entrances, since their stations stand for them".formatted(rows.partsOfStations()));
+        notes.add(
+            "skipped %d platforms and entrances, since their stations stand for them"
+                .formatted(rows.partsOfStations()));
       }
     } else {
       features.add("", Inputs.json(file, bytes));

@@ -21,7 +21,8 @@ import throng.model.Json;
 /** Reads a CSV of points, such as a GTFS {@code stops.txt}, as GeoJSON Features. */
 final class PlaceTable {
   private static final List<String> LATITUDES = List.of("stop_lat", "lat", "latitude", "y");
-  private static final List<String> LONGITUDES = List.of("stop_lon", "lon", "lng", "long", "longitude", "x");
+  private static final List<String> LONGITUDES =
+      List.of("stop_lon", "lon", "lng", "long", "longitude", "x");
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int MAX_TITLE_LINES = 20;
 
@@ -35,11 +36,16 @@ final class PlaceTable {
     this.faults = faults;
     String text = text(bytes);
     var parser =
-        CsvReader.builder().fieldSeparator(separator(text)).trimWhitespacesAroundQuotes(true).allowExtraFields(true).allowMissingFields(true);
+        CsvReader.builder()
+            .fieldSeparator(separator(text))
+            .trimWhitespacesAroundQuotes(true)
+            .allowExtraFields(true)
+            .allowMissingFields(true);
     try {
       parser.ofCsvRecord(text).forEach(this::take);
     } catch (CsvParseException e) {
-      throw new IllegalArgumentException("it is not CSV; look for a stray quote. " + e.getMessage(), e);
+      throw new IllegalArgumentException(
+          "it is not CSV; look for a stray quote. " + e.getMessage(), e);
     }
   }
 
@@ -60,12 +66,15 @@ final class PlaceTable {
       header = fields.stream().map(Ascii::toLowerCase).toList();
     } else if (!header.isEmpty() && !String.join("", fields).isEmpty()) {
       if (fields.stream().anyMatch(field -> field.lines().count() > 1 || field.endsWith("\n"))) {
-        throw new IllegalArgumentException(line + " opens a quote that takes in the lines below it; remove the stray quote, or that field's line breaks");
+        throw new IllegalArgumentException(
+            line
+                + " opens a quote that takes in the lines below it; remove the stray quote, or that field's line breaks");
       }
       if (fields.stream().skip(header.size()).allMatch(String::isEmpty)) {
         add(line, fields);
       } else {
-        faults.accept("%s has %d fields, and the header %d".formatted(line, fields.size(), header.size()));
+        faults.accept(
+            "%s has %d fields, and the header %d".formatted(line, fields.size(), header.size()));
       }
     }
   }
@@ -83,7 +92,8 @@ final class PlaceTable {
     var position = feature.putObject("geometry").put("type", "Point").putArray("coordinates");
     for (List<String> names : List.of(LONGITUDES, LATITUDES)) {
       String column = names.stream().filter(header::contains).findFirst().orElseThrow();
-      Double degrees = Doubles.tryParse(properties.path(column).asText().replace(',', '.').replace('−', '-'));
+      Double degrees =
+          Doubles.tryParse(properties.path(column).asText().replace(',', '.').replace('−', '-'));
       if (degrees == null) {
         faults.accept("%s: %s must be a number of degrees".formatted(line, column));
         return;
@@ -104,16 +114,19 @@ final class PlaceTable {
   private static char separator(String text) {
     for (String line : text.lines().limit(MAX_TITLE_LINES).toList()) {
       for (char separator : SEPARATORS) {
-        if (isHeader(List.of(line.replace("\"", "").split(Pattern.quote(String.valueOf(separator)), -1)))) {
+        if (isHeader(
+            List.of(line.replace("\"", "").split(Pattern.quote(String.valueOf(separator)), -1)))) {
           return separator;
         }
       }
     }
-    throw new IllegalArgumentException("it is not GeoJSON, a GTFS feed, or CSV with the columns name, lat and lon");
+    throw new IllegalArgumentException(
+        "it is not GeoJSON, a GTFS feed, or CSV with the columns name, lat and lon");
   }
 
   private static boolean isHeader(List<String> fields) {
     List<String> names = fields.stream().map(name -> Ascii.toLowerCase(name.strip())).toList();
-    return names.stream().anyMatch(LATITUDES::contains) && names.stream().anyMatch(LONGITUDES::contains);
+    return names.stream().anyMatch(LATITUDES::contains)
+        && names.stream().anyMatch(LONGITUDES::contains);
   }
 }

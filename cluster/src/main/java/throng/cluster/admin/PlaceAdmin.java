@@ -1,17 +1,15 @@
 package throng.cluster.admin;
 
-import java.util.function.Consumer;
-import throng.model.PlaceDirectory;
-import throng.protocol.AdminProtocol.Current;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import throng.cluster.folder.PlaceDefinition;
 import throng.model.Catalog;
 import throng.model.Place;
+import throng.model.PlaceDirectory;
 import throng.model.Role;
+import throng.protocol.AdminProtocol.Current;
 
 /** Named places. A change takes effect from a slot that has not begun, so no past count changes. */
 public final class PlaceAdmin {
@@ -30,8 +28,11 @@ public final class PlaceAdmin {
     return last(catalog, places.size());
   }
 
-  /** What {@link #add} would give, once {@code check} has passed the catalog. Nothing is changed. */
-  public List<Place> tryOut(Map<String, PlaceDefinition> places, Consumer<Catalog> check) throws IOException {
+  /**
+   * What {@link #add} would give, once {@code check} has passed the catalog. Nothing is changed.
+   */
+  public List<Place> tryOut(Map<String, PlaceDefinition> places, Consumer<Catalog> check)
+      throws IOException {
     Catalog catalog = draft(admin.current(), places).build();
     check.accept(catalog);
     return last(catalog, places.size());

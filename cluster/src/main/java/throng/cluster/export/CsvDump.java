@@ -1,6 +1,5 @@
 package throng.cluster.export;
 
-import throng.model.PlaceDirectory;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
@@ -31,6 +30,7 @@ import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Partitions;
 import throng.model.Place;
+import throng.model.PlaceDirectory;
 import throng.model.Rest;
 import throng.model.Rules;
 import throng.model.legacy.EpochCoverage;

@@ -11,13 +11,16 @@ import throng.model.Place;
  * @param shape well-known text
  */
 public record PlaceDefinition(String name, String shape, long minStayMillis) {
-  /** The newest place of each {@link Place#publicId}. Ids and names are in their normal spelling. */
+  /**
+   * The newest place of each {@link Place#publicId}. Ids and names are in their normal spelling.
+   */
   public static Map<String, PlaceDefinition> byId(List<Place> places) {
     Map<String, PlaceDefinition> definitions = new LinkedHashMap<>();
     for (Place place : places) {
       definitions.put(
           Place.normalName(place.publicId()),
-          new PlaceDefinition(Place.normalName(place.name()), place.shape(), place.minStayMillis()));
+          new PlaceDefinition(
+              Place.normalName(place.name()), place.shape(), place.minStayMillis()));
     }
     return definitions;
   }

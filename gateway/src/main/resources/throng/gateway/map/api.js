@@ -62,7 +62,9 @@ export class Api {
     }
     if (response.ok) return body;
     if (response.status === 401) this.#onKeyRefused("This gateway does not know that key.");
-    if (response.status === 403) this.#onKeyRefused("That key was revoked.");
+    if (response.status === 403 && ["Authorization", "Origin"].includes(body.field)) {
+      this.#onKeyRefused(`${body.detail.replace(/^\w+: this API key/, "That key")}.`);
+    }
     throw new ApiError(response.status, body.detail, body.field);
   }
 }

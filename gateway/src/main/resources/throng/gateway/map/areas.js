@@ -35,7 +35,7 @@ export class Areas {
   }
 
   /**
-   * Shows the answer of /v1/places. Of places that have had the same name, the last one stands.
+   * Shows the answer of /v1/places. Of places that have had the same id, the last one stands.
    * The page opens with the first place chosen.
    */
   list({ features }) {
@@ -43,29 +43,32 @@ export class Areas {
     if (listed === this.#listed) return;
     const opening = this.#listed === undefined;
     this.#listed = listed;
-    this.#places = new Map(features.map((feature) => [feature.properties.name, feature]));
+    this.#places = new Map(features.map((feature) => [feature.properties.id, feature]));
     const chosen = this.#select.value;
     this.#select.replaceChildren(new Option(features.length ? "Places" : "No places", ""));
     this.#outlines.clearLayers();
-    for (const [name, feature] of this.#places) {
-      this.#select.add(new Option(name, name, false, name === chosen));
+    for (const [id, feature] of this.#places) {
+      const { name } = feature.properties;
+      const label = id === name ? name : `${name} (${id})`;
+      this.#select.add(new Option(label, id, false, id === chosen));
       // Leaflet would read a string as HTML.
       L.geoJSON(feature, { className: "place" })
         .bindTooltip(element("span", name), LABEL)
-        .on("click", () => this.#sketch.active || this.#pick(name))
+        .on("click", () => this.#sketch.active || this.#pick(id))
         .addTo(this.#outlines);
     }
-    if (opening && features.length > 0) this.#choose(this.#place(features[0].properties.name));
+    if (opening && features.length > 0) this.#choose(this.#place(features[0].properties.id));
   }
 
-  #place(name) {
-    const layer = L.geoJSON(this.#places.get(name), { className: "area", interactive: false });
-    return { name, layer, where: { place: name } };
+  #place(id) {
+    const feature = this.#places.get(id);
+    const layer = L.geoJSON(feature, { className: "area", interactive: false });
+    return { name: feature.properties.name, layer, where: { place: id } };
   }
 
-  #pick(name) {
+  #pick(id) {
     this.#sketch.cancel();
-    const place = name ? this.#place(name) : null;
+    const place = id ? this.#place(id) : null;
     const maxZoom = Math.max(PLACE_ZOOM, this.#map.getZoom());
     if (place) this.#map.fitBounds(place.layer.getBounds(), { maxZoom });
     this.#choose(place);

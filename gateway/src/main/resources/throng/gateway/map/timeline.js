@@ -17,7 +17,7 @@ export class Timeline extends EventTarget {
 
   constructor(info) {
     super();
-    this.#epoch = parseDuration(info.epoch);
+    this.#epoch = parseDuration(info.scope.min_step ?? info.epoch);
     this.#slider.addEventListener("input", () => this.#slide(this.#slider.valueAsNumber));
     byId("go-live").addEventListener("click", () => this.moveTo(this.#newest));
     this.#span.addEventListener("change", () => {
@@ -30,8 +30,10 @@ export class Timeline extends EventTarget {
   /** Takes the cluster's time from /v1/info, and returns whether it has moved. */
   advance(info) {
     const before = this.#now;
-    this.#oldest = Date.parse(info.oldest);
     this.#now = Date.parse(info.now);
+    const history = info.scope.history ? parseDuration(info.scope.history) : Infinity;
+    const oldest = Math.max(Date.parse(info.oldest), this.#now - history);
+    this.#oldest = Math.floor(oldest / this.#epoch) * this.#epoch;
     if (this.#now === before) return false;
     this.#render();
     return true;
@@ -42,7 +44,7 @@ export class Timeline extends EventTarget {
     return this.#now;
   }
 
-  /** The length of an epoch. */
+  /** The length of an epoch, or of the key's finest step. */
   get epoch() {
     return this.#epoch;
   }
@@ -69,7 +71,8 @@ export class Timeline extends EventTarget {
 
   /** It starts at the gateway's now, which may be an epoch ahead of the page's. */
   get future() {
-    return { ...this.#window(0, HORIZON_MILLIS), from: "now", to: `+${HORIZON_MILLIS}ms` };
+    const ahead = Math.max(HORIZON_MILLIS, this.#epoch);
+    return { ...this.#window(0, ahead), from: "now", to: `+${ahead}ms` };
   }
 
   moveTo(time) {

@@ -12,6 +12,7 @@ export class MapView extends Refresher {
   #api;
   #timeline;
   #serviceArea;
+  #hasOwnArea;
   #outline;
   #ground;
   #heat;
@@ -26,6 +27,7 @@ export class MapView extends Refresher {
     this.#api = api;
     this.#timeline = timeline;
     this.#serviceArea = serviceArea(info);
+    this.#hasOwnArea = Boolean(info.scope.area);
     this.map = L.map("map", {
       attributionControl: false,
       doubleClickZoom: false,
@@ -40,6 +42,7 @@ export class MapView extends Refresher {
     this.#ground = shapes(L.polygon, this.map, "known-ground");
     this.#heat = new HeatLayer(this.map);
     this.#regions = new RegionsLayer(this.map);
+    L.geoJSON(info.scope.area, { className: "key-area", interactive: false }).addTo(this.map);
 
     this.map.on("moveend", () => this.refresh());
     this.map.on("mousemove click", ({ latlng }) => this.#point(latlng));
@@ -93,8 +96,15 @@ export class MapView extends Refresher {
     this.#ground.setLatLngs(known?.cells ? ring(this.#served(extent(known))) : []);
     this.#point(this.#pointer);
     document.body.classList.toggle("stale", problem?.field === "max_staleness");
-    byId("map-problem").textContent = problem?.message ?? "";
+    byId("map-problem").textContent = problem ? this.#explain(problem) : "";
     byId("map-note").textContent = grid ? noteOn(grid) : "";
+  }
+
+  #explain({ status, field, message }) {
+    if (status !== 403 || field !== "bbox") return message;
+    return this.#hasOwnArea
+      ? "Zoom in to within the dashed line. Your key has heat maps only there."
+      : "Your key is for its own places only, so there is no heat map.";
   }
 
   #point(latlng) {
@@ -106,7 +116,9 @@ export class MapView extends Refresher {
   }
 }
 
-function serviceArea({ service_area: [west, south, east, north] }) {
+/** A key with an area of its own is shown only the box around that. */
+function serviceArea({ service_area: [west, south, east, north], scope }) {
+  if (scope.area) return L.geoJSON(scope.area).getBounds();
   return L.latLngBounds([south, west], [north, east]);
 }
 

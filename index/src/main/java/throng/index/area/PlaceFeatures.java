@@ -1,11 +1,9 @@
 package throng.index.area;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableList;
+import com.google.common.primitives.Doubles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,17 +11,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import org.locationtech.jts.geom.Coordinate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
-import org.locationtech.jts.geom.Polygon;
 import throng.index.geometry.Polygons;
 import throng.model.Durations;
 import throng.model.Place;
-
-import com.google.common.primitives.Doubles;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Gathers the named places in GeoJSON Features and their collections. */
 public final class PlaceFeatures {
@@ -40,7 +34,13 @@ public final class PlaceFeatures {
    * @param shape polygons, or the point in the middle of a circle
    * @param radius of that circle, in metres, if the Feature gives it
    */
-  public record Named(String path, String id, String name, Geometry shape, Optional<Double> radius, Optional<Duration> minStay) {}
+  public record Named(
+      String path,
+      String id,
+      String name,
+      Geometry shape,
+      Optional<Double> radius,
+      Optional<Duration> minStay) {}
 
   private final @Nullable String nameProperty;
   private final Consumer<String> skipped;
@@ -53,7 +53,8 @@ public final class PlaceFeatures {
    * @param skipped is told the path of each Feature whose geometry is null or empty
    * @param faults is told why each other one that is left out can't be read
    */
-  public PlaceFeatures(@Nullable String nameProperty, Consumer<String> skipped, Consumer<String> faults) {
+  public PlaceFeatures(
+      @Nullable String nameProperty, Consumer<String> skipped, Consumer<String> faults) {
     this.nameProperty = nameProperty;
     this.skipped = skipped;
     this.faults = faults;
@@ -113,7 +114,9 @@ public final class PlaceFeatures {
     String field = path + ".geometry";
     GeoJsonShapeReader.checkCrs(geometry, field);
     GeoJsonShapeReader.checkMembers(geometry, field);
-    return Polygons.FACTORY.createPoint(new GeoJsonShapeReader(new Envelope()).position(geometry.path(member), field + "." + member));
+    return Polygons.FACTORY.createPoint(
+        new GeoJsonShapeReader(new Envelope())
+            .position(geometry.path(member), field + "." + member));
   }
 
   private static double metres(JsonNode value, String field) {
@@ -127,9 +130,17 @@ public final class PlaceFeatures {
   /** A Feature's own {@code id} comes last, since many programs write its row's number there. */
   private static String id(JsonNode feature) {
     JsonNode properties = feature.path("properties");
-    return Stream.of(given(properties, "stop_id"), given(properties, "id"), given(properties, "@id"), given(feature, "id"))
+    return Stream.of(
+            given(properties, "stop_id"),
+            given(properties, "id"),
+            given(properties, "@id"),
+            given(feature, "id"))
         .flatMap(values -> values.map(PlaceFeatures::text))
-        .filter(id -> !id.isEmpty() && id.length() <= MAX_ID_LENGTH && CharMatcher.javaIsoControl().matchesNoneOf(id))
+        .filter(
+            id ->
+                !id.isEmpty()
+                    && id.length() <= MAX_ID_LENGTH
+                    && CharMatcher.javaIsoControl().matchesNoneOf(id))
         .findFirst()
         .orElse("");
   }
@@ -170,7 +181,10 @@ public final class PlaceFeatures {
 
   /** KML calls it {@code Name} and a shapefile {@code NAME}; {@code name} comes before those. */
   private String name(JsonNode properties, String feature) {
-    String wanted = nameProperty != null ? nameProperty : properties.has(STOP_NAME) && !properties.has(NAME) ? STOP_NAME : NAME;
+    String wanted =
+        nameProperty != null
+            ? nameProperty
+            : properties.has(STOP_NAME) && !properties.has(NAME) ? STOP_NAME : NAME;
     List<String> all = ImmutableList.copyOf(properties.fieldNames());
     List<String> given =
         all.stream()
@@ -184,7 +198,9 @@ public final class PlaceFeatures {
           "must be the place's name, as text"
               + (all.isEmpty() || properties.has(wanted)
                   ? ""
-                  : "; the properties are " + String.join(", ", all) + ", and --name-property picks one"));
+                  : "; the properties are "
+                      + String.join(", ", all)
+                      + ", and --name-property picks one"));
     }
     if (!given.contains(wanted)
         && given.stream().map(key -> text(properties.get(key))).distinct().count() > 1) {
@@ -205,5 +221,4 @@ public final class PlaceFeatures {
   private static String text(JsonNode name) {
     return name.isTextual() || name.isIntegralNumber() ? Place.normalName(name.asText()) : "";
   }
-
 }

@@ -4,10 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +47,15 @@ public final class Routes {
     if (method.equals("GET")) {
       resource.methods.putIfAbsent("HEAD", handler);
     }
+  }
+
+  /** Every route, such as {@code GET /healthz}. */
+  public List<String> list() {
+    return Stream.concat(paths.entrySet().stream(), prefixes.entrySet().stream())
+        .flatMap(
+            at -> at.getValue().methods.keySet().stream().map(method -> method + " " + at.getKey()))
+        .sorted()
+        .toList();
   }
 
   /** Says how requests to a path are charged, if not {@link Admission#BY_CERTIFICATE}. */

@@ -1,6 +1,5 @@
 package throng.proxy.catalog;
 
-import java.util.Optional;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
@@ -12,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
@@ -82,14 +82,18 @@ public final class CatalogValidator {
       checkAlone(parameters, shape.place(), shape.outline());
       require(ids.add(shape.place().id()), "two places have the id " + shape.place().id());
     }
-    Multimaps.index(places, Place::publicId).asMap().values().forEach(CatalogValidator::checkNamesakes);
+    Multimaps.index(places, Place::publicId)
+        .asMap()
+        .values()
+        .forEach(CatalogValidator::checkNamesakes);
     shapes.forEachOverlap(CatalogValidator::checkDepth);
   }
 
   /** Checks the number of places, and the bytes. */
   public static void checkSize(Catalog catalog) {
     require(
-        catalog.places().stream().filter(place -> place.untilSlot() == Place.FOREVER).count() <= MAX_PLACES,
+        catalog.places().stream().filter(place -> place.untilSlot() == Place.FOREVER).count()
+            <= MAX_PLACES,
         "there can be at most " + MAX_PLACES + " places that are not retired");
     require(
         catalog.encode().length < MAX_BYTES,
@@ -176,7 +180,8 @@ public final class CatalogValidator {
   }
 
   /** Why a new place's outline, in degrees, is too small or too thin. */
-  public static Optional<String> sizeProblem(Parameters parameters, String place, Geometry outline) {
+  public static Optional<String> sizeProblem(
+      Parameters parameters, String place, Geometry outline) {
     double leastWidth = parameters.minCell() * MIN_WIDTH_IN_CELLS;
     Geometry whole = inMetres(outline);
     for (int i = 0; i < whole.getNumGeometries(); i++) {
@@ -188,7 +193,13 @@ public final class CatalogValidator {
       }
       double width = 2 * part.getArea() / part.getLength();
       if (width < leastWidth) {
-        return Optional.of(String.format(Locale.ROOT, "%s is %.1f m wide on average, and the least is %.1f m", name, width, leastWidth));
+        return Optional.of(
+            String.format(
+                Locale.ROOT,
+                "%s is %.1f m wide on average, and the least is %.1f m",
+                name,
+                width,
+                leastWidth));
       }
     }
     return Optional.empty();
@@ -211,7 +222,9 @@ public final class CatalogValidator {
     long minimum = (long) parameters.minCell() * parameters.minCell();
     return metres.getArea() >= minimum
         ? Optional.empty()
-        : Optional.of("%s covers %d square metres, and the minimum area is %d".formatted(name, (long) metres.getArea(), minimum));
+        : Optional.of(
+            "%s covers %d square metres, and the minimum area is %d"
+                .formatted(name, (long) metres.getArea(), minimum));
   }
 
   private static void refuse(Optional<String> problem) {

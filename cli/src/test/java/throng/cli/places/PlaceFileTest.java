@@ -1,0 +1,184 @@
+package throng.cli.places;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.io.ParseException;
+import org.locationtech.jts.io.WKTReader;
+import picocli.CommandLine;
+import throng.cluster.folder.PlaceDefinition;
+import throng.model.Bounds;
+import throng.model.ClockSource;
+import throng.model.Parameters;
+import throng.model.Place;
+import throng.model.PlaceDirectory;
+import throng.model.Wgs84;
+
+class PlaceFileTest {
+  private static final Parameters PARAMETERS =
+      Parameters.defaults(new Bounds(9, 44, 11, 46), ClockSource.FEED);
+  private static final String STOPS =
+      """
+      stop_id,stop_name,stop_lat,stop_lon,location_type,parent_station
+      007,"Quay, North",45.0,10.0,1,
+      007N,"Quay, North",45.0,10.0,,007
+      node-1,,,,3,007
+      8,Mill St,45.0,10.1,,
+      9,Mill St,45.0,10.2,0,
+      """;
+
+  @TempDir Path folder;
+  private final List<Place> known = new ArrayList<>();
+
+  @Test
+  void aGtfsFeedGivesItsStationsWithTheirIds() throws Exception {
+    Map<String, PlaceDefinition> places = add(STOPS);
+
+    assertThat(places.keySet()).containsExactly("007", "8", "9");
+    assertThat(squareMetres(places.get("8"))).isCloseTo(Math.PI * 80 * 80, withinPercentage(1));
+    PlaceDirectory directory = new PlaceDirectory(known);
+    assertThat(directory.one("Quay, North").publicId()).isEqualTo("007");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> directory.one("Mill St"))
+        .withMessageEndingWith("ids: 8, 9");
+  }
+
+  @Test
+  void aFeedIsTheSameAsAZipAsAFolderAndAsASpreadsheetSavesIt() throws IOException {
+    Map<String, PlaceDefinition> clean =
+        read(Files.writeString(folder.resolve("stops.txt"), STOPS));
+    Path zip = folder.resolve("feed.zip");
+    try (ZipOutputStream out = new ZipOutputStream(Files.newOutputStream(zip))) {
+      out.putNextEntry(new ZipEntry("feed/route_stops.txt"));
+      out.putNextEntry(new ZipEntry("feed/stops.txt"));
+      out.write(STOPS.getBytes(UTF_8));
+    }
+    String saved =
+        "\uFEFFsep=;\r\n"
+            + STOPS.replaceAll(",(?! )", ";").replace('.', ',').replace("\n", "\r\n")
+            + ";;;;;\r\n";
+
+    assertThat(read(zip)).isEqualTo(clean);
+    assertThat(read(folder)).isEqualTo(clean);
+    assertThat(add(saved)).isEqualTo(clean);
+  }
+
+  @Test
+  void whatCouldBeMisreadIsRefused() throws IOException {
+    Path latin =
+        Files.writeString(folder.resolve("latin.csv"), "name,lat,lon\nSüd,45,10\n", ISO_8859_1);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> read(latin))
+        .withMessageContaining("UTF-8");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> add("lat,lon,name\n45,10,\"A\n45,10.1,B\n", "--skip-invalid"))
+        .withMessageContaining("quote");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> add("name,lat,lon\nA,45,1,10,2\nB,,10\n"))
+        .withMessageContainingAll("line 2 has 5 fields", "line 3: lat");
+  }
+
+  @Test
+  void pointsAndCirclesTakeTheirOwnRadiusFirst() throws Exception {
+    String feature = "{'type':'Feature','id':%d,'properties':{'Title':'Gate'%s},'geometry':{%s}}\n";
+    Map<String, PlaceDefinition> places =
+        add(
+            (feature.formatted(1, "", "'type':'Point','coordinates':[10,45,3]")
+                    + feature.formatted(
+                        2, ",'radius':200", "'type':'Point','coordinates':[10.1,45]")
+                    + feature.formatted(3, "", "'type':'Circle','center':[10.2,45],'radius':300"))
+                .replace('\'', '"'),
+            "--radius=100",
+            "--name-property=title");
+
+    for (int id = 1; id <= 3; id++) {
+      assertThat(squareMetres(places.get("" + id)))
+          .isCloseTo(Math.PI * 1e4 * id * id, withinPercentage(1));
+    }
+  }
+
+  @Test
+  void aSmallOutlineGrowsJustEnoughAndStillHoldsWhatWasDrawn() throws Exception {
+    String platform =
+        """
+        {"type":"Feature","properties":{"name":"P"},"geometry":{"type":"Polygon",
+         "coordinates":[[[10,45],[10.002,45],[10.002,45.00003],[10,45.00003]]]}}""";
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> add(platform))
+        .withMessageContaining("minimum area");
+    PlaceDefinition grown = add(platform, "--grow").get("P");
+
+    assertThat(squareMetres(grown)).isBetween(10_000.0, 11_000.0);
+    assertThat(shape(grown.shape()).covers(shape("LINESTRING (10 45, 10.002 45.00003)"))).isTrue();
+  }
+
+  @Test
+  void everyOverlapIsListedAndCanBeLeftOut() throws IOException {
+    add("name,lat,lon\nA,45,10\n");
+    String bays = "name,lat,lon\nB,45,10\nC,45,10\nD,45,10\nE,45,10\nF,45,10.1\nFar,50,10\n";
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> add(bays))
+        .withMessageContainingAll("line 4: \"D\" overlaps", "line 5: \"E\" overlaps", "line 7");
+    assertThat(add(bays, "--skip-invalid").keySet()).containsExactly("B", "C", "F");
+  }
+
+  @Test
+  void filesThatBothNumberTheirRowsFromOneDoNotShareAnId() throws IOException {
+    add("id,name,lat,lon\n1,Park,45,10\n2,Zoo,45,10.1\n");
+    known.set(1, known.get(1).retiredAt(5));
+
+    assertThat(add("id,name,lat,lon\n1,Dock,45,10.2\n2,Fair,45,10.3\n3,Hall,45,10.4\n").keySet())
+        .containsExactly("Dock", "Fair", "3");
+  }
+
+  @Test
+  void aPlaceThatIsDrawnAgainKeepsItsIdButOnlyOnceItIsRetired() throws IOException {
+    add("id,name,lat,lon\n,Park,45,10\n2,Zoo,45,10.1\n3,Hall,45,10.2\n");
+    String again = "id,name,lat,lon\n1,Park,45,10\n,Zoo,45,10.1\n3,Hall,45,10.2\n";
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> add(again))
+        .withMessageContainingAll("line 2", "line 3", "line 4");
+
+    known.replaceAll(place -> place.retiredAt(5));
+
+    assertThat(add(again.replace("Hall", "New Hall")).keySet()).containsExactly("Park", "2", "3");
+  }
+
+  private Map<String, PlaceDefinition> add(String text, String... options) throws IOException {
+    var places = read(Files.writeString(folder.resolve("places"), text), options);
+    places.forEach((id, place) -> known.add(place.toPlace(known.size() + 1, id, 0)));
+    return places;
+  }
+
+  private Map<String, PlaceDefinition> read(Path file, String... options) throws IOException {
+    return PlaceFile.read(
+        file, CommandLine.populateCommand(new PlaceOptions(), options), PARAMETERS, known);
+  }
+
+  private static Geometry shape(String text) throws ParseException {
+    return new WKTReader().read(text);
+  }
+
+  private static double squareMetres(PlaceDefinition place) throws ParseException {
+    return shape(place.shape()).getArea()
+        * Wgs84.metresPerDegreeOfLatitude(45)
+        * Wgs84.metresPerDegreeOfLongitude(45);
+  }
+}

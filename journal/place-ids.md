@@ -1,0 +1,21 @@
+# Places from real files, and their ids
+
+**Problem.** A transit agency's `stops.txt` needed a converter: it has points, repeated names, and a row for each platform.
+
+## Ids
+
+A place was known by its name, and a redrawn one took over its history by that name. Now it is known by its id, which is its name if it has no other. An id is looked up before a name, so adding a place never changes what an id means.
+
+The first plan was to refuse an id that is taken. But GIS programs number each file's rows from 1, and such files were accepted while ids were ignored. Worse, row 2 of a new file would have inherited the history of a retired row 2 across town.
+So a taken id falls back to the name, with a note, and an id is inherited only with the same name or on the same ground.
+
+## Points
+
+A circle is stored as a regular polygon of the same area, with 12 corners at 80 m, and five decimals. That is about 430 bytes in the catalog; at full precision and 32 corners it would be three times that.
+
+Points in GeoJSON need `--radius`, since exports often hold a label point beside each outline, and a place can't be deleted. A table has nothing but points, so it has a default.
+
+## Overlaps
+
+The proxies' check walks every group of up to four places that share ground, and stops at the first that is too deep. Listing them all that way takes time by the fourth power of a bus terminal's bays.
+So the command adds places one at a time, and checks each against only the neighbours that were accepted. That also says which to leave out.
