@@ -1,7 +1,6 @@
 package throng.kafka;
 
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
@@ -60,13 +59,21 @@ final class Checkpoints {
     return Map.copyOf(safe);
   }
 
-  /** Drops partitions that another member may now commit. */
-  void forget(Collection<TopicPartition> partitions) {
-    for (TopicPartition partition : partitions) {
-      safe.remove(partition);
-      moved.remove(partition);
-      waiting.forEach(checkpoint -> checkpoint.offsets.remove(partition));
-    }
+  /** Stops giving a partition's offset, unless a newer one is or becomes safe. */
+  void drop(TopicPartition partition, OffsetAndMetadata offset) {
+    safe.remove(partition, offset);
+  }
+
+  /** Drops every offset, since other members may have committed far later ones. */
+  void clear() {
+    safe.clear();
+    moved.clear();
+    waiting.clear();
+  }
+
+  /** The first row that lacks its verdict, as of the last checkpoint; 0 if none does. */
+  long awaited() {
+    return settled < rows ? settled + 1 : 0;
   }
 
   boolean hasRoom() {

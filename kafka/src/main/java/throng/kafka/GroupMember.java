@@ -1,6 +1,7 @@
 package throng.kafka;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import java.time.Duration;
 import java.util.Collection;
@@ -12,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -19,11 +21,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import throng.client.wire.Origin;
 
 /**
@@ -32,14 +31,16 @@ import throng.client.wire.Origin;
  * {@link #step} again and again.
  */
 final class GroupMember implements ConsumerRebalanceListener {
-  private static final Logger LOG = LoggerFactory.getLogger(GroupMember.class);
-
+  private static final Pattern NO_TOPIC = Pattern.compile("(?!)");
   private static final Duration PAUSE = Duration.ofMillis(10);
   private static final Duration TICK = Duration.ofMillis(100);
   private static final long COMMIT_MILLIS = 500;
 
-  /** No partition is read during such a call, and all of them can be made again. */
-  private static final Duration CALL = Duration.ofSeconds(1);
+  /** A partition's last member may have committed an older offset since. */
+  private static final long RECOMMIT_MILLIS = 5000;
+
+  /** No partition is read during a search, and it can be made again. */
+  private static final Duration SEARCH = Duration.ofSeconds(1);
 
   /** After a stall, a feed takes a moment to learn the time again. */
   private static final long LEAVE_MILLIS = 1000;
@@ -55,10 +56,11 @@ final class GroupMember implements ConsumerRebalanceListener {
   private final LongSupplier clock;
   private final Map<TopicPartition, Partition> held = new HashMap<>();
 
-  /** What it held when it left the group. Its lag and its last commit are of these. */
+  /** What it held when it left the group. Its lag is then of these. */
   private List<Partition> left = List.of();
 
   private boolean member;
+  private boolean retired;
   private boolean paused;
   private int partitionCount;
   private long outOfTouchSince = Long.MAX_VALUE;
@@ -99,7 +101,7 @@ final class GroupMember implements ConsumerRebalanceListener {
     OptionalLong oldest = sink.oldestUsefulMillis();
     long now = clock.getAsLong();
     outOfTouchSince = oldest.isPresent() ? Long.MAX_VALUE : Math.min(outOfTouchSince, now);
-    if (oldest.isPresent() && !member) {
+    if (oldest.isPresent() && !member && !retired) {
       join(now);
     } else if (outOfTouchSince < now - LEAVE_MILLIS) {
       leave();
@@ -117,7 +119,7 @@ final class GroupMember implements ConsumerRebalanceListener {
   }
 
   private void join(long now) {
-    checkpoints.forget(left.stream().map(partition -> partition.id).toList());
+    checkpoints.clear();
     left = List.of();
     consumer.subscribe(List.of(topic), this);
     member = true;
@@ -125,8 +127,25 @@ final class GroupMember implements ConsumerRebalanceListener {
     polledAt = now;
   }
 
-  /** Hands its partitions over at once. The next member reads again what has no verdict yet. */
-  void leave() {
+  /**
+   * Hands its partitions over at once, for good. Kafka takes commits only from a member, so it
+   * joins again, for no topic.
+   */
+  void retire() {
+    retired = true;
+    if (member) {
+      leave();
+      consumer.subscribe(NO_TOPIC);
+      member = true;
+    }
+  }
+
+  /** Whether a member that has retired still has offsets to commit, of the verdicts so far. */
+  boolean owesCommit() {
+    return member && !checkpoints.safe().isEmpty();
+  }
+
+  private void leave() {
     if (member) {
       member = false;
       left = List.copyOf(held.values());
@@ -186,10 +205,7 @@ final class GroupMember implements ConsumerRebalanceListener {
       declare();
     }
     sink.oldestUsefulMillis().ifPresent(oldest -> skipBacklogs(oldest, known));
-    if (now - committedAt >= COMMIT_MILLIS) {
-      committedAt = now;
-      commit();
-    }
+    commit(now);
     long lagRecords = 0;
     long lagMillis = 0;
     for (Partition partition : member ? held.values() : left) {
@@ -214,7 +230,7 @@ final class GroupMember implements ConsumerRebalanceListener {
     consumer.resume(targets.keySet());
     Map<TopicPartition, OffsetAndTimestamp> found;
     try {
-      found = consumer.offsetsForTimes(targets, CALL);
+      found = consumer.offsetsForTimes(targets, SEARCH);
     } catch (RetriableException e) {
       // The backlog's next records will bring another search.
       return;
@@ -234,48 +250,24 @@ final class GroupMember implements ConsumerRebalanceListener {
     }
   }
 
-  /** A commit that fails, as during a rebalance, is made good by the next. */
-  private void commit() {
+  /**
+   * A commit that fails, as during a rebalance, is made good by the next. Partitions that were
+   * handed over are committed too, as their verdicts come. In a rolling deploy no member keeps a
+   * partition for long, and its offset would otherwise fall behind the carry.
+   */
+  private void commit(long now) {
     Map<TopicPartition, OffsetAndMetadata> safe = checkpoints.safe();
-    if (member && !committing && !safe.isEmpty() && !safe.equals(committed)) {
+    long interval = safe.equals(committed) ? RECOMMIT_MILLIS : COMMIT_MILLIS;
+    if (member && !committing && !safe.isEmpty() && now - committedAt >= interval) {
       committing = true;
+      committedAt = now;
       consumer.commitAsync(
           safe,
           (offsets, failure) -> {
             committing = false;
             committed = failure == null ? safe : Map.of();
+            Maps.filterKeys(committed, id -> !held.containsKey(id)).forEach(checkpoints::drop);
           });
-    }
-  }
-
-  /**
-   * After it has left, commits what has had its verdict since. Kafka takes that only while the
-   * group is empty; otherwise another member has read those records again.
-   */
-  void commitLast() {
-    Map<TopicPartition, OffsetAndMetadata> safe = checkpoints.safe();
-    if (!safe.isEmpty()) {
-      tryTo(
-          () -> {
-            Map<TopicPartition, OffsetAndMetadata> newer = new HashMap<>(safe);
-            consumer
-                .committed(safe.keySet(), CALL)
-                .forEach(
-                    (id, theirs) ->
-                        newer.computeIfPresent(
-                            id,
-                            (same, ours) ->
-                                theirs != null && theirs.offset() >= ours.offset() ? null : ours));
-            consumer.commitSync(newer, CALL);
-          });
-    }
-  }
-
-  private static void tryTo(Runnable commit) {
-    try {
-      commit.run();
-    } catch (KafkaException e) {
-      LOG.info("some records will be read again, since a commit failed: {}", e.getMessage());
     }
   }
 
@@ -290,17 +282,14 @@ final class GroupMember implements ConsumerRebalanceListener {
 
   @Override
   public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-    tryTo(() -> consumer.commitSync(checkpoints.safe(), CALL));
-    onPartitionsLost(partitions);
+    partitions.forEach(held::remove);
+    declare();
   }
 
   @Override
   public void onPartitionsLost(Collection<TopicPartition> partitions) {
-    if (member) {
-      checkpoints.forget(partitions);
-      partitions.forEach(held::remove);
-      declare();
-    }
+    checkpoints.clear();
+    onPartitionsRevoked(partitions);
   }
 
   private void declare() {

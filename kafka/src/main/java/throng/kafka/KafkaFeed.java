@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -39,8 +40,11 @@ public final class KafkaFeed implements AutoCloseable {
   /** A report that waits longer can't be counted as soon as is promised. */
   private static final long MAX_LAG_MILLIS = 15_000;
 
-  /** At the end, verdicts get two epochs and this long. */
-  private static final long CLOSE_MILLIS = 10_000;
+  /** A verdict is overdue after two epochs and this long. */
+  private static final long VERDICT_MILLIS = 10_000;
+
+  /** A rebalance that waits for a dead member takes a session's length. */
+  private static final long LAST_COMMIT_MILLIS = 10_000;
 
   private final TopicSettings settings;
   private final Consumer<String> notes;
@@ -56,6 +60,9 @@ public final class KafkaFeed implements AutoCloseable {
   private List<String> toldProblems = List.of();
   private volatile boolean stopped;
   private int toldPartitions;
+  private volatile long toldAt;
+  private long awaited;
+  private volatile long awaitedSince;
 
   /** Hears of every record. Their tags count them from 1. */
   public interface Listener extends VerdictListener {
@@ -126,25 +133,16 @@ public final class KafkaFeed implements AutoCloseable {
     return member.status().skipped();
   }
 
-  /** Reads until {@link #stop}. Then it leaves the group, waits for verdicts, and commits. */
+  /**
+   * Reads until {@link #stop}. Then it hands its partitions over, waits for verdicts, and commits.
+   */
   public void run() throws IOException, InterruptedException {
     try {
-      long toldAt = 0;
-      while (!stopped) {
-        if (!watch.found() || !member.step()) {
-          Thread.sleep(IDLE_MILLIS);
-        }
-        if (elapsedMillis() - toldAt >= IDLE_MILLIS) {
-          toldAt = elapsedMillis();
-          tellChanges();
-        }
-      }
-      member.leave();
+      stepWhile(() -> !stopped, Long.MAX_VALUE);
+      finish();
     } catch (KafkaException e) {
       throw new IOException("can't read the topic: " + KafkaErrors.describe(e), e);
     }
-    awaitVerdicts();
-    member.commitLast();
   }
 
   /** Any thread may call this. */
@@ -152,12 +150,28 @@ public final class KafkaFeed implements AutoCloseable {
     stopped = true;
   }
 
-  private void awaitVerdicts() throws InterruptedException {
+  private void finish() throws InterruptedException {
+    member.retire();
     CompletableFuture<Void> finished = feed.finish();
-    long deadline = elapsedMillis() + 2 * feed.parameters().epochMillis() + CLOSE_MILLIS;
-    while (!finished.isDone() && inTouch() && elapsedMillis() < deadline) {
-      Thread.sleep(IDLE_MILLIS);
+    stepWhile(() -> !finished.isDone() && inTouch(), overdueMillis());
+    stepWhile(member::owesCommit, LAST_COMMIT_MILLIS);
+  }
+
+  private void stepWhile(BooleanSupplier going, long mostMillis) throws InterruptedException {
+    long start = elapsedMillis();
+    while (going.getAsBoolean() && elapsedMillis() - start < mostMillis) {
+      if (!watch.found() || !member.step()) {
+        Thread.sleep(IDLE_MILLIS);
+      }
+      if (elapsedMillis() - toldAt >= IDLE_MILLIS) {
+        toldAt = elapsedMillis();
+        tellChanges();
+      }
     }
+  }
+
+  private long overdueMillis() {
+    return 2 * feed.parameters().epochMillis() + VERDICT_MILLIS;
   }
 
   private boolean inTouch() {
@@ -169,6 +183,8 @@ public final class KafkaFeed implements AutoCloseable {
     watch.problem().ifPresent(problems::add);
     if (!inTouch()) {
       problems.add("the proxies don't answer, so nothing is read; see 'throng status'");
+    } else if (toldAt - awaitedSince > overdueMillis()) {
+      problems.add("reports get no verdicts; see 'throng status'");
     } else if (problems.isEmpty() && member.status().lagMillis() > MAX_LAG_MILLIS) {
       problems.add(
           "this member is over "
@@ -179,6 +195,10 @@ public final class KafkaFeed implements AutoCloseable {
   }
 
   private void tellChanges() {
+    if (awaited == 0 || awaited != checkpoints.awaited()) {
+      awaited = checkpoints.awaited();
+      awaitedSince = toldAt;
+    }
     List<String> problems = elapsedMillis() < START_MILLIS ? List.of() : problems();
     problems.stream().filter(problem -> !toldProblems.contains(problem)).forEach(notes);
     if (problems.isEmpty() && !toldProblems.isEmpty()) {

@@ -160,14 +160,17 @@ class GroupMemberTest {
   }
 
   @Test
-  void aPartitionThatWasHandedOverIsNoLongerCommittedOrDeclared() {
+  void aPartitionThatWasHandedOverIsCommittedOnceWhenItsVerdictsCome() {
     run(1000);
     topic.rebalance(BOTH.subList(0, 1));
     answer(row -> true);
     run(1000);
 
-    assertThat(committed).isEqualTo(Map.of(0, 100L));
+    assertThat(committed).isEqualTo(Map.of(0, 100L, 1, 100L));
     assertThat(held).containsOnly(0);
+    committed.clear();
+    run(10_000);
+    assertThat(committed).isEqualTo(Map.of(0, 100L));
   }
 
   @Test

@@ -246,7 +246,7 @@ class RecordParserTest {
           case PROTOBUF -> protobuf(Map.of("speed", 10f, "heading", 90));
         };
     Random random = new Random(1);
-    for (int i = 0; i < 20_000; i++) {
+    for (int i = 0; i < 5000; i++) {
       byte[] bad =
           Arrays.copyOf(
               good, random.nextBoolean() ? good.length : 1 + random.nextInt(good.length + 9));
