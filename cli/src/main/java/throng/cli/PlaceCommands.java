@@ -107,7 +107,7 @@ final class PlaceCommands {
     output.print(json, table.toString());
   }
 
-  private static Optional<String> start(long slot) {
+  static Optional<String> start(long slot) {
     return slot == Place.ALWAYS || slot == Place.FOREVER
         ? Optional.empty()
         : Optional.of(Instant.ofEpochMilli(slot * Epochs.SLOT_MILLIS).toString());

@@ -13,20 +13,23 @@ import throng.cluster.admin.ParameterAdmin;
 import throng.model.Bounds;
 import throng.model.Durations;
 import throng.model.RuleChange;
+import throng.proxy.intake.JsonOptOuts;
 
 /** {@code throng set}. */
 @Command(
     name = "set",
     description =
         "Change carry or retention, raise k, or widen bbox, from the next hour of the cluster's"
-            + " time. Stored epochs keep their own rules. A time-zone is in force at once.",
+            + " time. Stored epochs keep their own rules. A time-zone or json-opt-out is in force at once.",
     footer = "%nUntil that hour begins, setting a name again replaces its new value.")
 final class SetCommand extends ClusterCommand {
+  private static final String NONE = "none";
+
   @Parameters(
       paramLabel = "NAME=VALUE",
       arity = "1..*",
       description =
-          "Such as carry=45s, retention=30d, k=30, bbox=9,44,11,46 or time-zone=Europe/Rome.")
+          "Such as carry=45s, retention=30d, k=30, bbox=9,44,11,46, time-zone=Europe/Rome or json-opt-out=/etc/throng/opt-outs.txt.")
   private List<String> assignments = List.of();
 
   @Override
@@ -35,12 +38,15 @@ final class SetCommand extends ClusterCommand {
         assignments.stream().map(each -> Assignment.parse(each, "k=30")).toList();
     Optional<Function<RuleChange, RuleChange>> edit =
         all.stream()
-            .filter(each -> !isTimeZone(each))
+            .filter(each -> !isTimeZone(each) && !isOptOut(each))
             .map(SetCommand::edit)
             .reduce(Function::andThen);
     Optional<ZoneId> zone =
         Streams.findLast(all.stream().filter(SetCommand::isTimeZone))
             .map(last -> Values.timeZone(last.value()));
+    Optional<String> optOut =
+        Streams.findLast(all.stream().filter(SetCommand::isOptOut)).map(Assignment::value);
+    optOut.ifPresent(path -> JsonOptOuts.checkPath(path.equals(NONE) ? "" : path));
     try (AdminClient admin = AdminClient.open(dir())) {
       ParameterAdmin parameters = new ParameterAdmin(admin);
       if (edit.isPresent()) {
@@ -57,7 +63,15 @@ final class SetCommand extends ClusterCommand {
         parameters.setTimeZone(zone.get());
         System.out.println("From now: time-zone=" + zone.get());
       }
+      if (optOut.isPresent()) {
+        parameters.setJsonOptOut(optOut.get().equals(NONE) ? "" : optOut.get());
+        System.out.println("From now: json-opt-out=" + optOut.get());
+      }
     }
+  }
+
+  private static boolean isOptOut(Assignment assignment) {
+    return assignment.name().equals("json-opt-out");
   }
 
   private static boolean isTimeZone(Assignment assignment) {
@@ -100,7 +114,9 @@ final class SetCommand extends ClusterCommand {
       }
       default ->
           throw new IllegalArgumentException(
-              "'" + name + "' can't be set: only carry, retention, k, bbox and time-zone can");
+              "'"
+                  + name
+                  + "' can't be set: only carry, retention, k, bbox, time-zone and json-opt-out can");
     };
   }
 }

@@ -50,6 +50,7 @@ import throng.model.Durations;
       SetCommand.class,
       SourceCommands.class,
       PlaceCommands.class,
+      ExclusionCommands.class,
       KeyCommands.class,
       AuditCommand.class,
       NodeCommands.class,

@@ -1,5 +1,6 @@
 package throng.client;
 
+import com.google.common.collect.Range;
 import com.google.i18n.phonenumbers.NumberParseException;
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberType;
@@ -7,6 +8,8 @@ import com.google.i18n.phonenumbers.PhoneNumberUtil.ValidationResult;
 import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a number one form, however it is dialled. A plus and leading zeros are often lost. */
 final class CountryCodes {
@@ -19,10 +22,56 @@ final class CountryCodes {
   private static final PhoneNumberUtil NUMBERS = PhoneNumberUtil.getInstance();
   private static final Set<Integer> CODES = NUMBERS.getSupportedCallingCodes();
 
+  /**
+   * Numbering plans go by leading digits, so numbers that differ only in so many last ones are a
+   * block.
+   */
+  private static final int TAIL_DIGITS = 4;
+
+  /** In a shorter number the last digits may matter, and a longer one is no phone's. */
+  private static final Range<Integer> IN_BLOCKS = Range.closed(9, 20);
+
+  private static final Range<Integer> IN_BLOCKS_WITH_CODE = Range.closed(11, MAX_DIGITS);
+
+  /**
+   * The library takes microseconds for a number, so blocks are remembered. Threads may overwrite
+   * each other's.
+   */
+  private static final AtomicReferenceArray<@Nullable Block> BLOCKS =
+      new AtomicReferenceArray<>(1 << 19);
+
+  /** What the leading digits of a block's numbers become; null if its first and last disagree. */
+  private record Block(long head, String country, @Nullable String name) {
+    static Block of(long head, String country) {
+      String first = byLibrary(head + "0".repeat(TAIL_DIGITS), country);
+      String last = byLibrary(head + "9".repeat(TAIL_DIGITS), country);
+      String name = first.substring(0, Math.max(0, first.length() - TAIL_DIGITS));
+      return new Block(
+          head,
+          country,
+          last.equals(name + "9".repeat(TAIL_DIGITS)) && !name.isEmpty() ? name : null);
+    }
+  }
+
   private CountryCodes() {}
 
   /** Takes digits with no leading zeros, and returns the same. The country may be empty. */
   static String without(String digits, String country) {
+    if (!(country.isEmpty() ? IN_BLOCKS_WITH_CODE : IN_BLOCKS).contains(digits.length())) {
+      return byLibrary(digits, country);
+    }
+    int split = digits.length() - TAIL_DIGITS;
+    long head = Long.parseLong(digits, 0, split, 10);
+    int slot = (int) (head % (BLOCKS.length() - 1));
+    Block block = BLOCKS.get(slot);
+    if (block == null || block.head != head || !block.country.equals(country)) {
+      block = Block.of(head, country);
+      BLOCKS.set(slot, block);
+    }
+    return block.name == null ? byLibrary(digits, country) : block.name + digits.substring(split);
+  }
+
+  static String byLibrary(String digits, String country) {
     return country.isEmpty() ? withoutAnyCode(digits) : asDialledIn(country, digits);
   }
 

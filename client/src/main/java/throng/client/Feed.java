@@ -1,16 +1,13 @@
 package throng.client;
 
 import com.google.common.base.Preconditions;
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import throng.client.FeedSession.Run;
 import throng.client.wire.Origin;
@@ -39,17 +36,14 @@ public final class Feed implements AutoCloseable {
   /** The {@link #phone} of a text that names none. A report with it is invalid. */
   public static final long NO_PHONE = Long.MIN_VALUE + 1;
 
-  /** By default, a position may be off by this many sides of the minimum area. */
-  private static final int MAX_ERROR_CELLS = 2;
-
   private final Parameters parameters;
   private final Epochs epochs;
   private final Loop loop;
-  private final HashFunction phoneHash;
+  private final PhoneHash phoneHash;
   private final GuardedListener listener;
   private final FeedSession session;
+  private final ReportFilter filter;
   private @Nullable ClientEndpoint endpoint;
-  private volatile double maxError;
 
   /**
    * A feed on a loop and network that the caller runs. On that loop, use {@link #offer} and {@link
@@ -84,11 +78,10 @@ public final class Feed implements AutoCloseable {
     this.loop = loop;
     parameters = settings.parameters();
     epochs = parameters.epochs();
-    maxError = (double) MAX_ERROR_CELLS * parameters.minCell();
-    ByteBuffer key = ByteBuffer.wrap(phoneKey);
-    phoneHash = Hashing.sipHash24(key.getLong(), key.getLong());
+    phoneHash = new PhoneHash(phoneKey, parameters.country());
     listener = new GuardedListener(verdicts);
     session = new FeedSession(run, settings, loop, network, listener);
+    filter = new ReportFilter(parameters, loop, listener, session);
   }
 
   /**
@@ -178,18 +171,40 @@ public final class Feed implements AutoCloseable {
 
   /** Whether it will be in an epoch, by which the area may have been widened. */
   public boolean serves(double lat, double lon, long epoch) {
-    return PositionUse.holds(session.proxies.boundsAt(epoch), lat, lon);
+    return filter.serves(lat, lon, epoch);
   }
 
   /** Sets the worst accuracy to take, in metres. It starts as twice the minimum area's side. */
   public void setMaxError(double metres) {
     Preconditions.checkArgument(metres > 0, "the maximum error must be more than 0 metres");
-    maxError = metres;
+    filter.maxError = metres;
+  }
+
+  /**
+   * Never sends the phones that a file names, one a line; their verdict is {@code excluded}. Call
+   * it before the first report. The file is read again when it changes, as {@link OptOutList} says.
+   * While it can't be, sending throws an {@link java.io.UncheckedIOException}.
+   *
+   * @param notes hears of each reading, on any thread
+   */
+  public void optOut(Path file, Consumer<String> notes) throws IOException {
+    OptOutList list = new OptOutList(file, phoneHash, notes);
+    list.watchUntil(session.finished());
+    optOut(list::contains);
+  }
+
+  /** Never sends a {@link #phone} that passes a test, beside those that have opted out already. */
+  public synchronized void optOut(LongPredicate phones) {
+    filter.optedOut = filter.optedOut.or(phones);
+  }
+
+  public boolean hasOptedOut(long phone) {
+    return filter.optedOut.test(phone);
   }
 
   /** What becomes of the position of a report of an epoch. */
   public PositionUse useOf(double lat, double lon, double accuracy, long epoch) {
-    return PositionUse.of(session.proxies.boundsAt(epoch), maxError, lat, lon, accuracy);
+    return filter.useOf(lat, lon, accuracy, epoch);
   }
 
   /**
@@ -197,11 +212,7 @@ public final class Feed implements AutoCloseable {
    * PhoneNames#problem} finds one.
    */
   public long phone(String name) {
-    return PhoneNames.problem(name).isPresent()
-        ? NO_PHONE
-        : phoneHash
-            .hashString(PhoneNames.canonical(name, parameters.country()), StandardCharsets.UTF_8)
-            .asLong();
+    return PhoneNames.problem(name).isPresent() ? NO_PHONE : phoneHash.of(name);
   }
 
   /**
@@ -230,7 +241,7 @@ public final class Feed implements AutoCloseable {
       double heading,
       double accuracy) {
     awaitRoom();
-    add(tag, phone, timeMillis, lat, lon, speed, heading, accuracy);
+    filter.add(tag, phone, timeMillis, lat, lon, speed, heading, accuracy);
   }
 
   /**
@@ -262,32 +273,26 @@ public final class Feed implements AutoCloseable {
    * in whose total it counts. Its verdict is {@code inaccurate}.
    */
   public void sendWithoutPosition(long tag, long phone, long timeMillis) {
-    sendWithoutPosition(tag, phone, timeMillis, Rows.NOT_EVEN_ROUGHLY);
+    sendWithoutPosition(tag, phone, timeMillis, Rows.NOT_EVEN_ROUGHLY, 0);
   }
 
-  /** As the form above, with a {@link Rows#rough} position, which tells whose counts lack it. */
-  public void sendWithoutPosition(long tag, long phone, long timeMillis, int rough) {
+  /**
+   * As the form above, with a poor fix's {@link Rows#rough} position and its {@link
+   * Rows#remainder}.
+   */
+  public void sendWithoutPosition(long tag, long phone, long timeMillis, int rough, int remainder) {
     awaitRoom();
-    listener.check();
-    long epoch = epochs.at(timeMillis);
-    if (phone == NO_PHONE || !Epochs.isTime(epoch)) {
-      noteInvalid();
-      refuse(tag, epoch, Verdict.INVALID);
-    } else {
-      addWithoutPosition(tag, phone, timeMillis, rough);
-    }
+    filter.addRough(tag, phone, timeMillis, rough, remainder);
   }
 
   /** Declares a report that the caller received but could not read, and so can't send. */
   public void noteInvalid() {
-    session.accumulator.addUnusable(Rows.NO_POSITION, Rows.NOT_EVEN_ROUGHLY);
+    filter.noteInvalid();
   }
 
   /** As the form above, for a report whose position is known. One outside the area is no loss. */
   public void noteInvalid(double lat, double lon) {
-    if (serves(lat, lon)) {
-      session.accumulator.addUnusable(Rows.units(lat), Rows.units(lon));
-    }
+    filter.noteInvalid(lat, lon);
   }
 
   /** Declares reports that the caller passed over, such as a backlog that is too old to count. */
@@ -314,7 +319,7 @@ public final class Feed implements AutoCloseable {
 
   /** As the form above, for a caller that already has the report's {@link #phone}. */
   public void offer(long tag, long phone, Report report) {
-    add(
+    filter.add(
         tag,
         phone,
         report.timeMillis(),
@@ -376,74 +381,5 @@ public final class Feed implements AutoCloseable {
       Thread.currentThread().interrupt();
       throw new CancellationException("interrupted while waiting to send");
     }
-  }
-
-  private void add(
-      long tag,
-      long phone,
-      long timeMillis,
-      double lat,
-      double lon,
-      double speed,
-      double heading,
-      double accuracy) {
-    listener.check();
-    long epoch = epochs.at(timeMillis);
-    if (!(Math.abs(lat) <= 90 && Math.abs(lon) <= 180)) {
-      noteInvalid();
-      refuse(tag, epoch, Verdict.INVALID);
-      return;
-    }
-    boolean valid = phone != NO_PHONE && Epochs.isTime(epoch);
-    PositionUse use = useOf(lat, lon, accuracy, epoch);
-    if (!valid || use == PositionUse.NONE) {
-      if (PositionUse.noFix(lat, lon, accuracy)) {
-        noteInvalid();
-      } else {
-        noteInvalid(lat, lon);
-      }
-      refuse(tag, epoch, valid ? Verdict.INACCURATE : Verdict.INVALID);
-      return;
-    }
-    if (use == PositionUse.WITHHELD) {
-      addWithoutPosition(tag, phone, timeMillis, Rows.rough(lat, lon));
-      return;
-    }
-    boolean inside = serves(lat, lon, epoch);
-    boolean moving = Report.knownMotion(speed, heading);
-    Verdict refusal =
-        session.accumulator.add(
-            tag,
-            phone,
-            timeMillis,
-            Rows.units(lat),
-            Rows.units(lon),
-            moving ? (int) (speed * 100 + 0.5) : 0,
-            moving
-                ? Math.floorMod(Math.round(heading * 100), 36_000)
-                : Report.headingOfStill(speed),
-            session.future(epoch),
-            inside);
-    if (refusal != null) {
-      // A report that could not have counted at any time is no loss, and its verdict says so.
-      refuse(
-          tag,
-          session.accumulator.epochOf(refusal, epoch, timeMillis),
-          inside ? refusal : Verdict.OUTSIDE);
-    }
-  }
-
-  private void addWithoutPosition(long tag, long phone, long timeMillis, int rough) {
-    long epoch = epochs.at(timeMillis);
-    Verdict refusal =
-        session.accumulator.add(
-            tag, phone, timeMillis, Rows.NO_POSITION, rough, 0, 0, session.future(epoch), true);
-    if (refusal != null) {
-      refuse(tag, session.accumulator.epochOf(refusal, epoch, timeMillis), Verdict.INACCURATE);
-    }
-  }
-
-  private void refuse(long tag, long epoch, Verdict verdict) {
-    listener.refuse(tag, epoch, verdict, loop.wallMillis());
   }
 }

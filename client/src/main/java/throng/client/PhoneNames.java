@@ -43,6 +43,11 @@ public final class PhoneNames {
 
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
   private static final CharMatcher DIALLED = DIGIT.or(CharMatcher.anyOf(" -.()")).precomputed();
+  private static final CharMatcher INVISIBLE =
+      CharMatcher.forPredicate(c -> Character.getType(c) == Character.FORMAT);
+  private static final CharMatcher DASH =
+      CharMatcher.forPredicate(c -> Character.getType(c) == Character.DASH_PUNCTUATION);
+  private static final String LINK = "tel:";
   private static final CharMatcher LETTER = CharMatcher.forPredicate(Character::isLetter);
   private static final CharMatcher HEX = DIGIT.or(CharMatcher.inRange('a', 'f')).precomputed();
   private static final CharMatcher HEX_OR_PUNCTUATION =
@@ -121,7 +126,7 @@ public final class PhoneNames {
 
   /** The one spelling of a name, which is the one that is hashed. The country may be empty. */
   static String canonical(String text, String country) {
-    String name = PADDING.trimFrom(text);
+    String name = asTyped(PADDING.trimFrom(text));
     if (hasPointOrComma(name)) {
       Matcher number = FORMATTED.matcher(name);
       if (number.matches()) {
@@ -142,6 +147,20 @@ public final class PhoneNames {
       return name.isEmpty() ? "0" : CountryCodes.without(name, country);
     }
     return Accents.compose(name);
+  }
+
+  /** A number that was pasted from an address book or a link, as it would be typed. */
+  private static String asTyped(String name) {
+    boolean link = name.regionMatches(true, 0, LINK, 0, LINK.length());
+    if (!link && CharMatcher.ascii().matchesAllOf(name)) {
+      return name;
+    }
+    String number = INVISIBLE.removeFrom(link ? name.substring(LINK.length()) : name);
+    number = DASH.replaceFrom(CharMatcher.whitespace().trimAndCollapseFrom(number, ' '), '-');
+    boolean dialled =
+        DIGIT.matchesAnyOf(number)
+            && DIALLED.matchesAllOf(number.substring(number.startsWith("+") ? 1 : 0));
+    return dialled ? number : name;
   }
 
   private static boolean isPunctuatedNumber(String name, String country) {

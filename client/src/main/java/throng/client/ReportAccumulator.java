@@ -142,6 +142,13 @@ final class ReportAccumulator {
     parts.current().refused(arrival(PartAccounts.NEVER), PartAccounts.NEVER, latitude, longitude);
   }
 
+  /** Enters a row that is no loss. In a replay, a time far ahead must not open an account. */
+  synchronized void addLeftOut(long timeMillis) {
+    if (!feedClock || epochs.at(timeMillis) <= firstOpen() + 1) {
+      parts.current().leftOut(arrival(timeMillis), timeMillis);
+    }
+  }
+
   synchronized void addSkipped(long rows) {
     parts.current().skipped(arrival(PartAccounts.NEVER), rows);
   }

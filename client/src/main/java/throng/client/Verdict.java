@@ -25,7 +25,9 @@ public enum Verdict {
   /** Refused: a fault kept it out of every epoch that it could count in. */
   UNAVAILABLE,
   /** Refused: it has no fix, or its accuracy is worse than {@link Feed#setMaxError} allows. */
-  INACCURATE;
+  INACCURATE,
+  /** Refused: its phone has opted out, or it is from excluded ground. */
+  EXCLUDED;
 
   private final String word = name().toLowerCase(Locale.ROOT);
 
@@ -36,8 +38,8 @@ public enum Verdict {
   }
 
   /**
-   * Whether the report was turned down. A sparse or inaccurate one may still count in the service
-   * area's total.
+   * Whether the report was turned down. One that is sparse, inaccurate or from excluded ground may
+   * still count in the service area's total.
    */
   public boolean refused() {
     return compareTo(UNKNOWN) > 0;

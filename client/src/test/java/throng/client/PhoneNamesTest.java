@@ -8,6 +8,8 @@ import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberType;
 import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,6 +147,28 @@ class PhoneNamesTest {
                   .distinct())
           .as(country)
           .hasSize(1);
+    }
+  }
+
+  @Test
+  void aNumberGetsTheSameNameByItsBlockAsByItself() {
+    PhoneNumberUtil numbers = PhoneNumberUtil.getInstance();
+    Random random = new Random(1);
+    for (String country : new TreeSet<>(numbers.getSupportedRegions())) {
+      for (PhoneNumberType type : List.of(PhoneNumberType.MOBILE, PhoneNumberType.FIXED_LINE)) {
+        PhoneNumber number = numbers.getExampleNumberForType(country, type);
+        for (int trial = 0; number != null && trial < 12; trial++) {
+          PhoneNumberFormat form =
+              trial % 2 == 0 ? PhoneNumberFormat.E164 : PhoneNumberFormat.NATIONAL;
+          long example = Long.parseLong(numbers.format(number, form).replaceAll("\\D", ""));
+          String digits = String.valueOf(example + random.nextInt(1 << (2 * trial)));
+          for (String home : List.of(country, "")) {
+            assertThat(CountryCodes.without(digits, home))
+                .as("%s in '%s'", digits, home)
+                .isEqualTo(CountryCodes.byLibrary(digits, home));
+          }
+        }
+      }
     }
   }
 

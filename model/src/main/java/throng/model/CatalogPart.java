@@ -39,8 +39,12 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
   public static final CatalogPart<List<OperatorChange>> AUDIT =
       new CatalogPart<>("audit", new TypeReference<>() {}, List.of());
 
+  /** The file on each proxy that lists the phones whose JSON reports are refused; or empty. */
+  public static final CatalogPart<String> JSON_OPT_OUT =
+      new CatalogPart<>("jsonOptOut", new TypeReference<>() {}, "");
+
   private static final List<CatalogPart<?>> ALL =
-      List.of(AUDIT, CLUSTER_VERSION, SOURCES, SUPERSEDED, TIME_ZONE, EXCLUSIONS);
+      List.of(AUDIT, CLUSTER_VERSION, SOURCES, SUPERSEDED, TIME_ZONE, EXCLUSIONS, JSON_OPT_OUT);
 
   /** A part that is unknown may revoke or forbid something, so it is never skipped. */
   static CatalogPart<?> named(String name) {

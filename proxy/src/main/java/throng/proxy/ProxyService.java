@@ -103,6 +103,7 @@ public final class ProxyService implements Service {
   /** Only beside the real ledger. */
   private Optional<DiskProbe> disk = Optional.empty();
 
+  private Optional<JsonIntake> json = Optional.empty();
   private @Nullable Catalog adopted;
 
   /**
@@ -132,8 +133,17 @@ public final class ProxyService implements Service {
 
   /** The route for JSON feeds, which reaches the proxies as any other feed does. */
   public JsonIntake jsonIntake(NodeContext node, byte[] phoneKey) {
-    return new JsonIntake(
-        node, phoneKey, clock, peers, ledgerClient::catalog, admission, sources::turnedAway);
+    json =
+        Optional.of(
+            new JsonIntake(
+                node,
+                phoneKey,
+                clock,
+                peers,
+                ledgerClient::catalog,
+                admission,
+                sources::turnedAway));
+    return json.get();
   }
 
   ProxyService(
@@ -232,6 +242,7 @@ public final class ProxyService implements Service {
     }
     problems.addAll(reconciler.warnings());
     publisher.problem().ifPresent(problems::add);
+    json.flatMap(JsonIntake::problem).ifPresent(problems::add);
     if (!alone && !peers.unreachable().isEmpty()) {
       problems.add("can't reach " + String.join(", ", peers.unreachable()));
     }

@@ -1,6 +1,7 @@
 package throng.cli.feed;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import throng.cli.OutputOption;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.input.ReportField;
@@ -68,6 +70,12 @@ final class FeedOptions {
       description = "Which of the source's N parts this run sends, from 0.")
   private @Nullable String part;
 
+  @Option(
+      names = "--opt-out",
+      paramLabel = "FILE",
+      description = "Phones that are never sent, one a line. It is read again when it changes.")
+  private List<Path> optOuts = new ArrayList<>();
+
   FeedSource source() {
     FeedSource whole = source == null ? FeedSource.DEFAULT : FeedSource.named(source);
     return part == null ? whole : whole.part(part);
@@ -77,6 +85,9 @@ final class FeedOptions {
   void apply(Feed feed) throws IOException {
     if (maxError != null) {
       feed.setMaxError(maxError);
+    }
+    for (Path list : optOuts) {
+      feed.optOut(list, OutputOption::note);
     }
   }
 

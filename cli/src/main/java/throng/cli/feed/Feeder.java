@@ -263,14 +263,18 @@ final class Feeder {
         return;
       }
       unsent.read(epoch);
-      if (use == PositionUse.NONE) {
+      if (feed.hasOptedOut(phone)) {
+        // With no position it moves no time, and the feed still hears that its source is alive.
+        next.accept(new Row(number, phone, time, false, Double.NaN, Rows.NOT_EVEN_ROUGHLY, 0, 0));
+      } else if (use == PositionUse.NONE) {
         if (PositionUse.noFix(report.lat(), report.lon(), report.accuracy())) {
           unsent.add();
         }
         refuse(number, epoch, Verdict.INACCURATE);
       } else if (use == PositionUse.WITHHELD) {
         int rough = Rows.rough(report.lat(), report.lon());
-        next.accept(new Row(number, phone, time, false, Double.NaN, rough, 0, 0));
+        int remainder = Rows.remainder(report.lat(), report.lon());
+        next.accept(new Row(number, phone, time, false, Double.NaN, rough, remainder, 0));
       } else {
         boolean placed = feed.serves(report.lat(), report.lon(), epoch);
         Row row =
@@ -375,15 +379,16 @@ final class Feeder {
             Double.NaN);
       } else {
         feed.sendWithoutPosition(
-            row.number(), row.phone(), row.timeMillis(), (int) row.longitude());
+            row.number(), row.phone(), row.timeMillis(), (int) row.longitude(), (int) row.speed());
       }
       offered = null;
     }
 
     @Override
-    public void refuse(Row row, Verdict verdict) {
+    public void refuse(Row row, Verdict reason) {
+      Verdict verdict = feed.hasOptedOut(row.phone()) ? Verdict.EXCLUDED : reason;
       losses.noteRefused(row, verdict);
-      if (row.placed()) {
+      if (row.placed() && verdict != Verdict.EXCLUDED) {
         feed.noteInvalid(row.latitude(), row.longitude());
       }
       if (verdict == Verdict.FUTURE || verdict == Verdict.SPARSE) {

@@ -106,7 +106,7 @@ final class Losses {
           "no row has a usable position: each has an accuracy that is negative or over the limit,"
               + " or is at 0,0. If the accuracy is unknown, leave it empty");
     }
-    if (2 * inaccurate > rows - totals.sum(Verdict.INVALID, Verdict.OUTSIDE)) {
+    if (2 * inaccurate > rows - totals.sum(Verdict.INVALID, Verdict.OUTSIDE, Verdict.EXCLUDED)) {
       throw new IOException(
           ("most rows could not be counted: %s of %s have no fix, or too"
                   + " coarse a one. Raise --max-error to take coarse fixes")
@@ -139,7 +139,8 @@ final class Losses {
           "lateness cost %s of %s rows. If they are from before the recording, give --from"
               .formatted(late, rows));
     }
-    boolean noneTaken = totals.sum(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.SPARSE) == 0;
+    boolean noneTaken =
+        totals.sum(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.SPARSE, Verdict.EXCLUDED) == 0;
     if (futurePhones.size() == crowd || (future > 0 && noneTaken)) {
       throw new IOException(
           "%s of %s rows were too far ahead of the cluster's time".formatted(future, rows));

@@ -9,7 +9,7 @@ import throng.client.wire.Rows;
  * @param phone the keyed id of its phone
  * @param placed whether it has a position in the service area
  * @param latitude NaN if it has no usable fix; {@code longitude} is then a {@link Rows#rough}
- *     position
+ *     position, and {@code speed} its {@link Rows#remainder}
  * @param speed NaN if not given, like {@code heading}
  */
 record Row(

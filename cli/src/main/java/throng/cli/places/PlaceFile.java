@@ -83,7 +83,12 @@ public final class PlaceFile {
   }
 
   private void add(Named named) {
-    Geometry drawn = outline(named);
+    Geometry drawn =
+        outline(
+            named,
+            Optional.ofNullable(options.radius)
+                .or(() -> Optional.of(PlaceOptions.TABLE_RADIUS).filter(any -> input.isTable())),
+            "place");
     boolean grow = options.grow && !isLargeEnough(drawn);
     Geometry shape =
         grow ? Outlines.grown(drawn, parameters.minCell(), this::isLargeEnough) : drawn;
@@ -109,21 +114,19 @@ public final class PlaceFile {
     }
   }
 
-  private Geometry outline(Named place) {
+  static Geometry outline(Named place, Optional<Double> defaultRadius, String command) {
     if (place.shape().getDimension() > 0) {
       return place.shape();
     }
     double radius =
         place
             .radius()
-            .or(() -> Optional.ofNullable(options.radius))
-            .or(() -> Optional.of(PlaceOptions.TABLE_RADIUS).filter(any -> input.isTable()))
+            .or(() -> defaultRadius)
             .orElseThrow(
                 () ->
                     new IllegalArgumentException(
-                        "'"
-                            + place.name()
-                            + "' is a Point, which encloses no area; add it with 'place add --radius'"));
+                        "'%s' is a Point, which encloses no area; add it with '%s add --radius'"
+                            .formatted(place.name(), command)));
     if (!(radius >= 1 && radius <= MAX_RADIUS)) {
       throw new IllegalArgumentException("a radius must be from 1 to 100,000 metres");
     }
@@ -152,7 +155,7 @@ public final class PlaceFile {
     counted.insert(shape.getEnvelopeInternal(), new Boxed(place, shape.getEnvelopeInternal()));
   }
 
-  private static String listed(Path file, List<String> faults) {
+  static String listed(Path file, List<String> faults) {
     List<String> lines = new ArrayList<>();
     faults.stream().limit(MAX_FAULTS_SHOWN).forEach(fault -> lines.add(file + ": " + fault));
     if (faults.size() > MAX_FAULTS_SHOWN) {

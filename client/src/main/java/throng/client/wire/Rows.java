@@ -71,6 +71,17 @@ public final class Rows {
     return units((double) (short) rough / LONGITUDE_STEPS);
   }
 
+  /**
+   * What rounding took from a {@link #rough} position, in 1e-7 degree: the latitude's 16 bits, then
+   * the longitude's. It goes in place of speed and heading, and tells whether the fix is on
+   * excluded ground.
+   */
+  public static int remainder(double lat, double lon) {
+    int rough = rough(lat, lon);
+    return (units(lat) - roughLatitude(rough)) << Short.SIZE
+        | (char) (units(lon) - roughLongitude(rough));
+  }
+
   public byte[] bytes() {
     return bytes;
   }

@@ -55,11 +55,20 @@ public final class ParameterAdmin {
 
   /** It changes no stored epoch's meaning, so it is in force at once. */
   public void setTimeZone(ZoneId zone) throws IOException {
+    setAtOnce(CatalogPart.TIME_ZONE, zone.getId());
+  }
+
+  /** Takes the file's path on every proxy, or an empty one for no list. */
+  public void setJsonOptOut(String path) throws IOException {
+    setAtOnce(CatalogPart.JSON_OPT_OUT, path);
+  }
+
+  private void setAtOnce(CatalogPart<String> part, String value) throws IOException {
     Catalog catalog =
         admin.change(
             current -> {
               CatalogDraft draft = CatalogDraft.after(current.catalog());
-              draft.set(CatalogPart.TIME_ZONE, zone.getId());
+              draft.set(part, value);
               return draft;
             });
     awaitSpread(catalog);

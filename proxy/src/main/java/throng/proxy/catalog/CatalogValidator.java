@@ -19,6 +19,7 @@ import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.util.AffineTransformation;
 import throng.model.Bounds;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.KeyScope;
 import throng.model.Node;
 import throng.model.Parameters;
@@ -27,6 +28,7 @@ import throng.model.Place;
 import throng.model.Placement;
 import throng.model.Role;
 import throng.model.Wgs84;
+import throng.proxy.intake.JsonOptOuts;
 import throng.proxy.places.PlaceShapes;
 
 /**
@@ -105,6 +107,8 @@ public final class CatalogValidator {
     check(parameters, next, Maps.uniqueIndex(current.places(), Place::id).keySet());
     SourceValidator.checkChange(next.rulesAt(parameters, Long.MAX_VALUE).bounds(), current, next);
     checkKeys(next.rulesAt(parameters, Long.MAX_VALUE).bounds(), current, next);
+    ExclusionValidator.checkChange(parameters, current, next, slot);
+    JsonOptOuts.checkPath(next.get(CatalogPart.JSON_OPT_OUT));
     require(next.gaps().containsAll(current.gaps()), "a declared gap can't be taken back");
     List<Place> before = current.places();
     int newest = before.stream().mapToInt(Place::id).max().orElse(0);

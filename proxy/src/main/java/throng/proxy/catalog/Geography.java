@@ -1,9 +1,17 @@
 package throng.proxy.catalog;
 
+import java.util.List;
+import throng.index.area.ExcludedGround;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.Rules;
 import throng.proxy.places.PlaceIndex;
 
-/** An epoch's rules, with the grid and the named places that go with them. Threads may share it. */
-public record Geography(Rules rules, Grid grid, Motions motions, PlaceIndex places) {}
+/** An epoch's rules, with their grid, named places and excluded ground. Threads may share it. */
+public record Geography(
+    Rules rules, Grid grid, Motions motions, PlaceIndex places, ExcludedGround excluded) {
+  /** With no excluded ground. */
+  public Geography(Rules rules, Grid grid, Motions motions, PlaceIndex places) {
+    this(rules, grid, motions, places, new ExcludedGround(grid, List.of()));
+  }
+}

@@ -3,6 +3,10 @@ package throng.proxy.catalog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import throng.index.area.ExcludedGround;
+import throng.model.CatalogPart;
+import throng.model.Exclusion;
+import throng.model.Grid;
 import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.Rules;
@@ -20,7 +24,11 @@ public final class GeographyCache {
   private final LedgerClient ledgerClient;
   private @Nullable Entry newest;
 
-  private record Entry(Rules rules, List<Place> places, CompletableFuture<Geography> geography) {}
+  private record Entry(
+      Rules rules,
+      List<Place> places,
+      List<Exclusion> exclusions,
+      CompletableFuture<Geography> geography) {}
 
   public GeographyCache(NodeContext context, LedgerClient ledgerClient) {
     this.ledgerClient = ledgerClient;
@@ -53,18 +61,25 @@ public final class GeographyCache {
           new CallException(CallException.Code.UNAVAILABLE, "this proxy's catalog is behind"));
     }
     List<Place> places = ledgerClient.catalog().places();
-    if (newest == null || !newest.rules.equals(rules) || !newest.places.equals(places)) {
+    List<Exclusion> exclusions = ledgerClient.catalog().get(CatalogPart.EXCLUSIONS);
+    if (newest == null
+        || !newest.rules.equals(rules)
+        || !newest.places.equals(places)
+        || !newest.exclusions.equals(exclusions)) {
+      Grid grid = parameters.grid(rules);
       newest =
           new Entry(
               rules,
               places,
+              exclusions,
               loop.offload(
                   () ->
                       new Geography(
                           rules,
-                          parameters.grid(rules),
+                          grid,
                           parameters.motions(),
-                          new PlaceIndex(parameters.epochs(), places))));
+                          new PlaceIndex(parameters.epochs(), places),
+                          new ExcludedGround(grid, exclusions))));
     }
     return newest.geography;
   }

@@ -14,11 +14,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
 import throng.client.FeedSource;
+import throng.client.PhoneHash;
 import throng.client.Report;
 import throng.client.Verdict;
 import throng.model.Catalog;
@@ -78,6 +80,7 @@ public final class JsonIntake implements Admission {
 
   private final ClusterClock clock;
   private final RequestNumbers numbers;
+  private final JsonOptOuts optOuts;
 
   /** {@code detail} says what is wrong with a report. */
   private record Answer(@Nullable String epoch, String verdict, String reason, String detail) {}
@@ -102,6 +105,13 @@ public final class JsonIntake implements Admission {
     numbers = new RequestNumbers(context.self().name());
     this.phoneKey = phoneKey.clone();
     epochs = context.settings().parameters().epochs();
+    PhoneHash hash = new PhoneHash(phoneKey, context.settings().parameters().country());
+    optOuts = new JsonOptOuts(context.loop(), hash, catalog);
+  }
+
+  /** What the operator must mend before this proxy takes JSON. */
+  public Optional<String> problem() {
+    return optOuts.problem().map(why -> "takes no JSON, since " + why);
   }
 
   public void addTo(Routes http) {
@@ -179,9 +189,14 @@ public final class JsonIntake implements Admission {
     if (clock.nowMillis() == ClusterClock.NO_TIME) {
       return CompletableFuture.completedFuture(later(request, 503, NO_TIME));
     }
+    Optional<LongPredicate> optedOut = optOuts.phones();
+    if (optedOut.isEmpty()) {
+      return CompletableFuture.completedFuture(
+          later(request, 503, "this proxy can't read its opt-out list; 'throng status' says why"));
+    }
     long details = body.rows().stream().mapToLong(row -> 2L * row.problem().length()).sum();
     return request.memory().resize(bytesForReports(body.rows().size()) + details)
-        ? send(request, body)
+        ? send(request, body, optedOut.get())
         : CompletableFuture.completedFuture(
             later(request, 429, "this proxy has no memory for the verdicts of so many reports"));
   }
@@ -190,7 +205,7 @@ public final class JsonIntake implements Admission {
     return refuse(request, status, detail).withHeader("Retry-After", "1");
   }
 
-  private CompletableFuture<Response> send(Request request, Body body) {
+  private CompletableFuture<Response> send(Request request, Body body, LongPredicate optedOut) {
     List<Row> rows = body.rows();
     FeedSource source = body.declaration().source();
     Long received = body.declaration().received();
@@ -212,6 +227,7 @@ public final class JsonIntake implements Admission {
                     (int) row,
                     distinct.computeIfAbsent(
                         answer(epoch, verdict, answers.get((int) row).detail()), same -> same)));
+    feed.optOut(optedOut);
     // Once the feed knows the time, it refuses a stray one itself, at no cost to any proxy.
     CompletableFuture<Void> waited = feed.connected();
     context.loop().timeout(CONNECT_MILLIS, () -> waited.complete(null));

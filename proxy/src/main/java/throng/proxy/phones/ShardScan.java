@@ -10,6 +10,9 @@ import static throng.proxy.phones.PhoneTable.POSITION;
 import static throng.proxy.phones.PhoneTable.RANK;
 import static throng.proxy.phones.PhoneTable.TIMES;
 import static throng.proxy.phones.PhoneTable.WORDS;
+import static throng.proxy.phones.PositionRule.LEFT;
+import static throng.proxy.phones.PositionRule.NOWHERE;
+import static throng.proxy.phones.PositionRule.poorFix;
 import static throng.proxy.phones.SortedReports.high;
 import static throng.proxy.phones.SortedReports.pack;
 
@@ -26,7 +29,6 @@ import throng.model.Motions;
 import throng.model.VaguePhones;
 import throng.proxy.places.Visits;
 import throng.proxy.wire.PlotCounts;
-import throng.proxy.wire.TileCounts;
 
 /**
  * One pass over a shard's last table and its new reports, both in the order of their phones. For
@@ -34,11 +36,6 @@ import throng.proxy.wire.TileCounts;
  * has run out.
  */
 final class ShardScan {
-  /** The position of a phone that has left. No service area holds it, however it is widened. */
-  private static final long LEFT = pack(Rows.NO_POSITION, 0);
-
-  /** The position of a phone that is in the service area, and not even roughly anywhere. */
-  private static final long NOWHERE = pack(Rows.NO_POSITION, 1);
 
   /** One phone in so many escapes {@link Eviction}. */
   private static final int SAMPLE = 16;
@@ -54,6 +51,7 @@ final class ShardScan {
   private final ScanContext context;
   private final EpochScanner.Input input;
   private final Grid grid;
+  private final PositionRule positions;
   private final Motions motions;
   private final ScanWindow window;
   private final int[] failing;
@@ -87,8 +85,8 @@ final class ShardScan {
     /** The time of its oldest new report, if it has any. */
     int firstTime;
 
-    /** The rough position of its newest report that had no other. */
-    int rough;
+    /** The point of its newest report, if that was a poor fix. */
+    long rough;
 
     int winner;
 
@@ -106,7 +104,7 @@ final class ShardScan {
       expectedSeconds = 0;
       stood = false;
       firstTime = Integer.MAX_VALUE;
-      rough = Rows.NOT_EVEN_ROUGHLY;
+      rough = NOWHERE;
       winner = NO_ROW;
     }
 
@@ -148,6 +146,9 @@ final class ShardScan {
     this.sources = sources;
     this.keys = keys;
     grid = context.geography().grid();
+    positions =
+        new PositionRule(
+            grid, context.geography().excluded().in(context.epochs().slot(context.epoch())));
     motions = context.geography().motions();
     long carryMillis = context.terms().rules().carryMillis();
     window = ScanWindow.of(context.terms(), context.epochs().lengthMillis(), context.past());
@@ -243,7 +244,8 @@ final class ShardScan {
     }
     if (high(reports[at + POSITION]) == Rows.NO_POSITION) {
       outcomes.refuse(row, Verdict.INACCURATE);
-      phone.rough = newest ? (int) reports[at + POSITION] : phone.rough;
+      phone.rough =
+          newest ? poorFix((int) reports[at + POSITION], (int) reports[at + MOTION]) : phone.rough;
     } else if (time <= phone.fixTime) {
       outcomes.refuse(row, Verdict.DUPLICATE);
     } else {
@@ -260,44 +262,41 @@ final class ShardScan {
   private void settle(long rank, Phone phone) {
     long motion = pack(phone.source, phone.velocity);
     if (phone.fixTime >= window.oldest()) {
-      boolean inside = locate(rank, phone);
-      next.add(rank, inside ? phone.position : LEFT, motion, phone.times(phone.fixTime));
+      next.add(rank, locate(rank, phone), motion, phone.times(phone.fixTime));
     } else if (phone.heardTime >= window.oldest() && (phone.stood || phone.reported())) {
       long rough = roughPosition(phone);
-      phone.cell = -1;
-      count(rank, phone, rough).unplaced.addTo(nearestTile(rough), 1);
-      withoutPosition++;
+      if (positions.cellOf(rough) == PositionRule.EXCLUDED) {
+        rough = exclude(rank, phone);
+      } else {
+        phone.cell = -1;
+        count(rank, phone, rough).unplaced.addTo(positions.nearestTile(rough), 1);
+        withoutPosition++;
+      }
       next.add(rank, rough, motion, phone.times(NO_FIX));
     } else {
       runOut(rank, phone);
     }
   }
 
-  /** Counts a phone where its report puts it, and returns whether that is in the service area. */
-  private boolean locate(long rank, Phone phone) {
-    long reported = phone.position;
+  /** Counts a phone where its report puts it, and returns the position that the table keeps. */
+  private long locate(long rank, Phone phone) {
     int velocity = phone.velocity;
-    int fixTime = phone.fixTime;
     int row = phone.winner;
-    long position = reported;
-    long cell = grid.cellAt((int) position, high(position));
+    long position = phone.position;
+    long cell = positions.cellOf(position);
     if (cell < 0) {
+      boolean excluded = cell == PositionRule.EXCLUDED;
       if (row != NO_ROW) {
-        outcomes.refuse(row, Verdict.OUTSIDE);
+        outcomes.refuse(row, excluded ? Verdict.EXCLUDED : Verdict.OUTSIDE);
       }
-      return false;
+      return excluded ? exclude(rank, phone) : LEFT;
     }
     int speed = velocity >>> Short.SIZE;
     int heading = (char) velocity;
     int motion = motions.classify(speed, heading);
-    if (fixTime < window.start() && motion != Motions.STILL) {
-      long moved = DeadReckoning.move(reported, speed, heading, -fixTime);
-      long movedCell = grid.cellAt((int) moved, high(moved));
-      // Only a report takes a phone out of the service area, or the total would show its edge.
-      if (movedCell >= 0) {
-        position = moved;
-        cell = movedCell;
-      }
+    if (phone.fixTime < window.start() && motion != Motions.STILL) {
+      position = positions.move(position, speed, heading, -phone.fixTime);
+      cell = positions.cellOf(position);
     }
     phone.cell = cell;
     phone.still = motion == Motions.STILL;
@@ -310,7 +309,15 @@ final class ShardScan {
       keys.add(CellTally.key(cell, motion));
     }
     visits.see(rank, (int) position, high(position), motion != Motions.STILL, row != NO_ROW);
-    return true;
+    return phone.position;
+  }
+
+  /** Adds a phone to the epoch's total alone. Any count by tile or by kind would show the crowd. */
+  private long exclude(long rank, Phone phone) {
+    phones++;
+    sources.of(phone.source).excluded += window.neverShed(rank) ? 1 : 0;
+    visits.remove(rank);
+    return PositionRule.HIDDEN;
   }
 
   /** Adds a phone to the epoch's total, and to its source's. */
@@ -336,7 +343,7 @@ final class ShardScan {
 
   private void addTo(PlotCounts.Builder counts, Phone phone, long position) {
     if (phone.cell < 0) {
-      counts.addToTile(nearestTile(position));
+      counts.addToTile(positions.nearestTile(position));
     } else {
       counts.add(grid, phone.cell, phone.still, 1);
     }
@@ -344,16 +351,10 @@ final class ShardScan {
 
   /** Where a phone with no standing position last said that it was. */
   private static long roughPosition(Phone phone) {
-    if (phone.rough != Rows.NOT_EVEN_ROUGHLY) {
-      return pack(Rows.roughLatitude(phone.rough), Rows.roughLongitude(phone.rough));
+    if (phone.rough != NOWHERE) {
+      return phone.rough;
     }
     return phone.position == LEFT ? NOWHERE : phone.position;
-  }
-
-  private int nearestTile(long position) {
-    return position == NOWHERE
-        ? TileCounts.NO_TILE
-        : grid.nearestTileTo((int) position, high(position));
   }
 
   /**
@@ -362,7 +363,9 @@ final class ShardScan {
    * meanwhile.
    */
   private void runOut(long rank, Phone phone) {
-    if (phone.position == LEFT || phone.heardTime < window.oldest() - MISSING_MILLIS) {
+    if (phone.position == LEFT
+        || positions.cellOf(phone.position) == PositionRule.EXCLUDED
+        || phone.heardTime < window.oldest() - MISSING_MILLIS) {
       return;
     }
     boolean silent = phone.stood || awaited(phone);
@@ -374,7 +377,7 @@ final class ShardScan {
     counts.gone += evicted ? SAMPLE : 1;
     boolean lapsed = phone.expectedSeconds > 0;
     if (lapsed) {
-      counts.lapsed.addTo(nearestTile(phone.position), 1);
+      counts.lapsed.addTo(positions.nearestTile(phone.position), 1);
     }
     if (silent) {
       counts.ranOut += phone.stood ? 1 : 0;

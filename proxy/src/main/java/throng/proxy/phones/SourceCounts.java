@@ -25,6 +25,7 @@ final class SourceCounts {
     final Int2IntOpenHashMap unplaced = new Int2IntOpenHashMap(0);
     long phones;
     long neverShed;
+    long excluded;
     long reporting;
     long newcomers;
     long lateEpochs;
@@ -57,6 +58,7 @@ final class SourceCounts {
                   counts.runs,
                   counts.phones,
                   counts.neverShed,
+                  counts.excluded,
                   counts.reporting,
                   counts.newcomers,
                   counts.lateEpochs,

@@ -199,10 +199,13 @@ public final class Visits {
 
     private int nextRow;
 
-    /** The rows of the watched phones that are awaited, and the first that may yet be. */
+    /**
+     * The rows of the watched phones that are awaited or removed, and the first that may yet be.
+     */
     private final BitSet awaited = new BitSet();
 
-    private int awaitedRow;
+    private final BitSet removed = new BitSet();
+    private int markedRow;
 
     /** Whether a stay may have begun unseen. */
     private boolean faulty;
@@ -252,12 +255,21 @@ public final class Visits {
 
     /** Takes each phone whose silence may be its source's fault, in the same rising order. */
     public void await(long phone) {
+      mark(phone, awaited);
+    }
+
+    /** Takes each phone that is in no place from this epoch on, in the same rising order. */
+    public void remove(long phone) {
+      mark(phone, removed);
+    }
+
+    private void mark(long phone, BitSet marks) {
       long[] rows = before.watched;
-      while (awaitedRow < rows.length && WatchedPhone.phone(rows, awaitedRow) < phone) {
-        awaitedRow += WatchedPhone.length(rows, awaitedRow);
+      while (markedRow < rows.length && WatchedPhone.phone(rows, markedRow) < phone) {
+        markedRow += WatchedPhone.length(rows, markedRow);
       }
-      if (awaitedRow < rows.length && WatchedPhone.phone(rows, awaitedRow) == phone) {
-        awaited.set(awaitedRow);
+      if (markedRow < rows.length && WatchedPhone.phone(rows, markedRow) == phone) {
+        marks.set(markedRow);
       }
     }
 
@@ -295,7 +307,9 @@ public final class Visits {
     private void missUpTo(long phone) {
       for (; nextPhone < phone; advance()) {
         current.load(before.watched, nextRow);
-        if (current.miss(shed.test(nextPhone), awaited.get(nextRow))) {
+        if (removed.get(nextRow)) {
+          current.leave();
+        } else if (current.miss(shed.test(nextPhone), awaited.get(nextRow))) {
           current.save(watched);
         }
       }

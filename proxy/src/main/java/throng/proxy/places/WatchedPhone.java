@@ -206,6 +206,11 @@ final class WatchedPhone {
     return true;
   }
 
+  /** Ends its stays at once. */
+  void leave() {
+    moveTo(0, Sign.NONE);
+  }
+
   private boolean onTheMove() {
     return (away & TWO_AWAY) == TWO_AWAY;
   }

@@ -169,7 +169,7 @@ final class SourceJudge {
   }
 
   private void judgePhones() {
-    if (!facts.gap() && subject.heldPhones() < subject.limits().minPhones()) {
+    if (!facts.gap() && subject.heldWithExcluded() < subject.limits().minPhones()) {
       findings.hold(whole(SourceRule.MIN_PHONES, Double.NaN));
     }
     long unplaced = count.unplaced().total();

@@ -33,6 +33,12 @@ record Subject(
     return noise.phones(number(), unshedPhones());
   }
 
+  /** The same, with those on excluded ground. */
+  long heldWithExcluded() {
+    double excluded = (double) count.excluded() * Shedding.ALL / Math.max(1, facts.leastAdmitted());
+    return noise.phones(number(), unshedPhones() + excluded);
+  }
+
   /** Where its phones were that have run out, as held back. */
   Layer absent(Patches patches) {
     return patches.hold(Counted.ABSENT, number(), patches.sum(count.absent().byTile()));

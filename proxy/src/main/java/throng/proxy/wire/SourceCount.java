@@ -11,7 +11,8 @@ import java.util.function.ToLongFunction;
  * @param runs by feed, the rows that were scanned
  * @param phones those that the epoch counts
  * @param neverShed those of them that no epoch of the last carry shed
- * @param reporting those of them that have a new report
+ * @param excluded the same of its phones on excluded ground, which are in no other count here
+ * @param reporting the counted ones that have a new report
  * @param newcomers those of the reporting that had no standing report
  * @param lateEpochs the earlier epochs that newcomers would have counted in, had they been on time
  * @param ranOut the phones that the table before counted, and whose reports no longer stand
@@ -33,6 +34,7 @@ public record SourceCount(
     Map<Long, Run> runs,
     long phones,
     long neverShed,
+    long excluded,
     long reporting,
     long newcomers,
     long lateEpochs,
@@ -63,6 +65,7 @@ public record SourceCount(
         runs,
         sum(some, SourceCount::phones),
         sum(some, SourceCount::neverShed),
+        sum(some, SourceCount::excluded),
         sum(some, SourceCount::reporting),
         sum(some, SourceCount::newcomers),
         sum(some, SourceCount::lateEpochs),

@@ -144,6 +144,7 @@ final class PatchObserver {
             0,
             0,
             0,
+            0,
             PlotCounts.NONE,
             PlotCounts.NONE,
             PlotCounts.NONE,

@@ -1,0 +1,61 @@
+package throng.client;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** An immutable set of phones' hashes, at little over 8 bytes each. */
+final class PhoneSet {
+  private static final int MEAN_BUCKET = 16;
+
+  /** In buckets by their high bits, which are evenly spread, and in order within each. */
+  private final long[] phones;
+
+  private final int[] starts;
+
+  /** Takes batches, in which a phone may come more than once. */
+  PhoneSet(List<long[]> batches) {
+    phones = new long[batches.stream().mapToInt(batch -> batch.length).sum()];
+    starts = new int[phones.length / MEAN_BUCKET + 2];
+    for (long[] batch : batches) {
+      for (long phone : batch) {
+        starts[bucket(phone)]++;
+      }
+    }
+    Arrays.parallelPrefix(starts, Integer::sum);
+    for (long[] batch : batches) {
+      for (long phone : batch) {
+        phones[--starts[bucket(phone)]] = phone;
+      }
+    }
+    for (int bucket = 0; bucket + 1 < starts.length; bucket++) {
+      Arrays.sort(phones, starts[bucket], starts[bucket + 1]);
+    }
+  }
+
+  boolean contains(long phone) {
+    int bucket = bucket(phone);
+    return Arrays.binarySearch(phones, starts[bucket], starts[bucket + 1], phone) >= 0;
+  }
+
+  long size() {
+    return distinct().count();
+  }
+
+  /** Each of its phones that another lacks, once. */
+  long[] without(PhoneSet other) {
+    return distinct().mapToLong(i -> phones[i]).filter(phone -> !other.contains(phone)).toArray();
+  }
+
+  PhoneSet with(long[] more) {
+    return more.length == 0 ? this : new PhoneSet(List.of(phones, more));
+  }
+
+  private IntStream distinct() {
+    return IntStream.range(0, phones.length).filter(i -> i == 0 || phones[i] != phones[i - 1]);
+  }
+
+  private int bucket(long phone) {
+    return (int) (((phone >>> Integer.SIZE) * (starts.length - 1)) >>> Integer.SIZE);
+  }
+}

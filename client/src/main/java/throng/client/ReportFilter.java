@@ -1,0 +1,153 @@
+package throng.client;
+
+import static throng.client.Feed.NO_PHONE;
+
+import java.util.function.LongPredicate;
+import throng.client.wire.Rows;
+import throng.model.Epochs;
+import throng.model.Parameters;
+import throng.net.loop.Loop;
+
+/**
+ * Decides what is sent of each report, whichever way it came in, and refuses the others at once.
+ */
+final class ReportFilter {
+  /** By default, a position may be off by this many sides of the minimum area. */
+  private static final int MAX_ERROR_CELLS = 2;
+
+  private final Epochs epochs;
+  private final Loop loop;
+  private final GuardedListener listener;
+  private final FeedSession session;
+  volatile double maxError;
+  volatile LongPredicate optedOut = phone -> false;
+
+  ReportFilter(Parameters parameters, Loop loop, GuardedListener listener, FeedSession session) {
+    this.loop = loop;
+    this.listener = listener;
+    this.session = session;
+    epochs = parameters.epochs();
+    maxError = (double) MAX_ERROR_CELLS * parameters.minCell();
+  }
+
+  boolean serves(double lat, double lon, long epoch) {
+    return PositionUse.holds(session.proxies.boundsAt(epoch), lat, lon);
+  }
+
+  PositionUse useOf(double lat, double lon, double accuracy, long epoch) {
+    return PositionUse.of(session.proxies.boundsAt(epoch), maxError, lat, lon, accuracy);
+  }
+
+  void noteInvalid() {
+    session.accumulator.addUnusable(Rows.NO_POSITION, Rows.NOT_EVEN_ROUGHLY);
+  }
+
+  void noteInvalid(double lat, double lon) {
+    if (serves(lat, lon, Epochs.NONE)) {
+      session.accumulator.addUnusable(Rows.units(lat), Rows.units(lon));
+    }
+  }
+
+  void addRough(long tag, long phone, long timeMillis, int rough, int remainder) {
+    listener.check();
+    long epoch = epochs.at(timeMillis);
+    if (optedOut.test(phone)) {
+      exclude(tag, timeMillis);
+    } else if (phone == NO_PHONE || !Epochs.isTime(epoch)) {
+      noteInvalid();
+      refuse(tag, epoch, Verdict.INVALID);
+    } else {
+      addWithoutPosition(tag, phone, timeMillis, rough, remainder);
+    }
+  }
+
+  /** The proxies learn only that the source is alive. */
+  private void exclude(long tag, long timeMillis) {
+    long epoch = epochs.at(timeMillis);
+    if (Epochs.isTime(epoch) && !session.future(epoch)) {
+      session.accumulator.addLeftOut(timeMillis);
+    }
+    refuse(tag, epoch, Verdict.EXCLUDED);
+  }
+
+  void add(
+      long tag,
+      long phone,
+      long timeMillis,
+      double lat,
+      double lon,
+      double speed,
+      double heading,
+      double accuracy) {
+    listener.check();
+    long epoch = epochs.at(timeMillis);
+    if (optedOut.test(phone)) {
+      exclude(tag, timeMillis);
+      return;
+    }
+    if (!(Math.abs(lat) <= 90 && Math.abs(lon) <= 180)) {
+      noteInvalid();
+      refuse(tag, epoch, Verdict.INVALID);
+      return;
+    }
+    boolean valid = phone != NO_PHONE && Epochs.isTime(epoch);
+    PositionUse use = useOf(lat, lon, accuracy, epoch);
+    if (!valid || use == PositionUse.NONE) {
+      if (PositionUse.noFix(lat, lon, accuracy)) {
+        noteInvalid();
+      } else {
+        noteInvalid(lat, lon);
+      }
+      refuse(tag, epoch, valid ? Verdict.INACCURATE : Verdict.INVALID);
+      return;
+    }
+    if (use == PositionUse.WITHHELD) {
+      addWithoutPosition(tag, phone, timeMillis, Rows.rough(lat, lon), Rows.remainder(lat, lon));
+      return;
+    }
+    boolean inside = serves(lat, lon, epoch);
+    boolean moving = Report.knownMotion(speed, heading);
+    Verdict refusal =
+        session.accumulator.add(
+            tag,
+            phone,
+            timeMillis,
+            Rows.units(lat),
+            Rows.units(lon),
+            moving ? (int) (speed * 100 + 0.5) : 0,
+            moving
+                ? Math.floorMod(Math.round(heading * 100), 36_000)
+                : Report.headingOfStill(speed),
+            session.future(epoch),
+            inside);
+    if (refusal != null) {
+      // A report that could not have counted at any time is no loss, and its verdict says so.
+      refuse(
+          tag,
+          session.accumulator.epochOf(refusal, epoch, timeMillis),
+          inside ? refusal : Verdict.OUTSIDE);
+    }
+  }
+
+  private void addWithoutPosition(long tag, long phone, long timeMillis, int rough, int remainder) {
+    long epoch = epochs.at(timeMillis);
+    Verdict refusal =
+        session.accumulator.add(
+            tag,
+            phone,
+            timeMillis,
+            Rows.NO_POSITION,
+            rough,
+            remainder >>> Short.SIZE,
+            (char) remainder,
+            session.future(epoch),
+            true);
+    if (refusal != null) {
+      refuse(tag, session.accumulator.epochOf(refusal, epoch, timeMillis), Verdict.INACCURATE);
+    }
+  }
+
+  private void refuse(long tag, long epoch, Verdict verdict) {
+    listener.refuse(tag, epoch, verdict, loop.wallMillis());
+  }
+}
