@@ -1,5 +1,5 @@
 #!/bin/sh
-# The partner API from curl: one call to each route.
+# The partner API from curl: one call to each route. For /v1/watch, see crowd_alert.py.
 #
 #   THRONG_URL=http://127.0.0.1:PORT THRONG_KEY=... sh examples/curl.sh 'Quay Station'
 #
@@ -31,6 +31,9 @@ api /v1/count --data "{\"place\": \"$place\"}"
 echo "# The last 5 minutes and the next 15, minute by minute, as CSV"
 api '/v1/count?format=csv' \
   --data "{\"place\": \"$place\", \"from\": \"-5m\", \"to\": \"+15m\", \"step\": \"1m\"}"
+
+echo "# Every place: the last 20 minutes and the next 15, beside what is usual"
+api /v1/counts --data '{"places": "*", "from": "-20m", "to": "+15m", "step": "5m", "usual": true}'
 
 echo "# A heat map of the service area in 5 minutes"
 api /v1/grid --data '{"time": "+5m"}'

@@ -31,6 +31,9 @@ final class AnswerText {
     table.add("people", figure(people) + suffix(", ", people, "method"));
     table.add("peak", figure(peak) + suffix(" at ", peak, "time"));
     table.add("mean", figure(answer.path("mean")));
+    if (answer.has("usual")) {
+      table.add("usual", usual(answer));
+    }
     JsonNode gaps = answer.path("gaps");
     for (int i = 0; i < Math.min(gaps.size(), MAX_GAPS_SHOWN); i++) {
       table.add("no data", span(gaps.get(i)));
@@ -56,25 +59,81 @@ final class AnswerText {
     if (answer.path("clipped").asBoolean()) {
       table.add("clipped", "part of the area is outside the service area");
     }
-    return table + (answer.has("series") ? "\n\n" + series(answer.path("series")) : "");
+    return headline(answer)
+        + "\n\n"
+        + table
+        + (answer.has("series") ? "\n\n" + series(answer.path("series")) : "");
   }
 
-  private static Table series(JsonNode points) {
-    Table table = new Table("TIME", "ESTIMATE", "COUNT", "MIN", "MAX", "PEAK", "");
+  /** The one number to use, and what it is. */
+  static String headline(JsonNode answer) {
+    JsonNode people = answer.path("people");
+    if (!people.path("count").isNumber()) {
+      return "No data";
+    }
+    String what =
+        switch (text(people, "method")) {
+          case "snapshot" -> "people present";
+          case "distinct" -> "different people";
+          case "predicted" -> "people expected";
+          default -> "visits";
+        };
+    JsonNode estimate = people.path("estimate");
+    String lead =
+        estimate.isObject()
+            ? "About %s %s (%s)".formatted(text(estimate, "value"), what, range(estimate))
+            : "No estimate of " + what + ": " + best(people);
+    String remarks = remarks(answer, people);
+    return remarks.isEmpty() ? lead : lead + "; " + remarks;
+  }
+
+  /** A figure's estimate, or else what bounds it. */
+  static String best(JsonNode figure) {
+    if (!figure.path("count").isNumber()) {
+      return "no data";
+    }
+    return estimate(figure.path("estimate"))
+        .orElse(
+            (figure.path("min").asLong() == 0 ? "at most " : min(figure) + " to ")
+                + max(figure)
+                + " counted");
+  }
+
+  /** Nothing unless it was asked for. */
+  static String usual(JsonNode answer) {
+    return answer.has("usual") ? number(answer.get("usual")) : "";
+  }
+
+  static Table series(JsonNode points) {
+    boolean people = points.path(0).has("people");
+    Table table =
+        new Table(
+            "TIME",
+            "ESTIMATE",
+            points.path(0).has("usual") ? "USUAL" : "",
+            people ? "PEOPLE" : "",
+            "COUNT",
+            "MIN",
+            "MAX",
+            "PEAK",
+            "");
     for (JsonNode point : points) {
       table.add(
           text(point, "time"),
           estimate(point.path("estimate")).orElse("-"),
+          usual(point),
+          people ? best(point.path("people")) : "",
           number(point.path("count")),
           min(point),
           max(point),
           number(point.path("peak")),
-          remarks(point));
+          remarks(point, point));
     }
     return table;
   }
 
-  private static String remarks(JsonNode point) {
+  /** The caveats of a point, or of a whole answer and one of its figures. */
+  static String remarks(JsonNode point, JsonNode figure) {
     List<String> remarks = new ArrayList<>();
     if (point.path("predicted").asBoolean()) {
       remarks.add("predicted");
@@ -84,8 +143,11 @@ final class AnswerText {
       BigDecimal percent = share.movePointRight(2).round(new MathContext(2, RoundingMode.DOWN));
       remarks.add("data in " + percent.toPlainString() + "% of its epochs");
     }
-    if (isShort(point, point)) {
+    if (isShort(point, figure)) {
       remarks.add("not complete, coverage " + coverage(point));
+    }
+    if (point.path("clipped").asBoolean()) {
+      remarks.add("partly outside the service area");
     }
     return String.join("; ", remarks);
   }
@@ -120,13 +182,16 @@ final class AnswerText {
         : count;
   }
 
-  private static Optional<String> estimate(JsonNode estimate) {
+  static Optional<String> estimate(JsonNode estimate) {
     if (!estimate.isObject()) {
       return Optional.empty();
     }
-    String upTo = estimate.hasNonNull("high") ? "to " + text(estimate, "high") : "or more";
-    return Optional.of(
-        "%s (%s %s)".formatted(text(estimate, "value"), text(estimate, "low"), upTo));
+    return Optional.of("%s (%s)".formatted(text(estimate, "value"), range(estimate)));
+  }
+
+  private static String range(JsonNode estimate) {
+    return text(estimate, "low")
+        + (estimate.hasNonNull("high") ? " to " + text(estimate, "high") : " or more");
   }
 
   private static String number(JsonNode number) {

@@ -34,7 +34,9 @@ final class Table {
   private String line(List<String> row) {
     StringBuilder line = new StringBuilder();
     for (int column = 0; column < widths.length; column++) {
-      line.append(Strings.padEnd(row.get(column), widths[column] + 2, ' '));
+      if (widths[column] > 0) {
+        line.append(Strings.padEnd(row.get(column), widths[column] + 2, ' '));
+      }
     }
     return line.toString().stripTrailing();
   }

@@ -128,49 +128,51 @@ class PartnerIT {
 
     @Test
     void pythonTellsACrowdFromCalmAndFromWhatIsWithheld() throws Exception {
-      JsonNode last = reference.circle(now - EPOCHS_A_MINUTE, now, "1m").at("/series/0");
-      JsonNode next = reference.circle(now, now + HORIZON, "1m").at("/series/0");
-      JsonNode peak = reference.circle(now, now + HORIZON, "").get("peak");
+      JsonNode present = reference.circle(now - 1, now, "").get("people");
 
       assertThat(alert(key, "10.2004", 200).out())
-          .contains(
-              "counted    %s (%s)".formatted(value(last), range(last)),
-              "predicted  %s (%s)".formatted(value(next), range(next)),
-              "CROWD: about %s people".formatted(value(peak)));
+          .contains(Crowd.epoch(now - 1) + "  CROWD: about %s people".formatted(value(present)));
       assertThat(alert(key, "10.2004", 10_000).out()).contains("CALM");
-      assertThat(alert(key, "9.7", 5).out()).contains("predicted  withheld");
-      assertThat(alert(key, "10.2004", peak.at("/estimate/value").asInt()).out())
-          .contains("UNKNOWN: up to " + Reference.whole(peak.at("/estimate/high")));
-      assertThat(alert(key, "10.379", 1000).out()).contains("UNKNOWN: part of the circle");
+      assertThat(alert(key, "9.7", 5).out()).contains("WITHHELD");
+      assertThat(alert(key, "10.379", 1000).out())
+          .as("partly outside")
+          .contains("UNKNOWN: phones may be missing");
     }
 
     @Test
-    void pythonCallsNothingCalmIfReportsWereLost() throws Exception {
-      String verdict =
-          "from crowd_alert import verdict; print(verdict({'coverage': 0.75, 'clipped': False,"
-              + " 'complete': None,"
-              + " 'withheld_at_most': 0, 'peak': {'count': 30, 'estimate': {'value': 30}}}, 35))";
+    void theCommandReachesBatchesHeatMapsAndWatches() throws Exception {
+      JsonNode people = reference.place(now - 1, now, "").at("/people/estimate");
+      String range = "(%s to %s)".formatted(people.get("low"), people.get("high"));
 
-      assertThat(run(key, "python3", "-B", "-c", verdict).out())
-          .startsWith("UNKNOWN: some reports");
-      String nearlyAll = verdict.replace("0.75", "0.9999").replace("None", "False");
-      assertThat(run(key, "python3", "-B", "-c", nearlyAll).out())
-          .startsWith("UNKNOWN: some reports");
-      assertThat(run(key, "python3", "-B", "-c", verdict.replace("0.75", "None")).out())
-          .startsWith("UNKNOWN: some reports");
-    }
+      assertThat(throng.ok("count", "--dir", DIR, "--place", PLACE).out())
+          .startsWith("About %s people present %s".formatted(people.get("value"), range));
+      assertThat(throng.ok("count", "--dir", DIR, "--places", "*", "--usual").out())
+          .contains("USUAL", PLACE + "  " + people.get("value") + " " + range);
+      assertThat(
+              throng
+                  .ok(
+                      "count",
+                      "--dir",
+                      DIR,
+                      "--grid",
+                      "--cell=25600",
+                      "--from=-1m",
+                      "--to=now",
+                      "--time-zone=Asia/Tokyo")
+                  .out())
+          .startsWith("west,south")
+          .contains("+09:00,");
 
-    @Test
-    void pythonTellsALostMinuteFromOneThatIsWithheld() throws Exception {
-      String line =
-          "from crowd_alert import describe; print(describe({'coverage': 0, 'count': 0, 'min': 0,"
-              + " 'max': 74, 'withheld_at_most': 74, 'estimate': None, 'complete': None}))";
-
-      assertThat(run(key, "python3", "-B", "-c", line).out())
-          .contains("lost")
-          .doesNotContain("withheld", "at most");
-      assertThat(run(key, "python3", "-B", "-c", line.replace("age': 0", "age': 1")).out())
-          .startsWith("withheld, at most 74");
+      Result watched =
+          run(
+              key,
+              "sh",
+              "-c",
+              "\"$0\" count --url \"$THRONG_URL\" --places '*' --after \"$1\" | head -n 2",
+              throng.shipped("bin/throng").toString(),
+              Crowd.epoch(0).toString());
+      assertThat(watched.out())
+          .contains(Crowd.epoch(1) + "  " + PLACE + "  About ", Crowd.epoch(2) + "  ");
     }
 
     @Test
@@ -202,7 +204,13 @@ class PartnerIT {
 
     private Result alert(String key, String longitude, int over) throws Exception {
       return run(
-          key, "python3", "crowd_alert.py", "--lon=" + longitude, "--lat=45.1", "--over=" + over);
+          key,
+          "python3",
+          "crowd_alert.py",
+          "--once",
+          "--lon=" + longitude,
+          "--lat=45.1",
+          "--over=" + over);
     }
 
     /** Runs an example from the release archive. Its errors are in the result's {@code out}. */

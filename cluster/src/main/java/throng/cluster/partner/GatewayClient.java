@@ -15,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import throng.model.Json;
@@ -23,6 +25,10 @@ import throng.model.Json;
 public final class GatewayClient {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** The largest batch takes minutes. */
+  private static final Duration EXPORT_TIMEOUT = Duration.ofMinutes(10);
+
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final int OK = 200;
   private static final int TOO_MANY_REQUESTS = 429;
@@ -41,7 +47,7 @@ public final class GatewayClient {
     private final int status;
     private final String body;
 
-    private Refusal(int status, String detail, String body) {
+    Refusal(int status, String detail, String body) {
       super(detail + " (HTTP " + status + ")");
       this.status = status;
       this.body = body;
@@ -110,6 +116,28 @@ public final class GatewayClient {
     return answer(posting("/v1/grid", question));
   }
 
+  /** Any route's answer as it comes, in {@code json}, {@code csv} or {@code geojson}. */
+  public String export(String path, String format, JsonNode question) throws IOException {
+    HttpRequest request = posting(path + "?format=" + format, question);
+    return body(
+        HttpRequest.newBuilder(request, (name, value) -> true).timeout(EXPORT_TIMEOUT).build(),
+        format.equals("csv") ? "csv" : "json");
+  }
+
+  /** Opens {@code POST /v1/watch}, after an event's id unless that is empty. */
+  public WatchStream watch(JsonNode question, String lastId) throws IOException {
+    HttpRequest request =
+        HttpRequest.newBuilder(posting("/v1/watch", question), (name, value) -> true)
+            .header("Last-Event-ID", lastId)
+            .build();
+    HttpResponse<Stream<String>> response =
+        await(http.sendAsync(request, HttpResponse.BodyHandlers.ofLines()));
+    if (!isAnswer(response, "event-stream")) {
+      throw refusal(response, response.body().collect(Collectors.joining("\n")));
+    }
+    return new WatchStream(this, response.body());
+  }
+
   public CompletableFuture<Reply> post(String path, JsonNode body) {
     return send(posting(path, body))
         .thenApply(response -> new Reply(response.statusCode(), response.body()));
@@ -149,23 +177,41 @@ public final class GatewayClient {
   }
 
   private JsonNode answer(HttpRequest request) throws IOException {
-    HttpResponse<String> response;
+    return Json.MAPPER.readTree(body(request, "json"));
+  }
+
+  private String body(HttpRequest request, String type) throws IOException {
+    HttpResponse<String> response = await(send(request));
+    if (!isAnswer(response, type)) {
+      throw refusal(response, response.body());
+    }
+    return response.body();
+  }
+
+  private static boolean isAnswer(HttpResponse<?> response, String type) {
+    return response.statusCode() == OK && hasType(response, type);
+  }
+
+  private static boolean hasType(HttpResponse<?> response, String type) {
+    return response.headers().firstValue("Content-Type").orElse("").contains(type);
+  }
+
+  private IOException refusal(HttpResponse<?> response, String body) throws IOException {
+    return hasType(response, "json")
+        ? new Refusal(
+            response.statusCode(), Json.MAPPER.readTree(body).path("detail").asText(), body)
+        : new IOException(
+            "%s did not answer as a gateway does (HTTP %d)".formatted(url, response.statusCode()));
+  }
+
+  <T> T await(CompletableFuture<T> call) throws IOException {
     try {
-      response = send(request).get();
+      return call.get();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while asking " + url);
     } catch (ExecutionException e) {
       throw explained(Objects.requireNonNull(e.getCause()));
     }
-    if (!response.headers().firstValue("Content-Type").orElse("").contains("json")) {
-      throw new IOException(
-          "%s did not answer as a gateway does (HTTP %d)".formatted(url, response.statusCode()));
-    }
-    JsonNode json = Json.MAPPER.readTree(response.body());
-    if (response.statusCode() != OK) {
-      throw new Refusal(response.statusCode(), json.path("detail").asText(), response.body());
-    }
-    return json;
   }
 }

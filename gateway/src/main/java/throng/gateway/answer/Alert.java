@@ -54,7 +54,7 @@ public record Alert(
       if (peak.equals(Estimate.UNKNOWN)) {
         return State.UNKNOWN;
       }
-      if (answer.mayBeShort()) {
+      if (answer.mayBeShort() || answer.clipped()) {
         return State.INCOMPLETE;
       }
       return peak.known() ? State.BELOW : State.WITHHELD;

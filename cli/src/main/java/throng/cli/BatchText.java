@@ -1,0 +1,73 @@
+package throng.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Many answers, for a person to read: a line for each. */
+final class BatchText {
+  private BatchText() {}
+
+  /** A batch's answers, and then any series. */
+  static String table(JsonNode batch) {
+    boolean usual = batch.at("/answers/0").has("usual");
+    Table table = new Table("PLACE", "PEOPLE", "PEAK", "MEAN", usual ? "USUAL" : "", "");
+    StringBuilder series = new StringBuilder();
+    for (JsonNode answer : batch.path("answers")) {
+      table.add(
+          label(answer),
+          AnswerText.best(answer.path("people")),
+          AnswerText.best(answer.path("peak")),
+          AnswerText.best(answer.path("mean")),
+          AnswerText.usual(answer),
+          AnswerText.remarks(answer, answer.path("people")));
+      if (answer.has("series")) {
+        series
+            .append("\n\n")
+            .append(new Table(label(answer)))
+            .append('\n')
+            .append(AnswerText.series(answer.path("series")));
+      }
+    }
+    return table + series.toString();
+  }
+
+  /** One event of a watch, with the id of its epoch. */
+  static String lines(String id, JsonNode event) {
+    List<String> lines = new ArrayList<>();
+    for (JsonNode answer : event.has("answers") ? event.get("answers") : List.of(event)) {
+      ZoneOffset offset =
+          OffsetDateTime.parse(answer.path("as_of").asText(answer.path("to").asText())).getOffset();
+      String time =
+          DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(Instant.parse(id).atOffset(offset));
+      String news = answer.has("alert") ? alert(answer.get("alert")) : AnswerText.headline(answer);
+      lines.add(new Table(time, label(answer), news).toString());
+    }
+    return String.join("\n", lines);
+  }
+
+  private static String alert(JsonNode alert) {
+    return "now "
+        + level(alert, "present")
+        + (alert.has("forecast") ? "; forecast " + level(alert, "forecast") : "");
+  }
+
+  private static String level(JsonNode alert, String which) {
+    String state = alert.path(which).path("state").asText();
+    return state
+        + (List.of("above", "below").contains(state) ? " " + alert.get("above") : "")
+        + AnswerText.estimate(alert.path(which).path("estimate"))
+            .map(known -> ": about " + known)
+            .orElse("");
+  }
+
+  private static String label(JsonNode answer) {
+    String id = answer.path("id").asText();
+    String name = answer.path("name").asText(id);
+    return name.equals(id) ? id : name + " (" + id + ")";
+  }
+}
