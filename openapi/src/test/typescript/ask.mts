@@ -10,13 +10,16 @@ const api = new throng.DefaultApi(new throng.Configuration({ basePath, accessTok
 
 async function firstEvent(watchQuestion: throng.WatchQuestion) {
   const { raw } = await api.watchRaw({ watchQuestion });
-  const reader = raw.body!.pipeThrough(new TextDecoderStream()).getReader();
+  if (!raw.body) {
+    throw new Error("the stream has no body");
+  }
+  const reader = raw.body.pipeThrough(new TextDecoderStream()).getReader();
   let text = "";
   while (!text.includes("\n\n")) {
     text += (await reader.read()).value ?? "\n\n";
   }
   await reader.cancel();
-  return throng.AnswersFromJSON(JSON.parse(/^data: (.*)$/m.exec(text)![1]));
+  return throng.AnswersFromJSON(JSON.parse(text.split("\n")[1].slice("data: ".length)));
 }
 
 async function ask(path: string, body: unknown) {
