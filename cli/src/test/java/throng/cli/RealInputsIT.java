@@ -192,6 +192,22 @@ class RealInputsIT {
     assertThat(throng.ok("feed", "--dir", DIR, whole).out()).contains("counted    4000");
   }
 
+  @Test
+  void theArchiveReadsATopicsSchemaAndHasNoBroker() throws Exception {
+    Files.writeString(
+        home.resolve("r.proto"),
+        "syntax = 'proto3'; message R { string phone = 1; int64 time = 2; float lat = 3; float lon = 4; }");
+    Files.writeString(
+        home.resolve("k"),
+        "bootstrap.servers=127.0.0.1:1\ntopic=t\nformat=protobuf\nschema=r.proto");
+
+    Result fed = throng.run("feed", "--dir", DIR, "--kafka", "k");
+
+    assertThat(fed.code()).isEqualTo(2);
+    assertThat(fed.err()).contains("this cluster replays recordings");
+    assertThat(throng.shipped("lib")).isDirectoryNotContaining("glob:**/{kafka_,kafka-server}*");
+  }
+
   private static int present(Instant epoch) throws Exception {
     Result count =
         throng.ok(

@@ -17,7 +17,7 @@ import throng.model.Epochs;
 /** Turns records into a feed's reports, and declares those that are none. */
 final class FeedSink implements Sink {
   private static final int MAX_NOTES_AT_ONCE = 20;
-  private static final double LATER_NOTES_A_SECOND = 0.1;
+  static final double LATER_NOTES_A_SECOND = 0.1;
 
   private final Feed feed;
   private final FeedParts parts;

@@ -5,6 +5,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.RateLimiter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -53,6 +54,7 @@ public final class KafkaFeed implements AutoCloseable {
   private final Checkpoints checkpoints = new Checkpoints();
   private final Map<Verdict, LongAdder> verdicts =
       Maps.immutableEnumMap(Maps.toMap(List.of(Verdict.values()), verdict -> new LongAdder()));
+  private final RateLimiter skipNotes = RateLimiter.create(FeedSink.LATER_NOTES_A_SECOND);
   private final ClientEndpoint endpoint;
   private final Feed feed;
   private final TopicWatch watch;
@@ -60,6 +62,7 @@ public final class KafkaFeed implements AutoCloseable {
   private List<String> toldProblems = List.of();
   private volatile boolean stopped;
   private int toldPartitions;
+  private long toldSkipped;
   private volatile long toldAt;
   private long awaited;
   private volatile long awaitedSince;
@@ -205,6 +208,10 @@ public final class KafkaFeed implements AutoCloseable {
       notes.accept("healthy again");
     }
     toldProblems = problems;
+    if (skipped() > toldSkipped && skipNotes.tryAcquire()) {
+      toldSkipped = skipped();
+      notes.accept("skipped " + toldSkipped + " records so far, which were too old to count");
+    }
     if (member.status().partitions() != toldPartitions) {
       toldPartitions = member.status().partitions();
       notes.accept(

@@ -164,12 +164,17 @@ public final class TopicSettings {
     return all;
   }
 
-  KafkaConsumer<byte[], byte[]> open(Map<String, Object> consumer) {
+  KafkaConsumer<byte[], byte[]> open(Map<String, Object> consumer) throws IOException {
     try {
       return new KafkaConsumer<>(
           consumer, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     } catch (KafkaException e) {
-      throw new IllegalArgumentException(file + ": " + KafkaErrors.describe(e), e);
+      String cause = file + ": " + KafkaErrors.describe(e);
+      // DNS may only be down, and systemd does not restart a feed whose settings are wrong.
+      if (cause.contains("No resolvable bootstrap urls")) {
+        throw new IOException(cause, e);
+      }
+      throw new IllegalArgumentException(cause, e);
     }
   }
 

@@ -3,6 +3,7 @@ package throng.kafka;
 import com.google.common.base.Preconditions;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.io.Closeable;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,7 +43,7 @@ final class TopicWatch implements Closeable {
   /** The offset after each partition's last record, and when that was asked. */
   record Ends(Map<TopicPartition, Long> offsets, long askedMillis) {}
 
-  TopicWatch(TopicSettings settings, String source, LongSupplier clock) {
+  TopicWatch(TopicSettings settings, String source, LongSupplier clock) throws IOException {
     topic = settings.topic();
     Map<String, Object> properties = settings.consumer(source);
     properties.remove(ConsumerConfig.GROUP_ID_CONFIG);

@@ -29,7 +29,7 @@ import throng.net.tls.Credentials;
       "%nThe CSV's header names the fields: phone,time,lat,lon and, if they are known,",
       "speed,heading,accuracy. The exit code is 2 if no row could be read, and 1 if",
       "good rows were lost, most phones could not be counted, or the input could not",
-      "be read to its end."
+      "be read to its end. With --kafka, it is 0 after SIGTERM or Ctrl-C."
     })
 public final class FeedCommand extends ClusterCommand {
   @Parameters(
