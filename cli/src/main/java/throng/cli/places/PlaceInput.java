@@ -38,6 +38,8 @@ record PlaceInput(
     if (table) {
       PlaceTable rows = table(file, bytes, faults);
       rows.features().forEach(features::add);
+      faults.replaceAll(
+          fault -> fault.replaceFirst("^(line \\d+)\\.(properties\\.|geometry\\.)?", "$1: "));
       if (rows.partsOfStations() > 0) {
         notes.add(
             "skipped %d platforms and entrances, since their stations stand for them"

@@ -27,6 +27,7 @@ final class PlaceTable {
   private static final int MAX_TITLE_LINES = 20;
 
   private final Map<String, JsonNode> features = new LinkedHashMap<>();
+  private final Map<String, JsonNode> stations = new LinkedHashMap<>();
   private final Consumer<String> faults;
   private List<String> header = List.of();
   private int partsOfStations;
@@ -49,9 +50,14 @@ final class PlaceTable {
     }
   }
 
-  /** By where each stands, such as {@code line 3}. */
+  /**
+   * By where each stands, such as {@code line 3}. Stations come first, so that the bus stops around
+   * one don't crowd it out.
+   */
   Map<String, JsonNode> features() {
-    return features;
+    Map<String, JsonNode> all = new LinkedHashMap<>(stations);
+    all.putAll(features);
+    return all;
   }
 
   /** The platforms and entrances that were left out, since their station stands for them. */
@@ -63,7 +69,7 @@ final class PlaceTable {
     List<String> fields = row.getFields().stream().map(String::strip).toList();
     String line = "line " + row.getStartingLineNumber();
     if (isHeader(fields)) {
-      header = fields.stream().map(Ascii::toLowerCase).toList();
+      header = fields.stream().map(PlaceTable::column).toList();
     } else if (!header.isEmpty() && !String.join("", fields).isEmpty()) {
       if (fields.stream().anyMatch(field -> field.lines().count() > 1 || field.endsWith("\n"))) {
         throw new IllegalArgumentException(
@@ -100,7 +106,8 @@ final class PlaceTable {
       }
       position.add(degrees);
     }
-    features.put(line, feature);
+    (properties.path("location_type").asText().equals("1") ? stations : features)
+        .put(line, feature);
   }
 
   private static String text(byte[] bytes) {
@@ -124,8 +131,12 @@ final class PlaceTable {
         "it is not GeoJSON, a GTFS feed, or CSV with the columns name, lat and lon");
   }
 
+  private static String column(String name) {
+    return Ascii.toLowerCase(name.strip()).replaceFirst("^stop (id|name|lat|lon)$", "stop_$1");
+  }
+
   private static boolean isHeader(List<String> fields) {
-    List<String> names = fields.stream().map(name -> Ascii.toLowerCase(name.strip())).toList();
+    List<String> names = fields.stream().map(PlaceTable::column).toList();
     return names.stream().anyMatch(LATITUDES::contains)
         && names.stream().anyMatch(LONGITUDES::contains);
   }

@@ -140,6 +140,13 @@ class PlaceFileTest {
   }
 
   @Test
+  void busStopsDoNotCrowdOutTheirStation() throws IOException {
+    String stops = "name,lat,lon,location_type\nA,45,10,0\nB,45,10,0\nC,45,10,0\nStation,45,10,1\n";
+
+    assertThat(add(stops, "--skip-invalid").keySet()).containsExactly("Station", "A", "B");
+  }
+
+  @Test
   void filesThatBothNumberTheirRowsFromOneDoNotShareAnId() throws IOException {
     add("id,name,lat,lon\n1,Park,45,10\n2,Zoo,45,10.1\n");
     known.set(1, known.get(1).retiredAt(5));
