@@ -28,12 +28,15 @@ final class AnswerText {
     Table table = new Table("window", span(answer) + " (" + state + ")");
     JsonNode people = answer.path("people");
     JsonNode peak = answer.path("peak");
-    table.add("people", figure(people) + suffix(", ", people, "method"));
-    table.add("peak", figure(peak) + suffix(" at ", peak, "time"));
-    table.add("mean", figure(answer.path("mean")));
+    if (answer.path("excluded").asDouble() < 1) {
+      table.add("people", figure(people) + suffix(", ", people, "method"));
+      table.add("peak", figure(peak) + suffix(" at ", peak, "time"));
+      table.add("mean", figure(answer.path("mean")));
+    }
     if (answer.has("usual")) {
       table.add("usual", usual(answer));
     }
+
     JsonNode gaps = answer.path("gaps");
     for (int i = 0; i < Math.min(gaps.size(), MAX_GAPS_SHOWN); i++) {
       table.add("no data", span(gaps.get(i)));
@@ -55,6 +58,9 @@ final class AnswerText {
       if (mayHoldBackLess) {
         table.add("", TRIAL_ADVICE);
       }
+    }
+    if (answer.has("excluded")) {
+      table.add("excluded", excluded(answer) + "; nobody there is counted");
     }
     if (answer.path("clipped").asBoolean()) {
       table.add("clipped", "part of the area is outside the service area");
@@ -140,8 +146,7 @@ final class AnswerText {
     }
     BigDecimal share = point.path("data_share").decimalValue();
     if (share.signum() > 0 && share.compareTo(BigDecimal.ONE) < 0) {
-      BigDecimal percent = share.movePointRight(2).round(new MathContext(2, RoundingMode.DOWN));
-      remarks.add("data in " + percent.toPlainString() + "% of its epochs");
+      remarks.add("data in " + percent(share) + " of its epochs");
     }
     if (isShort(point, figure)) {
       remarks.add("not complete, coverage " + coverage(point));
@@ -149,7 +154,21 @@ final class AnswerText {
     if (point.path("clipped").asBoolean()) {
       remarks.add("partly outside the service area");
     }
+    if (point.has("excluded")) {
+      remarks.add("excluded: " + excluded(point));
+    }
     return String.join("; ", remarks);
+  }
+
+  private static String excluded(JsonNode caveats) {
+    BigDecimal share = caveats.path("excluded").decimalValue();
+    return (share.compareTo(BigDecimal.ONE) == 0 ? "all" : percent(share))
+        + " of this ground and time";
+  }
+
+  private static String percent(BigDecimal share) {
+    return share.movePointRight(2).round(new MathContext(2, RoundingMode.DOWN)).toPlainString()
+        + "%";
   }
 
   /** Coverage is 1 only if no epoch is known to lack phones, whatever release stored it. */

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.AnswerBuilder;
 import throng.gateway.answer.DistinctVisitors;
+import throng.gateway.answer.ExcludedMarks;
 import throng.gateway.answer.ForecastInputs;
 import throng.gateway.forecast.ForecastReader;
 import throng.gateway.partner.Caller;
@@ -28,6 +29,7 @@ import throng.gateway.question.Where;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochFrames;
 import throng.gateway.read.EpochSnapshot;
+import throng.gateway.read.ExcludedShares;
 import throng.gateway.read.StorageReaders;
 import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrames;
@@ -121,6 +123,7 @@ public final class CountExecutor {
 
   private <T> CompletableFuture<T> answer(
       QuestionPlan plan, AnswerBuilder builder, QuestionWorker worker, Function<Answer, T> finish) {
+    ExcludedShares shares = readers.excluded().get();
     return new StoredEpochReader(readers, builder, timeouts(plan), worker)
         .read(plan)
         .thenCompose(done -> countApart(builder, worker))
@@ -136,7 +139,10 @@ public final class CountExecutor {
                                 newest,
                                 whole -> builder.add(newest.orElseThrow(), whole, history),
                                 worker,
-                                () -> finish.apply(builder.answer(distinct)))))
+                                () ->
+                                    finish.apply(
+                                        ExcludedMarks.add(
+                                            builder.answer(distinct), plan, shares)))))
         .thenCompose(Function.identity());
   }
 

@@ -3,6 +3,7 @@ package throng.gateway;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import throng.gateway.answer.ExcludedGridMarks;
 import throng.gateway.answer.GridAnswer;
 import throng.gateway.answer.GridMeans;
 import throng.gateway.answer.GridPast;
@@ -22,6 +23,7 @@ import throng.gateway.question.Terms;
 import throng.gateway.question.Where;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
+import throng.gateway.read.ExcludedShares;
 import throng.gateway.read.StorageReaders;
 import throng.index.prediction.DualSpaceIndex;
 import throng.model.Parameters;
@@ -93,6 +95,7 @@ record GridRoute(
       Window window,
       GridWriter writer,
       Reservation memory) {
+    ExcludedShares shares = readers.excluded().get();
     Terms terms = Terms.of(body.when(), body.events());
     List<Batch.Item> cells =
         IntStream.range(0, question.cells())
@@ -109,7 +112,12 @@ record GridRoute(
                 batches.count(
                     caller, cell, terms, window, item -> GridMeans.Cell.of(item.answer())))
         .thenCompose(
-            means -> caller.readOn(() -> writer.response(GridMeans.of(question, window, means))));
+            means ->
+                caller.readOn(
+                    () ->
+                        writer.response(
+                            new ExcludedGridMarks(question, window, shares)
+                                .addTo(GridMeans.of(question, window, means)))));
   }
 
   private static double cost(GridQuestion question, Window window) {
@@ -119,6 +127,7 @@ record GridRoute(
 
   private CompletableFuture<Response> answer(
       GridQuestion question, Window window, QuestionWorker worker, GridWriter writer) {
+    ExcludedShares shares = readers.excluded().get();
     return readers
         .snapshots()
         .find(Math.min(window.first(), window.newest()))
@@ -127,7 +136,12 @@ record GridRoute(
                 source.isEmpty() || !question.isIn(source.get().frame())
                     ? worker.compute(() -> GridAnswer.ofGap(question, window))
                     : answer(question, window, source.get(), worker))
-        .thenCompose(answer -> worker.compute(() -> writer.response(answer)));
+        .thenCompose(
+            answer ->
+                worker.compute(
+                    () ->
+                        writer.response(
+                            new ExcludedGridMarks(question, window, shares).addTo(answer))));
   }
 
   private CompletableFuture<GridAnswer> answer(

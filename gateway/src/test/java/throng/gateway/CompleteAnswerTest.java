@@ -42,7 +42,7 @@ class CompleteAnswerTest {
         .map(CompleteAnswerTest::caveats)
         .containsExactly("true 1.0", "null 1.0", "false 0.75", "false null");
     String csv = cluster.post("/v1/count?format=csv", question(BOUNDS, START, next, STEP)).text();
-    assertThat(csv.lines().map(row -> row.substring(row.lastIndexOf(',') + 1)))
+    assertThat(csv.lines().map(row -> row.split(",", -1)[13]))
         .containsExactly("complete", "true", "", "", "false", "false", "false");
   }
 

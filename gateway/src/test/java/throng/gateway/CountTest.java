@@ -172,13 +172,13 @@ class CountTest {
     assertThat(reply.response().headers()).containsEntry("Content-Type", "text/csv; charset=utf-8");
     assertThat(reply.text().lines())
         .containsExactly(
-            "time,count,min,max,peak,predicted,forecast,coverage,withheld_at_most,data_share,estimate,low,high,complete",
+            "time,count,min,max,peak,predicted,forecast,coverage,withheld_at_most,data_share,estimate,low,high,complete,excluded",
             "2027-01-05T16:00:40Z,%s,%s,%s,%1$s,false,"
                     .formatted(point.get("count"), point.get("min"), point.get("max"))
                 + caveats
-                + ",1,%s,%s,%s,"
+                + ",1,%s,%s,%s,,"
                     .formatted(estimate.get("value"), estimate.get("low"), estimate.get("high")),
-            "2027-01-05T16:00:50Z,,,,,false,,,,0,,,,");
+            "2027-01-05T16:00:50Z,,,,,false,,,,0,,,,,");
   }
 
   @Test

@@ -22,6 +22,7 @@ import throng.model.Completeness;
 import throng.model.Digest;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
+import throng.model.Exclusion;
 import throng.model.Gap;
 import throng.model.Grid;
 import throng.model.Manifest;
@@ -205,6 +206,10 @@ public final class FakePublisher {
   /** Publishes the next catalog. */
   public void change(List<Place> places, List<PartnerKey> keys) {
     change(catalog.nodes(), places, keys);
+  }
+
+  public void exclude(List<Exclusion> all) {
+    publish(catalog.withVersion(catalog.version() + 1).with(CatalogPart.EXCLUSIONS, all));
   }
 
   void setTimeZone(ZoneId zone) {

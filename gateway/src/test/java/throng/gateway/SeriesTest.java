@@ -138,8 +138,8 @@ class SeriesTest {
 
     List<String> rows = cluster.post("/v1/count?format=csv", body).text().lines().toList();
 
-    assertThat(rows.get(1)).endsWith("Z,,,,,false,,,,0,,,,");
-    assertThat(rows.get(2)).matches(".*,false,,1\\.0,\\d+,0\\.0138888,\\d+,\\d+,\\d+,");
+    assertThat(rows.get(1)).endsWith("Z,,,,,false,,,,0,,,,,");
+    assertThat(rows.get(2)).matches(".*,false,,1\\.0,\\d+,0\\.0138888,\\d+,\\d+,\\d+,,");
     assertThat(cluster.count(body).json().get("data_share").asText()).isEqualTo("0.00694444");
   }
 

@@ -28,7 +28,7 @@ import throng.model.Json;
  */
 public final class RouteCheck {
   private static final String HEADER =
-      "time,count,min,max,peak,predicted,forecast,coverage,withheld_at_most,data_share,estimate,low,high,complete";
+      "time,count,min,max,peak,predicted,forecast,coverage,withheld_at_most,data_share,estimate,low,high,complete,excluded";
   private static final Map<String, String> NESTED =
       Map.of("estimate", "estimate/value", "low", "estimate/low", "high", "estimate/high");
   private static final Splitter COMMAS = Splitter.on(',');

@@ -27,6 +27,8 @@ public record Alert(
     WITHHELD,
     /** The estimate is not above the threshold, but phones may be missing from it. */
     INCOMPLETE,
+    /** All of the ground is excluded, so nobody is counted there. */
+    EXCLUDED,
     /** There is no data, or nothing can be said from it. */
     UNKNOWN;
 
@@ -50,6 +52,9 @@ public record Alert(
     private static State state(Answer answer, Estimate peak, BigDecimal threshold) {
       if (peak.known() && peak.value() > threshold.doubleValue()) {
         return State.ABOVE;
+      }
+      if (answer.allExcluded()) {
+        return State.EXCLUDED;
       }
       if (peak.equals(Estimate.UNKNOWN)) {
         return State.UNKNOWN;

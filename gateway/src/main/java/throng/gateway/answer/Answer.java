@@ -23,6 +23,7 @@ import throng.gateway.question.KeyClock;
  * @param withheldAtMost k-1 for each blank tile that the area overlaps, in the worst epoch
  * @param dataShare the share of its epochs that are not gaps
  * @param clipped whether part of the area was outside the service area
+ * @param excluded the share of its ground and time that is excluded, if any is
  */
 public record Answer(
     Instant from,
@@ -40,7 +41,8 @@ public record Answer(
     @Nullable Double coverage,
     @JsonProperty("withheld_at_most") @Nullable Long withheldAtMost,
     @JsonProperty("data_share") BigDecimal dataShare,
-    boolean clipped) {
+    boolean clipped,
+    @JsonInclude(Include.NON_NULL) @Nullable BigDecimal excluded) {
 
   /**
    * For epochs that don't say if they are complete. A smaller loss is within an estimate's error.
@@ -55,9 +57,14 @@ public record Answer(
         || !gaps.isEmpty();
   }
 
+  public boolean allExcluded() {
+    return ExcludedMarks.isAll(excluded);
+  }
+
   /** Whether asking again may give more, though no epoch is added: storage may have been slow. */
   public boolean lacksForecast() {
     return !closed
+        && !allExcluded()
         && (Estimate.UNKNOWN.equals(peak.estimate())
             || (forecast != null && forecast.earlierDays == null));
   }
@@ -89,7 +96,8 @@ public record Answer(
         dataShare,
         mean.estimate,
         usual,
-        people);
+        people,
+        excluded);
   }
 
   Answer with(Outlook outlook, @Nullable List<Point> points) {
@@ -113,7 +121,8 @@ public record Answer(
         coverage,
         withheldAtMost,
         dataShare,
-        clipped);
+        clipped,
+        excluded);
   }
 
   /** How {@link People} were counted. */
@@ -186,7 +195,8 @@ public record Answer(
       BigDecimal dataShare,
       @Nullable Estimate estimate,
       @Nullable Usual usual,
-      @Nullable People people) {
+      @Nullable People people,
+      @Nullable BigDecimal excluded) {
 
     Point with(BigDecimal mean) {
       return new Point(
@@ -203,7 +213,8 @@ public record Answer(
           dataShare,
           estimate,
           usual,
-          people);
+          people,
+          excluded);
     }
   }
 

@@ -210,7 +210,8 @@ public final class AnswerBuilder {
             whole.coverage(),
             whole.withheldAtMost(),
             whole.dataShare(window.length()),
-            clipped);
+            clipped,
+            null);
     return new ForecastFields(plan).addTo(answer, forecast);
   }
 
@@ -279,7 +280,8 @@ public final class AnswerBuilder {
         step.dataShare(epochs.length()),
         mean.estimate(),
         usual(point),
-        visitors.isEmpty() ? null : people(point));
+        visitors.isEmpty() ? null : people(point),
+        null);
   }
 
   private Answer.People people(int point) {

@@ -39,7 +39,8 @@ public record GridAnswer(
     List<BigDecimal> latitudes,
     @Nullable Cells cells,
     @JsonInclude(Include.NON_NULL) @Nullable Outlook forecast,
-    @JsonInclude(Include.NON_NULL) @Nullable List<RegionList.Region> regions) {
+    @JsonInclude(Include.NON_NULL) @Nullable List<RegionList.Region> regions,
+    @JsonInclude(Include.NON_NULL) @Nullable BigDecimal excluded) {
 
   /** What the cells are the means of, and the least share of its epochs that had data in any. */
   public record Period(
@@ -51,7 +52,8 @@ public record GridAnswer(
       List<List<@Nullable BigDecimal>> min,
       List<List<@Nullable BigDecimal>> max,
       @JsonProperty("withheld_at_most") List<List<@Nullable Long>> withheldAtMost,
-      @JsonInclude(Include.NON_NULL) @Nullable GridEstimate estimate) {}
+      @JsonInclude(Include.NON_NULL) @Nullable GridEstimate estimate,
+      @JsonInclude(Include.NON_NULL) @Nullable List<List<@Nullable BigDecimal>> excluded) {}
 
   /**
    * What a predicted epoch's estimates rest on.
@@ -110,7 +112,8 @@ public record GridAnswer(
         edges(raster.rows(), raster::latitude),
         cells,
         forecast,
-        regions);
+        regions,
+        null);
   }
 
   /** That of the whole view. */
@@ -133,7 +136,8 @@ public record GridAnswer(
         rows(raster, (column, row) -> BigDecimal.valueOf(map.min(column, row))),
         rows(raster, (column, row) -> BigDecimal.valueOf(map.max(column, row))),
         rows(raster, map::withheldAtMost),
-        GridEstimate.of(sums, coverage, past));
+        GridEstimate.of(sums, coverage, past),
+        null);
   }
 
   /** One number of each cell. */

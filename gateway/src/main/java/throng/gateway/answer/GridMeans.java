@@ -66,6 +66,7 @@ public final class GridMeans {
         GridAnswer.rows(raster, (column, row) -> rows.get(row).get(column).withheldAtMost),
         cells.stream().allMatch(cell -> cell.mean.estimate() == null)
             ? null
-            : GridEstimate.of(estimates, raster));
+            : GridEstimate.of(estimates, raster),
+        null);
   }
 }

@@ -99,6 +99,8 @@ public record GridWriter(AnswerFormat format, ZoneId zone) {
         grid.period() == null
             ? BigDecimal.valueOf(numbers == null ? 0 : 1)
             : grid.period().dataShare());
+    List<List<@Nullable BigDecimal>> excluded = numbers == null ? null : numbers.excluded();
+    properties.put("excluded", excluded == null ? null : FlatFigure.released(cell.in(excluded)));
     return properties;
   }
 

@@ -22,6 +22,7 @@ final class PointWriter extends JsonSerializer<Answer.Point> {
   private static final SerializableString COVERAGE = new SerializedString("coverage");
   private static final SerializableString WITHHELD = new SerializedString("withheld_at_most");
   private static final SerializableString DATA_SHARE = new SerializedString("data_share");
+  private static final SerializableString EXCLUDED = new SerializedString("excluded");
   private static final SerializableString ESTIMATE = new SerializedString("estimate");
 
   @Override
@@ -46,6 +47,9 @@ final class PointWriter extends JsonSerializer<Answer.Point> {
     json.writeFieldName(WITHHELD);
     others.defaultSerializeValue(point.withheldAtMost(), json);
     write(json, DATA_SHARE, point.dataShare());
+    if (point.excluded() != null) {
+      write(json, EXCLUDED, point.excluded());
+    }
     if (point.estimate() != null) {
       json.writeFieldName(ESTIMATE);
       others.defaultSerializeValue(point.estimate(), json);

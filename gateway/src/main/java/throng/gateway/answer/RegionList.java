@@ -1,9 +1,11 @@
 package throng.gateway.answer;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import throng.gateway.question.Limits;
 import throng.gateway.question.Problem;
 import throng.index.geometry.MotionZone;
@@ -28,7 +30,12 @@ public final class RegionList {
       @JsonProperty("east_mps") BigDecimal eastMps,
       @JsonProperty("north_mps") BigDecimal northMps,
       int weight,
-      String kind) {}
+      String kind,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigDecimal excluded) {
+    Region withExcluded(@Nullable BigDecimal share) {
+      return new Region(west, south, east, north, eastMps, northMps, weight, kind, share);
+    }
+  }
 
   private final ReferenceFrame frame;
   private final Raster view;
@@ -89,6 +96,7 @@ public final class RegionList {
             Decimals.of(frame.motions().east(motion)),
             Decimals.of(frame.motions().north(motion)),
             weight,
-            kind));
+            kind,
+            null));
   }
 }

@@ -26,7 +26,8 @@ public record SeriesCsv(Terms terms) {
           "estimate",
           "low",
           "high",
-          "complete");
+          "complete",
+          "excluded");
   private static final List<String> PEOPLE =
       List.of("people", "people_low", "people_high", "people_method");
 
@@ -72,6 +73,7 @@ public record SeriesCsv(Terms terms) {
     row.add(mean.low());
     row.add(mean.high());
     row.add(point.complete());
+    row.add(point.excluded());
 
     if (point.usual() != null) {
       row.add(point.usual().level());

@@ -2,6 +2,7 @@ package throng.gateway.camara;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -9,6 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.Estimate;
+import throng.gateway.answer.ExcludedMarks;
 import throng.index.area.Area;
 
 /** The answer to a {@link DensityQuestion}, field for field as partners get it. */
@@ -20,7 +22,17 @@ record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
   enum Status {
     SUPPORTED_AREA,
     PART_OF_AREA_NOT_SUPPORTED,
-    AREA_NOT_SUPPORTED
+    AREA_NOT_SUPPORTED;
+
+    /** Excluded ground is not supported either. */
+    Status with(List<Value> values) {
+      if (values.stream().allMatch(value -> value.excluded == null)) {
+        return this;
+      }
+      return values.stream().allMatch(value -> ExcludedMarks.isAll(value.excluded))
+          ? AREA_NOT_SUPPORTED
+          : PART_OF_AREA_NOT_SUPPORTED;
+    }
   }
 
   enum DataType {
@@ -38,10 +50,18 @@ record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
       DataType dataType,
       @Nullable Long pplDensity,
       @Nullable Long minPplDensity,
-      @Nullable Long maxPplDensity) {
+      @Nullable Long maxPplDensity,
+      @JsonIgnore @Nullable BigDecimal excluded) {
 
     static Value without(String geohash, DataType reason) {
-      return new Value(geohash, reason, null, null, null);
+      return new Value(geohash, reason, null, null, null, null);
+    }
+
+    private static Value without(String geohash, DataType reason, Answer answer) {
+      // A crowd may stand on the excluded part, so its density is not known to be low.
+      BigDecimal excluded = answer.excluded();
+      return new Value(
+          geohash, excluded == null ? reason : DataType.NO_DATA, null, null, null, excluded);
     }
 
     /** The estimate and its range. Version 1 has none: its withheld go into the maximum. */
@@ -49,11 +69,11 @@ record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
       BigDecimal mean = answer.mean().count();
       Estimate estimate = answer.mean().estimate();
       if (mean == null || !CoverageThreshold.suffices(answer, estimate)) {
-        return without(geohash, DataType.NO_DATA);
+        return without(geohash, DataType.NO_DATA, answer);
       }
       double people = estimate == null ? mean.doubleValue() : estimate.value();
       if (people < k) {
-        return without(geohash, DataType.LOW_DENSITY);
+        return without(geohash, DataType.LOW_DENSITY, answer);
       }
       double per =
           version == DensityVersion.V1
@@ -71,7 +91,8 @@ record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
           DataType.DENSITY_ESTIMATION,
           Math.max(1, Math.round(people / per)),
           (long) Math.floor(min / per),
-          (long) Math.ceil(max / per));
+          (long) Math.ceil(max / per),
+          answer.excluded());
     }
   }
 }

@@ -180,7 +180,10 @@ record DensityRoute(
               Instant.ofEpochMilli(hours.get(i).end()),
               values.subList(i * cells, (i + 1) * cells)));
     }
-    return new DensityAnswer(status, intervals);
+    Status stated = status.with(values);
+    return stated == Status.AREA_NOT_SUPPORTED
+        ? DensityAnswer.OUTSIDE
+        : new DensityAnswer(stated, intervals);
   }
 
   private CompletableFuture<Value> value(Part part, QuestionWorker worker) {

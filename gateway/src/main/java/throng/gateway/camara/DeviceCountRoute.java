@@ -91,15 +91,21 @@ record DeviceCountRoute(EpochFrames frames, WindowResolver resolver, CountExecut
   private static Devices devices(Answer answer, int k) {
     BigDecimal people = answer.people().count();
     Estimate estimate = answer.people().estimate();
+    if (answer.allExcluded()) {
+      return new Devices(Status.AREA_NOT_SUPPORTED, null);
+    }
     if (people == null || !CoverageThreshold.suffices(answer, estimate)) {
       return new Devices(Status.TIME_INTERVAL_NO_DATA_FOUND, null);
     }
     double devices = estimate == null ? people.doubleValue() : estimate.value();
+    boolean excluded = answer.excluded() != null;
     if (devices < k) {
-      return new Devices(Status.DENSITY_BELOW_PRIVACY_THRESHOLD, null);
+      return new Devices(
+          excluded ? Status.PART_OF_AREA_NOT_SUPPORTED : Status.DENSITY_BELOW_PRIVACY_THRESHOLD,
+          null);
     }
     return new Devices(
-        answer.clipped() ? Status.PART_OF_AREA_NOT_SUPPORTED : Status.SUPPORTED_AREA,
+        answer.clipped() || excluded ? Status.PART_OF_AREA_NOT_SUPPORTED : Status.SUPPORTED_AREA,
         Math.round(devices));
   }
 }

@@ -1,5 +1,6 @@
 package throng.gateway.read;
 
+import java.util.function.Supplier;
 import throng.net.node.NodeContext;
 
 /** A gateway's ways of reading storage. Use them on the loop. */
@@ -13,7 +14,8 @@ public record StorageReaders(
     PlaceReader places,
     SnapshotCache snapshots,
     PredictionReader predictions,
-    PhoneTotals phones) {
+    PhoneTotals phones,
+    Supplier<ExcludedShares> excluded) {
 
   /** Starts following storage. */
   public static StorageReaders open(NodeContext context) {
@@ -56,6 +58,7 @@ public record StorageReaders(
         places,
         snapshots,
         new PredictionReader(context.network(), follower, snapshots),
-        new PhoneTotals(follower, past));
+        new PhoneTotals(follower, past),
+        ExcludedShares.following(follower));
   }
 }

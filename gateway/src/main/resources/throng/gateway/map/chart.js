@@ -6,6 +6,7 @@ import {
   byId,
   clock,
   during,
+  EXCLUDED,
   inPlaceOf,
   isShort,
   range,
@@ -138,6 +139,7 @@ export class Chart {
   #shade() {
     for (const gap of this.#gaps) this.#fill(gap, "gap");
     for (const point of this.#points) if (point.words === WITHHELD) this.#fill(point, "withheld");
+    for (const point of this.#points) if (point.words === EXCLUDED) this.#fill(point, "excluded");
   }
 
   #mark() {

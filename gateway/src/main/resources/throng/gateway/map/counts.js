@@ -58,6 +58,7 @@ function peakOf(answer, k) {
 
 function details(answer, k) {
   const { people, peak, forecast, series, withheld_at_most, gaps, clipped } = answer;
+  if (answer.excluded === 1) return ["The operator counts nobody here, however many there are."];
   if (people.count === null) return ["This is a gap. It does not mean that nobody was there."];
   if (isUnknown(answer)) return [UNKNOWN_COVERAGE, `At least ${whole(people.min)}`];
   const words = inPlaceOf(people, answer, k);
@@ -72,6 +73,7 @@ function details(answer, k) {
     words === WITHHELD && WHY_WITHHELD,
     gaps.length > 0 && "Part of this time has no data.",
     isShort(answer) && whyShort(answer),
+    answer.excluded && "Those on excluded ground are not counted.",
     clipped && "The part outside the service area is not counted.",
   ].filter(Boolean);
 }

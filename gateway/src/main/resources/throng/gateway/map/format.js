@@ -37,6 +37,7 @@ export function range(figure) {
 }
 
 export const WITHHELD = "Withheld";
+export const EXCLUDED = "Excluded";
 
 /**
  * What to say in place of a figure whose count would mislead, or null. `about` is the answer or
@@ -44,6 +45,7 @@ export const WITHHELD = "Withheld";
  * if nobody is surely there and more may be held back than shown.
  */
 export function inPlaceOf({ estimate, count, min }, about, k) {
+  if (about.excluded === 1) return EXCLUDED;
   if (count === null || isUnknown(about)) return "No data";
   if (estimate === null) {
     const few = min < k && count < k + about.withheld_at_most;

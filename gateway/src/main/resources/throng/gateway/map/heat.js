@@ -46,6 +46,7 @@ function cellAt({ longitudes, latitudes, cells }, row, column) {
     withheld,
     band,
     blank,
+    excluded: cells.excluded?.[row][column] ?? 0,
   };
 }
 
@@ -57,11 +58,15 @@ function squareKilometres({ west, south, east, north }) {
 export class HeatLayer {
   #bands;
   #withheld;
+  #excluded;
+  #partlyExcluded;
   #grid = null;
 
   constructor(map) {
     this.#bands = BANDS.map((_, band) => shapes(L.polygon, map, `heat band-${band}`));
     this.#withheld = shapes(L.polygon, map, "heat-withheld");
+    this.#excluded = shapes(L.polygon, map, "heat-excluded");
+    this.#partlyExcluded = shapes(L.polygon, map, "heat-partly-excluded");
     byId("scale").append(
       ...BANDS.map((start, band) => element("li", SHORT.format(start), `band-${band}`)),
     );
@@ -72,12 +77,19 @@ export class HeatLayer {
     this.#grid = grid?.cells ? grid : null;
     const bands = BANDS.map(() => []);
     const withheld = [];
+    const excluded = [];
+    const partly = [];
     for (const cell of this.#cells()) {
+      if (cell.excluded > 0) (cell.excluded === 1 ? excluded : partly).push([ring(cell.box)]);
+      if (cell.excluded === 1) continue;
       if (cell.withheld > 0 || cell.blank) withheld.push([ring(cell.box)]);
       if (cell.count > 0 && !cell.blank) bands[cell.band].push([ring(cell.box)]);
     }
     for (const [band, layer] of this.#bands.entries()) layer.setLatLngs(bands[band]);
     this.#withheld.setLatLngs(withheld);
+    this.#excluded.setLatLngs(excluded);
+    this.#partlyExcluded.setLatLngs(partly);
+    byId("excluded-key").hidden = !this.#grid?.excluded;
   }
 
   /** What the cell at a point holds, in words; empty if there is no cell. */
@@ -87,8 +99,10 @@ export class HeatLayer {
     const column = this.#grid.longitudes.findIndex((edge) => edge > lng) - 1;
     if (row < 0 || column < 0) return "";
     const cell = cellAt(this.#grid, row, column);
+    const size = `${whole(this.#grid.cell)} m cell`;
+    if (cell.excluded === 1) return `${size}: excluded, so nobody is counted`;
     const people = cell.blank ? "withheld" : `${whole(cell.count)} people (${range(cell)})`;
-    return `${whole(this.#grid.cell)} m cell: ${people}`;
+    return `${size}: ${people}${cell.excluded > 0 ? "; partly excluded" : ""}`;
   }
 
   *#cells() {

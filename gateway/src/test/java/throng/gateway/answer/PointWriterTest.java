@@ -34,6 +34,7 @@ class PointWriterTest {
             BigDecimal.ZERO,
             null,
             null,
+            null,
             null);
 
     assertThat(new String(AnswerJson.write(point), UTF_8))

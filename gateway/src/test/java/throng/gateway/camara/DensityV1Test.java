@@ -64,6 +64,26 @@ class DensityV1Test extends DensityTest {
   }
 
   @Test
+  void excludedGroundIsNotSupportedAndNeverOfLowDensity() {
+    long epoch = exclude(new Bounds(10.02, 45.11, 10.026, 45.115));
+    String field = GeohashUtils.encodeLatLon(45.1125, 10.023, 7);
+    String area = "{'areaType':'GEOHASHLIST','geohashes':['%s']}";
+    String three = String.join("','", field, field.substring(0, 5), CROWD);
+
+    JsonNode answer = answer(body(area.formatted(three), epoch, epoch + 1, ""));
+
+    assertThat(answer.get("status").asText()).isEqualTo("PART_OF_AREA_NOT_SUPPORTED");
+    assertThat(answer.findValuesAsText("dataType")).startsWith("NO_DATA", "NO_DATA");
+    cluster.publisher.publish(START + 360, crowds(NOW));
+    cluster.world.runFor(100);
+    assertThat(
+            answer(body(area.formatted(field), START + 360, START + 361, ""))
+                .get("status")
+                .asText())
+        .isEqualTo("AREA_NOT_SUPPORTED");
+  }
+
+  @Test
   void scenarios400x14And15AMalformedList() {
     assertThat(
             List.of(

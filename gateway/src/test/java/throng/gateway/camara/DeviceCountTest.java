@@ -249,6 +249,16 @@ class DeviceCountTest extends OperationTest {
   }
 
   @Test
+  void excludedGroundIsNotSupportedAndNeverBelowTheThreshold() {
+    exclude(FIELD);
+
+    assertNoCount(in(polygon(FIELD)), "AREA_NOT_SUPPORTED");
+    assertNoCount(in(polygon(new Bounds(10.01, 45.1, 10.03, 45.12))), "PART_OF_AREA_NOT_SUPPORTED");
+    Bounds both = new Bounds(10.01, 45.06, 10.11, 45.12);
+    assertCounts(in(polygon(both)), "PART_OF_AREA_NOT_SUPPORTED", in(GatewayCluster.polygon(both)));
+  }
+
+  @Test
   void aClosedPeriodsStatusStaysAsItWasWhenTheServiceAreaWidens() {
     String third = polygon(new Bounds(9.992, 45.069, 10.004, 45.071));
     String body = "{'area':" + third + times(FIRST, NOW) + "}";

@@ -24,8 +24,10 @@ import throng.gateway.GatewayCluster.Reply;
 import throng.model.Bounds;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
+import throng.model.Exclusion;
 import throng.model.Grid;
 import throng.model.PartnerKey;
+import throng.model.Place;
 import throng.net.http.Request;
 
 /**
@@ -89,6 +91,16 @@ abstract class OperationTest {
     cluster.publisher.wholeShards = FakePublisher.SHARDS - 1;
     cluster.publisher.publish(NOW, crowds(NOW));
     cluster.world.runFor(100);
+  }
+
+  /** Excludes ground from the next slot, and gives that slot's first epoch, which it publishes. */
+  long exclude(Bounds ground) {
+    long slot = START / 30 + 1;
+    cluster.publisher.exclude(
+        List.of(new Exclusion(1, "a", GatewayCluster.wkt(ground), slot, Place.FOREVER)));
+    cluster.publisher.publish(30 * slot, crowds(NOW));
+    cluster.world.runFor(100);
+    return 30 * slot;
   }
 
   String token(String name, String secret, String scope) {

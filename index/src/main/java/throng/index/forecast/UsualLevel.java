@@ -16,7 +16,7 @@ import throng.model.Epochs;
  * before, so that one match or holiday does not move it.
  */
 public record UsualLevel(Epochs epochs, ZoneId zone) {
-  private static final List<Integer> DAYS_AGO = List.of(7, 14, 21, 28);
+  public static final List<Integer> DAYS_AGO = List.of(7, 14, 21, 28);
   private static final long SLOTS_A_DAY = 24L * Experience.SLOTS_AN_HOUR;
 
   /**
