@@ -84,7 +84,7 @@ record GridRoute(
                     ? means(caller, question, body, window, writer, memory)
                     : caller.spend(
                         cost(question, window),
-                        worker -> answer(question, window, worker, writer)));
+                        worker -> answer(caller, question, window, worker, writer)));
   }
 
   /** The history index gives a cell's epochs far quicker than their blocks could be fetched. */
@@ -126,7 +126,11 @@ record GridRoute(
   }
 
   private CompletableFuture<Response> answer(
-      GridQuestion question, Window window, QuestionWorker worker, GridWriter writer) {
+      Caller caller,
+      GridQuestion question,
+      Window window,
+      QuestionWorker worker,
+      GridWriter writer) {
     ExcludedShares shares = readers.excluded().get();
     return readers
         .snapshots()
@@ -135,7 +139,7 @@ record GridRoute(
             source ->
                 source.isEmpty() || !question.isIn(source.get().frame())
                     ? worker.compute(() -> GridAnswer.ofGap(question, window))
-                    : answer(question, window, source.get(), worker))
+                    : answer(caller, question, window, source.get(), worker))
         .thenCompose(
             answer ->
                 worker.compute(
@@ -145,7 +149,11 @@ record GridRoute(
   }
 
   private CompletableFuture<GridAnswer> answer(
-      GridQuestion question, Window window, EpochSnapshot source, QuestionWorker worker) {
+      Caller caller,
+      GridQuestion question,
+      Window window,
+      EpochSnapshot source,
+      QuestionWorker worker) {
     return worker
         .compute(() -> new GridSums(question, source, window.first()))
         .thenCompose(
@@ -155,7 +163,7 @@ record GridRoute(
                         done ->
                             window.closed()
                                 ? CompletableFuture.completedFuture(GridPast.NONE)
-                                : forecasts.read(question, window, source, worker))
+                                : forecasts.read(question, window, source, worker, caller::charge))
                     .thenCompose(read -> worker.compute(() -> GridAnswer.of(window, sums, read))));
   }
 }

@@ -59,6 +59,22 @@ class LearnedForecastTest {
     assertThat(cellOfTheHall(map)).isCloseTo(3000, withinPercentage(5));
   }
 
+  /** Only yesterday is among the few days that a whole map reads. */
+  @Test
+  void itsBusiestCellsLearnFromAllDays() {
+    for (int day = 0; day < 4; day++) {
+      rush(day * DAY, day == 3 ? 9000 : 3000);
+    }
+    now(4 * DAY);
+
+    JsonNode map = cluster.post("/v1/grid", "{'cell':1600,'time':'+50m'}").json();
+
+    assertThat(cellOfTheHall(map))
+        .isLessThan(6000)
+        .isCloseTo(
+            in50Minutes(0, AREA, "").at("/mean/estimate/value").asDouble(), withinPercentage(5));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {PLACE, AREA})
   void anOutageTeachesNothing(String where) {

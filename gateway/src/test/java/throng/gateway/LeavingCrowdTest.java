@@ -6,10 +6,13 @@ import static throng.gateway.GatewayCluster.START;
 import static throng.gateway.StationCrowds.assertHolds;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Bounds;
 import throng.model.Box;
 import throng.model.CloakedObjects;
@@ -100,18 +103,27 @@ class LeavingCrowdTest {
     assertThat(nextQuarter(stadium).at("/series/14/estimate/low").asInt()).isGreaterThan(13_000);
   }
 
-  @Test
-  void aHeatMapsCellEmptiesAsAQuestionAboutItDoes() {
-    publish(epoch -> FANS - 100 * Math.max(0, epoch + 60), epoch -> 40 * Math.max(0, epoch + 60));
+  @ParameterizedTest
+  @ValueSource(ints = {8, 20, 60})
+  void aHeatMapsCellEmptiesAsAQuestionAboutItDoes(int epochsAgo) {
+    publish(
+        epoch -> FANS - 100 * Math.max(0, epoch + epochsAgo),
+        epoch -> 40 * Math.max(0, epoch + epochsAgo));
 
-    JsonNode cell =
+    JsonNode cells =
         cluster.post("/v1/grid", "{'cell':400,'time':'+10m'}").json().at("/cells/estimate");
     JsonNode area =
-        cluster.count("{'area':%s,'from':'+10m'}".formatted(polygon(stadium))).json().get("mean");
+        cluster
+            .count("{'area':%s,'from':'+10m'}".formatted(polygon(stadium)))
+            .json()
+            .at("/mean/estimate");
 
-    assertThat(area.at("/estimate/value").asInt()).isLessThan(4000);
-    assertThat(cell.at("/value/18/18").asDouble())
-        .isCloseTo(area.at("/estimate/value").asDouble(), within(0.02 * FANS));
+    assertThat(area.get("value").asInt()).isLessThan(FANS - 100 * epochsAgo - 5000);
+    for (String part : List.of("low", "value", "high")) {
+      assertThat(cells.get(part).at("/18/18").asDouble())
+          .as(part)
+          .isCloseTo(area.get(part).asDouble(), within(1.0));
+    }
   }
 
   private JsonNode nextQuarter(long region) {

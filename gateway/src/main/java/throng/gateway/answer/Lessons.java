@@ -1,7 +1,12 @@
 package throng.gateway.answer;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import throng.gateway.read.PlaceHours;
+import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.estimate.AreaEstimator;
@@ -39,6 +44,19 @@ public final class Lessons {
   /** From an area's cells. */
   public static double people(Area area, Counts counts, EpochSummary summary) {
     return CellEstimator.estimate(area, counts, summary).present().value() / reached(area, summary);
+  }
+
+  /** The same by epoch, for those of some spans' epochs that are wanted. */
+  public static Map<Long, Double> people(
+      List<SpanCounts> spans, BiPredicate<Area, EpochSummary> wanted) {
+    Map<Long, Double> people = new HashMap<>();
+    for (SpanCounts span : spans) {
+      Counts counts = span.counts().get();
+      span.present().stream()
+          .filter(at -> wanted.test(span.area(), at))
+          .forEach(at -> people.put(at.epoch(), people(span.area(), counts, at)));
+    }
+    return people;
   }
 
   /** From a named place's own count. Takes its outline in that epoch's frame. */

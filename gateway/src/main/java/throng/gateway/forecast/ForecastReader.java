@@ -9,6 +9,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleConsumer;
 import java.util.function.LongToDoubleFunction;
 import throng.gateway.answer.ForecastInputs;
 import throng.gateway.answer.ForecastInputs.Recent;
@@ -70,9 +71,11 @@ public final class ForecastReader {
     if (plan.window().closed()) {
       return 0;
     }
-    Subject subject = subject(plan, true);
-    long hours = experiences.unread(subject, precedents(plan).get(0), plan.window().newest());
-    return cost(subject, hours);
+    return cost(subject(plan, true), precedents(plan), plan.window().newest());
+  }
+
+  double cost(Subject subject, List<Precedents> kinds, long newest) {
+    return cost(subject, experiences.unread(subject, kinds.get(0), newest));
   }
 
   static double cost(Subject subject, long hours) {
@@ -135,14 +138,33 @@ public final class ForecastReader {
         .exceptionally(failure -> Optional.empty());
   }
 
-  /** The past of a heat map that is predicted from an epoch on its grid. */
+  /**
+   * The past of a heat map that is predicted from an epoch on its grid.
+   *
+   * @param charge takes the cost of the cells that are read one by one, which is known only later
+   */
   public CompletableFuture<GridPast> read(
-      GridQuestion question, Window window, EpochSnapshot newest, QuestionWorker worker) {
-    List<Precedents> precedents =
-        precedents(
-            question.events().at(epochs, window.newest()), Precedents.FEW_DAYS, window.newest());
-    return new GridReader(readers, question, newest, worker)
-        .read(precedents, window.first(), crowds, new Deadline(loop));
+      GridQuestion question,
+      Window window,
+      EpochSnapshot newest,
+      QuestionWorker worker,
+      DoubleConsumer charge) {
+    long epoch = window.newest();
+    List<Event> events = question.events().at(epochs, epoch);
+    List<Precedents> few = precedents(events, Precedents.FEW_DAYS, epoch);
+    Deadline deadline = new Deadline(loop);
+    CompletableFuture<GridPast> ofAll =
+        new GridReader(readers, question, newest, worker)
+            .read(few, window.first(), crowds, phones(newest, deadline, worker), deadline);
+    if (question.cellOutline() > MAX_OUTLINE_CELLS) {
+      return ofAll;
+    }
+    List<Precedents> all = precedents(events, Precedents.ALL_DAYS, epoch);
+    int history = readers.follower().history();
+    return ofAll.thenCompose(
+        past ->
+            new CellReader(this, history, epoch, all, new Deadline(loop), worker, charge)
+                .addTo(past, question));
   }
 
   private CompletableFuture<Double> phones(
@@ -151,7 +173,7 @@ public final class ForecastReader {
         readers.phones().in(newest.summary(), TIMEOUTS, worker), Double.POSITIVE_INFINITY);
   }
 
-  private CompletableFuture<Recent> recent(
+  CompletableFuture<Recent> recent(
       Subject subject, long newest, Deadline deadline, QuestionWorker worker) {
     Place place = subject.place();
     long oldest = readers.follower().range().oldest();
@@ -178,7 +200,7 @@ public final class ForecastReader {
                     new ForecastInputs.OwnCounts(hours, summaries, readers.follower().frames())));
   }
 
-  private CompletableFuture<LongToDoubleFunction> today(
+  CompletableFuture<LongToDoubleFunction> today(
       Subject subject, long newest, QuestionWorker worker) {
     long slot = epochs.slot(newest);
     List<Long> hours = slots.hours(List.of(Range.closed(slot - Today.SLOTS, slot)), newest);
@@ -186,8 +208,7 @@ public final class ForecastReader {
   }
 
   /** That of the first kind of precedent that has any data. */
-  private CompletableFuture<Experience> experience(
-      Subject subject, List<Precedents> kinds, long newest) {
+  CompletableFuture<Experience> experience(Subject subject, List<Precedents> kinds, long newest) {
     return experiences
         .of(subject, kinds.get(0), newest)
         .thenCompose(

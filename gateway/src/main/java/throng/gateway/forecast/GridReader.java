@@ -44,7 +44,11 @@ final class GridReader {
 
   /** For the forecast of one epoch, from the first kind of precedent that has any data. */
   CompletableFuture<GridPast> read(
-      List<Precedents> kinds, long then, CrowdReader crowds, Deadline deadline) {
+      List<Precedents> kinds,
+      long then,
+      CrowdReader crowds,
+      CompletableFuture<Double> phones,
+      Deadline deadline) {
     long now = newest.summary().epoch();
     CompletableFuture<List<Crowd>> near =
         question.cellOutline() > ForecastReader.MAX_OUTLINE_CELLS
@@ -54,12 +58,14 @@ final class GridReader {
         .thenCompose(done -> read(kinds, now, then))
         .handle((precedents, failure) -> Optional.ofNullable(precedents))
         .thenCombine(
-            near,
+            near.thenCombine(phones, (found, total) -> found),
             (precedents, found) ->
                 new GridPast(
                     Map.copyOf(maps),
                     precedents.orElse(Precedents.NONE),
                     found,
+                    phones.join(),
+                    Map.of(),
                     precedents.isPresent() && deadline.wasMet()));
   }
 

@@ -22,10 +22,8 @@ import throng.gateway.answer.Lessons;
 import throng.gateway.question.QuestionWorker;
 import throng.gateway.read.PlaceHours;
 import throng.gateway.read.RulesRun;
-import throng.gateway.read.SpanCounts;
 import throng.gateway.read.StorageReaders;
 import throng.gateway.read.StoredRange;
-import throng.index.counts.Counts;
 import throng.index.geometry.ReferenceFrames;
 import throng.model.Epochs;
 import throng.model.Place;
@@ -173,24 +171,13 @@ final class SlotReader {
       return readers
           .past()
           .readSome(subject.area(), firsts, timeouts, worker)
-          .thenCompose(spans -> worker.compute(() -> ofCells(spans)));
+          .thenCompose(spans -> worker.compute(() -> Lessons.people(spans, Lessons::teaches)));
     }
     PlaceHours hours = readers.places().open(place);
     return readers
         .places()
         .readSome(hours, summaries, timeouts)
         .thenCompose(done -> worker.compute(() -> ofPlace(subject, hours, firsts)));
-  }
-
-  private static Map<Long, Double> ofCells(List<SpanCounts> spans) {
-    Map<Long, Double> people = new HashMap<>();
-    for (SpanCounts span : spans) {
-      Counts counts = span.counts().get();
-      span.present().stream()
-          .filter(at -> Lessons.teaches(span.area(), at))
-          .forEach(at -> people.put(at.epoch(), Lessons.people(span.area(), counts, at)));
-    }
-    return people;
   }
 
   private Map<Long, Double> ofPlace(

@@ -111,7 +111,8 @@ public final class Caller {
             });
   }
 
-  private void charge(double amount) {
+  /** Charges for a part of some work under way, whose cost was not known before. */
+  public void charge(double amount) {
     partners.charge(key, amount);
     cost += amount;
   }

@@ -29,8 +29,11 @@ public final class Cost {
 
   private static final double SEGMENTS_PER_UNIT = 5;
 
-  /** A predicted heat map reads the newest epoch, four more of today, and two of each of 3 days. */
-  private static final int EPOCHS_OF_A_FORECAST = 11;
+  /**
+   * A predicted heat map reads the newest epoch twice, four more of today, and two of each of 3
+   * days.
+   */
+  private static final int EPOCHS_OF_A_FORECAST = 12;
 
   /** A heat map pays for a whole city at least. */
   private static final int MIN_PARTITIONS = 16;

@@ -65,7 +65,7 @@ public final class Today {
   /** The epochs that it needs most, for a reader to whom each is dear. */
   public static List<Long> fewestEpochs(Epochs epochs, long newest) {
     List<Long> needed = new ArrayList<>();
-    for (int part = 0; part < Course.PARTS; part++) {
+    for (int part = 0; part <= Course.PARTS; part++) {
       needed.add(Course.part(newest - epochs.perSlot(), newest, part));
     }
     needed.add((epochs.slot(newest) - SLOTS) * epochs.perSlot());

@@ -1,0 +1,81 @@
+package throng.gateway.forecast;
+
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleConsumer;
+import java.util.function.LongToDoubleFunction;
+import throng.gateway.answer.ForecastInputs.Recent;
+import throng.gateway.answer.GridPast;
+import throng.gateway.question.GridQuestion;
+import throng.gateway.question.QuestionWorker;
+import throng.index.area.Area;
+import throng.index.forecast.Experience;
+import throng.index.forecast.Precedents;
+
+/**
+ * Reads, for the cells of a heat map that change most, all the past that a question about each
+ * would have. Their forecasts are then the same as its.
+ *
+ * @param kinds the precedents of such a question
+ * @param charge takes the cost of what this gateway has yet to read
+ */
+record CellReader(
+    ForecastReader reader,
+    int history,
+    long newest,
+    List<Precedents> kinds,
+    Deadline deadline,
+    QuestionWorker worker,
+    DoubleConsumer charge) {
+  private static final int MOST_CELLS = 64;
+
+  /** The earlier days of all those cells together: twelve weeks for each of eight. */
+  private static final int MOST_DAYS = 8 * Precedents.ALL_DAYS.size();
+
+  CompletableFuture<GridPast> addTo(GridPast past, GridQuestion question) {
+    int days = kinds.stream().mapToInt(kind -> kind.all().size()).reduce(1, Math::max);
+    int most = Math.min(MOST_CELLS, MOST_DAYS / days);
+    return worker
+        .offLoop()
+        .compute(() -> Maps.toMap(past.changingMost(most), cell -> covered(question, cell)))
+        .thenCompose(this::read)
+        .thenApply(cells -> past.with(cells, deadline.wasMet()));
+  }
+
+  /** Leaves out those that are late. */
+  private CompletableFuture<Map<Integer, GridPast.Cell>> read(Map<Integer, Area> areas) {
+    Map<Integer, GridPast.Cell> cells = new HashMap<>();
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    areas.forEach(
+        (cell, area) ->
+            reads.add(
+                deadline
+                    .orElse(read(area).thenApply(Optional::of), Optional.<GridPast.Cell>empty())
+                    .thenAccept(found -> found.ifPresent(past -> cells.put(cell, past)))));
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+        .thenApply(done -> cells);
+  }
+
+  private static Area covered(GridQuestion question, int cell) {
+    Area area = question.area(cell);
+    area.cover();
+    return area;
+  }
+
+  private CompletableFuture<GridPast.Cell> read(Area area) {
+    Subject subject = Subject.of(area, null, history);
+    charge.accept(1 + reader.cost(subject, kinds, newest));
+    CompletableFuture<Recent> recent = reader.recent(subject, newest, deadline, worker);
+    CompletableFuture<LongToDoubleFunction> today = reader.today(subject, newest, worker);
+    CompletableFuture<Experience> experience = reader.experience(subject, kinds, newest);
+    return CompletableFuture.allOf(recent, today, experience)
+        .thenApply(
+            done ->
+                new GridPast.Cell(area, recent.join().cells(), today.join(), experience.join()));
+  }
+}
