@@ -1,5 +1,7 @@
 package throng.gateway;
 
+import java.util.ArrayList;
+import throng.protocol.PlaceProtocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static throng.gateway.GatewayCluster.START;
@@ -46,6 +48,34 @@ class LearnedForecastTest {
     assertThat(answer.at("/mean/estimate/low").asInt()).isGreaterThan(2000);
     assertThat(answer.at("/forecast/earlier_days").asInt()).isEqualTo(4);
     assertThat(in50Minutes(1, where, "")).isEqualTo(answer).isEqualTo(in50Minutes(0, where, ""));
+  }
+
+  @Test
+  void aPlaceThatIsWatchedHasItsNextHourLearnedBeforehand() {
+    for (int hour = 0; hour < 4; hour++) {
+      station.publish(hour * HOUR, hour * HOUR + 1);
+    }
+    station.publish(DAY + HOUR - 3, DAY + HOUR - 1);
+    in50Minutes(0, PLACE, "");
+    List<Long> hoursRead = new ArrayList<>();
+    cluster.world.tap(
+        delivery ->
+            delivery.request(PlaceProtocol.COLUMNS).stream()
+                .flatMap(read -> read.request().slices().stream())
+                .forEach(slice -> hoursRead.add(slice.span() - START / HOUR)));
+
+    station.publish(DAY + HOUR - 1, DAY + HOUR);
+    in50Minutes(0, PLACE, "");
+    cluster.world.runFor(1000);
+
+    assertThat(hoursRead).as("only the next hour needs yesterday's fourth").contains(3L);
+
+    hoursRead.clear();
+    station.publish(DAY + HOUR, DAY + HOUR + 1);
+
+    assertThat(in50Minutes(0, PLACE, "").at("/forecast/earlier_days").asInt()).isOne();
+    assertThat(hoursRead).doesNotContain(3L);
+    assertThat(in50Minutes(0, PLACE, "")).isEqualTo(in50Minutes(1, PLACE, ""));
   }
 
   @Test

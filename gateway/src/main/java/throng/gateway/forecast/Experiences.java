@@ -6,6 +6,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.HashCode;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -71,10 +72,24 @@ final class Experiences {
   }
 
   CompletableFuture<Experience> of(Subject subject, Precedents precedents, long newest) {
-    if (precedents.all().isEmpty()) {
+    return of(subject, key(subject, precedents, newest), newest);
+  }
+
+  /** Learns for an epoch of the next hour, if all that it learns from is already stored. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The cache has it, and one that fails is redone.
+  void prepare(Subject subject, Precedents precedents, long later, long newest) {
+    Key key = key(subject, precedents, later);
+    if (find(key) == null
+        && Experience.slotsSampled(key.hour, precedents).stream()
+            .allMatch(sampled -> sampled.upperEndpoint() < epochs.slot(newest))) {
+      of(subject, key, newest);
+    }
+  }
+
+  private CompletableFuture<Experience> of(Subject subject, Key key, long newest) {
+    if (key.precedents.all().isEmpty()) {
       return completedFuture(Experience.NONE);
     }
-    Key key = key(subject, precedents, newest);
     CompletableFuture<Experience> known = find(key);
     if (known != null) {
       return known;
@@ -124,11 +139,16 @@ final class Experiences {
   }
 
   private Key key(Subject subject, Precedents precedents, long newest) {
+    Instant hour = Experience.hourOf(epochs, newest);
+    // An hour that expires before all that it reads changes nothing.
+    long millisAgo = precedents.all().isEmpty() ? 0 : Iterables.getLast(precedents.all()).millisAgo();
+    long firstNeeded =
+        Duration.ofMillis(hour.toEpochMilli() - millisAgo).minusDays(1).toHours();
     return new Key(
         subject.id(),
-        Experience.hourOf(epochs, newest),
+        hour,
         precedents,
-        slots.firstHour(),
+        Math.max(slots.firstHour(), firstNeeded),
         AreaEstimator.hidden(subject.area().frame().rules()));
   }
 }

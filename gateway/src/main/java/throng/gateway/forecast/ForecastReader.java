@@ -1,5 +1,6 @@
 package throng.gateway.forecast;
 
+import static java.time.temporal.ChronoUnit.HOURS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
@@ -50,6 +51,8 @@ public final class ForecastReader {
   static final int MAX_OUTLINE_CELLS = 256;
   private static final int MAX_PARTITIONS = 4;
 
+  private static final int LEARNING_AHEAD_SLOTS = 5;
+
   private final Loop loop;
   private final StorageReaders readers;
   private final Epochs epochs;
@@ -71,7 +74,7 @@ public final class ForecastReader {
     if (plan.window().closed()) {
       return 0;
     }
-    return cost(subject(plan, true), precedents(plan), plan.window().newest());
+    return cost(subject(plan, true), precedents(plan, plan.window().newest()), plan.window().newest());
   }
 
   double cost(Subject subject, List<Precedents> kinds, long newest) {
@@ -117,8 +120,11 @@ public final class ForecastReader {
     CompletableFuture<Recent> recent = recent(subject, epoch, deadline, worker);
     CompletableFuture<LongToDoubleFunction> today =
         deadline.orElse(today(subject, epoch, worker), earlier -> Double.NaN);
-    CompletableFuture<Experience> experience =
-        deadline.orElse(experience(subject, precedents(plan), epoch), Experience.NONE);
+    CompletableFuture<Experience> learned = experience(subject, precedents(plan, epoch), epoch);
+    if (learned.isDone()) {
+      learnAhead(subject, plan, epoch);
+    }
+    CompletableFuture<Experience> experience = deadline.orElse(learned, Experience.NONE);
     CompletableFuture<List<Crowd>> near =
         isLarge(plan.area())
             ? completedFuture(List.of())
@@ -207,6 +213,19 @@ public final class ForecastReader {
     return slots.read(subject, hours, epochs.perSlot(), newest, TIMEOUTS, worker);
   }
 
+  /**
+   * Starts on the next hour of a subject that is asked about again. Otherwise a board of many places
+   * would wait for all of them at the top of each hour.
+   */
+  private void learnAhead(Subject subject, QuestionPlan plan, long newest) {
+    long next = epochs.at(Experience.hourOf(epochs, newest).plus(1, HOURS).toEpochMilli());
+    // Each subject has a moment of its own in the hour's second half, which spreads the work.
+    long ahead = 1 + Math.floorMod(subject.id().asInt(), LEARNING_AHEAD_SLOTS * epochs.perSlot());
+    if (newest >= next - epochs.perSlot() - ahead) {
+      experiences.prepare(subject, precedents(plan, next).get(0), next, newest);
+    }
+  }
+
   /** That of the first kind of precedent that has any data. */
   CompletableFuture<Experience> experience(Subject subject, List<Precedents> kinds, long newest) {
     return experiences
@@ -218,12 +237,12 @@ public final class ForecastReader {
                     : experience(subject, kinds.subList(1, kinds.size()), newest));
   }
 
-  private List<Precedents> precedents(QuestionPlan plan) {
+  private List<Precedents> precedents(QuestionPlan plan, long newest) {
     List<Integer> days = plan.daysAgo();
     if (isLarge(plan.area())) {
       days = Precedents.FEW_DAYS.stream().filter(days::contains).toList();
     }
-    return precedents(plan.events(), days, plan.window().newest());
+    return precedents(plan.events(), days, newest);
   }
 
   /** Earlier events, if one shapes the crowd now, and then earlier days. */

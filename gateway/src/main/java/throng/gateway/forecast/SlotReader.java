@@ -174,9 +174,11 @@ final class SlotReader {
           .thenCompose(spans -> worker.compute(() -> Lessons.people(spans, Lessons::teaches)));
     }
     PlaceHours hours = readers.places().open(place);
+    // Older epochs don't state whether a min_stay has settled, so the ones between must tell.
+    List<EpochSummary> needed = place.minStayMillis() > 0 ? summaries : firsts;
     return readers
         .places()
-        .readSome(hours, summaries, timeouts)
+        .readSome(hours, needed, timeouts)
         .thenCompose(done -> worker.compute(() -> ofPlace(subject, hours, firsts)));
   }
 

@@ -35,6 +35,11 @@ public final class PlaceReader {
 
   /** Columns that together cover a slice. */
   private record Known(Slice slice, List<SliceResult<PlaceColumn>> columns) {
+    /** A few epochs that were read for a forecast must not replace a whole hour. */
+    Known fuller(Known newer) {
+      return slice.epochs().cardinality() > newer.slice.epochs().cardinality() ? this : newer;
+    }
+
     int heapBytes() {
       return columns.stream().mapToInt(held -> BYTES_PER_RESULT + held.value().heapBytes()).sum();
     }
@@ -91,7 +96,7 @@ public final class PlaceReader {
                                 .thenApply(done -> SummaryCache.within(found, from, to))));
   }
 
-  /** Reads some hours that may lie far apart. Takes all their published epochs, in order. */
+  /** Reads some published epochs, which are in order and may lie far apart. */
   public CompletableFuture<Void> readSome(
       PlaceHours hours, List<EpochSummary> some, ReplicaReader.Timeouts timeouts) {
     return some.isEmpty()
@@ -164,7 +169,7 @@ public final class PlaceReader {
                 missing.forEach(
                     (span, hour) -> {
                       Known known = new Known(hour.slice(), columns.getOrDefault(span, List.of()));
-                      cache.put(new Key(place, span), known);
+                      cache.asMap().merge(new Key(place, span), known, Known::fuller);
                       hours.add(hour.with(known.columns));
                     }));
   }

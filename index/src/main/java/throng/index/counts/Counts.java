@@ -1,5 +1,7 @@
 package throng.index.counts;
 
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import throng.index.geometry.BoundaryFlux;
 import throng.index.geometry.Share;
@@ -12,6 +14,7 @@ import throng.model.Output;
  */
 public final class Counts {
   private final long first;
+  private final @Nullable BitSet only;
   private final long[] count;
   private final long[] min;
   private final long[] max;
@@ -25,6 +28,16 @@ public final class Counts {
 
   /** All zero. */
   public Counts(long first, int length) {
+    this(first, length, null);
+  }
+
+  /** All zero. It {@link #covers} only the epochs at some offsets, so the others stay so. */
+  public static Counts ofSome(long first, BitSet offsets) {
+    return new Counts(first, offsets.length(), offsets);
+  }
+
+  private Counts(long first, int length, @Nullable BitSet only) {
+    this.only = only;
     this.first = first;
     count = new long[length];
     min = new long[length];
@@ -150,7 +163,7 @@ public final class Counts {
   }
 
   public boolean covers(long epoch) {
-    return epoch >= first && epoch - first < length();
+    return epoch >= first && epoch - first < length() && (only == null || only.get((int) (epoch - first)));
   }
 
   public void addInflow(long epoch, long fixedInflow) {

@@ -27,7 +27,8 @@ final class SeriesSum {
     SeriesTable detail(int tile);
   }
 
-  private record DetailWeights(SeriesTable detail, int firstSlot) implements SubtreeWeights {
+  @SuppressWarnings("ArrayRecordComponent") // Nobody compares these.
+  private record DetailWeights(SeriesTable detail, int[] wanted) implements SubtreeWeights {
     @Override
     public boolean has(int node) {
       return detail.find(TileRollup.key(node, TileRollup.SUBTREE)) >= 0;
@@ -38,8 +39,15 @@ final class SeriesSum {
       int entry = detail.find(TileRollup.key(node, TileRollup.SUBTREE));
       if (entry < 0) {
         Arrays.fill(into, 0);
+        return;
+      }
+      int length = wanted[wanted.length - 1] + 1 - wanted[0];
+      if (length == into.length) {
+        detail.reader(entry).values(wanted[0], into);
       } else {
-        detail.reader(entry).values(firstSlot, into);
+        int[] all = new int[length];
+        detail.reader(entry).values(wanted[0], all);
+        Arrays.setAll(into, at -> all[wanted[at] - wanted[0]]);
       }
     }
   }
@@ -50,8 +58,8 @@ final class SeriesSum {
   private final Counts into;
   private final int slots;
 
-  /** The first slot that is asked about. Only estimates can skip those before it. */
-  private final int firstSlot;
+  /** The slots that are asked about, in order. Only estimates can skip the others. */
+  private final int[] wanted;
 
   private @Nullable TileEstimator estimator;
   private final long[] count;
@@ -69,16 +77,15 @@ final class SeriesSum {
   SeriesSum(long[] epochs, int held, Counts into) {
     this.epochs = epochs;
     this.into = into;
-    int needed = held;
-    while (needed > 0 && !into.covers(epochs[needed - 1])) {
-      needed--;
+    int[] covered = new int[Math.min(held, into.length())];
+    int found = 0;
+    for (int slot = 0; slot < held; slot++) {
+      if (into.covers(epochs[slot])) {
+        covered[found++] = slot;
+      }
     }
-    slots = needed;
-    int first = 0;
-    while (first < slots && !into.covers(epochs[first])) {
-      first++;
-    }
-    firstSlot = first;
+    wanted = Arrays.copyOf(covered, found);
+    slots = found == 0 ? 0 : wanted[found - 1] + 1;
     count = new long[slots];
     bounds = new long[slots];
     inflow = new long[slots];
@@ -120,8 +127,8 @@ final class SeriesSum {
       SeriesTable detail = tables.detail(tile.tile());
       addDetail(tile, detail);
       if (frame.rules().version() > 1 && detail.size() > 0) {
-        estimator = estimator == null ? new TileEstimator(frame, slots - firstSlot) : estimator;
-        estimator.add(tile.cut(), new DetailWeights(detail, firstSlot));
+        estimator = estimator == null ? new TileEstimator(frame, wanted.length) : estimator;
+        estimator.add(tile.cut(), new DetailWeights(detail, wanted));
       }
     }
     return this;
@@ -138,6 +145,7 @@ final class SeriesSum {
     long blank = 0;
     long released = 0;
     long rate = 0;
+    int found = 0;
     for (int slot = 0; slot < slots; slot++) {
       counted += count[slot];
       bounded += bounds[slot];
@@ -156,8 +164,9 @@ final class SeriesSum {
         into.addDriftRate(epoch, rate);
         if (estimator != null) {
           into.addShift(
-              epoch, estimator.shift(slot - firstSlot), estimator.variance(slot - firstSlot));
+              epoch, estimator.shift(found), estimator.variance(found));
         }
+        found++;
       }
     }
   }

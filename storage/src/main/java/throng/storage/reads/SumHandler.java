@@ -111,7 +111,7 @@ public final class SumHandler {
     return outline <= SMALL_OUTLINE_CELLS && outline * epochs <= SMALL_WORK;
   }
 
-  /** Goes run by run, because the index may hold epochs that another server is answering for. */
+  /** Counts only the epochs asked for: the index may hold some that another server answers for. */
   private Counts count(Area area, ReadHandler.Part part) throws IOException {
     if (part.copy().frame().isEmpty()) {
       // All of it is a gap, of which a later span tells.
@@ -121,18 +121,8 @@ public final class SumHandler {
     History history = part.copy().history(epochs);
     long first = first(part.slice());
     int start = epochs.nextSetBit(0);
-    Counts counts = new Counts(first + start, epochs.length() - start);
-    if (epochs.nextClearBit(start) == epochs.length()) {
-      history.count(area, counts);
-      return counts;
-    }
-    while (start >= 0) {
-      int end = epochs.nextClearBit(start);
-      Counts run = new Counts(first + start, end - start);
-      history.count(area, run);
-      counts.add(run);
-      start = epochs.nextSetBit(end);
-    }
+    Counts counts = Counts.ofSome(first + start, epochs.get(start, epochs.length()));
+    history.count(area, counts);
     return counts;
   }
 
