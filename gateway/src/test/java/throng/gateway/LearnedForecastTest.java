@@ -1,7 +1,5 @@
 package throng.gateway;
 
-import java.util.ArrayList;
-import throng.protocol.PlaceProtocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static throng.gateway.GatewayCluster.START;
@@ -13,12 +11,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Completeness;
+import throng.protocol.PlaceProtocol;
 
 /**
  * A station with earlier days. Epochs count from {@code START}, and only those that a forecast

@@ -126,6 +126,17 @@ class LeavingCrowdTest {
     }
   }
 
+  @Test
+  void noCellKeepsItsPeopleInAStadiumThatIsForecastToEmpty() {
+    publish(epoch -> 6000 - 40 * Math.max(0, epoch + 60), epoch -> 40 * Math.max(0, epoch + 20));
+
+    JsonNode cells =
+        cluster.post("/v1/grid", "{'cell':100,'time':'+15m'}").json().at("/cells/estimate/value");
+
+    assertThat(nextQuarter(stadium).at("/series/14/estimate/value").asInt()).isLessThan(400);
+    assertThat(cells.at("/73/73").asDouble(-1)).as("a sixteenth").isBetween(0.0, 400 / 16.0);
+  }
+
   private JsonNode nextQuarter(long region) {
     return cluster
         .count("{'area':%s,'from':'now','to':'+15m','step':'1m'}".formatted(polygon(region)))

@@ -141,9 +141,9 @@ final class Experiences {
   private Key key(Subject subject, Precedents precedents, long newest) {
     Instant hour = Experience.hourOf(epochs, newest);
     // An hour that expires before all that it reads changes nothing.
-    long millisAgo = precedents.all().isEmpty() ? 0 : Iterables.getLast(precedents.all()).millisAgo();
-    long firstNeeded =
-        Duration.ofMillis(hour.toEpochMilli() - millisAgo).minusDays(1).toHours();
+    long millisAgo =
+        precedents.all().isEmpty() ? 0 : Iterables.getLast(precedents.all()).millisAgo();
+    long firstNeeded = Duration.ofMillis(hour.toEpochMilli() - millisAgo).minusDays(1).toHours();
     return new Key(
         subject.id(),
         hour,

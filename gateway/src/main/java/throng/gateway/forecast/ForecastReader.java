@@ -74,7 +74,8 @@ public final class ForecastReader {
     if (plan.window().closed()) {
       return 0;
     }
-    return cost(subject(plan, true), precedents(plan, plan.window().newest()), plan.window().newest());
+    return cost(
+        subject(plan, true), precedents(plan, plan.window().newest()), plan.window().newest());
   }
 
   double cost(Subject subject, List<Precedents> kinds, long newest) {
@@ -214,13 +215,13 @@ public final class ForecastReader {
   }
 
   /**
-   * Starts on the next hour of a subject that is asked about again. Otherwise a board of many places
-   * would wait for all of them at the top of each hour.
+   * Starts on the next hour of a subject that is asked about again. Otherwise a board of many
+   * places would wait for all of them at the top of each hour.
    */
   private void learnAhead(Subject subject, QuestionPlan plan, long newest) {
     long next = epochs.at(Experience.hourOf(epochs, newest).plus(1, HOURS).toEpochMilli());
     // Each subject has a moment of its own in the hour's second half, which spreads the work.
-    long ahead = 1 + Math.floorMod(subject.id().asInt(), LEARNING_AHEAD_SLOTS * epochs.perSlot());
+    long ahead = 1L + Math.floorMod(subject.id().asInt(), LEARNING_AHEAD_SLOTS * epochs.perSlot());
     if (newest >= next - epochs.perSlot() - ahead) {
       experiences.prepare(subject, precedents(plan, next).get(0), next, newest);
     }

@@ -1,8 +1,8 @@
 package throng.index.counts;
 
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import throng.index.geometry.BoundaryFlux;
 import throng.index.geometry.Share;
 import throng.model.Input;
@@ -163,7 +163,9 @@ public final class Counts {
   }
 
   public boolean covers(long epoch) {
-    return epoch >= first && epoch - first < length() && (only == null || only.get((int) (epoch - first)));
+    return epoch >= first
+        && epoch - first < length()
+        && (only == null || only.get((int) (epoch - first)));
   }
 
   public void addInflow(long epoch, long fixedInflow) {

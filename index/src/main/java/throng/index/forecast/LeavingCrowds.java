@@ -36,6 +36,9 @@ public final class LeavingCrowds {
    */
   public record Crowd(long region, double setOut, double people, double grown) {}
 
+  /** Some squares' people, and their change in five minutes. */
+  record Draining(double people, double trend) {}
+
   /** One of them, by the share of its square that is in the area, and how far away it is. */
   private record Near(Crowd crowd, double inside, double metres) {}
 
@@ -90,6 +93,20 @@ public final class LeavingCrowds {
     return near.stream().anyMatch(each -> each.metres < METRES_A_SLOT / 2)
         && near.stream().mapToDouble(each -> each.crowd.setOut / 4 - each.crowd.grown).sum()
             > Walkers.FEW;
+  }
+
+  /** All the people of its squares that have lost some, if those are much of an area. */
+  Draining drainingFrom(Vectors area) {
+    double people = 0;
+    double change = 0;
+    for (Near each : areMuchOf(area) ? near : List.<Near>of()) {
+      if (each.inside > 0 && each.crowd.grown < 0) {
+        people += each.crowd.people;
+        change += each.crowd.grown;
+      }
+    }
+    long since = area.newest() - Walkers.comparedWith(area.epochs(), area.newest());
+    return new Draining(people, change * area.epochs().perSlot() / since);
   }
 
   /** Widens a forecast of so many slots ahead. */

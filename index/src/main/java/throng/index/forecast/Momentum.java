@@ -77,13 +77,20 @@ final class Momentum {
     double farFlow = vectors.changeAfter(Vectors.FAR);
     // Beside a crowd that is leaving, a rise is its passing, and no gathering.
     double trend = leaving.arePassing() ? Math.min(0, today.trend()) : today.trend();
+    // A small part of a crowd can't show a fall beyond chance, but the whole can, and it goes too.
+    LeavingCrowds.Draining whole = leaving.drainingFrom(vectors);
+    double part = 1;
+    if (whole.people() > now) {
+      part = Math.max(1, now) / whole.people();
+      trend = Math.min(trend, part * whole.trend());
+    }
     // The regions around a named place also hold the traffic that goes past it.
     boolean speakForIt =
         vectors.counted() == Vectors.Counted.BY_CELLS || leaving.areMuchOf(vectors);
     double exodus = trend > 0 || !speakForIt ? 0 : Math.max(0, -farFlow - USUAL_OUTFLOW * now);
     double evidence = Math.sqrt(square(trend) + EXODUS_EVIDENCE * square(exodus));
     // In roots, as the two limits are.
-    evidence /= 2 * Math.sqrt(Math.max(1, now));
+    evidence /= 2 * Math.sqrt(Math.max(1, now) * part);
     double beyondChance = belief(evidence, TREND_CHANCE);
     clear = belief(Math.max(evidence, today.tide()), TREND_ROUGHNESS * today.roughness());
     // Where vectors show little of a fall, it goes on all the same.
