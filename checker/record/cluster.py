@@ -1,5 +1,6 @@
 """A cluster of real processes on this machine, with a relay on each link."""
 
+import contextlib
 import errno
 import http.client
 import json
@@ -168,6 +169,17 @@ class Cluster:
         self.spawned.append(subprocess.Popen(command, env=env, start_new_session=True, **streams))
         return self.spawned[-1]
 
+    def pin(self, node, cores):
+        """Moves each of a node's threads to these cores."""
+        for thread in os.listdir(f"/proc/{self.processes[node].pid}/task"):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread), cores)
+
+    def busy_loops(self, count, core):
+        """Linux shares a core evenly among sessions, so each loop weighs as much as a node."""
+        loop = ["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"]
+        return [self.spawn(loop) for _ in range(count)]
+
     def command(self, *args, timeout=120):
         return subprocess.run(
             [THRONG, *args], capture_output=True, text=True, timeout=timeout, env=self.env
@@ -203,10 +215,13 @@ class Cluster:
         say("NOT HEALTHY:\n" + self.status)
         return False
 
+    def leads(self, proxy):
+        return self.has_metric(proxy, "throng_ledger_leader 1")
+
     def leader(self):
         for _ in range(100):
             for proxy in self.proxies:
-                if self.has_metric(proxy, "throng_ledger_leader 1"):
+                if self.leads(proxy):
                     return proxy
             time.sleep(0.1)
         raise RuntimeError("no leader")

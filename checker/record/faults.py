@@ -1,6 +1,7 @@
 """Causes the faults that README.md describes, heals them, and notes when."""
 
 import functools
+import os
 import random
 import re
 import shutil
@@ -157,6 +158,8 @@ class Fault:
     def apply(self, kind, names, arg):
         if kind == "surge":
             self.set_until_healed(self.run, "surge", True, usual=False)
+        elif kind == "starve":
+            self.starve(names, int(arg))
         elif kind == "flap":
             self.on_healing(in_background(self.flap, names).join)
         elif re.fullmatch("isolate|mute|deafen|rate|(cut|slow).*", kind):
@@ -226,6 +229,14 @@ class Fault:
             self.over.wait(ms / 1e3)
             process.send_signal(signal.SIGCONT)
             self.over.wait(0.04)
+
+    def starve(self, nodes, loops):
+        cores = os.sched_getaffinity(0)
+        for node in nodes:
+            self.cluster.pin(node, [max(cores)])
+            self.on_healing(self.cluster.pin, node, cores)
+        for loop in self.cluster.busy_loops(loops, max(cores)):
+            self.on_healing(loop.kill)
 
     def flap(self, names):
         while not self.over.wait(0.5):

@@ -312,6 +312,11 @@ public final class Feed implements AutoCloseable {
     return !session.accumulator.full();
   }
 
+  /** Whether some reports are still on their way to two proxies. */
+  public boolean awaitsReceipts() {
+    return session.accumulator.awaitsReceipts();
+  }
+
   /** Sends a report without waiting. The caller obeys back-pressure by asking {@link #hasRoom}. */
   public void offer(long tag, Report report) {
     offer(tag, phone(report.phone()), report);

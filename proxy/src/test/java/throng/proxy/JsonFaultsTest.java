@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.ClockSource;
+import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.proxy.intake.JsonIntake;
 import throng.testkit.World;
@@ -71,6 +72,24 @@ class JsonFaultsTest {
     world.delay("proxy-" + follower, delayMillis);
     world.runFor(3000);
     assertThat(waitsOfAClientThatTriesTheNext()).allMatch(millis -> millis <= 14_000);
+  }
+
+  /** Its round trips are quick until a body fills its links, and that one must not be late. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 6000, 8500, 9800})
+  void aLargeBodyThatAThinProxyCannotPassOnIsCountedInTimeThroughTheNext(int phase) {
+    world.throttle("proxy-" + follower, 5000);
+    world.runFor(20_000 - world.nowMillis() % 10_000 + phase);
+    long sentAt = world.nowMillis();
+    Request body = LateReportsTest.request("x", "a", 5000, sentAt);
+    assertThat(world.await(intakes.get(follower).handle(body)).status()).isEqualTo(503);
+    Response second = world.await(intakes.get(2).handle(body));
+    assertThat(new String(second.body(), UTF_8)).doesNotContain("refused", "unknown");
+    assertThat(world.nowMillis() - sentAt).isLessThanOrEqualTo(14_000);
+    assertThat(cluster.archive.manifests())
+        .last()
+        .extracting(cluster.archive::weight)
+        .isEqualTo(5000);
   }
 
   /** As in a collection, or when a feed's first large bodies meet cold code. */

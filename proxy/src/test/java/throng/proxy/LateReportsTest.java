@@ -194,9 +194,13 @@ class LateReportsTest {
   }
 
   static Request request(String certificate, String phones, long timeMillis) {
+    return request(certificate, phones, 4 * CROWD, timeMillis);
+  }
+
+  static Request request(String certificate, String phones, int count, long timeMillis) {
     String report = "{\"phone\": \"%s%d\", \"time\": %d, \"lat\": 45.0005, \"lon\": 10.0005}";
     String body =
-        IntStream.range(0, 4 * CROWD)
+        IntStream.range(0, count)
             .mapToObj(phone -> report.formatted(phones, phone, timeMillis))
             .collect(Collectors.joining(",", "{\"reports\": [", "]}"));
     return new Request(

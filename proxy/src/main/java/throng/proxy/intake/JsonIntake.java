@@ -29,6 +29,7 @@ import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Role;
 import throng.model.SourceNames;
+import throng.net.MemoryBudget.Reservation;
 import throng.net.http.Admission;
 import throng.net.http.Request;
 import throng.net.http.Response;
@@ -63,8 +64,10 @@ public final class JsonIntake implements Admission {
   /** The text of a valid report is hardly ever shorter. */
   private static final int SHORT_REPORT_BYTES = 64;
 
-  /** A request that has not found the other proxies by then is better sent to one of them. */
-  private static final long CONNECT_MILLIS = 1000;
+  /**
+   * A request has so long to reach the other proxies, and its client so long to try one of them.
+   */
+  private static final long TRY_MILLIS = 1000;
 
   private final NodeContext context;
   private final byte[] phoneKey;
@@ -230,7 +233,8 @@ public final class JsonIntake implements Admission {
     feed.optOut(optedOut);
     // Once the feed knows the time, it refuses a stray one itself, at no cost to any proxy.
     CompletableFuture<Void> waited = feed.connected();
-    context.loop().timeout(CONNECT_MILLIS, () -> waited.complete(null));
+    CompletableFuture<Void> stuck = whenStuck(feed);
+    context.loop().timeout(TRY_MILLIS, () -> waited.complete(null));
     return waited.thenCompose(
         over -> {
           if (!feed.connected().isDone() || feed.clockEpoch() == Epochs.NONE) {
@@ -238,8 +242,42 @@ public final class JsonIntake implements Admission {
           }
           feed.noteSkipped(received == null ? 0 : received - rows.size());
           offer(feed, rows, answers);
-          return feed.finish().thenApply(done -> Response.json(200, new Answers(answers)));
+          CompletableFuture<Void> finished = feed.finish();
+          return finished.applyToEither(
+              stuck,
+              first ->
+                  finished.isDone()
+                      ? Response.json(200, new Answers(answers))
+                      : sendElsewhere(request, finished));
         });
+  }
+
+  /**
+   * Completes if a request's reports lack receipts as their epoch nears its end, and another proxy
+   * would be quicker. Otherwise it never does.
+   */
+  private CompletableFuture<Void> whenStuck(Feed feed) {
+    CompletableFuture<Void> stuck = new CompletableFuture<>();
+    long now = clock.nowMillis();
+    long untilLastTry = epochs.startMillis(epochs.at(now) + 1) - TRY_MILLIS - now;
+    context
+        .loop()
+        .timeout(
+            Math.max(TRY_MILLIS, untilLastTry),
+            () -> {
+              if (feed.awaitsReceipts() && peers.links().anotherIsQuicker()) {
+                stuck.complete(null);
+              }
+            });
+    return stuck;
+  }
+
+  /** The reports go on, in a race with the client's next try, and keep their memory meanwhile. */
+  private Response sendElsewhere(Request request, CompletableFuture<Void> finished) {
+    Reservation memory = request.memory().transfer();
+    context.loop().when(finished, done -> memory.release(), failure -> memory.release());
+    return later(
+        request, 503, "these reports are slow to get their second copy; try another proxy");
   }
 
   private static void offer(Feed feed, List<Row> rows, List<Answer> answers) {

@@ -40,9 +40,6 @@ public final class SlowLinks {
   /** After the leader's loss, an election and those round trips would be too slow. */
   private static final long SLOW_TO_STAND_IN_MILLIS = 200;
 
-  /** A JSON request makes several in a row before its epoch closes. */
-  private static final long SLOW_TO_PASS_ON_MILLIS = 300;
-
   /** When all are slow the cause is load or distance, and no other proxy would do better. */
   private static final int TIMES_SLOWER = 3;
 
@@ -66,13 +63,14 @@ public final class SlowLinks {
             && isSlow(median(told -> leastMillis(told.proxy())), SLOW_TO_LEAD_MILLIS));
   }
 
-  /**
-   * Whether reports that are sent on from here would be late, unlike those from another. A lag that
-   * only the others measure comes of this process's stalls, and is over with them unless it lasts.
-   */
-  boolean slowToPassOn() {
-    return laggingTicks > LASTING_TICKS
-        || isSlow(median(told -> meanMillis(told.proxy())), SLOW_TO_PASS_ON_MILLIS);
+  /** Whether this proxy has long been much slower than another. */
+  boolean lastinglyLags() {
+    return laggingTicks > LASTING_TICKS;
+  }
+
+  /** Whether work that is late here would fare better on another proxy. */
+  public boolean anotherIsQuicker() {
+    return isSlow(lagMillis(), 0);
   }
 
   /** The others that are up, but have long been too slow to take another's place. */
