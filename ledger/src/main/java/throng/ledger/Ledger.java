@@ -66,6 +66,12 @@ public interface Ledger extends AutoCloseable {
   /** If this member leads, it soon hands the lead to another voter that is up. */
   void standAside();
 
+  /**
+   * If this voter follows that leader and reaches most voters, it soon calls an election. That
+   * needs nothing of the leader.
+   */
+  void takeOverFrom(String leader);
+
   @Override
   void close();
 }

@@ -161,7 +161,7 @@ public final class ProxyService implements Service {
     clock = ClusterClock.of(context, storage);
     shedder = new LoadShedder(epochs, capacity, clock.hasDeadlines(), loop::elapsedMillis);
     peers = new PeerClient(context);
-    gossip = new Gossip(context, peers, clock, shedder, this::heldMillis, this::onTime);
+    gossip = new Gossip(context, peers, ledgerClient.ledger(), clock, shedder, this::heldMillis, this::onTime);
     sources = new SourceTracker(epochs, clock);
     closings = new ClosingRecorder(context, sources, ledgerClient);
     RulingStore rulings = new RulingStore(context, metrics);
@@ -169,7 +169,7 @@ public final class ProxyService implements Service {
     holder = new ReportHolder(context, clock, peers, sources, rulings, geographies, shedder);
     intake = new ReportIntake(context, clock, peers, holder, metrics);
     reconciler = new LedgerReconciler(context, clock, ledgerClient, storage);
-    leaderCheck = new LeaderCheck(loop, peers.links(), ledgerClient, reconciler);
+    leaderCheck = new LeaderCheck(loop, ledgerClient, reconciler);
     HoldbackSecret secret = new HoldbackSecret(signingKey);
     context
         .router()
@@ -318,7 +318,6 @@ public final class ProxyService implements Service {
     }
     holder.tick();
     closings.tick();
-    leaderCheck.tick();
     if (clock.nowMillis() != ClusterClock.NO_TIME) {
       shedder.tick(clock.nowMillis(), peers.apart().stream().map(Node::name).toList());
     }

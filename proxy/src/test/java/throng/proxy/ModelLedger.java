@@ -35,7 +35,9 @@ public final class ModelLedger {
   private final Map<String, Snapshot> snapshots = new LinkedHashMap<>();
   private final Set<String> cutOff = new HashSet<>();
   private final Set<String> voters = new HashSet<>();
+  private final Set<String> outlastingPauses = new HashSet<>();
   private Member leader;
+  private Member candidate;
   private long electAt;
   private long noElectionUntil;
   private long commitGapMillis;
@@ -116,6 +118,11 @@ public final class ModelLedger {
     commitGapMillis = gapMillis;
   }
 
+  /** Keeps a proxy's member going while its loop stands still. */
+  public void outlastPausesOf(String proxy) {
+    outlastingPauses.add(proxy);
+  }
+
   /** Elects nobody for so long, as when every core is busy. */
   public void holdElections(long millis) {
     noElectionUntil = world.nowMillis() + millis;
@@ -150,17 +157,25 @@ public final class ModelLedger {
         };
   }
 
+  private void depose(int leastMillis, int mostMillis) {
+    leader.believesFor = world.random().nextInt(50);
+    leader = null;
+    electAt = world.nowMillis() + world.random().nextInt(leastMillis, mostMillis);
+  }
+
   private void tick() {
     List<Member> healthy = members.values().stream().filter(Member::healthy).toList();
     if (leader != null && (!leader.healthy() || 2 * healthy.size() <= members.size())) {
-      leader.believesFor = world.random().nextInt(50);
-      leader = null;
-      electAt = world.nowMillis() + world.random().nextInt(500, 1400);
+      depose(500, 1400);
     }
     if (leader == null
         && world.nowMillis() >= Math.max(electAt, noElectionUntil)
         && 2 * healthy.size() > members.size()) {
-      leader = healthy.get(world.random().nextInt(healthy.size()));
+      leader =
+          candidate != null && candidate.healthy()
+              ? candidate
+              : healthy.get(world.random().nextInt(healthy.size()));
+      candidate = null;
     }
     for (Member member : members.values()) {
       if (!world.machine(member.name).isPaused()) {
@@ -188,7 +203,7 @@ public final class ModelLedger {
       SimMachine<?> machine = world.machine(name);
       return equals(members.get(name))
           && machine.isUp()
-          && !machine.isPaused()
+          && (!machine.isPaused() || outlastingPauses.contains(name))
           && !cutOff.contains(name);
     }
 
@@ -278,6 +293,14 @@ public final class ModelLedger {
                 .filter(other -> other.healthy() && !equals(other))
                 .findFirst()
                 .orElse(this);
+      }
+    }
+
+    @Override
+    public void takeOverFrom(String slow) {
+      if (healthy() && leader != null && leader.name.equals(slow)) {
+        depose(100, 400);
+        candidate = this;
       }
     }
 

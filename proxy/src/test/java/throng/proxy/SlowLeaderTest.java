@@ -1,5 +1,9 @@
 package throng.proxy;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import throng.testkit.World;
+import throng.testkit.SimMachine;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
@@ -34,6 +38,36 @@ class SlowLeaderTest {
     assertThat(leadersUnderLoad(cluster)).containsExactly(leader);
 
     cluster.proxies.forEach(proxy -> cluster.world.delay(proxy.name(), 60));
+    assertThat(leadersUnderLoad(cluster)).containsExactly(leader);
+  }
+
+  /** The ledger's own threads need so little that its heartbeats go on, and nobody is elected. */
+  @ParameterizedTest
+  @CsvSource({"3, 5000", "3, 10900", "5, 8000", "5, 11020"})
+  void aStarvedLeaderLosesTheLeadAndNoReportIsLate(int proxies, int onset) {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, proxies, 10_000, ClockSource.WALL);
+    String starved = cluster.ledger.leader();
+    cluster.ledger.outlastPausesOf(starved);
+    cluster.world.schedule(
+        10_000 - cluster.world.nowMillis() % 10_000 + onset,
+        () -> starve(cluster.world, cluster.world.machine(starved)));
+
+    assertThat(leadersUnderLoad(cluster)).hasSize(2);
+    assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
+    assertThat(cluster.sent).allMatch(each -> each.answeredAt - each.sentAt <= 14_000);
+  }
+
+  private static void starve(World world, SimMachine<?> machine) {
+    machine.pause();
+    world.schedule(900, machine::resume);
+    world.schedule(905, () -> starve(world, machine));
+  }
+
+  @Test
+  void oneFollowerThatFindsItSlowDoesNotTakeTheLead() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
+    String leader = cluster.ledger.leader();
+    cluster.world.delay(leader, leader.equals("proxy-0") ? "proxy-1" : "proxy-0", 250);
     assertThat(leadersUnderLoad(cluster)).containsExactly(leader);
   }
 

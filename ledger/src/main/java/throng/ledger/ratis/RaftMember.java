@@ -1,5 +1,10 @@
 package throng.ledger.ratis;
 
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.util.ProtoUtils;
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
@@ -232,6 +237,27 @@ final class RaftMember implements Closeable {
     DivisionInfo info = division.getInfo();
     return Optional.ofNullable(info.getLeaderId())
         .map(leader -> new Leader(leader.toString(), info.getCurrentTerm()));
+  }
+
+  /**
+   * Becomes a candidate, as if its leader had handed over, and says whether it did. There is no
+   * pre-vote, which would fail while the leader's heartbeats come.
+   */
+  boolean standAgainst(Leader leader) throws IOException {
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    if (last == null || !leader().equals(Optional.of(leader))) {
+      return false;
+    }
+    StartLeaderElectionRequestProto request =
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(RaftPeerId.valueOf(leader.name()).toByteString())
+                    .setReplyId(server.getId().toByteString())
+                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP)))
+            .setLeaderLastEntry(last.toProto())
+            .build();
+    return server.startLeaderElection(request).getServerReply().getSuccess();
   }
 
   MemberConfiguration configuration() {

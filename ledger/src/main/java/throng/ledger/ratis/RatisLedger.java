@@ -1,5 +1,7 @@
 package throng.ledger.ratis;
 
+import java.util.concurrent.atomic.AtomicReference;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,6 +45,7 @@ public final class RatisLedger implements Ledger {
   private final VoterReach reach;
   private final Thread keeper = new Thread(this::keep, "ledger");
   private final CountDownLatch closing = new CountDownLatch(1);
+  private final AtomicReference<RaftMember.@Nullable Leader> toReplace = new AtomicReference<>();
   private volatile @Nullable RaftMember member;
   private volatile List<String> problems = sentence(RaftMember.STARTING);
 
@@ -135,6 +138,22 @@ public final class RatisLedger implements Ledger {
     membership.standAside();
   }
 
+  @Override
+  public void takeOverFrom(String leader) {
+    member()
+        .flatMap(RaftMember::leader)
+        .filter(known -> known.name().equals(leader))
+        .ifPresent(toReplace::set);
+  }
+
+  private void takeOverIfAsked(RaftMember running) throws IOException {
+    RaftMember.Leader leader = toReplace.getAndSet(null);
+    // A candidate that can't win goes on raising the term, and keeps the others from electing.
+    if (leader != null && reach.reachesMost(running.configuration()) && running.standAgainst(leader)) {
+      LOG.info("{} calls an election, since most voters find {} slow or gone", settings.name(), leader.name());
+    }
+  }
+
   private Optional<RaftMember> member() {
     return Optional.ofNullable(member);
   }
@@ -189,6 +208,7 @@ public final class RatisLedger implements Ledger {
           return new Fault("its files were deleted", Remedy.RESTART);
         }
         report(started.tend());
+        takeOverIfAsked(started);
         membership.tend(started);
         reach.tend(started.configuration().voters().keySet());
       } while (!closedWithin(TICK));

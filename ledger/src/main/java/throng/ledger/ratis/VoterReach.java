@@ -1,5 +1,8 @@
 package throng.ledger.ratis;
 
+import com.google.common.collect.Sets;
+import throng.ledger.log.MemberConfiguration;
+
 import com.google.common.collect.ImmutableSortedSet;
 import java.time.Duration;
 import java.util.Map;
@@ -33,6 +36,12 @@ final class VoterReach {
       askedNanos = System.nanoTime();
       wanted.stream().filter(other -> !other.equals(name) && asking.add(other)).forEach(this::ask);
     }
+  }
+
+  /** Whether this member votes, and most voters answered its last call. */
+  boolean reachesMost(MemberConfiguration members) {
+    return members.votes(name)
+        && members.hasMajorityIn(Sets.difference(members.voters().keySet(), failingSince.keySet()));
   }
 
   Set<String> unreachable() {

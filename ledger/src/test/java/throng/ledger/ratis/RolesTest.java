@@ -126,4 +126,18 @@ class RolesTest {
       assertThat(impostor.replica().lines()).isEmpty();
     }
   }
+
+  @Test
+  void aVoterTakesTheLeadFromOneThatStillSendsHeartbeats(@TempDir Path folder) throws Exception {
+    try (LedgerCluster members = LedgerCluster.running(folder, 3, 0)) {
+      Proxy successor = members.votersBut(members.leader()).get(0);
+      eventually(
+          () -> {
+            successor.ledger().leader().ifPresent(successor.ledger()::takeOverFrom);
+            assertThat(successor.ledger().leading()).isTrue();
+          });
+      members.commit("after");
+      members.awaitAgreement();
+    }
+  }
 }

@@ -1,5 +1,7 @@
 package throng.proxy.peers;
 
+import throng.ledger.Ledger;
+
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import throng.model.Node;
@@ -19,6 +21,7 @@ public final class Gossip {
   private final NodeContext context;
   private final Loop loop;
   private final PeerClient peers;
+  private final LeaderWatch leaderWatch;
   private final ClusterClock clock;
   private final LoadShedder shedder;
   private final LongSupplier heldMillis;
@@ -28,6 +31,7 @@ public final class Gossip {
   public Gossip(
       NodeContext context,
       PeerClient peers,
+      Ledger ledger,
       ClusterClock clock,
       LoadShedder shedder,
       LongSupplier heldMillis,
@@ -39,6 +43,7 @@ public final class Gossip {
     this.heldMillis = heldMillis;
     this.onTime = onTime;
     loop = context.loop();
+    leaderWatch = new LeaderWatch(context.self().name(), peers, ledger);
     loop.repeat(HEARTBEAT_MILLIS, this::tick);
     context
         .router()
@@ -71,6 +76,13 @@ public final class Gossip {
       }
     }
     peers.failSilentCalls();
+    watchLeader();
+  }
+
+  private void watchLeader() {
+    if (leaderWatch.poll()) {
+      announce();
+    }
   }
 
   private void heartbeat(Node node) {
@@ -87,7 +99,10 @@ public final class Gossip {
           peer.heardAt = loop.runningMillis();
           take(heartbeat, loop.elapsedMillis() - sentAt < PeerClient.SILENCE_MILLIS);
         },
-        failure -> peer.failed = true);
+        failure -> {
+          peer.failed = true;
+          watchLeader();
+        });
     if (peer.heartbeats.idle()) {
       peer.heartbeats.time(call);
     }
@@ -97,6 +112,7 @@ public final class Gossip {
     peers.told(heartbeat);
     clock.heard(heartbeat, fresh);
     shedder.heard(heartbeat.proxy(), heartbeat.admitted(), heartbeat.pace());
+    watchLeader();
     onTime.run();
   }
 
@@ -109,6 +125,7 @@ public final class Gossip {
         heldMillis.getAsLong(),
         peers.links().meanMillis(addressee),
         peers.links().lagMillis(),
+        leaderWatch.slowLeader(),
         peers.down().size(),
         shedder.shares(),
         shedder.pace());

@@ -77,6 +77,10 @@ public final class PeerClient {
     return links;
   }
 
+  boolean allSlow() {
+    return allSlow;
+  }
+
   void setAllSlow(boolean slow) {
     allSlow = slow;
   }

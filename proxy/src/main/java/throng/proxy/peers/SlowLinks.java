@@ -28,9 +28,6 @@ public final class SlowLinks {
   /** A link is slow, and not its ends busy, if no call was quick in so many. */
   private static final int STEADY_TICKS = 5;
 
-  /** A lag that lasts for more than so many is not the burst of one epoch. */
-  private static final int BUSY_TICKS = 50;
-
   /** One pause of a process must not pass for a lasting lag. */
   private static final long LONGEST_SAMPLE_MILLIS = 1000;
 
@@ -53,14 +50,14 @@ public final class SlowLinks {
   }
 
   /**
-   * Whether this proxy would be slow to commit, and another voter much quicker. A slow link delays
-   * every call. A busy process answers some at once, and is best left to finish the epoch in hand,
-   * since a change of leader then takes seconds.
+   * Whether another proxy is gone, or would be much slower to commit than this one. One that is
+   * only busy answers some calls at once, and is best left to finish the epoch in hand.
    */
-  public boolean slowToLead() {
-    return laggingTicks > BUSY_TICKS
-        || (isSlow(lagMillis(), SLOW_TO_LEAD_MILLIS)
-            && isSlow(median(told -> leastMillis(told.proxy())), SLOW_TO_LEAD_MILLIS));
+  boolean slowToLead(String proxy) {
+    long limit = clock.timeoutMillis(SLOW_TO_LEAD_MILLIS);
+    return peers.peer(proxy).failed
+        || (leastMillis(proxy) >= limit
+            && meanMillis(proxy) >= Math.max(limit, TIMES_SLOWER * lagMillis() + 1));
   }
 
   /** Whether this proxy has long been much slower than another. */
@@ -116,7 +113,7 @@ public final class SlowLinks {
   }
 
   private long leastMillis(String proxy) {
-    return last(proxy, STEADY_TICKS).min().orElse(0);
+    return last(proxy, peers.allSlow() ? LAG_TICKS : STEADY_TICKS).min().orElse(0);
   }
 
   private LongStream last(String proxy, int ticks) {
@@ -124,11 +121,11 @@ public final class SlowLinks {
     return all.stream().mapToLong(Long::longValue).skip(Math.max(0, all.size() - ticks));
   }
 
-  /** To be called as often as heartbeats are sent. A peer that is silent is down, and not slow. */
+  /** To be called as often as heartbeats are sent. A peer whose calls fail is down, and not slow. */
   void tick() {
     for (Node node : peers.others()) {
       Peer peer = peers.peer(node);
-      if (peers.isTalking(peer)) {
+      if (!peer.failed || peers.isTalking(peer)) {
         long millis = Math.max(peer.heartbeats.millis(), peer.probes.millis());
         peer.roundTrips.add(Math.min(millis, clock.timeoutMillis(LONGEST_SAMPLE_MILLIS)));
       }

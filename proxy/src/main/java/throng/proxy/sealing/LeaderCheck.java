@@ -10,8 +10,7 @@ import throng.proxy.publishing.LedgerReconciler;
 
 /**
  * Says whether this proxy may decide. Voters with old disks may have elected it, so a new leader
- * asks storage again. If storage does not answer, it stands aside for a proxy that may reach it. So
- * does one that would be slow to commit.
+ * asks storage again. If storage does not answer, it stands aside for a proxy that may reach it.
  */
 public final class LeaderCheck {
   private static final long WAIT_MILLIS = 1500;
@@ -19,20 +18,16 @@ public final class LeaderCheck {
   /** The wait while storage may still be starting. */
   private static final long FIRST_WAIT_MILLIS = 30_000;
 
-  private static final Logger LOG = LoggerFactory.getLogger(LeaderCheck.class);
 
   private final Loop loop;
-  private final SlowLinks links;
   private final LedgerClient ledgerClient;
   private final LedgerReconciler reconciler;
   private boolean leading;
   private long electedAt;
-  private boolean stoodAside;
 
   public LeaderCheck(
-      Loop loop, SlowLinks links, LedgerClient ledgerClient, LedgerReconciler reconciler) {
+      Loop loop, LedgerClient ledgerClient, LedgerReconciler reconciler) {
     this.loop = loop;
-    this.links = links;
     this.ledgerClient = ledgerClient;
     this.reconciler = reconciler;
   }
@@ -41,7 +36,6 @@ public final class LeaderCheck {
     if (leading != ledgerClient.ledger().leading()) {
       leading = !leading;
       electedAt = loop.elapsedMillis();
-      stoodAside = false;
       reconciler.onElection();
     }
     if (leading && !reconciler.heardMajoritySinceElection()) {
@@ -50,18 +44,6 @@ public final class LeaderCheck {
       if (loop.elapsedMillis() - electedAt > timeout) {
         ledgerClient.ledger().standAside();
       }
-    }
-  }
-
-  /** To be called several times a second. */
-  public void tick() {
-    if (leading && !stoodAside && links.slowToLead()) {
-      LOG.info(
-          "stands aside: its round trips take {} ms, and another voter's {} ms",
-          links.lagMillis(),
-          links.bestLagMillis());
-      stoodAside = true;
-      ledgerClient.ledger().standAside();
     }
   }
 

@@ -1,5 +1,6 @@
 package throng.proxy.wire;
 
+
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +37,7 @@ public final class ProxyProtocol {
    * @param heldMillis the time since it got the first parcel of its oldest epoch, or 0
    * @param roundTripMillis its recent round trip to the proxy that this is for
    * @param lagMillis its recent round trip to half of the others
+   * @param slowLeader the leader, if it finds that one slow or gone
    * @param down how many of the others it can't reach
    * @param admitted the share of phones that each epoch takes, where that is not all
    * @param pace how many reports of an epoch it can tally in time
@@ -48,6 +50,7 @@ public final class ProxyProtocol {
       long heldMillis,
       long roundTripMillis,
       long lagMillis,
+      @Nullable String slowLeader,
       int down,
       Map<Long, Integer> admitted,
       long pace) {}

@@ -1,0 +1,63 @@
+package throng.proxy.peers;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import throng.ledger.Ledger;
+import throng.model.Node;
+import throng.model.Quorum;
+import throng.proxy.wire.ProxyProtocol.Heartbeat;
+
+/**
+ * Takes the lead from a proxy that most voters find slow or gone. That is left to them, since a
+ * leader that is short of CPU or bandwidth is also slow to notice it and to hand over.
+ */
+final class LeaderWatch {
+  private final String self;
+  private final PeerClient peers;
+  private final Ledger ledger;
+  private @Nullable String slowLeader;
+
+  LeaderWatch(String self, PeerClient peers, Ledger ledger) {
+    this.self = self;
+    this.peers = peers;
+    this.ledger = ledger;
+  }
+
+  /** The leader, if this proxy would be much quicker to commit. */
+  @Nullable String slowLeader() {
+    return slowLeader;
+  }
+
+  /** Takes over if it is this proxy's turn, and says whether the others have news to hear. */
+  boolean poll() {
+    String before = slowLeader;
+    slowLeader =
+        ledger
+            .leader()
+            .filter(leader -> !leader.equals(self) && peers.links().slowToLead(leader))
+            .orElse(null);
+    if (slowLeader == null) {
+      return false;
+    }
+    if (successorOf(slowLeader).filter(self::equals).isPresent()) {
+      ledger.takeOverFrom(slowLeader);
+    }
+    return !slowLeader.equals(before);
+  }
+
+  /** Only the first of those who agree stands, so that the vote is not split. */
+  private Optional<String> successorOf(String leader) {
+    List<String> voters = peers.all().stream().filter(Node::voter).map(Node::name).toList();
+    List<String> agreeing = voters.stream().filter(voter -> findsSlow(voter, leader)).toList();
+    return Quorum.reached(agreeing.size(), voters.size())
+        ? agreeing.stream().filter(peers::couldLead).findFirst()
+        : Optional.empty();
+  }
+
+  private boolean findsSlow(String voter, String leader) {
+    Heartbeat told = peers.peer(voter).told;
+    return voter.equals(self)
+        || (peers.up(voter) && told != null && leader.equals(told.slowLeader()));
+  }
+}
