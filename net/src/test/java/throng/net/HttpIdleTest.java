@@ -5,9 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -45,6 +47,33 @@ class HttpIdleTest extends AbstractNetTest {
 
     pass(2);
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void aRouteCanGiveUpOnABodyOnlyUntilItHasCome() throws IOException {
+    List<CompletableFuture<String>> overdue = new ArrayList<>();
+    Routes routes = new Routes();
+    routes.on("POST", "/", request -> completedFuture(Response.of(200, "text/plain", new byte[0])));
+    routes.admit(
+        "/",
+        new Admission() {
+          @Override
+          public CompletableFuture<String> whenOverdue(Request head) {
+            overdue.add(new CompletableFuture<>());
+            return overdue.get(overdue.size() - 1);
+          }
+        });
+    Credentials credentials = fixture.endpoint("g1", Role.GATEWAY).credentials();
+    new HttpServer(routes, Tls.forHttp(credentials), true, credentials, 1 << 24).accept(channel);
+    String head = "POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\n";
+
+    channel.writeInbound(Unpooled.copiedBuffer(head + "{}", UTF_8));
+    assertThat(overdue.get(0)).isCancelled();
+    channel.releaseOutbound();
+
+    channel.writeInbound(Unpooled.copiedBuffer(head + "{", UTF_8));
+    overdue.get(1).complete("too slow");
+    assertThat(channel.<ByteBuf>readOutbound().toString(UTF_8)).startsWith("HTTP/1.1 503");
   }
 
   @Test

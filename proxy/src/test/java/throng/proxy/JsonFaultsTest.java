@@ -92,6 +92,22 @@ class JsonFaultsTest {
         .isEqualTo(5000);
   }
 
+  @Test
+  void aBodyThatIsStillArrivingAtASlowProxyIsRefusedInTimeForAnother() {
+    world.runFor(15_000 - world.nowMillis() % 10_000);
+    world.delay("proxy-" + follower, 60);
+    Request head = LateReportsTest.request("x", "a", world.nowMillis());
+    CompletableFuture<String> atSlow = intakes.get(follower).whenOverdue(head);
+    CompletableFuture<String> atSound = intakes.get(2).whenOverdue(head);
+
+    world.runFor(3900);
+    assertThat(atSlow).isNotDone();
+    world.runFor(200);
+    assertThat(atSlow).isCompleted();
+    world.runFor(30_000);
+    assertThat(atSound).as("the client's own link is slow").isNotDone();
+  }
+
   /** As in a collection, or when a feed's first large bodies meet cold code. */
   @ParameterizedTest
   @ValueSource(ints = {350, 400, 450, 500, 600, 1000})

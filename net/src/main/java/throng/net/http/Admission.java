@@ -1,5 +1,6 @@
 package throng.net.http;
 
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import throng.net.tls.Identity;
 
@@ -21,6 +22,14 @@ public interface Admission {
   /** The most that a request with so long a body holds until it is answered. */
   default long bytesFor(int bodyBytes) {
     return bodyBytes;
+  }
+
+  /**
+   * Completes, on the server's loop, with the detail of a 503 if the rest of a body is not to be
+   * waited for. The server cancels it once the body has come.
+   */
+  default CompletableFuture<String> whenOverdue(Request head) {
+    return new CompletableFuture<>();
   }
 
   /** The route's form of a 413, 415, 429 or 503. The server adds any headers that go with it. */

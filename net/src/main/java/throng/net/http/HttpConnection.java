@@ -30,6 +30,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -86,6 +87,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
   private State state = State.READING;
   private @Nullable Arriving arriving;
+  private CompletableFuture<String> overdue = new CompletableFuture<>();
   private @Nullable Identity caller;
 
   /** Of the current request, and then of its response. */
@@ -263,6 +265,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         reserve(admission, HttpUtil.isTransferEncodingChunked(request) ? SHORT_BODY_BYTES : length);
     ByteBuf body = room ? Unpooled.buffer(0, length) : null;
     arriving = new Arriving(head, admission, HttpUtil.isKeepAlive(request), body);
+    overdue = admission.whenOverdue(head);
+    overdue.thenAccept(
+        why -> refuse(admission.refuse(head, 503, why).withHeader("Retry-After", "1")));
     if (HttpUtil.is100ContinueExpected(request)) {
       if (room) {
         channel.writeAndFlush(
@@ -291,6 +296,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void answer(Arriving whole) {
     arriving = null;
+    overdue.cancel(false);
     active = true;
     server.used(this, memory.client());
     Request head = whole.head;
@@ -392,6 +398,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void stopReading() {
     state = State.CLOSING;
     arriving = null;
+    overdue.cancel(false);
     memory.release();
   }
 

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -34,6 +35,7 @@ import throng.net.http.Admission;
 import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.http.Routes;
+import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.intake.JsonReportParser.Body;
@@ -135,6 +137,11 @@ public final class JsonIntake implements Admission {
     return Response.problem(status, detail);
   }
 
+  @Override
+  public CompletableFuture<String> whenOverdue(Request head) {
+    return whenStuck(() -> head.hasRole(Role.FEED), "this body is slow to arrive");
+  }
+
   private static String certificate(Request request) {
     return Objects.requireNonNull(request.caller()).name();
   }
@@ -233,51 +240,53 @@ public final class JsonIntake implements Admission {
     feed.optOut(optedOut);
     // Once the feed knows the time, it refuses a stray one itself, at no cost to any proxy.
     CompletableFuture<Void> waited = feed.connected();
-    CompletableFuture<Void> stuck = whenStuck(feed);
+    CompletableFuture<String> stuck =
+        whenStuck(feed::awaitsReceipts, "these reports are slow to get their second copy");
     context.loop().timeout(TRY_MILLIS, () -> waited.complete(null));
-    return waited.thenCompose(
-        over -> {
-          if (!feed.connected().isDone() || feed.clockEpoch() == Epochs.NONE) {
-            return feed.finish().thenApply(done -> later(request, 503, NO_TIME));
-          }
-          feed.noteSkipped(received == null ? 0 : received - rows.size());
-          offer(feed, rows, answers);
-          CompletableFuture<Void> finished = feed.finish();
-          return finished.applyToEither(
-              stuck,
-              first ->
-                  finished.isDone()
-                      ? Response.json(200, new Answers(answers))
-                      : sendElsewhere(request, finished));
-        });
+    return waited
+        .thenCompose(
+            over -> {
+              if (!feed.connected().isDone() || feed.clockEpoch() == Epochs.NONE) {
+                return feed.finish().thenApply(done -> later(request, 503, NO_TIME));
+              }
+              feed.noteSkipped(received == null ? 0 : received - rows.size());
+              offer(feed, rows, answers);
+              CompletableFuture<Void> finished = feed.finish();
+              return finished
+                  .thenApply(done -> Response.json(200, new Answers(answers)))
+                  .applyToEither(
+                      stuck.thenApply(why -> sendElsewhere(request, why, finished)),
+                      first -> first);
+            })
+        .whenComplete((response, failure) -> stuck.cancel(false));
   }
 
   /**
-   * Completes if a request's reports lack receipts as their epoch nears its end, and another proxy
-   * would be quicker. Otherwise it never does.
+   * Gives a reason if a request is still under way as its epoch nears its end, and another proxy
+   * would be quicker. Otherwise it never completes, and the caller cancels it.
    */
-  private CompletableFuture<Void> whenStuck(Feed feed) {
-    CompletableFuture<Void> stuck = new CompletableFuture<>();
-    long now = clock.nowMillis();
-    long untilLastTry = epochs.startMillis(epochs.at(now) + 1) - TRY_MILLIS - now;
-    context
-        .loop()
-        .timeout(
-            Math.max(TRY_MILLIS, untilLastTry),
-            () -> {
-              if (feed.awaitsReceipts() && peers.links().anotherIsQuicker()) {
-                stuck.complete(null);
-              }
-            });
+  private CompletableFuture<String> whenStuck(BooleanSupplier underWay, String reason) {
+    CompletableFuture<String> stuck = new CompletableFuture<>();
+    long intoEpoch = Math.floorMod(clock.nowMillis(), epochs.lengthMillis());
+    Loop.Timer timer =
+        context
+            .loop()
+            .timeout(
+                Math.max(TRY_MILLIS, epochs.lengthMillis() - intoEpoch - TRY_MILLIS),
+                () -> {
+                  if (underWay.getAsBoolean() && peers.links().anotherIsQuicker()) {
+                    stuck.complete(reason + "; try another proxy");
+                  }
+                });
+    context.loop().when(stuck, given -> {}, cancelled -> timer.cancel());
     return stuck;
   }
 
   /** The reports go on, in a race with the client's next try, and keep their memory meanwhile. */
-  private Response sendElsewhere(Request request, CompletableFuture<Void> finished) {
+  private Response sendElsewhere(Request request, String why, CompletableFuture<Void> finished) {
     Reservation memory = request.memory().transfer();
     context.loop().when(finished, done -> memory.release(), failure -> memory.release());
-    return later(
-        request, 503, "these reports are slow to get their second copy; try another proxy");
+    return later(request, 503, why);
   }
 
   private static void offer(Feed feed, List<Row> rows, List<Answer> answers) {
