@@ -25,6 +25,7 @@ import throng.proxy.ProxyCluster.Sent;
 import throng.proxy.decisions.Decision;
 import throng.proxy.phones.EpochScanner;
 import throng.proxy.wire.ProxyProtocol;
+import throng.proxy.wire.SourceCount;
 import throng.testkit.SimCore;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
@@ -42,6 +43,7 @@ class ScarceCoresTest {
 
   private ProxyCluster cluster;
   private int slowdown = 1;
+  private int extraForNewPhones;
   private final Set<Long> begunWithoutATable = new TreeSet<>();
 
   @ParameterizedTest
@@ -54,6 +56,22 @@ class ScarceCoresTest {
     assertThat(IntStream.range(RISE, FALL).mapToObj(this::counted))
         .allMatch(phones -> phones >= BEST * 8 / 10);
     assertInTime(FALL - 2, END);
+    assertWhole(FALL + 3, END);
+  }
+
+  /** On real processes, the tally of a leap took about three times as long for each phone. */
+  @ParameterizedTest
+  @CsvSource({"abc, 400, 2, 2", "abcab, 400, 4, 3"})
+  void theCostOfTakingInNewPhonesDoesNotCutLaterEpochs(
+      String racks, int usual, int times, int extra) {
+    start(racks);
+    at(RISE, () -> extraForNewPhones = extra);
+    run(epoch -> epoch > RISE && epoch < FALL ? times * BEST : usual);
+
+    assertEveryEpochIsSealedFromItsTables();
+    assertThat(IntStream.range(RISE + 1, FALL).mapToObj(this::counted))
+        .allMatch(phones -> phones >= BEST * 8 / 10);
+    assertInTime(RISE + 3, FALL);
     assertWhole(FALL + 3, END);
   }
 
@@ -163,9 +181,13 @@ class ScarceCoresTest {
                 .ifPresent(task -> begunWithoutATable.add(task.terms().epoch())));
   }
 
-  private static long cost(Object result) {
+  private long cost(Object result) {
     return result instanceof EpochScanner.Output scan
-        ? scan.shards().stream().mapToLong(EpochScanner.Scanned::phones).sum() * 2000 / BEST
+        ? (scan.shards().stream().mapToLong(EpochScanner.Scanned::phones).sum()
+                + extraForNewPhones
+                    * scan.sources().stream().mapToLong(SourceCount::newcomers).sum())
+            * 2000
+            / BEST
         : 0;
   }
 

@@ -19,7 +19,9 @@ final class Pace {
   /** A fault or a cold start slows one or two tallies. */
   private static final int REMEMBERED = 3;
 
+  /** So much more than was shown is risked to keep an epoch whole, but not once it is shed. */
   private static final double TRUST = 1.5;
+
   private static final int TELLING_TIMES_FEW = 10;
 
   private final long fewReports;
@@ -32,6 +34,8 @@ final class Pace {
 
   /** The most that has been tallied in time since the last overrun. */
   private long proved;
+
+  private long lastReports;
 
   /**
    * An epoch's reports on this proxy, and for how long it was busy tallying them.
@@ -55,17 +59,18 @@ final class Pace {
     if (tally.millis == 0) {
       return;
     }
-    Tally alone = alone(tally);
-    if (!inBacklog(tally) || alone.millis > inTimeMillis) {
-      last.add(alone);
+    Tally steady = steady(tally);
+    if (!inBacklog(tally) || steady.millis > inTimeMillis) {
+      last.add(steady);
     } else if (reportsInTime(tally) > reports(Tally.NONE)) {
       last.add(tally);
     }
-    if (overran(alone)) {
+    if (overran(steady)) {
       proved = 0;
     } else if (tally.millis <= inTimeMillis) {
       proved = Math.max(proved, tally.reports);
     }
+    lastReports = tally.reports;
   }
 
   /**
@@ -74,8 +79,8 @@ final class Pace {
    */
   long reports(Tally inHand) {
     List<Tally> tallies = new ArrayList<>(last);
-    if (overran(alone(inHand))) {
-      tallies.add(alone(inHand));
+    if (overran(steady(inHand))) {
+      tallies.add(steady(inHand));
     }
     List<Tally> believed = new ArrayList<>();
     long trusted = 0;
@@ -84,7 +89,7 @@ final class Pace {
         believed.removeIf(earlier -> reportsInTime(earlier) >= tally.reports);
         trusted = 0;
       } else if (easy(tally)) {
-        trusted = Math.max(trusted, reportsOnTrust(tally));
+        trusted = Math.max(trusted, reportsOnTrust(tally, inHand.shed ? 1 : TRUST));
       }
       believed.add(tally);
     }
@@ -97,10 +102,10 @@ final class Pace {
    * An easy tally has more overhead and fewer threads than a full one, so it understates the pace.
    * It still keeps out a leap that would take many epochs to work off. A small one says nothing.
    */
-  private long reportsOnTrust(Tally easy) {
+  private long reportsOnTrust(Tally easy, double trust) {
     return easy.reports / TELLING_TIMES_FEW < fewReports
         ? UNLIMITED
-        : (long) (TRUST * Math.max(proved, easy.reports * inTimeMillis / easy.millis));
+        : (long) (trust * Math.max(proved, easy.reports * inTimeMillis / easy.millis));
   }
 
   /** More reports also take longer to come in, so past twice as many it rises with care. */
@@ -109,11 +114,21 @@ final class Pace {
     return (long) (tally.reports * Math.min(room, Math.sqrt(2 * room)));
   }
 
-  /** In a backlog a tally shares the cores with the second scans of the epoch before. */
-  private Tally alone(Tally tally) {
-    return inBacklog(tally)
-        ? new Tally(tally.reports, tally.millis / 2, tally.shed, Long.MAX_VALUE)
-        : tally;
+  /**
+   * The tally as it would be under a steady load. A phone that is new to its table costs twice as
+   * much, and in a backlog the cores also do the second scans of the epoch before. That excuses a
+   * slow tally, but never makes it quick.
+   */
+  private Tally steady(Tally tally) {
+    long work =
+        tally.reports
+            + (inBacklog(tally)
+                ? Math.max(tally.reports, lastReports)
+                : Math.max(0, tally.reports - lastReports));
+    long millis =
+        Math.max(
+            Math.min(tally.millis, inTimeMillis), tally.millis * tally.reports / Math.max(1, work));
+    return new Tally(tally.reports, millis, tally.shed, Long.MAX_VALUE);
   }
 
   private boolean inBacklog(Tally tally) {

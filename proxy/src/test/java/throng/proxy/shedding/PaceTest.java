@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import throng.proxy.shedding.Pace.Tally;
 
+/** A first tally is all of new phones, so it counts by half its time. */
 class PaceTest {
   private static final long RESTED = 8000;
 
@@ -13,7 +14,7 @@ class PaceTest {
 
   @Test
   void onlyThreeSlowTalliesInARowSetALimitAndOneEasyOneRaisesIt() {
-    whole(40_000, 4500);
+    whole(40_000, 2 * 4500);
     whole(40_000, 4000);
     assertThat(pace.reports(Tally.NONE)).isEqualTo(Pace.UNLIMITED);
     whole(40_000, 4900);
@@ -33,7 +34,7 @@ class PaceTest {
 
   @Test
   void aTallyInABacklogLowersItOnlyIfHalfItsTimeIsTooLong() {
-    whole(40_000, 8000);
+    whole(40_000, 2 * 8000);
     IntStream.range(0, 3).forEach(epoch -> pace.add(new Tally(10_000, 4000, true, 0)));
     assertThat(pace.reports(Tally.NONE)).isEqualTo(10_000);
     pace.add(new Tally(10_000, 1000, true, 0));
@@ -52,9 +53,9 @@ class PaceTest {
   @Test
   void anOverrunCountsWhileItLastsAndFallsBackOnWhatWasDoneBefore() {
     whole(4000, 250);
-    assertThat(pace.reports(new Tally(100_000, 4999, false, RESTED))).isEqualTo(Pace.UNLIMITED);
-    assertThat(pace.reports(new Tally(100_000, 5000, false, RESTED))).isEqualTo(40_000);
-    assertThat(pace.reports(new Tally(100_000, 50_000, false, RESTED))).isEqualTo(16_000);
+    assertThat(pace.reports(new Tally(100_000, 9799, false, RESTED))).isEqualTo(Pace.UNLIMITED);
+    assertThat(pace.reports(new Tally(100_000, 9800, false, RESTED))).isEqualTo(40_000);
+    assertThat(pace.reports(new Tally(100_000, 98_000, false, RESTED))).isEqualTo(16_000);
   }
 
   @Test
