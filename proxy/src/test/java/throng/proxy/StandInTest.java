@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.Verdict;
+import throng.protocol.PublishProtocol;
 import throng.proxy.phones.EpochScanner;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.Offer;
@@ -76,6 +77,32 @@ class StandInTest {
       assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
       assertThat(cluster.sent).allMatch(each -> each.answeredAt - each.sentAt <= millis);
     }
+  }
+
+  @Test
+  void everyProxyHasSealedAndPublishedOnceBeforeItMust() {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "abcab", Long.MAX_VALUE);
+    cluster.proxies.forEach(
+        proxy ->
+            proxy.workOn(
+                new SimCore(
+                    cluster.world, result -> result instanceof EpochScanner.Output ? 300 : 0)));
+    Set<String> sealers = new HashSet<>();
+    Set<String> publishers = new HashSet<>();
+    cluster.world.tap(
+        call -> call.request(ProxyProtocol.TALLY).ifPresent(t -> sealers.add(t.sealer())));
+    cluster.world.tap(
+        call -> call.request(PublishProtocol.BLOCKS).ifPresent(b -> publishers.add(call.from())));
+    Feed feed = cluster.feed("feed");
+
+    for (int expected : List.of(5, 1)) {
+      sealers.clear();
+      publishers.clear();
+      cluster.sendCrowd(feed, PHONES, cluster.world.nowMillis());
+      cluster.world.runFor(15_000);
+      assertThat(sealers).hasSize(expected).isEqualTo(publishers);
+    }
+    StorageAudit.check(cluster);
   }
 
   @Test

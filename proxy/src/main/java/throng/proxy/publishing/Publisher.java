@@ -45,6 +45,7 @@ public final class Publisher {
   private final Epochs epochs;
   private final CatalogPublisher catalogs;
 
+  private boolean rehearsed;
   private boolean publishing;
   private long oldest = Epochs.NONE;
   private long oldestSince;
@@ -127,15 +128,20 @@ public final class Publisher {
   }
 
   /**
-   * How long this proxy leaves a release to the leader, and to proxies before it in the catalog.
+   * How long this proxy leaves a release to the leader, and to proxies before it in the catalog. It
+   * sends its first blocks at once, so that a failover finds this code loaded.
    */
   private long turn() {
+    if (!rehearsed && !ledgerClient.now().unpublished().get(0).blocks().isEmpty()) {
+      return 0;
+    }
     List<String> names = ledgerClient.catalog().nodes(Role.PROXY).stream().map(Node::name).toList();
     return STAND_IN_MILLIS + STAGGER_MILLIS * names.indexOf(context.self().name());
   }
 
   private void publish(Release release) {
     publishing = true;
+    rehearsed |= !release.blocks().isEmpty();
     Placement placement = new Placement(ledgerClient.catalog(), epochs);
     CompletableFuture<Signed> manifest = sign(release.decision().manifest().encode());
     loop.when(

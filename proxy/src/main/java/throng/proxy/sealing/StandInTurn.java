@@ -15,6 +15,10 @@ import throng.proxy.peers.PeerClient;
  * Says when a proxy that is not sealing a closed epoch should stand in. It does so at once if no
  * leader or other sealer is up, so that the work goes on during an election. Otherwise it waits
  * until its holder has had nothing to do for a while, and then only one proxy joins the first.
+ *
+ * <p>Each process also joins the first tallies that it sees, as a rehearsal. Sealing and publishing
+ * load hundreds of classes when they first run, which on busy cores takes longer than a failover
+ * may.
  */
 final class StandInTurn {
   /** Or as long as the work so far took, since under load every step is slow. */
@@ -31,6 +35,7 @@ final class StandInTurn {
   private final SealerActivity activity;
   private long dueSince = Long.MAX_VALUE;
   private long attendedAt;
+  private boolean rehearsed;
 
   StandInTurn(NodeContext context, PeerClient peers, Ledger ledger, SealerActivity activity) {
     this.peers = peers;
@@ -55,6 +60,10 @@ final class StandInTurn {
       return now >= Math.max(dueSince, attendedAt) + stagger(leader);
     }
     attendedAt = now;
+    if (!rehearsed && !activity.tallying().isEmpty()) {
+      rehearsed = true;
+      return true;
+    }
     long quietSince = Math.max(dueSince, activity.lastAt());
     long patience = Math.max(clock.timeoutMillis(QUIET_MILLIS), quietSince - dueSince);
     return now >= quietSince + patience + stagger(leader)
