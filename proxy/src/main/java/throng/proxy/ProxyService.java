@@ -161,7 +161,9 @@ public final class ProxyService implements Service {
     clock = ClusterClock.of(context, storage);
     shedder = new LoadShedder(epochs, capacity, clock.hasDeadlines(), loop::elapsedMillis);
     peers = new PeerClient(context);
-    gossip = new Gossip(context, peers, ledgerClient.ledger(), clock, shedder, this::heldMillis, this::onTime);
+    gossip =
+        new Gossip(
+            context, peers, ledgerClient.ledger(), clock, shedder, this::heldMillis, this::onTime);
     sources = new SourceTracker(epochs, clock);
     closings = new ClosingRecorder(context, sources, ledgerClient);
     RulingStore rulings = new RulingStore(context, metrics);

@@ -1,19 +1,18 @@
 package throng.proxy;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import throng.testkit.World;
-import throng.testkit.SimMachine;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.Verdict;
 import throng.model.ClockSource;
+import throng.testkit.SimMachine;
+import throng.testkit.World;
 
 class SlowLeaderTest {
   @ParameterizedTest

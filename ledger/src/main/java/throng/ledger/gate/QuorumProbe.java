@@ -141,7 +141,8 @@ public final class QuorumProbe {
         : term() + 1;
   }
 
-  private boolean allAnswered() {
+  /** Whether every voter has answered, so that no candidate or leader is unheard. */
+  public boolean allAnswered() {
     return configuration().electorates().stream()
         .flatMap(Set::stream)
         .allMatch(name -> name.equals(self.name()) || answer(name).isPresent());

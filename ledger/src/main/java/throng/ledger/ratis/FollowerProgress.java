@@ -28,6 +28,11 @@ final class FollowerProgress {
     }
   }
 
+  synchronized boolean heardWithin(Duration time) {
+    return !leaderCommit.equals(LogPosition.NONE)
+        && System.nanoTime() - heardNanos < time.toNanos();
+  }
+
   /** While this member leads, so that handing over does not look like a long silence. */
   synchronized void leading() {
     heardNanos = System.nanoTime();

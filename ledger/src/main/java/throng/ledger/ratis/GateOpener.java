@@ -22,12 +22,7 @@ final class GateOpener {
   private final FaultLatch faults;
   private final Supplier<MemberStatus> self;
 
-  /**
-   * An election that this member voted in just before it stopped may still be open, with no other
-   * voter yet aware of it. Only answers from after its time-out are sure to show its term.
-   */
-  private final long notBeforeNanos = System.nanoTime() + RatisSettings.ELECTION_MAX.toNanos();
-
+  private final long startedNanos = System.nanoTime();
   private long hopefulNanos = System.nanoTime();
 
   GateOpener(
@@ -45,7 +40,7 @@ final class GateOpener {
 
   /** Blocks for a round or two. Returns what the member waits for, or empty if the gate opened. */
   Optional<String> knock() throws IOException {
-    boolean early = System.nanoTime() - notBeforeNanos < 0;
+    long waitedNanos = System.nanoTime() - startedNanos;
     QuorumProbe probe = probe(0);
     if (probe.foreign()) {
       // With its later terms it would win an election, and make all the others forget instead.
@@ -68,7 +63,10 @@ final class GateOpener {
     if (probe.shortfall().isPresent()) {
       return probe.shortfall();
     }
-    if (early) {
+    // An election that this member voted in just before it stopped may still be open, with only its
+    // candidate aware of it. The others' answers are sure to show its term only after its time-out.
+    int stretch = probe.allAnswered() ? 1 : ElectionTimeout.MAX_STRETCH;
+    if (waitedNanos < stretch * RatisSettings.ELECTION_MAX.toNanos()) {
       return Optional.of(RaftMember.STARTING);
     }
     long fence = probe.fence(Instant.now());

@@ -114,8 +114,11 @@ final class GatedTransport implements ServerFactory, RaftServerRpc {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     // A candidate votes for itself, so its own gate must admit it too.
-    if (!filter.admits(request)
-        || isRevoked(RaftPeerId.valueOf(request.getServerRequest().getReplyId()))) {
+    return filter.admits(request) ? send(request) : filter.refuse(request);
+  }
+
+  RequestVoteReplyProto send(RequestVoteRequestProto request) throws IOException {
+    if (isRevoked(RaftPeerId.valueOf(request.getServerRequest().getReplyId()))) {
       return filter.refuse(request);
     }
     try {

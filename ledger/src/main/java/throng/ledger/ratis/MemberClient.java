@@ -38,7 +38,6 @@ import throng.net.tls.Identity;
 /** Knows where the other members are, and calls their {@link MemberService}. */
 public final class MemberClient implements AutoCloseable {
   private static final Duration ASK_TIMEOUT = Duration.ofMillis(700);
-  private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
 
   /** How long a connection may answer nothing before it is replaced. */
   private static final Duration REDIAL_AFTER = Duration.ofSeconds(5);
@@ -186,19 +185,6 @@ public final class MemberClient implements AutoCloseable {
 
   CompletableFuture<?> forward(String leader, byte[] entry, Duration timeout) {
     return call(leader, MemberService.APPEND, entry, timeout);
-  }
-
-  /**
-   * Gives whether a member answers. An older release does so by saying that it has no such call.
-   */
-  CompletableFuture<Boolean> ping(String name) {
-    return addresses.containsKey(name)
-        ? call(name, MemberService.PING, new byte[0], PING_TIMEOUT)
-            .handle(
-                (reply, failure) ->
-                    failure == null
-                        || Status.fromThrowable(failure).getCode() == Status.Code.UNIMPLEMENTED)
-        : CompletableFuture.completedFuture(false);
   }
 
   private CompletableFuture<Optional<MemberStatus>> ask(String name, long fence) {

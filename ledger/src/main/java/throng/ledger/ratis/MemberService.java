@@ -26,9 +26,6 @@ final class MemberService {
   /** Takes an entry for the leader, and answers with nothing once that is committed. */
   static final MethodDescriptor<byte[], byte[]> APPEND = method("Append");
 
-  /** Does nothing, and needs no disk. */
-  static final MethodDescriptor<byte[], byte[]> PING = method("Ping");
-
   private MemberService() {}
 
   static ServerServiceDefinition of(
@@ -42,7 +39,6 @@ final class MemberService {
     return ServerServiceDefinition.builder(NAME)
         .addMethod(ASK, handler(ask))
         .addMethod(APPEND, handler(entry -> submit.apply(entry).thenApply(done -> new byte[0])))
-        .addMethod(PING, handler(CompletableFuture::completedFuture))
         .build();
   }
 

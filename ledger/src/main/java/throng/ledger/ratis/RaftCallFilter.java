@@ -34,13 +34,20 @@ final class RaftCallFilter {
   private final LedgerFiles folder;
   private final FaultLatch faults;
   private final FollowerProgress progress;
+  private final ElectionTimeout timeout;
 
   /** The last term in which this member voted for a log that contains its own. */
   private long endorsedTerm;
 
   private String endorsedLeader = "";
 
-  RaftCallFilter(StartGate gate, LedgerFiles folder, FaultLatch faults, FollowerProgress progress) {
+  RaftCallFilter(
+      StartGate gate,
+      LedgerFiles folder,
+      FaultLatch faults,
+      FollowerProgress progress,
+      ElectionTimeout timeout) {
+    this.timeout = timeout;
     this.gate = gate;
     this.folder = folder;
     this.faults = faults;
@@ -98,7 +105,7 @@ final class RaftCallFilter {
       throws IOException {
     synchronized (gate) {
       RaftServer.Division division = enter(server, request.getServerRequest());
-      if (!admits(request)) {
+      if (!admits(request) || (request.getPreVote() && progress.heardWithin(timeout.shortest()))) {
         return refuse(request);
       }
       RequestVoteReplyProto reply = server.requestVote(request);

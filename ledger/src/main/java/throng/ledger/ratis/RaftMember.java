@@ -1,15 +1,11 @@
 package throng.ledger.ratis;
 
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.util.ProtoUtils;
-
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -18,14 +14,20 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import throng.ledger.gate.MemberStatus;
 import throng.ledger.gate.MemberStatus.State;
@@ -61,6 +63,7 @@ final class RaftMember implements Closeable {
   private final FaultLatch faults = new FaultLatch();
   private final StartGate gate = new StartGate();
   private final FollowerProgress progress = new FollowerProgress();
+  private final ElectionTimeout timeout = new ElectionTimeout();
   private final GateOpener opener;
   private final RaftCallFilter filter;
   private final LedgerStateMachine machine;
@@ -86,7 +89,7 @@ final class RaftMember implements Closeable {
     this.folder = folder;
     this.opener = new GateOpener(gate, folder, peers, faults, this::status);
     this.machine = new LedgerStateMachine(applier, folder, faults);
-    this.filter = new RaftCallFilter(gate, folder, faults, progress);
+    this.filter = new RaftCallFilter(gate, folder, faults, progress, timeout);
     this.transport =
         new GatedTransport(peers, MemberService.of(this::answer, submit), filter, faults);
     MemberConfiguration configuration =
@@ -115,6 +118,7 @@ final class RaftMember implements Closeable {
 
   void start() throws IOException {
     server.start();
+    ElectionTimeout.ignorePauses(server);
   }
 
   /** The end of a member's log, which may be in its snapshot. */
@@ -123,6 +127,34 @@ final class RaftMember implements Closeable {
     return Comparators.max(
         LogPosition.of(division.getRaftLog().getLastEntryTermIndex()),
         snapshot == null ? LogPosition.NONE : LogPosition.of(snapshot.getTermIndex()));
+  }
+
+  /** Notes how long the ledger's thread has had to wait for a core. */
+  void woke(Duration late) {
+    timeout.woke(late);
+    timeout.applyTo(division.properties());
+  }
+
+  /** Blocks to ask for a pre-vote in no term, and says whether the refusal came. */
+  boolean reaches(String voter) {
+    try {
+      transport.send(
+          RequestVoteRequestProto.newBuilder()
+              .setServerRequest(call(name, voter))
+              .setPreVote(true)
+              .setCandidateTerm(-1)
+              .build());
+      return true;
+    } catch (IOException | StatusRuntimeException e) {
+      return false;
+    }
+  }
+
+  private static RaftRpcRequestProto.Builder call(String from, String to) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(RaftPeerId.valueOf(from).toByteString())
+        .setReplyId(RaftPeerId.valueOf(to).toByteString())
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP));
   }
 
   /** Does what is due, which may block, and says why the member is not following a leader. */
@@ -250,11 +282,7 @@ final class RaftMember implements Closeable {
     }
     StartLeaderElectionRequestProto request =
         StartLeaderElectionRequestProto.newBuilder()
-            .setServerRequest(
-                RaftRpcRequestProto.newBuilder()
-                    .setRequestorId(RaftPeerId.valueOf(leader.name()).toByteString())
-                    .setReplyId(server.getId().toByteString())
-                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP)))
+            .setServerRequest(call(leader.name(), name))
             .setLeaderLastEntry(last.toProto())
             .build();
     return server.startLeaderElection(request).getServerReply().getSuccess();

@@ -1,7 +1,6 @@
 package throng.ledger.ratis;
 
-import java.util.concurrent.atomic.AtomicReference;
-
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,6 +10,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,9 @@ import throng.net.tls.Credentials;
  * checks the folder and starts another, through the gate like any other start.
  */
 public final class RatisLedger implements Ledger {
+  /** Where a test can hold the ledger's thread back, as a busy core would. */
+  static final String WAKE = "RatisLedger.wake";
+
   private static final Logger LOG = LoggerFactory.getLogger(RatisLedger.class);
   private static final Duration TICK = Duration.ofMillis(100);
 
@@ -57,7 +61,7 @@ public final class RatisLedger implements Ledger {
     this.folder = new LedgerFiles(folder);
     this.forwarder = new AppendForwarder(settings.name(), this::member, peers);
     this.membership = new MembershipReconciler(settings.name(), peers);
-    this.reach = new VoterReach(settings.name(), peers);
+    this.reach = new VoterReach(settings.name());
   }
 
   /**
@@ -149,8 +153,13 @@ public final class RatisLedger implements Ledger {
   private void takeOverIfAsked(RaftMember running) throws IOException {
     RaftMember.Leader leader = toReplace.getAndSet(null);
     // A candidate that can't win goes on raising the term, and keeps the others from electing.
-    if (leader != null && reach.reachesMost(running.configuration()) && running.standAgainst(leader)) {
-      LOG.info("{} calls an election, since most voters find {} slow or gone", settings.name(), leader.name());
+    if (leader != null
+        && reach.reachesMost(running.configuration())
+        && running.standAgainst(leader)) {
+      LOG.info(
+          "{} calls an election, since most voters find {} slow or gone",
+          settings.name(),
+          leader.name());
     }
   }
 
@@ -210,8 +219,8 @@ public final class RatisLedger implements Ledger {
         report(started.tend());
         takeOverIfAsked(started);
         membership.tend(started);
-        reach.tend(started.configuration().voters().keySet());
-      } while (!closedWithin(TICK));
+        reach.tend(started);
+      } while (awaitTick(started));
       return null;
     } catch (IOException | RuntimeException e) {
       // A fault that closed the log meanwhile is the better explanation.
@@ -223,6 +232,15 @@ public final class RatisLedger implements Ledger {
     } finally {
       member = null;
     }
+  }
+
+  /** Returns false once the ledger is closed. */
+  private boolean awaitTick(RaftMember running) {
+    Stopwatch slept = Stopwatch.createStarted();
+    boolean closed = closedWithin(TICK);
+    CodeInjectionForTesting.execute(WAKE, settings.name(), null);
+    running.woke(slept.elapsed().minus(TICK));
+    return !closed;
   }
 
   private void report(Optional<String> problem) {

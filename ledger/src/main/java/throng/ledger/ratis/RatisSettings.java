@@ -23,7 +23,10 @@ import org.apache.ratis.util.TimeDuration;
 
 /** How Ratis is set up, wherever its default does not suit. */
 public final class RatisSettings {
-  /** A follower stands for election after a silence between these two. */
+  /**
+   * A follower stands for election after a silence between these two, or an {@link
+   * ElectionTimeout}.
+   */
   static final Duration ELECTION_MIN = Duration.ofMillis(400);
 
   static final Duration ELECTION_MAX = Duration.ofMillis(800);
@@ -74,8 +77,6 @@ public final class RatisSettings {
     Rpc.setTimeoutMin(p, time(ELECTION_MIN));
     Rpc.setTimeoutMax(p, time(ELECTION_MAX));
     LeaderElection.setLeaderStepDownWaitTime(p, TimeDuration.ONE_SECOND);
-    // By default a pause of a minute closes the server for good.
-    RaftServerConfigKeys.setCloseThreshold(p, time(Duration.ofDays(365)));
     RaftServerConfigKeys.setStagingTimeout(p, time(Duration.ofSeconds(10)));
     // By default a leader backs off for seconds from a follower that was away.
     Log.Appender.setRetryPolicy(p, "1ms,10,200ms," + Integer.MAX_VALUE);
@@ -96,7 +97,7 @@ public final class RatisSettings {
     return p;
   }
 
-  private static TimeDuration time(Duration duration) {
+  static TimeDuration time(Duration duration) {
     return TimeDuration.valueOf(duration.toMillis(), TimeUnit.MILLISECONDS);
   }
 }

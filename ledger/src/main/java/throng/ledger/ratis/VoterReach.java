@@ -1,40 +1,49 @@
 package throng.ledger.ratis;
 
-import com.google.common.collect.Sets;
-import throng.ledger.log.MemberConfiguration;
-
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import throng.ledger.log.MemberConfiguration;
 
 /**
- * The other voters whose ledger port a voter can't reach. Followers use their links to each other
- * only in an election, so nothing else would show a bad one until the leader is lost.
+ * The other voters whose ledger port a follower can't reach. Followers use their links to each
+ * other only in an election, so nothing else would show a bad one until the leader is lost. It asks
+ * as a candidate would, so an election finds its connections open.
  */
 final class VoterReach {
-  private static final Duration EVERY = Duration.ofMillis(500);
+  private static final Duration EVERY = Duration.ofSeconds(1);
   private static final Duration LASTING = Duration.ofSeconds(5);
 
+  private static final Executor CALLERS =
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder().setNameFormat("ledger-reach").setDaemon(true).build());
+
   private final String name;
-  private final MemberClient peers;
   private final Map<String, Long> failingSince = new ConcurrentHashMap<>();
   private final Set<String> asking = ConcurrentHashMap.newKeySet();
   private long askedNanos = System.nanoTime();
 
-  VoterReach(String name, MemberClient peers) {
+  VoterReach(String name) {
     this.name = name;
-    this.peers = peers;
   }
 
   /** To be called several times a second, on one thread. It does not block. */
-  void tend(Set<String> voters) {
-    Set<String> wanted = voters.contains(name) ? voters : Set.of();
+  void tend(RaftMember member) {
+    Set<String> voters = member.configuration().voters().keySet();
+    // A voter that the leader can't reach says so itself.
+    Set<String> wanted = voters.contains(name) && !member.leading() ? voters : Set.of();
     failingSince.keySet().retainAll(wanted);
     if (System.nanoTime() - askedNanos >= EVERY.toNanos()) {
       askedNanos = System.nanoTime();
-      wanted.stream().filter(other -> !other.equals(name) && asking.add(other)).forEach(this::ask);
+      wanted.stream()
+          .filter(other -> !other.equals(name) && asking.add(other))
+          .forEach(other -> CALLERS.execute(() -> ask(member, other)));
     }
   }
 
@@ -52,17 +61,16 @@ final class VoterReach {
         .collect(ImmutableSortedSet.toImmutableSortedSet(String::compareTo));
   }
 
-  private void ask(String other) {
-    peers
-        .ping(other)
-        .thenAccept(
-            answered -> {
-              if (answered) {
-                failingSince.remove(other);
-              } else {
-                failingSince.putIfAbsent(other, System.nanoTime());
-              }
-              asking.remove(other);
-            });
+  private void ask(RaftMember member, String other) {
+    long asked = System.nanoTime();
+    try {
+      if (member.reaches(other)) {
+        failingSince.remove(other);
+      } else {
+        failingSince.putIfAbsent(other, asked);
+      }
+    } finally {
+      asking.remove(other);
+    }
   }
 }

@@ -1,9 +1,8 @@
 package throng.proxy.peers;
 
-import throng.ledger.Ledger;
-
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import throng.ledger.Ledger;
 import throng.model.Node;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;

@@ -77,10 +77,6 @@ public final class PeerClient {
     return links;
   }
 
-  boolean allSlow() {
-    return allSlow;
-  }
-
   void setAllSlow(boolean slow) {
     allSlow = slow;
   }

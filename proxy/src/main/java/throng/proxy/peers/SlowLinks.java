@@ -3,9 +3,7 @@ package throng.proxy.peers;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import throng.model.ClockSource;
 import throng.model.Node;
 import throng.proxy.wire.ProxyProtocol.Heartbeat;
@@ -24,9 +22,6 @@ public final class SlowLinks {
 
   /** The operator is told of a link that was slow in three quarters of so many. */
   static final int LASTING_TICKS = 25;
-
-  /** A link is slow, and not its ends busy, if no call was quick in so many. */
-  private static final int STEADY_TICKS = 5;
 
   /** One pause of a process must not pass for a lasting lag. */
   private static final long LONGEST_SAMPLE_MILLIS = 1000;
@@ -49,15 +44,12 @@ public final class SlowLinks {
     this.clock = clock;
   }
 
-  /**
-   * Whether another proxy is gone, or would be much slower to commit than this one. One that is
-   * only busy answers some calls at once, and is best left to finish the epoch in hand.
-   */
+  /** Whether another proxy is gone, or would be much slower to commit than this one. */
   boolean slowToLead(String proxy) {
-    long limit = clock.timeoutMillis(SLOW_TO_LEAD_MILLIS);
-    return peers.peer(proxy).failed
-        || (leastMillis(proxy) >= limit
-            && meanMillis(proxy) >= Math.max(limit, TIMES_SLOWER * lagMillis() + 1));
+    boolean gone = peers.peer(proxy).failed;
+    long millis = gone ? clock.timeoutMillis(LONGEST_SAMPLE_MILLIS) : linkMillis(proxy);
+    return (gone || millis >= peers.hedgeMillis(SLOW_TO_LEAD_MILLIS))
+        && millis / TIMES_SLOWER > lagMillis();
   }
 
   /** Whether this proxy has long been much slower than another. */
@@ -84,18 +76,20 @@ public final class SlowLinks {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /** Each link counts by its slower end's measure, since a proxy can't time its own stalls. */
-  public long lagMillis() {
-    return median(told -> Math.max(meanMillis(told.proxy()), told.roundTripMillis()));
-  }
-
-  private long median(ToLongFunction<Heartbeat> millis) {
-    long[] sorted = peers.recentWords().mapToLong(millis).sorted().toArray();
+  long lagMillis() {
+    long[] sorted =
+        peers.recentWords().map(Heartbeat::proxy).mapToLong(this::linkMillis).sorted().toArray();
     return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
   }
 
+  /** A link counts by its slower end's measure, since a proxy can't time its own stalls. */
+  private long linkMillis(String proxy) {
+    Heartbeat told = peers.peer(proxy).told;
+    return Math.max(meanMillis(proxy), told == null ? 0 : told.roundTripMillis());
+  }
+
   /** The least lag of any other that could lead, or {@link Long#MAX_VALUE}. */
-  public long bestLagMillis() {
+  private long bestLagMillis() {
     return peers
         .recentWords()
         .filter(told -> peers.couldLead(told.proxy()))
@@ -109,19 +103,14 @@ public final class SlowLinks {
   }
 
   long meanMillis(String proxy) {
-    return last(proxy, LAG_TICKS).sum() / LAG_TICKS;
-  }
-
-  private long leastMillis(String proxy) {
-    return last(proxy, peers.allSlow() ? LAG_TICKS : STEADY_TICKS).min().orElse(0);
-  }
-
-  private LongStream last(String proxy, int ticks) {
     Queue<Long> all = peers.peer(proxy).roundTrips;
-    return all.stream().mapToLong(Long::longValue).skip(Math.max(0, all.size() - ticks));
+    return all.stream().mapToLong(Long::longValue).skip(Math.max(0, all.size() - LAG_TICKS)).sum()
+        / LAG_TICKS;
   }
 
-  /** To be called as often as heartbeats are sent. A peer whose calls fail is down, and not slow. */
+  /**
+   * To be called as often as heartbeats are sent. A peer whose calls fail is down, and not slow.
+   */
   void tick() {
     for (Node node : peers.others()) {
       Peer peer = peers.peer(node);

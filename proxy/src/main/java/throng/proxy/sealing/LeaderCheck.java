@@ -1,11 +1,8 @@
 package throng.proxy.sealing;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import throng.net.loop.Loop;
 import throng.proxy.decisions.LedgerClient;
 import throng.proxy.decisions.LedgerState;
-import throng.proxy.peers.SlowLinks;
 import throng.proxy.publishing.LedgerReconciler;
 
 /**
@@ -18,15 +15,13 @@ public final class LeaderCheck {
   /** The wait while storage may still be starting. */
   private static final long FIRST_WAIT_MILLIS = 30_000;
 
-
   private final Loop loop;
   private final LedgerClient ledgerClient;
   private final LedgerReconciler reconciler;
   private boolean leading;
   private long electedAt;
 
-  public LeaderCheck(
-      Loop loop, LedgerClient ledgerClient, LedgerReconciler reconciler) {
+  public LeaderCheck(Loop loop, LedgerClient ledgerClient, LedgerReconciler reconciler) {
     this.loop = loop;
     this.ledgerClient = ledgerClient;
     this.reconciler = reconciler;

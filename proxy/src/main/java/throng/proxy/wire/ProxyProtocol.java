@@ -1,6 +1,5 @@
 package throng.proxy.wire;
 
-
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
