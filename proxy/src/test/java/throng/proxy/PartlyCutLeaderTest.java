@@ -3,6 +3,7 @@ package throng.proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import throng.client.Feed;
@@ -17,6 +18,16 @@ class PartlyCutLeaderTest {
   @ParameterizedTest
   @CsvSource({"'     ', 500", "'     ', 5000", "'     ', 9900", "abcab, 900", "abcab, 5000"})
   void itLeavesTheSealingToOneThatReachesThem(String racks, long intoEpoch) {
+    run(racks, intoEpoch, 0);
+  }
+
+  /** Each stands in before it hears of the other, and neither can offer its release. */
+  @Test
+  void evenIfBothOfThemHaveBegunToStandIn() {
+    run("     ", 5000, 200);
+  }
+
+  private static void run(String racks, long intoEpoch, int millisBetweenTheLost) {
     ProxyCluster cluster = ProxyCluster.inRacks(1, racks, Long.MAX_VALUE);
     World world = cluster.world;
     Feed feed = cluster.feed("feed");
@@ -28,6 +39,7 @@ class PartlyCutLeaderTest {
             .filter(at -> !at.equals(leader))
             .skip(2)
             .toList();
+    world.delay(lost.get(0), lost.get(1), millisBetweenTheLost);
     world.schedule(
         10_000 + intoEpoch,
         () ->

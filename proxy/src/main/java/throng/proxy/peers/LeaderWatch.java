@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import throng.ledger.Ledger;
 import throng.model.Node;
 import throng.model.Quorum;
-import throng.proxy.wire.ProxyProtocol.Heartbeat;
 
 /**
  * Takes the lead from a proxy that most voters find slow or gone. That is left to them, since a
@@ -49,15 +48,12 @@ final class LeaderWatch {
   /** Only the first of those who agree stands, so that the vote is not split. */
   private Optional<String> successorOf(String leader) {
     List<String> voters = peers.all().stream().filter(Node::voter).map(Node::name).toList();
-    List<String> agreeing = voters.stream().filter(voter -> findsSlow(voter, leader)).toList();
+    List<String> agreeing =
+        voters.stream()
+            .filter(voter -> voter.equals(self) || peers.findsLeaderSlow(voter, leader))
+            .toList();
     return Quorum.reached(agreeing.size(), voters.size())
         ? agreeing.stream().filter(peers::couldLead).findFirst()
         : Optional.empty();
-  }
-
-  private boolean findsSlow(String voter, String leader) {
-    Heartbeat told = peers.peer(voter).told;
-    return voter.equals(self)
-        || (peers.up(voter) && told != null && leader.equals(told.slowLeader()));
   }
 }

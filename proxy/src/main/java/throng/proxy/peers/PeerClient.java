@@ -148,6 +148,12 @@ public final class PeerClient {
     return recentWords().filter(told -> told.down() < down).map(Heartbeat::proxy).filter(this::up);
   }
 
+  /** Whether another proxy that is up says that this leader is slow or gone. */
+  public boolean findsLeaderSlow(String proxy, String leader) {
+    Heartbeat told = peer(proxy).told;
+    return up(proxy) && told != null && leader.equals(told.slowLeader());
+  }
+
   List<String> down() {
     return others().stream().filter(node -> !up(node)).map(Node::name).toList();
   }

@@ -60,14 +60,14 @@ final class StandInTurn {
       return now >= Math.max(dueSince, attendedAt) + stagger(leader);
     }
     attendedAt = now;
-    if (!rehearsed && !activity.tallying().isEmpty()) {
+    if (!rehearsed && leader.filter(activity.tallying()::contains).isPresent()) {
       rehearsed = true;
       return true;
     }
     long quietSince = Math.max(dueSince, activity.lastAt());
     long patience = Math.max(clock.timeoutMillis(QUIET_MILLIS), quietSince - dueSince);
     return now >= quietSince + patience + stagger(leader)
-        && othersAmong(activity.tallying()).count() < 2;
+        && othersAmong(activity.tallying()).filter(sealer -> canOffer(sealer, leader)).count() < 2;
   }
 
   /** For how long it has been asked about the same epoch. */
@@ -77,6 +77,10 @@ final class StandInTurn {
 
   private Stream<String> othersAmong(Set<String> sealers) {
     return sealers.stream().filter(proxy -> !proxy.equals(self) && peers.up(proxy));
+  }
+
+  private boolean canOffer(String sealer, Optional<String> leader) {
+    return leader.filter(name -> peers.findsLeaderSlow(sealer, name)).isEmpty();
   }
 
   private long stagger(Optional<String> leader) {
