@@ -32,15 +32,11 @@ public final class Sealer {
   /** Under the wall clock, an epoch that could not be sealed for this long becomes a gap. */
   static final long QUEUE_MILLIS = 60_000;
 
-  /** A sealer that misses holders leaves an epoch for so long to one that reaches them. */
-  private static final long OUTREACHED_MILLIS = 10_000;
-
   private static final Logger LOG = LoggerFactory.getLogger(Sealer.class);
 
   private final Loop loop;
   private final Parameters parameters;
   private final ClusterClock clock;
-  private final PeerClient peers;
   private final LedgerClient ledgerClient;
   private final LedgerReconciler reconciler;
   private final LeaderCheck leaderCheck;
@@ -62,7 +58,6 @@ public final class Sealer {
       GeographyCache geographies,
       HoldbackSecret secret) {
     this.clock = clock;
-    this.peers = peers;
     this.ledgerClient = ledgerClient;
     this.reconciler = reconciler;
     this.leaderCheck = leaderCheck;
@@ -134,10 +129,7 @@ public final class Sealer {
 
   private boolean mayAttempt(LedgerState state, boolean leading) {
     boolean turn = standInTurn.hasCome();
-    boolean outreached =
-        peers.outreached()
-            && standInTurn.dueMillis() < parameters.clock().timeoutMillis(OUTREACHED_MILLIS);
-    return !outreached && (leading || (turn && leaderCheck.nothingLost() && !Backlog.full(state)));
+    return leading || (turn && leaderCheck.nothingLost() && !Backlog.full(state));
   }
 
   private void attempt(long through, boolean leading) {

@@ -137,11 +137,11 @@ final class Sealing {
     return choice.draft.epoch() <= clock.overdueBy(Sealer.QUEUE_MILLIS - LAST_CALL_MILLIS);
   }
 
-  /** A holder that shows any sign of life is waited for. A wrong guess costs only time. */
+  /** A holder that shows any sign of life, if only to another voter, is waited for. */
   private boolean showLife(Set<String> unheard) {
     long now = loop.elapsedMillis();
     waitingSince = Math.min(waitingSince, now);
     long since = now - clock.holderTimeoutMillis();
-    return waitingSince > since || unheard.stream().anyMatch(name -> peers.heardSince(name, since));
+    return waitingSince > since || peers.outreached() || unheard.stream().anyMatch(name -> peers.heardSince(name, since));
   }
 }

@@ -70,11 +70,6 @@ final class StandInTurn {
         && othersAmong(activity.tallying()).filter(sealer -> canOffer(sealer, leader)).count() < 2;
   }
 
-  /** For how long it has been asked about the same epoch. */
-  long dueMillis() {
-    return loop.elapsedMillis() - dueSince;
-  }
-
   private Stream<String> othersAmong(Set<String> sealers) {
     return sealers.stream().filter(proxy -> !proxy.equals(self) && peers.up(proxy));
   }
