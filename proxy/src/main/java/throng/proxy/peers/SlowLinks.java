@@ -23,9 +23,6 @@ public final class SlowLinks {
   /** The operator is told of a link that was slow in three quarters of so many. */
   static final int LASTING_TICKS = 25;
 
-  /** One pause of a process must not pass for a lasting lag. */
-  private static final long LONGEST_SAMPLE_MILLIS = 1000;
-
   /** Deciding and publishing take a dozen round trips, and have about 2 s. */
   private static final long SLOW_TO_LEAD_MILLIS = 150;
 
@@ -47,7 +44,7 @@ public final class SlowLinks {
   /** Whether another proxy is gone, or would be much slower to commit than this one. */
   boolean slowToLead(String proxy) {
     boolean gone = peers.peer(proxy).failed;
-    long millis = gone ? clock.timeoutMillis(LONGEST_SAMPLE_MILLIS) : linkMillis(proxy);
+    long millis = gone ? clock.timeoutMillis(PeerClient.SILENCE_MILLIS) : linkMillis(proxy);
     return (gone || millis >= peers.hedgeMillis(SLOW_TO_LEAD_MILLIS))
         && millis / TIMES_SLOWER > lagMillis();
   }
@@ -116,7 +113,8 @@ public final class SlowLinks {
       Peer peer = peers.peer(node);
       if (!peer.failed || peers.isTalking(peer)) {
         long millis = Math.max(peer.heartbeats.millis(), peer.probes.millis());
-        peer.roundTrips.add(Math.min(millis, clock.timeoutMillis(LONGEST_SAMPLE_MILLIS)));
+        // One pause of a process must not pass for a lasting lag.
+        peer.roundTrips.add(Math.min(millis, clock.timeoutMillis(PeerClient.SILENCE_MILLIS)));
       }
     }
     laggingTicks = isSlow(lagMillis(), SLOW_TO_STAND_IN_MILLIS) ? laggingTicks + 1 : 0;
