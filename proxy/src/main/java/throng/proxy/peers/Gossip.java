@@ -15,7 +15,6 @@ import throng.proxy.wire.ProxyProtocol.Heartbeat;
 /** Trades heartbeats with every other proxy, and hands what they say to whom it concerns. */
 public final class Gossip {
   private static final long HEARTBEAT_MILLIS = 200;
-  private static final long HEARTBEAT_CALL_MILLIS = 2000;
 
   private final NodeContext context;
   private final Loop loop;
@@ -87,7 +86,7 @@ public final class Gossip {
   private void heartbeat(Node node) {
     Peer peer = peers.peer(node);
     long sentAt = loop.elapsedMillis();
-    long timeout = context.settings().parameters().clock().timeoutMillis(HEARTBEAT_CALL_MILLIS);
+    long timeout = context.settings().parameters().clock().timeoutMillis(PeerClient.CONTACT_MILLIS);
     CompletableFuture<Heartbeat> call =
         context.network().call(node, ProxyProtocol.HEARTBEAT, own(node.name()), timeout);
     loop.when(

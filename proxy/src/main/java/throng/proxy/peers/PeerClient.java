@@ -26,7 +26,7 @@ public final class PeerClient {
   static final long CALL_MILLIS = 20_000;
 
   /** A peer that has been silent for this long is not just busy. */
-  private static final long CONTACT_MILLIS = 3000;
+  static final long CONTACT_MILLIS = 3000;
 
   private final NodeContext context;
   private final Loop loop;
