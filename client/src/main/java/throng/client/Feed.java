@@ -312,9 +312,9 @@ public final class Feed implements AutoCloseable {
     return !session.accumulator.full();
   }
 
-  /** Whether some reports are still on their way to two proxies. */
+  /** Whether some reports are still on their way to two proxies. Only the feed's loop may ask. */
   public boolean awaitsReceipts() {
-    return session.accumulator.awaitsReceipts();
+    return session.awaitsReceipts();
   }
 
   /** Sends a report without waiting. The caller obeys back-pressure by asking {@link #hasRoom}. */

@@ -394,10 +394,6 @@ final class ReportAccumulator {
     return contents;
   }
 
-  synchronized boolean awaitsReceipts() {
-    return unreceipted > 0;
-  }
-
   synchronized boolean full() {
     if (unreceipted >= MAX_UNRECEIPTED_ROWS) {
       return true;

@@ -142,6 +142,8 @@ final class Sealing {
     long now = loop.elapsedMillis();
     waitingSince = Math.min(waitingSince, now);
     long since = now - clock.holderTimeoutMillis();
-    return waitingSince > since || peers.outreached() || unheard.stream().anyMatch(name -> peers.heardSince(name, since));
+    return waitingSince > since
+        || peers.outreached()
+        || unheard.stream().anyMatch(name -> peers.heardSince(name, since));
   }
 }
