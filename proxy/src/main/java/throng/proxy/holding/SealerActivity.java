@@ -11,6 +11,7 @@ public final class SealerActivity {
   private final Loop loop;
   private final Set<String> freezing = new HashSet<>();
   private final Set<String> tallying = new HashSet<>();
+  private final CompletableFuture<Void> firstTally = new CompletableFuture<>();
   private int tallies;
   private long lastAt;
 
@@ -28,6 +29,11 @@ public final class SealerActivity {
     return Collections.unmodifiableSet(tallying);
   }
 
+  /** Completes when this process is first asked for a tally. */
+  public CompletableFuture<Void> firstTally() {
+    return firstTally.copy();
+  }
+
   /** When it last worked for one, by {@link Loop#elapsedMillis}. */
   public long lastAt() {
     return tallies > 0 ? loop.elapsedMillis() : lastAt;
@@ -43,6 +49,7 @@ public final class SealerActivity {
   <T> CompletableFuture<T> onTally(String sealer, CompletableFuture<T> work) {
     tallying.add(sealer);
     tallies++;
+    firstTally.complete(null);
     return work.whenComplete(
         (tally, failure) -> {
           tallies--;

@@ -74,6 +74,8 @@ public final class Sealer {
             new Releases(context, peers, geographies, secret),
             new LateProxies(parameters.epochs()));
     sealing = new Sealing(means, parameters, clock, ledgerClient);
+    // The rehearsal must come while the leader is as cold, however soon that epoch is decided.
+    loop.when(activity.firstTally(), begun -> poll(), failure -> {});
   }
 
   /** The newest epoch that no sealer has asked for in the last so long, or {@link Epochs#NONE}. */
