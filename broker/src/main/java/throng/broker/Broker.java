@@ -125,6 +125,9 @@ final class Broker implements Closeable {
         Map.of(
             "bootstrap.servers",
             address(),
+            // With more, a new partition's first batch can fall out of sequence, and block it.
+            "max.in.flight.requests.per.connection",
+            "1",
             "compression.type",
             "lz4",
             "linger.ms",

@@ -107,6 +107,9 @@ public final class PhoneNames {
 
   /** Why a text names no phone, completing "this text ..."; empty if it names one. */
   public static Optional<String> problem(String text) {
+    if (plainNumberStart(text) >= 0) {
+      return Optional.empty();
+    }
     String name = PADDING.trimFrom(text);
     if (name.isEmpty()) {
       return Optional.of("is missing");
@@ -126,6 +129,10 @@ public final class PhoneNames {
 
   /** The one spelling of a name, which is the one that is hashed. The country may be empty. */
   static String canonical(String text, String country) {
+    int start = plainNumberStart(text);
+    if (start >= 0) {
+      return CountryCodes.without(text.substring(start), country);
+    }
     String name = asTyped(PADDING.trimFrom(text));
     if (hasPointOrComma(name)) {
       Matcher number = FORMATTED.matcher(name);
@@ -161,6 +168,20 @@ public final class PhoneNames {
         DIGIT.matchesAnyOf(number)
             && DIALLED.matchesAllOf(number.substring(number.startsWith("+") ? 1 : 0));
     return dialled ? number : name;
+  }
+
+  /**
+   * Most names are digits with no leading zero, perhaps after a plus, and need none of the other
+   * rules. Returns where the digits of such a name start, and -1 for any other.
+   */
+  private static int plainNumberStart(String text) {
+    int start = text.startsWith("+") ? 1 : 0;
+    for (int i = start; i < text.length(); i++) {
+      if (text.charAt(i) < (i == start ? '1' : '0') || text.charAt(i) > '9') {
+        return -1;
+      }
+    }
+    return start < text.length() ? start : -1;
   }
 
   private static boolean isPunctuatedNumber(String name, String country) {
