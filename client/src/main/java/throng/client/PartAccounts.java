@@ -166,7 +166,7 @@ final class PartAccounts {
     entry.refused += backlog ? 0 : 1;
     if (latitude != Rows.NO_POSITION) {
       place(entry, backlog, latitude, longitude);
-    } else if (longitude != Rows.NOT_EVEN_ROUGHLY) {
+    } else if (longitude != Rows.NOT_EVEN_ROUGHLY && longitude != Rows.NO_FIX) {
       place(entry, backlog, Rows.roughLatitude(longitude), Rows.roughLongitude(longitude));
     }
   }

@@ -8,6 +8,8 @@ public enum PositionUse {
   SENT,
   /** It is too poor for a cell, but in the service area. The phone is in that area's total. */
   WITHHELD,
+  /** There is none. The phone is not counted, but the proxies hear of it, and so miss it. */
+  NO_FIX,
   /** Nothing says that the phone is in the service area, or that it has left. Nothing is sent. */
   NONE;
 
@@ -21,7 +23,7 @@ public enum PositionUse {
 
   static PositionUse of(Bounds area, double maxError, double lat, double lon, double accuracy) {
     if (noFix(lat, lon, accuracy)) {
-      return NONE;
+      return NO_FIX;
     }
     if (Double.isNaN(accuracy) || accuracy <= maxError) {
       return SENT;

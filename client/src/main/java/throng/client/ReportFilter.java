@@ -92,8 +92,12 @@ final class ReportFilter {
     }
     boolean valid = phone != NO_PHONE && Epochs.isTime(epoch);
     PositionUse use = useOf(lat, lon, accuracy, epoch);
+    if (valid && use == PositionUse.NO_FIX) {
+      addWithoutPosition(tag, phone, timeMillis, Rows.NO_FIX, 0);
+      return;
+    }
     if (!valid || use == PositionUse.NONE) {
-      if (PositionUse.noFix(lat, lon, accuracy)) {
+      if (use == PositionUse.NO_FIX) {
         noteInvalid();
       } else {
         noteInvalid(lat, lon);

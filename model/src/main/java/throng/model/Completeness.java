@@ -36,7 +36,7 @@ public record Completeness(
 
   /** A state is stored as its place in this list. */
   private static final List<State> STORED_STATES =
-      List.of(State.COMPLETE, State.UNDECLARED, State.SHORT, State.UNKNOWN);
+      List.of(State.COMPLETE, State.UNDECLARED, State.SHORT, State.UNKNOWN, State.UNLOCATED);
 
   private static final int SQUARES_OF_DISTRICT = 16;
 
@@ -56,6 +56,8 @@ public record Completeness(
     UNDECLARED,
     /** One is not complete, and its loss is in {@link Patch#missing}. */
     SHORT,
+    /** One is not complete, and its loss is known only for the whole service area. */
+    UNLOCATED,
     /** One is not complete, and nobody can tell its loss. */
     UNKNOWN;
 
@@ -149,9 +151,13 @@ public record Completeness(
     for (Patch each : Iterables.concat(districts, squares, tiles)) {
       worst = worst.worse(each.state);
     }
-    boolean lapsing =
-        tooManyLapsed((double) whole.lapsed, (double) whole.present + (double) whole.missing);
-    return of(lapsing ? State.UNKNOWN : worst, whole.loss());
+    return asWhole(worst == State.UNLOCATED ? State.SHORT : worst);
+  }
+
+  /** The coverage of an area that has the service area's own numbers, in some state. */
+  public Coverage asWhole(State state) {
+    double others = (double) whole.present + (double) whole.missing;
+    return of(tooManyLapsed((double) whole.lapsed, others) ? State.UNKNOWN : state, whole.loss());
   }
 
   /** Whether so many lapsed phones leave the coverage of so many others unknown. */
@@ -167,7 +173,7 @@ public record Completeness(
    */
   public Coverage of(State worst, double loss) {
     double kept = (double) admitted * reached / WHOLE / WHOLE;
-    if (worst == State.UNKNOWN) {
+    if (worst == State.UNKNOWN || worst == State.UNLOCATED) {
       return Coverage.incomplete(Double.NaN);
     }
     if (worst == State.SHORT || kept < 1 || loss > MOST_MISSING) {

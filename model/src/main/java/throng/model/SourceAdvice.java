@@ -60,6 +60,7 @@ public final class SourceAdvice {
               + share
               + " are missing there";
       case UNPLACED -> share + " of its phones have only fixes that are too coarse for an area";
+      case NO_FIX -> share + " of its phones have had no fix for a carry";
       case MIN_PHONES -> "it has about " + source.phones() + " phones, which is too few";
       case SHED -> "the proxies are overloaded, and have shed some of its phones";
       case TABLE_LOST -> "the proxies have lost some phones' last reports";
@@ -72,8 +73,7 @@ public final class SourceAdvice {
   public static String remedy(String source, SourceRule rule) {
     String set = "'throng source set " + source;
     return switch (rule) {
-      case REFUSED ->
-          "Mend the rows whose verdict is invalid, late or future, or that have no fix.";
+      case REFUSED -> "Mend the rows whose verdict is invalid, late or future.";
       case DELAYED ->
           "Let the feed catch up, check its clocks, or raise carry and run "
               + set
@@ -89,6 +89,7 @@ public final class SourceAdvice {
           "That passes once every phone has reported. If it lasts, run 'throng set carry=TIME'.";
       case CARRY_TOO_SHORT, LAPSED -> "Raise carry with 'throng set carry=TIME'.";
       case UNPLACED -> "Send finer fixes, or raise its feed's --max-error.";
+      case NO_FIX -> "Raise carry, or leave out the phones that never have a fix.";
       case MIN_PHONES -> "Look for a loss upstream, or run " + set + " min-phones=N'.";
       case SHED -> "Add proxies, or memory.";
       case TABLE_LOST, SETTLING -> "Wait a carry.";

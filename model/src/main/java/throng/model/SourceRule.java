@@ -22,6 +22,8 @@ public enum SourceRule {
   LAPSED,
   /** Too many of its phones have no usable position. The areas where they are lack them. */
   UNPLACED,
+  /** Too many of its phones are out because their rows have no fix. */
+  NO_FIX,
   /** The source has fewer phones than its {@code min-phones}. */
   MIN_PHONES,
   /** The proxies have shed phones within the last carry. */

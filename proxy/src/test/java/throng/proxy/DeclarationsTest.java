@@ -86,10 +86,10 @@ class DeclarationsTest {
     assertThat(heard.rowKeySet()).hasSize(3);
     for (Progress progress : heard.values()) {
       assertThat(progress.origin()).isEqualTo(new Origin("west", "edge", 2, false, true));
-      assertThat(progress.rowsOf(EPOCH)).as("with the one outside").isEqualTo(12);
+      assertThat(progress.rowsOf(EPOCH)).as("with those outside and with no fix").isEqualTo(13);
       Account account = progress.accountsOf(EPOCH).get(0);
       assertThat(List.of(account.received(), account.refused(), account.skipped()))
-          .containsExactly(116L, 5L, 100L);
+          .containsExactly(116L, 4L, 100L);
       assertThat(account.part()).isEqualTo(1);
       assertThat(account.delayed()).isEqualTo(1);
       assertThat(account.times()).isEqualTo(new Span(START - 60_000, START));

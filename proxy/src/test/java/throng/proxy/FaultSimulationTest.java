@@ -2,6 +2,7 @@ package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongConsumer;
@@ -79,7 +80,7 @@ class FaultSimulationTest {
   @Test
   void neitherFaultMakesAnEpochIncomplete() {
     forSeeds(
-        300,
+        1500,
         seed -> {
           boolean sites = seed % 3 == 0;
           ProxyCluster cluster =
@@ -114,9 +115,12 @@ class FaultSimulationTest {
     assertThat(cluster.totals().keySet())
         .isSubsetOf(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.SPARSE);
     assertThat(cluster.sent).allMatch(each -> each.answeredAt - each.sentAt <= withinMillis, "P2");
-    // These phones report at random, so their sources are never complete. No proxy may be to blame.
-    assertThat(cluster.ledger.failedRules())
+    assertThat(cluster.ledger.failedRules(Long.MAX_VALUE))
         .doesNotContain(SourceRule.LOST, SourceRule.TABLE_LOST, SourceRule.SHED);
+    long ended = cluster.parameters.epochs().at(Iterables.getLast(cluster.sent).sentAt);
+    // These sources are new, and their phones report at random. Nothing else may be to blame.
+    assertThat(cluster.ledger.failedRules(ended))
+        .isSubsetOf(SourceRule.SETTLING, SourceRule.NOT_STANDING, SourceRule.CARRY_TOO_SHORT);
   }
 
   @Test

@@ -80,13 +80,14 @@ public final class ModelLedger {
     return log.isEmpty();
   }
 
-  /** Every rule that some source has failed in some decided epoch. */
-  public Set<SourceRule> failedRules() {
+  /** Every rule that some source has failed in a decided epoch before this one. */
+  public Set<SourceRule> failedRules(long before) {
     Set<SourceRule> rules = EnumSet.noneOf(SourceRule.class);
     long decided = Epochs.NONE;
     for (byte[] entry : log) {
       if (LedgerEntry.decode(entry) instanceof Release release
-          && release.decision().manifest().previous() == decided) {
+          && release.decision().manifest().previous() == decided
+          && release.decision().epoch() < before) {
         decided = release.decision().epoch();
         for (SourceState source : release.decision().memory().sources()) {
           source.failures().forEach(failure -> rules.add(failure.rule()));

@@ -113,6 +113,9 @@ final class PatchScan {
             .filter(rest -> asWhole || rest.met)
             .toList();
     State worst = met.stream().map(rest -> rest.patch.state()).reduce(State.COMPLETE, State::worse);
+    if (worst == State.UNLOCATED) {
+      worst = holdsServiceArea ? State.SHORT : State.UNKNOWN;
+    }
     List<Rest> peopled = rests.stream().filter(rest -> rest.met && rest.phones() > 0).toList();
     double loss = asWhole ? loss(whole.patch) : loss(peopled, met);
     double kept = (double) stored.admitted() * stored.reached() / Math.pow(Completeness.WHOLE, 2);

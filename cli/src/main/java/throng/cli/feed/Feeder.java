@@ -267,10 +267,9 @@ final class Feeder {
         // With no position it moves no time, and the feed still hears that its source is alive.
         next.accept(new Row(number, phone, time, false, Double.NaN, Rows.NOT_EVEN_ROUGHLY, 0, 0));
       } else if (use == PositionUse.NONE) {
-        if (PositionUse.noFix(report.lat(), report.lon(), report.accuracy())) {
-          unsent.add();
-        }
         refuse(number, epoch, Verdict.INACCURATE);
+      } else if (use == PositionUse.NO_FIX) {
+        next.accept(new Row(number, phone, time, false, Double.NaN, Rows.NO_FIX, 0, 0));
       } else if (use == PositionUse.WITHHELD) {
         int rough = Rows.rough(report.lat(), report.lon());
         int remainder = Rows.remainder(report.lat(), report.lon());

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param part its index; 0 if the run {@linkplain Origin#parts names none}
  * @param received all rows, but for those that are outside the service area, excluded or shed
- * @param refused those of them that are invalid or future, have no fix, or are late and no backlog
+ * @param refused those of them that are invalid or future, or are late and no backlog
  * @param skipped those that the feed's caller passed over
  * @param delayed those that were sent though older than the source's {@code max-delay}, and the
  *     <i>backlog</i>: late rows that are within {@code max-delay} of the part's newest so far

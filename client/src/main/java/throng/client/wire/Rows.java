@@ -33,6 +33,11 @@ public final class Rows {
   /** The longitude of a row that has no position, and no {@link #rough} one either. */
   public static final int NOT_EVEN_ROUGHLY = 0;
 
+  /**
+   * The longitude of a row that has no fix. Its phone is on, but perhaps not in the service area.
+   */
+  public static final int NO_FIX = Integer.MIN_VALUE;
+
   /** The heading of a report whose velocity is unknown. Its speed is 0, so it counts as still. */
   public static final int NO_VELOCITY = 0xffff;
 

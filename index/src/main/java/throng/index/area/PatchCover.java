@@ -40,8 +40,11 @@ public final class PatchCover {
 
   /** {@code holdback} is the epoch's setting. */
   public Coverage coverage(Completeness epoch, double holdback) {
-    if (serviceArea.share == 1 || epoch.listed() == 0) {
+    if (serviceArea.share == 1) {
       return epoch.overall();
+    }
+    if (epoch.listed() == 0) {
+      return epoch.asWhole(epoch.whole().state());
     }
     LossSum sum = new LossSum(holdback);
     add(

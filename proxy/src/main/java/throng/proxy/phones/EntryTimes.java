@@ -3,8 +3,9 @@ package throng.proxy.phones;
 /** Packs the last word of an entry of a {@link PhoneTable}, which gives its layout. */
 final class EntryTimes {
   private static final int TIME_BITS = 25;
-  private static final int SECONDS_BITS = Long.SIZE - 2 * TIME_BITS;
-  private static final int MAX_SECONDS = (1 << SECONDS_BITS) - 1;
+  private static final int LOW_BITS = Long.SIZE - 2 * TIME_BITS;
+  private static final int FIXLESS = 1 << (LOW_BITS - 1);
+  private static final int MAX_SECONDS = FIXLESS - 1;
 
   /** In place of a position's time: no position stands, and the entry's is only a rough one. */
   static final int NO_FIX = -(1 << (TIME_BITS - 1));
@@ -20,18 +21,23 @@ final class EntryTimes {
 
   private EntryTimes() {}
 
-  static long of(int fixTime, int heardTime, int expectedSeconds) {
-    return (long) fixTime << (TIME_BITS + SECONDS_BITS)
-        | (heardTime & ((1L << TIME_BITS) - 1)) << SECONDS_BITS
+  static long of(int fixTime, int heardTime, boolean fixless, int expectedSeconds) {
+    return (long) fixTime << (TIME_BITS + LOW_BITS)
+        | (heardTime & ((1L << TIME_BITS) - 1)) << LOW_BITS
+        | (fixless ? FIXLESS : 0)
         | Math.min(expectedSeconds, MAX_SECONDS);
   }
 
   static int fixTime(long word) {
-    return (int) (word >> (TIME_BITS + SECONDS_BITS));
+    return (int) (word >> (TIME_BITS + LOW_BITS));
   }
 
   static int heardTime(long word) {
-    return (int) (word << TIME_BITS >> (TIME_BITS + SECONDS_BITS));
+    return (int) (word << TIME_BITS >> (TIME_BITS + LOW_BITS));
+  }
+
+  static boolean fixless(long word) {
+    return (word & FIXLESS) != 0;
   }
 
   static int expectedSeconds(long word) {

@@ -17,8 +17,8 @@ import throng.proxy.places.Visits;
  * 1  latitude (high half), longitude (low half)
  * 2  source (high half), speed (16 bits), heading (16 bits)
  * 3  the time of that position (high 25 bits), and of its newest report with or without one (25
- *    bits), in milliseconds from the epoch's middle; for how many more seconds it is expected back
- *    if it runs out (14 bits)
+ *    bits), in milliseconds from the epoch's middle; whether a row with no fix has come since (1 bit);
+ *    for how many more seconds it is expected back if it runs out (13 bits)
  * </pre>
  */
 public final class PhoneTable {

@@ -36,6 +36,7 @@ import throng.proxy.wire.PlotCounts;
  * has run out.
  */
 final class ShardScan {
+  private static final long WITHOUT_FIX = pack(Rows.NO_POSITION, Rows.NO_FIX);
 
   /** One phone in so many escapes {@link Eviction}. */
   private static final int SAMPLE = 16;
@@ -76,6 +77,9 @@ final class ShardScan {
     /** For so long, it is taken to be between two reports if it runs out, and not switched off. */
     int expectedSeconds;
 
+    /** Its newest row had no fix. It is then expected for as long as that row would have stood. */
+    boolean fixless;
+
     /** Its {@link EntryTimes} in the table before. */
     long oldTimes;
 
@@ -102,6 +106,7 @@ final class ShardScan {
       fixTime = NO_FIX;
       heardTime = Integer.MIN_VALUE;
       expectedSeconds = 0;
+      fixless = false;
       stood = false;
       firstTime = Integer.MAX_VALUE;
       rough = NOWHERE;
@@ -118,10 +123,11 @@ final class ShardScan {
       fixTime -= fixTime > SILENT ? ageMillis : 0;
       heardTime = EntryTimes.heardTime(oldTimes) - ageMillis;
       expectedSeconds = Math.max(0, EntryTimes.expectedSeconds(oldTimes) - ageSeconds);
+      fixless = EntryTimes.fixless(oldTimes) && expectedSeconds > 0;
     }
 
     long times(int fix) {
-      return EntryTimes.of(fix, heardTime, expectedSeconds);
+      return EntryTimes.of(fix, heardTime, fixless, expectedSeconds);
     }
 
     boolean reported() {
@@ -201,23 +207,56 @@ final class ShardScan {
         old.advance();
       }
       if (reports[at + RANK] == rank) {
-        noteReturn(phone);
-        int from = phone.source;
-        boolean followed = phone.stood || phone.fixTime == SILENT;
-        for (; reports[at + RANK] == rank; at += WORDS) {
-          take(phone, reports, at);
-        }
-        if (followed && phone.source != from) {
-          sources.of(from).moved++;
-          sources.of(phone.source).moved--;
-        }
+        at = takeAll(rank, phone, reports, at);
       }
       settle(rank, phone);
     }
   }
 
+  /** Takes a phone's new rows, and returns where the next phone's begin. */
+  private int takeAll(long rank, Phone phone, long[] reports, int first) {
+    int from = phone.source;
+    boolean followed = phone.stood || phone.fixTime == SILENT;
+    int at = first;
+    for (; reports[at + RANK] == rank; at += WORDS) {
+      if (reports[at + POSITION] == WITHOUT_FIX) {
+        takeWithoutFix(phone, reports, at);
+        continue;
+      }
+      if (!phone.reported()) {
+        noteReturn(phone);
+      }
+      take(phone, reports, at);
+    }
+    if (followed && phone.source != from) {
+      sources.of(from).moved++;
+      sources.of(phone.source).moved--;
+    }
+    return at;
+  }
+
+  /** Such a row is no report, since its phone may be anywhere. It only shows that it is on. */
+  private void takeWithoutFix(Phone phone, long[] reports, int at) {
+    int time = high(reports[at + TIMES]);
+    outcomes.refuse((int) reports[at + TIMES], Verdict.INACCURATE);
+    if (time <= phone.heardTime) {
+      return;
+    }
+    int seconds = (time - window.oldest()) / 1000 + 1;
+    phone.expectedSeconds = Math.max(phone.fixless ? phone.expectedSeconds : 0, seconds);
+    phone.fixless = true;
+    phone.heardTime = Math.max(phone.heardTime, window.oldest() - 1);
+    if (!phone.stood && !phone.reported() && phone.fixTime != SILENT) {
+      phone.fixTime = GONE;
+      phone.source = high(reports[at + MOTION]);
+    }
+  }
+
   /** An absence is put down to the source that the phone left, whichever it comes back through. */
   private void noteReturn(Phone phone) {
+    if (phone.fixless) {
+      return;
+    }
     if (phone.stood) {
       phone.expectedSeconds = (int) (STILL_EXPECTED * phone.expectedSeconds);
     } else if (phone.heardTime != Integer.MIN_VALUE) {
@@ -240,6 +279,8 @@ final class ShardScan {
     phone.firstTime = Math.min(phone.firstTime, time);
     if (newest) {
       phone.heardTime = time;
+      phone.expectedSeconds = phone.fixless ? 0 : phone.expectedSeconds;
+      phone.fixless = false;
       phone.source = high(reports[at + MOTION]);
     }
     if (high(reports[at + POSITION]) == Rows.NO_POSITION) {
@@ -369,15 +410,17 @@ final class ShardScan {
       return;
     }
     boolean silent = phone.stood || awaited(phone);
-    boolean evicted = !silent && (phone.fixTime == SAMPLED || eviction.evicts(phone.oldTimes));
+    boolean evicted =
+        !silent && !phone.fixless && (phone.fixTime == SAMPLED || eviction.evicts(phone.oldTimes));
     if (evicted && !sampled(rank)) {
       return;
     }
     SourceCounts.Counts counts = sources.of(phone.source);
     counts.gone += evicted ? SAMPLE : 1;
-    boolean lapsed = phone.expectedSeconds > 0;
-    if (lapsed) {
-      counts.lapsed.addTo(positions.nearestTile(phone.position), 1);
+    boolean expected = phone.expectedSeconds > 0;
+    if (expected) {
+      (phone.fixless ? counts.fixless : counts.lapsed)
+          .addTo(positions.nearestTile(phone.position), 1);
     }
     if (silent) {
       counts.ranOut += phone.stood ? 1 : 0;
@@ -389,7 +432,7 @@ final class ShardScan {
       visits.await(rank);
     } else {
       long times = phone.times(evicted ? SAMPLED : GONE);
-      next.add(rank, lapsed ? phone.position : NOWHERE, pack(phone.source, 0), times);
+      next.add(rank, expected ? phone.position : NOWHERE, pack(phone.source, 0), times);
     }
   }
 

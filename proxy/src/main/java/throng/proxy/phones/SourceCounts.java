@@ -23,6 +23,7 @@ final class SourceCounts {
     final PlotCounts.Builder carriedBack = new PlotCounts.Builder();
     final Int2IntOpenHashMap lapsed = new Int2IntOpenHashMap(0);
     final Int2IntOpenHashMap unplaced = new Int2IntOpenHashMap(0);
+    final Int2IntOpenHashMap fixless = new Int2IntOpenHashMap(0);
     long phones;
     long neverShed;
     long excluded;
@@ -72,6 +73,7 @@ final class SourceCounts {
                   counts.carriedUnshed.build(),
                   counts.carriedBack.build(),
                   TileCounts.of(counts.lapsed),
+                  TileCounts.of(counts.fixless),
                   TileCounts.of(counts.unplaced));
             })
         .toList();

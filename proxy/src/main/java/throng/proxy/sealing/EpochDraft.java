@@ -85,10 +85,11 @@ record EpochDraft(
         .anyMatch(each -> epochs.startMillis(each.epoch()) >= oldest && each.hadReports());
   }
 
-  /** The least share that an epoch of the last carry admitted. */
+  /** The least share that was admitted of any epoch whose reports can still stand. */
   private int leastAdmitted() {
-    long after = epoch - EpochFacts.carryEpochs(rules(), parameters.epochs());
-    return Math.min(admitted, before.sources().leastAdmittedAfter(after));
+    Epochs epochs = parameters.epochs();
+    long oldest = epochs.at(epochs.referenceMillis(epoch) - rules().carryMillis());
+    return Math.min(admitted, before.sources().leastAdmittedAfter(oldest - 1));
   }
 
   /** Holds the sources to their rule. */

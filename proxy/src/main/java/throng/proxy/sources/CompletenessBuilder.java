@@ -92,6 +92,9 @@ final class CompletenessBuilder {
    */
   private void addLosses() {
     double admitted = (double) plain.admitted() * reached / Completeness.WHOLE / Completeness.WHOLE;
+    if (shortfall.unlocated > 0) {
+      add(Patches.WHOLE, admitted * shortfall.unlocated);
+    }
     Map<PatchId, Double> lost = new HashMap<>();
     Map<PatchId, Double> then = new HashMap<>();
     for (Loss loss : shortfall.losses) {

@@ -94,6 +94,12 @@ record Loss(
         : Optional.of(even.locate(absent, subject.count().absent(), patches, fresh));
   }
 
+  /** Whether the tables still have a source's missing phones, or its shares say where they are. */
+  static boolean canBeLocated(SourceState state) {
+    Baseline then = state.baseline();
+    return then != null && (state.phones() == 0 || then.traced() || then.even());
+  }
+
   boolean isEmpty() {
     return share == 0 && found.isEmpty();
   }
@@ -108,7 +114,6 @@ record Loss(
         || facts.millisSince(then.epoch()) > PARTIAL_MILLIS) {
       return false;
     }
-    boolean settled = facts.epoch() - then.epoch() > facts.carryEpochs();
     // A surge that is shed loses nobody else, though its phones are new.
     if (facts.shed()
         && !state.failing()
@@ -118,11 +123,13 @@ record Loss(
     double left = (double) (state.phones() + then.moved()) / Math.max(1, then.phones());
     boolean grown = (left - 1 - TOLERANCE) * then.phones() > subject.noise().floor();
     // Refused rows that no loss accounts for are copies, or of phones that were never counted.
+    long fewest = Math.min(state.phones(), subject.before().phones()) + then.moved();
     boolean unexplained =
-        settled
-            && state.fails(SourceRule.REFUSED)
-            && subject.declared().refusedShare() > 1 - left + TOLERANCE;
-    return !grown && !unexplained && (then.traced() || then.even());
+        state.marks().refusingSince() < facts.epoch() - facts.carryEpochs()
+            && subject.declared().refusedShare()
+                > 1 - (double) fewest / Math.max(1, then.phones()) + TOLERANCE;
+    boolean neverFixed = subject.fixlessShare() > Math.max(0, 1 - left) + TOLERANCE;
+    return !grown && !unexplained && !neverFixed;
   }
 
   /**

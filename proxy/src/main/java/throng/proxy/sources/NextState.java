@@ -127,6 +127,9 @@ final class NextState {
     }
     return new Marks(
         phones < MANY_PHONES ? Long.MAX_VALUE : Math.min(last.largeSince(), facts.epoch()),
+        judge.findings().fails(SourceRule.REFUSED)
+            ? Math.min(last.refusingSince(), facts.epoch())
+            : Long.MAX_VALUE,
         judge.findings().settlingThrough(),
         judge.undeclaredThrough,
         awaited,
@@ -172,7 +175,7 @@ final class NextState {
   /** What the proxies lose, they lose by the phones' hashes. One part of several may be a town. */
   private boolean mayBeLocal(Failure failure) {
     return switch (failure.rule()) {
-      case REFUSED, DELAYED, MIN_PHONES -> true;
+      case REFUSED, DELAYED, NO_FIX, MIN_PHONES -> true;
       case SILENT, HOLE -> before.parts().size() > 1;
       default -> false;
     };

@@ -66,7 +66,9 @@ public record Rhythm(long arrivalMillis, long newestMillis, List<Sample> samples
 
   /** For how long before a moment reports have failed to come, if that is unusual; else 0. */
   long overdue(long nowMillis, long epochMillis) {
-    long behind = nowMillis - newestMillis - usual(Sample::lagMillis);
+    // A lag that has grown stays unusual until the phones that it makes run out are back.
+    long lag = samples.stream().mapToLong(Sample::lagMillis).min().orElse(0);
+    long behind = nowMillis - newestMillis - lag;
     return behind > limit(Sample::silenceMillis) && tells(behind, epochMillis) ? behind : 0;
   }
 

@@ -41,7 +41,9 @@ public final class Shortfall {
 
   final List<Loss> losses = new ArrayList<>();
 
-  /** About how many phones have their reports refused, and are in no source's loss. */
+  /**
+   * About how many phones have no fix or have their reports refused, and are in no source's loss.
+   */
   final Layer refused;
 
   /** The counted phones that have no position, by where they roughly are. */
@@ -49,6 +51,9 @@ public final class Shortfall {
 
   /** Those that are not even roughly anywhere. */
   final long nowhere;
+
+  /** The phones that sources lack, beyond those, on ground that nobody can tell. */
+  double unlocated;
 
   final Refill refill;
   private final Lapses lapses;
@@ -115,6 +120,7 @@ public final class Shortfall {
         && refused.isEmpty()
         && unplaced.isEmpty()
         && nowhere == 0
+        && unlocated == 0
         && refill.reached() == Completeness.WHOLE
         && served.stream().allMatch(each -> each.state().compareTo(everywhere()) <= 0);
   }
@@ -168,9 +174,16 @@ public final class Shortfall {
   /** Gives the ground that the source serves. */
   private Set<PatchId> addIncomplete(Judged source, double others) {
     Optional<Loss> loss = Loss.of(source.subject(), source.state(), patches, others);
-    loss.ifPresent(losses::add);
+    State state = State.UNKNOWN;
+    if (loss.isPresent() && (loss.get().isEmpty() || Loss.canBeLocated(source.state()))) {
+      losses.add(loss.get());
+      state = State.SHORT;
+    } else if (loss.isPresent()) {
+      unlocated += loss.get().share() * loss.get().own().of(Patches.WHOLE);
+      state = State.UNLOCATED;
+    }
     Set<PatchId> ground = footprint(source);
-    served.add(new Served(ground, loss.isPresent() ? State.SHORT : State.UNKNOWN));
+    served.add(new Served(ground, state));
     return ground;
   }
 
@@ -208,6 +221,9 @@ public final class Shortfall {
 
   /** Turns rows into phones by the source's own ratio of the two. The sums are exact. */
   private void addRefused(Subject subject, Set<PatchId> except, Map<PatchId, Double> sums) {
+    patches
+        .sum(subject.count().fixless().only(tile -> !patches.within(Patches.tile(tile), except)))
+        .forEach((key, phones) -> sums.merge(key, phones, Double::sum));
     double perRow = subject.phonesPerRow();
     for (Refusals part : subject.declared().refusals()) {
       for (Account.Tile rows : part.tiles()) {

@@ -148,8 +148,9 @@ final class SourceJudge {
       now = earlier;
     } else if (now != null && earlier != null) {
       if (earlier.over() && keepsOut(earlier)) {
-        // The phones that it kept out say nothing of the next.
+        // Of the phones that it kept out, the next inherits only those that are not back.
         findings.settleThrough(earlier.through());
+        now = now.plus(stillOut());
       } else if (!earlier.over() || earlier.through() >= facts.epoch()) {
         now = now.and(earlier);
       }
@@ -164,6 +165,13 @@ final class SourceJudge {
     return now;
   }
 
+  private long stillOut() {
+    Baseline then = before.baseline();
+    long absent = count.absent().byTile().total();
+    long fewer = then == null ? absent : then.phones() - then.moved() - subject.heldPhones();
+    return Math.max(0, Math.min(absent, fewer) - count.ranOut());
+  }
+
   private boolean keepsOut(Interruption some) {
     return subject.over(Counted.RAN_OUT, some.ranOut(), Subject.SLACK, some.phones());
   }
@@ -175,6 +183,11 @@ final class SourceJudge {
     long unplaced = count.unplaced().total();
     if (subject.over(Counted.UNPLACED, unplaced, Completeness.MOST_MISSING, count.phones())) {
       findings.fail(whole(SourceRule.UNPLACED, (double) unplaced / count.phones()));
+    }
+    long fixless = count.fixless().total();
+    if (subject.over(
+        Counted.FIXLESS, fixless, Completeness.MOST_MISSING, count.phones() + fixless)) {
+      findings.fail(whole(SourceRule.NO_FIX, subject.fixlessShare()));
     }
     // While tables fill for a known reason, new phones say nothing more.
     if (findings.settling() || facts.leastAdmitted() < facts.admitted()) {

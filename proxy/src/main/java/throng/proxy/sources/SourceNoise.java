@@ -41,7 +41,8 @@ public final class SourceNoise {
     LAPSED,
     HEARD,
     CARRIED_UNSHED,
-    CARRIED_BACK
+    CARRIED_BACK,
+    FIXLESS
   }
 
   public SourceNoise(Holdback holdback, int k, long epoch) {
@@ -74,7 +75,7 @@ public final class SourceNoise {
   /** A patch's count with its noise. {@code ground} names the patch in any service area. */
   double noisyIn(Counted kind, int source, Patches.PatchLevel level, long ground, double count) {
     int part = kind.ordinal() * Patches.PatchLevel.values().length + level.ordinal();
-    return Math.round(count + patches.spec().mean()) - patches.draw(ground + STRIDE * source, part);
+    return inGroups(Math.round(count) - patches.draw(ground + STRIDE * source, part));
   }
 
   /** The counts of a tile's plots, with their noise. */
@@ -82,10 +83,21 @@ public final class SourceNoise {
     return IntStream.range(0, phones.length)
         .mapToDouble(
             plot ->
-                phones[plot]
-                    + plots.spec().mean()
-                    - plots.draw(ground + STRIDE * source, kind.ordinal() * phones.length + plot))
+                inGroups(
+                    (long) phones[plot]
+                        - plots.draw(
+                            ground + STRIDE * source, kind.ordinal() * phones.length + plot)))
         .toArray();
+  }
+
+  /** Keeps only whole groups of k, as a cell does, and puts back the mean of all that was taken. */
+  private double inGroups(long left) {
+    return (double) (left - Math.floorMod(left, k) + putBack(patches.spec(), k));
+  }
+
+  /** What a patch's number has beyond its whole groups. */
+  public static long putBack(HoldbackSpec spec, int k) {
+    return Math.round(spec.mean() + (k - 1) / 2.0);
   }
 
   /** Whether a patch has enough phones to show, if its noisy count then reaches the floor. */
@@ -95,7 +107,7 @@ public final class SourceNoise {
 
   /** The deviation of a patch's count. */
   double patchSd() {
-    return patches.spec().sd();
+    return Math.sqrt(Math.pow(patches.spec().sd(), 2) + ((double) k * k - 1) / 12);
   }
 
   /** About the least count that is shown. */

@@ -37,6 +37,7 @@ public record SourceState(
    * The epochs from which, or through which, something holds.
    *
    * @param largeSince it has had many phones in every epoch since this one
+   * @param refusingSince it has refused too many rows in every epoch since this one
    * @param settlingThrough an earlier failure keeps it incomplete through this one
    * @param undeclaredThrough rows that nobody accounted for may stand through this one
    * @param awaitedThrough its phones report in rounds, and the next may come as late as this one
@@ -44,12 +45,14 @@ public record SourceState(
    */
   public record Marks(
       long largeSince,
+      long refusingSince,
       long settlingThrough,
       long undeclaredThrough,
       long awaitedThrough,
       boolean sizeable) {
     static final Marks NONE =
-        new Marks(Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, false);
+        new Marks(
+            Long.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, false);
   }
 
   static SourceState unheard(String name, @Nullable String certificate, boolean listed) {

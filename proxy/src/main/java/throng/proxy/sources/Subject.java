@@ -61,6 +61,12 @@ record Subject(
     return count.phones() > 0 && sent > 0 ? count.phones() / sent : 1.0 / facts.carryEpochs();
   }
 
+  /** The share of its phones that are out for want of a fix. */
+  double fixlessShare() {
+    long fixless = count.fixless().total();
+    return (double) fixless / (double) Math.max(1, count.phones() + fixless);
+  }
+
   boolean over(Counted kind, long some, double share, long total) {
     return noise.over(kind, number(), some, share, total);
   }

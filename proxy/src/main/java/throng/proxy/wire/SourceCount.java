@@ -27,6 +27,7 @@ import java.util.function.ToLongFunction;
  * @param carriedBack the same, for those that were
  * @param lapsed where phones were that have run out and are expected back, since they came back
  *     from such a silence before
+ * @param fixless where phones last were that are out since their rows have no fix
  * @param unplaced roughly where the counted phones are that have no position
  */
 public record SourceCount(
@@ -48,6 +49,7 @@ public record SourceCount(
     PlotCounts carriedUnshed,
     PlotCounts carriedBack,
     TileCounts lapsed,
+    TileCounts fixless,
     TileCounts unplaced) {
 
   /** One run's rows, and the time of about the newest, in Unix milliseconds. */
@@ -79,6 +81,7 @@ public record SourceCount(
         PlotCounts.sum(some.stream().map(SourceCount::carriedUnshed).toList()),
         PlotCounts.sum(some.stream().map(SourceCount::carriedBack).toList()),
         TileCounts.sum(some.stream().map(SourceCount::lapsed).toList()),
+        TileCounts.sum(some.stream().map(SourceCount::fixless).toList()),
         TileCounts.sum(some.stream().map(SourceCount::unplaced).toList()));
   }
 

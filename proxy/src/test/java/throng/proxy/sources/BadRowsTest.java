@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -132,9 +133,52 @@ class BadRowsTest extends TwoTowns {
     assertThat(since(east)).noneMatch(Reading::whole);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rowsWithNoFixThatKeepNobodyOutChangeNothing(boolean library) {
+    start(eastern(library));
+    Random random = new Random(1);
+    east.periodMillis = 10_000;
+    run(20_000);
+    east.spoil = each -> random.nextInt(10) == 0 ? Flaw.NO_FIX.apply(each) : each;
+    east.spoiledPercent = 101;
+    run(90_000);
+
+    assertWholeThroughout();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 30, 101})
+  void phonesThatLoseTheirFixAreMissing(int percent) {
+    start(cluster.feed("east"));
+    east.spoil = Flaw.NO_FIX;
+    east.spoiledPercent = percent;
+    run(90_000);
+    assertThat(failed("east")).containsExactly(SourceRule.NO_FIX);
+    east.spoiledPercent = 0;
+    run(50_000);
+
+    assertShortAndNumbered();
+    assertWholeNow();
+  }
+
+  @Test
+  void soAreThoseOfATownThatIsUnderAHundredthOfItsSource() {
+    west = town(Town.WEST, 6 * PHONES, cluster.feed("west"));
+    east = town(Town.EAST, 100, west.feed);
+    east.polled = true;
+    settle();
+    east.spoil = Flaw.NO_FIX;
+    east.spoiledPercent = 40;
+    run(90_000);
+
+    assertThat(now(east).said().share()).isCloseTo(0.6, within(0.05));
+    assertCompleteThroughout(west);
+  }
+
   /** The rows are of phones that no proxy has heard of, which may well be real. */
   @ParameterizedTest
-  @EnumSource(names = {"LATE", "FUTURE", "NO_PHONE"})
+  @EnumSource(names = {"LATE", "FUTURE", "NO_PHONE", "NO_FIX"})
   void aSourceThatGainsPhonesWhichItRefusesHasNoCoverage(Flaw flaw) {
     start(cluster.feed("east"));
     Town more = town(Town.EAST + 1e-5, PHONES / 10, east.feed);

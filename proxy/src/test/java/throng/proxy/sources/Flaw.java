@@ -10,6 +10,7 @@ enum Flaw implements UnaryOperator<Report> {
   FUTURE(3_600_000),
   NO_PHONE(0),
   NO_PLACE(0),
+  NO_FIX(0),
   POOR_FIX(0);
 
   private final long shiftMillis;
@@ -27,6 +28,6 @@ enum Flaw implements UnaryOperator<Report> {
         good.lon(),
         0,
         0,
-        this == POOR_FIX ? 5000 : Double.NaN);
+        this == POOR_FIX ? 5000 : this == NO_FIX ? -1 : Double.NaN);
   }
 }

@@ -18,10 +18,10 @@ class LocalSurgeTest extends TwoTowns {
 
   /** The others' phones are back at once, and those of the surge never are. */
   @ParameterizedTest
-  @CsvSource({"10000, 12000", "10000, 18000", "20000, 7000"})
-  void whatIsMissingAsItEndsIsInThatTown(long periodMillis, long maxReports) {
+  @CsvSource({"10000, 12000, 30", "10000, 12000, 23", "10000, 18000, 27", "20000, 7000, 30"})
+  void whatIsMissingAsItEndsIsInThatTown(long periodMillis, long maxReports, long seconds) {
     surge(periodMillis, maxReports);
-    run(30_000);
+    run(1000 * seconds);
     east.phones = TOWN;
     run(90_000);
 

@@ -149,23 +149,24 @@ class LossShapesTest {
     assertRight(tile);
   }
 
-  @Test
-  void aSmallDeadTownShowsInACountryWithMoreFullTilesThanCanBeListed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSmallDeadTownShowsInACountryWithMoreFullTilesThanCanBeListed(boolean allLoseHalf) {
     scenario = new Scenario(ProxyCluster.within(1, new Bounds(10, 45, 10.3, 45.2)));
     begin(1);
     for (int tile = 0; tile < Completeness.MAX_TILES + 300; tile++) {
       Box box = grid.servedTileBox(tile);
-      for (int i = 0; i < 18; i++) {
-        phones.add(new Phone(box.west() + 10, box.south() + 10, false));
+      for (int i = 0; i < 24; i++) {
+        phones.add(new Phone(box.west() + 10, box.south() + 10, allLoseHalf && i % 2 == 0));
       }
     }
     Box town = grid.servedTileBox(grid.tiles() - 1);
-    town(town.west() + 30 * METRE, town.south() + 30 * METRE, 1, 14, phone -> true);
+    town(town.west() + 30 * METRE, town.south() + 30 * METRE, 1, 20, phone -> true);
     lose(false);
 
     assertThat(newest().totals().completeness().orElseThrow().tiles())
-        .hasSize(Completeness.MAX_TILES);
-    assertThat(scenario.coverage(newest(), town).isIncomplete()).isTrue();
+        .hasSizeLessThanOrEqualTo(Completeness.MAX_TILES);
+    assertThat(scenario.coverage(newest(), town).share()).isLessThan(allLoseHalf ? 0.6 : 0.02);
   }
 
   private void begin(long seed, Bounds bounds) {

@@ -2,13 +2,21 @@ package throng.proxy.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import throng.model.ClockSource;
+import throng.model.Coverage;
 import throng.proxy.ProxyCluster;
 import throng.proxy.sources.Scenario.Reading;
 
@@ -18,16 +26,27 @@ import throng.proxy.sources.Scenario.Reading;
  */
 class RandomFeedsTest extends TwoTowns {
   private final List<String> story = new ArrayList<>();
+
+  /** When the proxies have restarted, or a stray source serves everywhere. */
+  private final RangeSet<Long> disturbed = TreeRangeSet.create();
+
+  /** When a lag may have made the carry too short, which is remembered for an hour. */
+  private final RangeSet<Long> lapsing = TreeRangeSet.create();
+
+  /** When the east has failed again before it was complete, so that its loss may have no place. */
+  private final RangeSet<Long> relapsed = TreeRangeSet.create();
+
   private Random random;
   private boolean library;
 
   static LongStream seeds() {
     Long seed = Long.getLong("seed");
-    return seed == null ? LongStream.range(0, Long.getLong("seeds", 60)) : LongStream.of(seed);
+    return seed == null ? LongStream.range(0, Long.getLong("seeds", 200)) : LongStream.of(seed);
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
+  @Execution(ExecutionMode.CONCURRENT)
   void noShortCountPassesForAWholeOneAndItEndsComplete(long seed) {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
     use(ProxyCluster.withDefaults(seed, 3, 10_000, ClockSource.WALL));
@@ -55,10 +74,29 @@ class RandomFeedsTest extends TwoTowns {
 
     description = "seed " + seed + ": " + String.join("; ", story);
     assertThat(now(east)).as(description).matches(Reading::whole);
+    assertThat(undisturbed(since(west)))
+        .as(description)
+        .allMatch(each -> each.said().equals(Coverage.COMPLETE));
+    Predicate<Reading> shortByUnknown = each -> each.counted() < 1 - DOUBT && !each.numbered();
+    disturbed.addAll(lapsing);
+    assertThat(undisturbed(sinceEverywhere())).as(description).noneMatch(shortByUnknown);
+    disturbed.addAll(relapsed);
+    assertThat(undisturbed(since(east))).as(description).noneMatch(shortByUnknown);
+  }
+
+  private Stream<Reading> undisturbed(List<Reading> readings) {
+    return readings.stream().filter(each -> !disturbed.contains(each.epoch()));
+  }
+
+  private long epoch() {
+    return cluster.parameters.epochs().at(cluster.world.nowMillis());
   }
 
   private void trouble() {
-    switch (random.nextInt(10)) {
+    long from = epoch();
+    boolean wasWhole = now(east).whole();
+    int kind = random.nextInt(10);
+    switch (kind) {
       case 0, 1, 2 ->
           silence(tell("silent", pick(between(2, 15), between(15, 35), between(15, 70))));
       case 3 -> {
@@ -88,9 +126,20 @@ class RandomFeedsTest extends TwoTowns {
         runAgain(between(0, 40), 0);
       }
     }
+    Range<Long> aftermath = Range.closed(from - 1, epoch() + 4);
+    if (kind >= 6) {
+      disturbed.add(aftermath);
+    }
+    if (!wasWhole) {
+      relapsed.add(aftermath);
+    }
   }
 
   private void lag(long lagMillis) {
+    long carry = cluster.parameters.carryMillis();
+    if (lagMillis < carry + 5000 && lagMillis + east.periodMillis + east.batchMillis > carry) {
+      lapsing.add(Range.atLeast(epoch()));
+    }
     east.lagMillis = tell("behind", lagMillis);
     run(between(20, 90));
     east.lagMillis = 0;

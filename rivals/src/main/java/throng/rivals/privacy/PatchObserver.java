@@ -35,7 +35,6 @@ import throng.proxy.wire.TileCounts;
  * and district, and the observer knows all their phones but the one.
  */
 final class PatchObserver {
-  private static final int OWN_PHONES = 600;
   private static final int MAX_AROUND = 1500;
   private static final int AROUND_A_STEP = 16;
   private static final Catalog CATALOG = new Catalog(1, List.of(), List.of(), List.of(), List.of());
@@ -53,10 +52,12 @@ final class PatchObserver {
   private final Phones phones;
   private final View view;
   private final double holdback;
+  private final int own;
   private final long key;
   private final int tile;
 
-  PatchObserver(Phones phones, View view, double holdback) {
+  PatchObserver(Phones phones, View view, double holdback, int own) {
+    this.own = own;
     this.phones = phones;
     this.view = view;
     this.holdback = holdback;
@@ -87,7 +88,7 @@ final class PatchObserver {
                 claimed.test(step) ? Long2DoubleMaps.singleton(key, 1) : Long2DoubleMaps.EMPTY_MAP,
             step -> made && claimed.test(step) ? key : Phones.NOWHERE);
     List<Crowd> crowds =
-        Stream.of(OWN_PHONES, OWN_PHONES + 1)
+        Stream.of(own, own + 1)
             .map(
                 users ->
                     Crowd.of(phones.grid, LongStream.generate(() -> key).limit(users).toArray()))
@@ -105,8 +106,8 @@ final class PatchObserver {
     Holdback noise =
         new Holdback(ByteBuffer.allocate(Long.BYTES).putLong(secret).array(), holdback);
     HoldbackSpec spec = SourceNoise.OF_PATCH.scaled(holdback);
-    Supplier<NoiseFilter> filter =
-        () -> new NoiseFilter(spec, Spectrum.STAYING, phones.parameters.k(), 1);
+    int k = phones.parameters.k();
+    Supplier<NoiseFilter> filter = () -> new NoiseFilter(spec, Spectrum.STAYING, k, k);
     List<NoiseFilter> ifTrue = Stream.generate(filter).limit(3).toList();
     List<NoiseFilter> ifFalse = Stream.generate(filter).limit(3).toList();
     ToLongFunction<Patch> number = view == View.MISSING ? Patch::missing : Patch::present;
@@ -118,9 +119,9 @@ final class PatchObserver {
       List<List<Patch>> levels = List.of(stored.tiles(), stored.squares(), stored.districts());
       for (int level = 0; level < levels.size(); level++) {
         int released =
-            (int) (number.applyAsLong(levels.get(level).get(0)) - Math.round(spec.mean()));
-        logOdds += ifTrue.get(level).see(epoch, OWN_PHONES + more, 0, released);
-        logOdds -= ifFalse.get(level).see(epoch, OWN_PHONES, 0, released);
+            (int) (number.applyAsLong(levels.get(level).get(0)) - SourceNoise.putBack(spec, k));
+        logOdds += ifTrue.get(level).see(epoch, own + more, 0, released);
+        logOdds -= ifFalse.get(level).see(epoch, own, 0, released);
       }
     }
     return logOdds;
@@ -129,7 +130,7 @@ final class PatchObserver {
   /** What the proxies' own classes state, with so many more phones at the address. */
   private Completeness store(long epoch, Holdback noise, int more) {
     Rules rules = phones.parameters.initialRules();
-    TileCounts poor = TileCounts.of(Map.of(tile, OWN_PHONES + (view == View.MISSING ? more : 0)));
+    TileCounts poor = TileCounts.of(Map.of(tile, own + (view == View.MISSING ? more : 0)));
     SourceCount count =
         new SourceCount(
             1,
@@ -150,6 +151,7 @@ final class PatchObserver {
             PlotCounts.NONE,
             PlotCounts.NONE,
             TileCounts.NONE,
+            TileCounts.NONE,
             poor);
     EpochFacts facts =
         new EpochFacts(
@@ -165,9 +167,9 @@ final class PatchObserver {
             false,
             EpochFacts.Tally.WHOLE);
     Patches patches = new Patches(phones.grid, new SourceNoise(noise, rules.k(), epoch));
-    TileCounts placed = TileCounts.of(Map.of(tile, OWN_PHONES + (view == View.MISSING ? 0 : more)));
+    TileCounts placed = TileCounts.of(Map.of(tile, own + (view == View.MISSING ? 0 : more)));
     return new Shortfall(new Judgement(SourceMemory.NONE, facts, patches))
-        .state(List.of(new PlotCounts(placed, TileCounts.NONE)), 2 * OWN_PHONES + 1)
+        .state(List.of(new PlotCounts(placed, TileCounts.NONE)), 2L * own + 1)
         .completeness();
   }
 }

@@ -15,6 +15,8 @@ import throng.rivals.privacy.PatchObserver.View;
 public final class PatchStudy {
   private static final List<Integer> STEPS = List.of(30, 360, 2880);
 
+  private static final int OWN_PHONES = 600;
+
   private PatchStudy() {}
 
   public static void main(String[] arguments) {
@@ -25,7 +27,7 @@ public final class PatchStudy {
       for (double holdback : List.of(0.1, 1.0)) {
         StringBuilder row = new StringBuilder("| %s | %s |".formatted(view, holdback));
         for (int steps : STEPS) {
-          double[] odds = logOdds(view, holdback, steps, holdback < 1 ? trials / 8 : trials);
+          double[] odds = logOdds(view, holdback, steps, trials);
           row.append(
               " %.1f%% (%.2f) |"
                   .formatted(
@@ -49,10 +51,14 @@ public final class PatchStudy {
             LocalTime.MIDNIGHT,
             PrivacyStudy.FIRST_SEED,
             100_000);
-    PatchObserver observer = new PatchObserver(phones, view, holdback);
+    // How much a count in groups shows depends on how near it is to a multiple of k.
+    int k = phones.parameters.k();
     return LongStream.range(0, trials)
         .parallel()
-        .mapToDouble(secret -> observer.observe(steps, true, secret))
+        .mapToDouble(
+            secret ->
+                new PatchObserver(phones, view, holdback, OWN_PHONES + (int) (secret % k))
+                    .observe(steps, true, secret))
         .toArray();
   }
 }
