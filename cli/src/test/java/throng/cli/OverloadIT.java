@@ -1,6 +1,7 @@
 package throng.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import throng.client.Feed;
@@ -30,11 +30,11 @@ class OverloadIT {
   @TempDir Path home;
   private Installed throng;
 
-  @BeforeEach
-  void up() throws Exception {
+  private void up(String carry) throws Exception {
     throng = new Installed(home);
     ProcessBuilder up =
-        throng.command("up", "--dir", DIR, "--proxies", 3, "--epoch", "5s", "--grace", "3s");
+        throng.command(
+            "up", "--dir", DIR, "--proxies", 3, "--epoch", "5s", "--grace", "3s", "--carry", carry);
     up.environment().put("THRONG_PROXY_OPTS", "-Dthrong.proxy.maxReports=4000");
     Path log = home.resolve("up.log");
     int code = up.redirectErrorStream(true).redirectOutput(log.toFile()).start().waitFor();
@@ -48,6 +48,7 @@ class OverloadIT {
 
   @Test
   void halfThePhonesAreShedAndTheEstimateIsOfThemAll() throws Exception {
+    up("30s");
     List<Verdict> verdicts = new ArrayList<>();
     AtomicLong countedIn = new AtomicLong();
     Instant start;
@@ -88,6 +89,39 @@ class OverloadIT {
         .isCloseTo(counted / (2.0 * PEAK), withinPercentage(8));
     assertThat(answer.at("/people/estimate/value").asDouble())
         .isCloseTo(2 * PEAK, withinPercentage(8));
+  }
+
+  @Test
+  void theWholeAreaOfASourceThatWasCompleteHasACoverage() throws Exception {
+    up("5s");
+    Instant start = Instant.EPOCH;
+    try (Feed feed =
+        Feed.connect(home.resolve(DIR).resolve("feed"), (tag, epoch, verdict, sent, at) -> {})) {
+      long epoch = feed.clockEpoch() + 1;
+      for (int phones : List.of(1000, 1000, 1000, 1000, 2 * PEAK)) {
+        while (feed.clockEpoch() < epoch) {
+          Thread.sleep(20);
+        }
+        start = feed.parameters().epochs().start(epoch++);
+        for (int phone = 0; phone < phones; phone++) {
+          feed.send(phone, new Report("p" + phone, start.toEpochMilli(), 45.1004, 10.2004, 0, 0));
+        }
+      }
+    }
+
+    assertThat(everywhere(start.minusSeconds(5)).get("complete").toString()).isEqualTo("true");
+    JsonNode shed = everywhere(start);
+    double counted = shed.at("/people/count").asDouble() / (2 * PEAK);
+    assertThat(counted).isLessThan(0.6);
+    assertThat(shed.get("complete").toString()).isEqualTo("false");
+    assertThat(shed.get("coverage").asDouble()).isCloseTo(counted, within(0.02));
+  }
+
+  private JsonNode everywhere(Instant epoch) throws Exception {
+    Instant end = epoch.plusSeconds(5);
+    return throng
+        .ok("count", "--dir", DIR, "--bbox=9,44,11,46", "--from", epoch, "--to", end, "--json")
+        .json();
   }
 
   private double admitted(Instant epoch) throws Exception {

@@ -17,8 +17,8 @@ import throng.model.Parameters;
 
 /**
  * Works out from a source's reports alone in which epochs it is complete, by the rule in {@code
- * docs/feeds.md}. It keeps two answers, since the record has neither the holdback nor the moment at
- * which a feed read its clock: the rule that the source surely breaks, and one that it may. What
+ * docs/coverage.md}. It keeps two answers, since the record has neither the holdback nor the moment
+ * at which a feed read its clock: the rule that the source surely breaks, and one that it may. What
  * servers do to a source is in {@link Disturbances}.
  */
 final class SourceModel {

@@ -15,7 +15,7 @@ import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.wire.SourceCount;
 import throng.proxy.wire.SourceNews.Refusals;
 
-/** Holds one source to each rule of {@code docs/feeds.md}, for one epoch. */
+/** Holds one source to each rule of {@code docs/coverage.md}, for one epoch. */
 final class SourceJudge {
   /** The share of phones that may be new, or out between two of their reports. */
   private static final double MOST_NOT_STANDING = 0.05;
