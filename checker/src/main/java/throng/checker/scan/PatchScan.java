@@ -75,7 +75,8 @@ final class PatchScan {
     stored.districts().forEach(patch -> list(patch, districts, whole));
     stored.squares().forEach(each -> list(each, squares, districts.get(grid.district(each.id()))));
     stored.tiles().forEach(patch -> list(patch, tiles, squares.get(square(patch.id()))));
-    for (int tile = 0; tile < grid.tiles(); tile++) {
+    // Most epochs list nothing, and an hour of them is scanned for each cell of a density.
+    for (int tile = 0; !rests.isEmpty() && tile < grid.tiles(); tile++) {
       Rest rest = restOf(tile);
       double ground = frame.tiles().get(tile).getArea();
       rest.ground += ground;
