@@ -38,7 +38,7 @@ class SavedDataIT {
   /** Enough to be released under the default holdback. */
   private static final int NEW_PHONES = 600;
 
-  /** Of the phones that are present in a named place. */
+  /** Of the phones that are present in a named place, and again of those it may lack. */
   private static final int MOST_HELD_BACK = 132;
 
   @TempDir Path home;
@@ -114,7 +114,7 @@ class SavedDataIT {
     JsonNode present = partner.count(square).get("people");
     assertThat(present.get("count").asDouble()).isEqualTo(present.get("min").asDouble());
     assertThat(present.get("min").asInt()).isBetween(NEW_PHONES - MOST_HELD_BACK, NEW_PHONES);
-    assertThat(present.get("max").asInt()).isBetween(NEW_PHONES, NEW_PHONES + MOST_HELD_BACK);
+    assertThat(present.get("max").asInt()).isBetween(NEW_PHONES, NEW_PHONES + 2 * MOST_HELD_BACK);
 
     throng.ok("feed", "--dir", dir, Crowd.write(home, Crowd.rows(360, 361)));
     Path log = Path.of(NodeServer.DATA, Fixture.TO.getEpochSecond() / 3600 + ".block-log");

@@ -8,6 +8,7 @@ import static throng.gateway.StationCrowds.assertHolds;
 import static throng.gateway.StationCrowds.assertNear;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,13 +18,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Bounds;
 import throng.model.Box;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
 import throng.model.Grid;
 import throng.model.Motions;
+import throng.model.NoVelocityPatches;
 import throng.model.Parameters;
 import throng.model.Rest;
 import throng.model.VaguePhones;
@@ -276,20 +277,33 @@ class AreaEstimateTest {
 
   @Test
   void peopleWithoutVectorsMayBeDriving() {
-    assertHolds(visitorsWithoutVelocity(3000), 90_000);
+    cluster.publisher.state(new VaguePhones(3000, 0, 3000));
+
+    assertHolds(visitorsOfAStillCrowd(), 90_000);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "est-6: the phones with no velocity are stated for the whole service area alone",
-      withExceptions = AssertionError.class)
   void soMayThoseOfASmallFeedThatHasATownToItself() {
-    assertHolds(visitorsWithoutVelocity(300_000), 90_000);
+    stateSmallFeedIn(tile);
+
+    assertHolds(visitorsOfAStillCrowd(), 90_000);
   }
 
-  /** 3,000 have no velocity. At 12 m/s they renew the circle 30 times. */
-  private JsonNode visitorsWithoutVelocity(int allPhones) {
-    cluster.publisher.state(new VaguePhones(allPhones, 0, 3000));
+  @Test
+  void thatFeedWidensNoOtherTown() {
+    stateSmallFeedIn(tile + 2);
+
+    assertThat(visitorsOfAStillCrowd().at("/estimate/high").asInt()).isLessThan(17_000);
+  }
+
+  private void stateSmallFeedIn(int town) {
+    cluster.publisher.state(
+        new VaguePhones(300_000, 0, 3000),
+        new NoVelocityPatches(ImmutableSortedMap.of(Grid.tilePatch(town), 2940), 0));
+  }
+
+  /** If 3,000 only seem to stand, at 12 m/s they renew the circle 30 times. */
+  private JsonNode visitorsOfAStillCrowd() {
     long cell = grid.region(tile, 0, 51);
     weights.put(CloakedObjects.key(cell, Motions.STILL), 3000);
     publish(0, 120);

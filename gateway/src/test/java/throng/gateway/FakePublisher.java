@@ -29,6 +29,7 @@ import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.ManifestPart;
 import throng.model.Motions;
+import throng.model.NoVelocityPatches;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Partitions;
@@ -253,11 +254,16 @@ public final class FakePublisher {
 
   /** From now on its manifests name the current estimator, and state these phones. */
   void state(VaguePhones vague) {
+    state(vague, NoVelocityPatches.NONE);
+  }
+
+  void state(VaguePhones vague, NoVelocityPatches patches) {
     stating =
         totals ->
             totals
                 .with(ManifestPart.ESTIMATOR, EpochTotals.CURRENT_ESTIMATOR)
-                .with(ManifestPart.VAGUE_PHONES, vague);
+                .with(ManifestPart.VAGUE_PHONES, vague)
+                .with(ManifestPart.NO_VELOCITY_PATCHES, patches);
   }
 
   private void publish(Catalog next) {

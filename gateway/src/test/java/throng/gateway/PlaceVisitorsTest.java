@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Bounds;
 import throng.model.Place;
 import throng.model.VaguePhones;
@@ -199,9 +198,6 @@ class PlaceVisitorsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "est-19: a blank count of refused phones adds nothing to the range or to max",
-      withExceptions = AssertionError.class)
   void aFewPhonesWithNoVisitLeftAreWithinTheBounds() {
     StationCrowds station = new StationCrowds(1, 0).stay("staff", 300, 0, ALWAYS);
     station.refused = 60;
@@ -211,6 +207,33 @@ class PlaceVisitorsTest {
 
     assertHolds(mean, 360);
     assertThat(mean.get("max").asInt()).isGreaterThanOrEqualTo(360);
+  }
+
+  @Test
+  void thoseWhoLeftJustBeforeAWindowAreNewToItWhenTheyComeBack() {
+    StationCrowds station = new StationCrowds(1, 0).stay("staff", 500, 0, ALWAYS);
+    for (int i = 0; i < 10; i++) {
+      station.stay("cars" + i, 100, 10 + i, 11 + i).stay("cars" + i, 100, 40 + i, 41 + i);
+    }
+    station.publish(0, 55);
+
+    JsonNode people = station.ask(35, 55).get("people");
+
+    assertNear(people, 1500, 0.05);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theRangeIsWideOnlyWhereTrafficIsStatedAtTheEdge(boolean atEdge) {
+    StationCrowds station = new StationCrowds(1, 0).stay("staff", 200, 0, ALWAYS);
+    for (int epoch = 1; epoch < 30; epoch++) {
+      station.stay((atEdge ? StationCrowds.AT_EDGE : "cars") + epoch, 100, epoch, epoch + 1);
+    }
+    station.publish(0, 30);
+
+    int low = station.ask(0, 30).at("/people/estimate/low").asInt();
+
+    assertThat(low).isBetween(atEdge ? 0 : 2700, atEdge ? 250 : 3100);
   }
 
   /** None of the crowd has a visit left, so it is in no count. */

@@ -34,6 +34,9 @@ final class StationCrowds {
   static final int ALWAYS = 1_000_000;
   static final int SLOT = 30;
 
+  /** A crowd whose name starts so is only seen moving at the edge. */
+  static final String AT_EDGE = "at the edge";
+
   private record Stay(String crowd, int phones, long first, long end, boolean isVisit) {}
 
   final GatewayCluster cluster;
@@ -42,6 +45,7 @@ final class StationCrowds {
   private final List<Stay> unproved = new ArrayList<>();
   private final SplittableRandom random;
   private long lastEpoch = Long.MAX_VALUE;
+  private long firstFault = -ALWAYS;
   private long lastFault = -ALWAYS;
 
   /** Whether its blocks have notes, as those of release 0.4.0 did not. */
@@ -161,33 +165,38 @@ final class StationCrowds {
             .filter(during(midnight, epoch))
             .mapToInt(Stay::phones)
             .sum();
+    int present = less(visitors(epoch, epoch), PlaceHoldback.PRESENT);
+    int came = gateOpen ? less(visits, PlaceHoldback.VISITS) : 0;
     PlaceBlock.Entry entry =
         new PlaceBlock.Entry(
             place,
             1,
-            less(visitors(epoch, epoch), PlaceHoldback.PRESENT),
-            gateOpen ? less(visits, PlaceHoldback.VISITS) : 0,
+            present,
+            came,
             ImmutableIntArray.copyOf(
                 Arrays.stream(starts)
                     .mapToInt(slot -> visitors(slot * SLOT - START, epoch))
                     .map(count -> less(count, PlaceHoldback.VISITORS))),
-            noted ? notes(epoch) : null);
+            noted ? notes(epoch, present, came) : null);
     return new PlaceBlock(
         START + epoch, PlaceBlock.partitionOf(place), START + since, List.of(entry));
   }
 
-  private PlaceNotes notes(long epoch) {
+  private PlaceNotes notes(long epoch, int present, int visits) {
     FakePublisher publisher = cluster.publisher;
+    long settling = Place.settlingEpochs(new Epochs(10_000), named.minStayMillis());
     if (epoch - 4 > lastEpoch
         || publisher.admitted < Completeness.WHOLE
         || publisher.wholeShards < FakePublisher.SHARDS
         || !publisher.districts.isEmpty()) {
+      firstFault = epoch - lastFault > settling ? Math.min(lastEpoch, epoch - 1) + 1 : firstFault;
       lastFault = epoch;
     }
     lastEpoch = epoch;
-    long settling = Place.settlingEpochs(new Epochs(10_000), named.minStayMillis());
     boolean settled = epoch - Math.max(since, lastFault) >= settling;
-    int waiting = unproved.stream().filter(during(epoch, epoch)).mapToInt(Stay::phones).sum();
+    boolean due =
+        epoch - since < settling || (epoch - firstFault) * 10_000 >= named.minStayMillis();
+    int overdue = Math.min(waiting(epoch), waiting(due ? epoch : firstFault - 1));
     int spent = stays.stream().filter(stay -> !stay.isVisit).mapToInt(Stay::phones).sum();
     int[] returns = new int[PlaceNotes.RETURN_AGES.length()];
     for (Stay stay : stays) {
@@ -199,11 +208,30 @@ final class StationCrowds {
             .ifPresent(age -> returns[band(age)] += stay.phones);
       }
     }
+    int ended = atEdge(stay -> stay.end <= epoch);
     return new PlaceNotes(
         settled,
-        note(refused + (settled ? 0 : waiting)),
+        added(Math.max(present, visits), refused + (settled ? 0 : overdue), PlaceHoldback.NOTES),
         note(refused + spent),
-        ImmutableIntArray.copyOf(Arrays.stream(returns).map(this::note)));
+        ImmutableIntArray.copyOf(Arrays.stream(returns).map(this::note)),
+        note(atEdge(during(epoch, epoch))),
+        added(visits, ended, PlaceHoldback.VISITS));
+  }
+
+  private int atEdge(Predicate<Stay> when) {
+    return stays.stream()
+        .filter(when.and(stay -> stay.crowd.startsWith(AT_EDGE)))
+        .mapToInt(Stay::phones)
+        .sum();
+  }
+
+  private int waiting(long epoch) {
+    return unproved.stream().filter(during(epoch, epoch)).mapToInt(Stay::phones).sum();
+  }
+
+  /** With no more the holdback is its mean, and takes no draw. */
+  private int added(int stored, int more, PlaceHoldback kind) {
+    return more == 0 ? orBlank(stored - kind.spec(1).at(0)) : less(stored + more, kind);
   }
 
   private int note(int count) {
@@ -236,7 +264,10 @@ final class StationCrowds {
 
   private int less(int count, PlaceHoldback kind) {
     HoldbackSpec spec = kind.spec(1);
-    int left = count - spec.at(random.nextGaussian());
+    return orBlank(count - spec.at(random.nextGaussian()));
+  }
+
+  private static int orBlank(int left) {
     return left < 20 ? 0 : left;
   }
 }

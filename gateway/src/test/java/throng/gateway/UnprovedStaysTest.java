@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.ClockSource;
 import throng.model.Grid;
 import throng.model.Parameters;
@@ -74,27 +73,13 @@ class UnprovedStaysTest {
   }
 
   @Test
-  void thoseWhoCameInAShortGapAreNotInTheValueBeforeTheyAreDue() {
+  void thoseWhoCameInAShortGapAreInNeitherValueNorRangeBeforeTheyAreDue() {
     StationCrowds station = faultUntil(110);
     station.publish(0, 100);
     station.publish(110, 170);
 
     for (int epoch = 110; epoch < 100 + MIN_STAY; epoch++) {
       assertNear(mean(station, epoch), 500, 0.1);
-      assertThat(mean(station, epoch).at("/estimate/high").asInt()).isLessThan(3720);
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "est-40: after a fault, the range holds those who can't be due yet",
-      withExceptions = AssertionError.class)
-  void norAreTheyInTheRange() {
-    StationCrowds station = faultUntil(110);
-    station.publish(0, 100);
-    station.publish(110, 170);
-
-    for (int epoch = 110; epoch < 100 + MIN_STAY; epoch++) {
       assertSure(mean(station, epoch), 500);
     }
   }

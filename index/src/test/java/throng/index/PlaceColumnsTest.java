@@ -142,7 +142,9 @@ class PlaceColumnsTest {
         count(random, kind) == 0,
         count(random, kind),
         count(random, kind),
-        ImmutableIntArray.copyOf(PlaceNotes.RETURN_AGES.stream().map(age -> count(random, kind))));
+        ImmutableIntArray.copyOf(PlaceNotes.RETURN_AGES.stream().map(age -> count(random, kind))),
+        count(random, kind),
+        count(random, kind));
   }
 
   private static int count(Random random, int kind) {

@@ -30,8 +30,17 @@ public record ManifestPart<T>(
       new ManifestPart<>(
           4, "vague phones", VaguePhones.class, VaguePhones::write, VaguePhones::read);
 
+  /** Where those with no velocity are crowded, if anywhere. */
+  public static final ManifestPart<NoVelocityPatches> NO_VELOCITY_PATCHES =
+      new ManifestPart<>(
+          8,
+          "patches with no velocity",
+          NoVelocityPatches.class,
+          NoVelocityPatches::write,
+          NoVelocityPatches::read);
+
   private static final List<ManifestPart<?>> ALL =
-      List.of(CATALOG, ESTIMATOR, COMPLETENESS, VAGUE_PHONES);
+      List.of(CATALOG, ESTIMATOR, COMPLETENESS, VAGUE_PHONES, NO_VELOCITY_PATCHES);
 
   /** A part that is unknown may change what the epoch means, so it is never skipped. */
   static ManifestPart<?> tagged(int tag) {

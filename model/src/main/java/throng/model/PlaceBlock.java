@@ -93,7 +93,7 @@ public record PlaceBlock(long epoch, int partition, long since, List<Entry> entr
       out.unsigned(entry.present).unsigned(entry.visits);
       entry.visitors.forEach(out::unsigned);
       if (entry.notes != null) {
-        entry.notes.write(out);
+        entry.notes.write(out, PlaceNotes.USUAL);
       }
       last = entry.place;
     }
@@ -123,7 +123,7 @@ public record PlaceBlock(long epoch, int partition, long since, List<Entry> entr
       for (int rung = 0; rung < rungs; rung++) {
         visitors.add(in.upTo(Integer.MAX_VALUE));
       }
-      PlaceNotes notes = version < NOTED ? null : PlaceNotes.read(in);
+      PlaceNotes notes = version < NOTED ? null : PlaceNotes.read(in, PlaceNotes.USUAL);
       entries.add(new Entry(place, head % DEPTHS, present, visits, visitors.build(), notes));
     }
     try {

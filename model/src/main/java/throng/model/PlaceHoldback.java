@@ -6,7 +6,7 @@ public enum PlaceHoldback {
   VISITS(18),
   VISITORS(20),
 
-  /** Each number of the {@link PlaceNotes}. */
+  /** Each number of the {@link PlaceNotes} but the edge's visits, which are held back as visits. */
   NOTES(12);
 
   private static final double MEAN_IN_DEVIATIONS = 5.5;

@@ -2,6 +2,8 @@ package throng.model;
 
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.primitives.Ints;
+import java.util.Arrays;
 
 /**
  * What the proxies state about a named place's counts in one epoch, since a reader could only guess
@@ -9,63 +11,80 @@ import com.google.common.primitives.ImmutableIntArray;
  *
  * @param settled false if the place has a {@code min_stay}, and a fault or its own start is too
  *     recent for all who are there to have proved theirs
- * @param uncounted the phones that its {@code present} may lack: those that stopped inside without
- *     a visit and still have none left and, unless it is settled, those inside that have yet to
- *     prove their stay
+ * @param withUncounted the higher of the stored {@code present} and {@code visits}, plus the phones
+ *     that those may lack: the ones that stopped inside without a visit and still have none left,
+ *     and those whose stay a fault may have kept from being proved. A few of them alone would be
+ *     blank, and so could not be told from none.
  * @param spent all the phones with no visit left there. One that wakes there is present, but makes
  *     no visit.
  * @param returns this slot's visits so far by phones that had been there before, for each of the
  *     {@link #RETURN_AGES}
+ * @param atEdge the phones present that have yet to stop, or be seen well inside, in this visit.
+ *     GPS error may have put them on the wrong side of it, and others like them outside.
+ * @param withEdgeVisits the stored {@code visits}, plus those since midnight that ended so
  */
-public record PlaceNotes(boolean settled, int uncounted, int spent, ImmutableIntArray returns) {
+public record PlaceNotes(
+    boolean settled,
+    int withUncounted,
+    int spent,
+    ImmutableIntArray returns,
+    int atEdge,
+    int withEdgeVisits) {
   /** A return is in the first band that reaches back to its phone's last slot there. In slots. */
   public static final ImmutableIntArray RETURN_AGES =
-      ImmutableIntArray.of(3, VisitorLadder.HOUR, 5 * VisitorLadder.HOUR, VisitorLadder.REACH);
+      ImmutableIntArray.of(
+          0, 1, 3, VisitorLadder.HOUR, 5 * VisitorLadder.HOUR, VisitorLadder.REACH);
 
-  /** Those of most places, most of the time. */
+  /** Those of a quiet place. */
   public static final PlaceNotes USUAL =
-      new PlaceNotes(true, 0, 0, ImmutableIntArray.copyOf(new int[RETURN_AGES.length()]));
+      new PlaceNotes(true, 0, 0, ImmutableIntArray.copyOf(new int[RETURN_AGES.length()]), 0, 0);
 
-  private static final int UNSETTLED = 1;
-  private static final int UNCOUNTED = 2;
-  private static final int RETURNS = 4;
-  private static final int SPENT = 8;
+  /** The returns follow so many other {@link #numbers}. */
+  private static final int FIRST_RETURN = 5;
 
   public PlaceNotes {
     Preconditions.checkArgument(returns.length() == RETURN_AGES.length(), "returns need all bands");
   }
 
-  /** One byte of flags, and then the numbers unless they are blank. */
-  public void write(Output out) {
-    boolean returned = !returns.equals(USUAL.returns);
-    out.unsigned(
-        (settled ? 0 : UNSETTLED)
-            | (uncounted == 0 ? 0 : UNCOUNTED)
-            | (spent == 0 ? 0 : SPENT)
-            | (returned ? RETURNS : 0));
-    if (uncounted != 0) {
-      out.unsigned(uncounted);
+  /** A bit for each number that differs from that of some earlier notes, and then each change. */
+  public void write(Output out, PlaceNotes earlier) {
+    int[] now = numbers();
+    int[] before = earlier.numbers();
+    int changed = 0;
+    for (int i = 0; i < now.length; i++) {
+      changed |= now[i] == before[i] ? 0 : 1 << i;
     }
-    if (spent != 0) {
-      out.unsigned(spent);
-    }
-    if (returned) {
-      returns.forEach(out::unsigned);
+    out.unsigned(changed);
+    for (int i = 0; i < now.length; i++) {
+      if (now[i] != before[i]) {
+        out.signed((long) now[i] - before[i]);
+      }
     }
   }
 
-  public static PlaceNotes read(Input in) {
-    int flags = in.upTo(UNSETTLED | UNCOUNTED | RETURNS | SPENT);
-    if (flags == 0) {
-      return USUAL;
+  public static PlaceNotes read(Input in, PlaceNotes earlier) {
+    int[] numbers = earlier.numbers();
+    int changed = in.upTo((1 << numbers.length) - 1);
+    if (changed == 0) {
+      return earlier;
     }
-    int uncounted = (flags & UNCOUNTED) == 0 ? 0 : in.upTo(Integer.MAX_VALUE);
-    int spent = (flags & SPENT) == 0 ? 0 : in.upTo(Integer.MAX_VALUE);
-    int[] returns = new int[RETURN_AGES.length()];
-    for (int band = 0; (flags & RETURNS) != 0 && band < returns.length; band++) {
-      returns[band] = in.upTo(Integer.MAX_VALUE);
+    for (int i = 0; i < numbers.length; i++) {
+      long number = numbers[i] + ((changed >> i & 1) == 0 ? 0 : in.signed());
+      if (number < 0 || number > (i == 0 ? 1 : Integer.MAX_VALUE)) {
+        throw FormatException.corrupt("a place's note is out of range");
+      }
+      numbers[i] = (int) number;
     }
-    return new PlaceNotes(
-        (flags & UNSETTLED) == 0, uncounted, spent, ImmutableIntArray.copyOf(returns));
+    ImmutableIntArray returns =
+        changed >> FIRST_RETURN == 0
+            ? earlier.returns
+            : ImmutableIntArray.copyOf(Arrays.copyOfRange(numbers, FIRST_RETURN, numbers.length));
+    return new PlaceNotes(numbers[0] == 0, numbers[1], numbers[2], returns, numbers[3], numbers[4]);
+  }
+
+  private int[] numbers() {
+    return Ints.concat(
+        new int[] {settled ? 0 : 1, withUncounted, spent, atEdge, withEdgeVisits},
+        returns.toArray());
   }
 }

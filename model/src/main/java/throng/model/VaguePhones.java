@@ -37,9 +37,12 @@ public record VaguePhones(int phones, int withoutPosition, int withoutVelocity) 
     return withoutPosition == 0 ? 1 : (double) placed() / Math.max(1, phones);
   }
 
-  /** The share of those that have no velocity. */
-  public double shareWithoutVelocity() {
-    return Math.min(1, (double) withoutVelocity / placed());
+  /**
+   * The highest share of those that have no velocity, outside the {@link NoVelocityPatches}: twice
+   * the overall one.
+   */
+  public double mostWithoutVelocity() {
+    return Math.min(1, 2.0 * withoutVelocity / placed());
   }
 
   /** The phones that have a position, and at least one. */

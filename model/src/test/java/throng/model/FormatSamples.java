@@ -2,6 +2,7 @@ package throng.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableSortedMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,12 @@ final class FormatSamples {
                 ? ManifestParts.NONE
                 : ManifestParts.NONE
                     .with(ManifestPart.COMPLETENESS, completeness)
+                    .with(
+                        ManifestPart.NO_VELOCITY_PATCHES,
+                        new NoVelocityPatches(
+                            ImmutableSortedMap.of(
+                                0, number(random), 1 + random.nextInt(1 << 20), number(random)),
+                            number(random)))
                     .with(ManifestPart.ESTIMATOR, number(random))
                     .with(ManifestPart.CATALOG, new CatalogStamp(number(random), digest(random))));
     Manifest manifest =

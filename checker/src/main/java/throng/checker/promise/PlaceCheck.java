@@ -120,8 +120,10 @@ public final class PlaceCheck {
     PlaceNotes notes = sample.entry().notes();
     if (notes != null) {
       int most = visits.getOrDefault(sample.epoch(), 0);
-      IntStream.concat(IntStream.of(notes.uncounted(), notes.spent()), notes.returns().stream())
+      IntStream.concat(IntStream.of(notes.withUncounted(), notes.spent()), notes.returns().stream())
           .forEach(stored -> check(sample, Kind.NOTES, stored, 0, most));
+      check(sample, Kind.NOTES, notes.atEdge(), 0, present(sample.epoch()).perhaps().cardinality());
+      check(sample, Kind.VISITS, notes.withEdgeVisits(), 0, sample.entry().visits() + most);
     }
   }
 

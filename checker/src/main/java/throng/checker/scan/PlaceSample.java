@@ -62,13 +62,15 @@ public record PlaceSample(
   /** The most phones that it states its counts may lack. */
   int uncounted() {
     PlaceNotes notes = entry.notes();
-    return notes == null || notes.uncounted() == 0 ? 0 : top(Kind.NOTES, notes.uncounted());
+    return notes == null
+        ? 0
+        : top(Kind.NOTES, notes.withUncounted()) - Math.max(entry.present(), entry.visits());
   }
 
   /** The most phones that it states to have no visit left. */
   int spent() {
     PlaceNotes notes = entry.notes();
-    return notes == null || notes.spent() == 0 ? 0 : top(Kind.NOTES, notes.spent());
+    return notes == null ? 0 : top(Kind.NOTES, notes.spent());
   }
 
   /** The slot's returns in a band, with their mean holdback. */

@@ -21,7 +21,7 @@ final class VisitorScan {
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
   /** The fewest slots away in each band of returns. */
-  private static final int[] YOUNGEST = {0, 4, 13, 61};
+  private static final int[] YOUNGEST = {0, 1, 2, 4, 13, 61};
 
   private final Epochs epochs;
   private final NavigableMap<Long, PlaceSample> samples;

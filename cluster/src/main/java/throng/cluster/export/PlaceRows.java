@@ -24,7 +24,7 @@ import throng.protocol.BlockReader.StoredEpoch;
 record PlaceRows(CsvWriter csv, Epochs epochs, IntFunction<String> names, int columns) {
   private static final int VERSION_ONE_COLUMNS = 4;
   private static final int UNNOTED_COLUMNS = 10;
-  static final int ALL_COLUMNS = 17;
+  static final int ALL_COLUMNS = 21;
 
   static int columnsOf(EpochTotals totals) {
     if (totals instanceof EpochTotals.V2) {
@@ -46,8 +46,12 @@ record PlaceRows(CsvWriter csv, Epochs epochs, IntFunction<String> names, int co
         "depth",
         "memory_from",
         "settled",
-        "uncounted",
+        "with_uncounted",
         "spent",
+        "at_edge",
+        "with_edge_visits",
+        "returns_0m",
+        "returns_5m",
         "returns_15m",
         "returns_1h",
         "returns_5h",
@@ -92,7 +96,12 @@ record PlaceRows(CsvWriter csv, Epochs epochs, IntFunction<String> names, int co
     return notes == null
         ? new String[0]
         : Stream.concat(
-                Stream.of(notes.settled(), notes.uncounted(), notes.spent()),
+                Stream.of(
+                    notes.settled(),
+                    notes.withUncounted(),
+                    notes.spent(),
+                    notes.atEdge(),
+                    notes.withEdgeVisits()),
                 notes.returns().asList().stream())
             .map(Object::toString)
             .toArray(String[]::new);

@@ -22,7 +22,7 @@ import throng.protocol.Slice;
 import throng.protocol.SliceResult;
 
 /**
- * One place's numbers in one span, still packed: a kilobyte or two.
+ * One place's numbers in one span, still packed: a few kilobytes.
  *
  * @param slice the epochs that have a block of the place's partition
  * @param conditions by epoch, wherever they change

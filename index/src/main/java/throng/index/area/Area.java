@@ -310,6 +310,11 @@ public final class Area {
     return stated.listed() == 0 ? stated.overall() : cover().patches().coverage(stated, holdback);
   }
 
+  /** Whether any of it is in a tile, or a square of tiles. */
+  public boolean meetsPatch(int patch) {
+    return cover().shareOfPatch(patch) > 0;
+  }
+
   /**
    * What was asked for, as it would have been read in the frame of other epochs, or nothing if it
    * lies outside their service area. The first call for a frame is as slow as reading it was.

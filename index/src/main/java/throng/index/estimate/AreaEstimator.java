@@ -31,7 +31,7 @@ public final class AreaEstimator {
   /** An area holds more than its share more often than less, so the range reaches further up. */
   private static final double GATHERING = 1.2;
 
-  /** An area may hold so many times its share of the phones with no position, or no velocity. */
+  /** An area may hold so many times its share of the phones with no position. */
   public static final double CROWDED = 2;
 
   /** Phones that are on but unheard, or have no position, as a share of all. */

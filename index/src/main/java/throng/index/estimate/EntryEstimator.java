@@ -7,6 +7,7 @@ import throng.index.counts.Total;
 import throng.index.geometry.Figure;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.EpochTotals;
+import throng.model.NoVelocityPatches;
 import throng.model.VaguePhones;
 
 /**
@@ -73,11 +74,12 @@ public final class EntryEstimator {
     } else {
       Figure figure = area.figure();
       double seconds = frame.epochs().lengthMillis() / 1000.0;
-      double atUnitSpeed =
-          present / figure.squareMetres() * figure.outlineMetres() * seconds / Math.PI;
-      double silent = AreaEstimator.CROWDED * VaguePhones.of(totals).shareWithoutVelocity();
-      ifWalking += WALKING * atUnitSpeed;
-      ifDriving += DRIVING * atUnitSpeed * Math.min(1, silent);
+      double atUnitSpeed = figure.outlineMetres() / figure.squareMetres() * seconds / Math.PI;
+      double withoutVelocity =
+          present * VaguePhones.of(totals).mostWithoutVelocity()
+              + NoVelocityPatches.of(totals).mostIn(area::meetsPatch);
+      ifWalking += WALKING * atUnitSpeed * present;
+      ifDriving += DRIVING * atUnitSpeed * Math.min(present, withoutVelocity);
     }
     entries += PER_INFLOW * inflow;
     driftInSlot += drift;

@@ -14,14 +14,14 @@ import throng.model.VisitorLadder;
 
 /**
  * One place's entries in the blocks of one span. Only changes are written, so a busy place takes
- * about two bytes an epoch beside its ladders, and a blank one next to nothing.
+ * about six bytes an epoch beside its ladders, and a blank one next to nothing.
  *
  * <pre>
  * change   twice the change of present, plus 1 if details follow
  * details  four times the blocks skipped, plus 2 if a depth follows and 1 if a ladder does
  * depth    0 while the place is not in force
  *          the change of visits; in a noted block twice that, plus 1 if notes follow
- * notes    if they have changed
+ * notes    their changes, if there are any
  * ladder   each number less the one before; left out if all are blank
  * </pre>
  *
@@ -166,7 +166,7 @@ public record PlaceColumn(List<Run> timeline, byte[] changes) {
       long more = (long) newVisits - visits;
       out.signed(newNotes == null ? more : 2 * more + (sameNotes ? 0 : 1));
       if (newNotes != null && !sameNotes) {
-        newNotes.write(out);
+        newNotes.write(out, notes);
         notes = newNotes;
       }
       for (int rung = 0; !blank && rung < ladder.length(); rung++) {
@@ -219,7 +219,7 @@ public record PlaceColumn(List<Run> timeline, byte[] changes) {
         present = count(present + (change >> 1));
         long more = in.signed();
         visits = count(visits + (run.noted ? more >> 1 : more));
-        notes = run.noted && (more & 1) == 1 ? PlaceNotes.read(in) : notes;
+        notes = run.noted && (more & 1) == 1 ? PlaceNotes.read(in, notes) : notes;
         ladder = (flags & LADDER) == 0 ? ladder : readLadder(rungs);
         readAhead();
       }

@@ -99,7 +99,9 @@ final class Ladder {
     if (gone > 0 && back > 0) {
       double fewer = Math.min(gone, Math.max(0, left)) - share * gone;
       double more = share * gone - Math.max(0, left - returned);
-      until = until.plus(new Approximation(0, back * unit(fewer / back), back * unit(more / back)));
+      until =
+          until.plusAlike(
+              new Approximation(0, back * unit(fewer / back), back * unit(more / back)));
     }
     // A blank may stand for nobody.
     return inner.blank() ? until.holding(until.low() - share * Math.max(0, stayed)) : until;

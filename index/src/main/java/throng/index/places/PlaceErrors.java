@@ -1,105 +1,87 @@
 package throng.index.places;
 
+import java.util.OptionalDouble;
 import throng.index.counts.Approximation;
 import throng.index.geometry.Figure;
 
 /**
  * From the phones that the proxies counted at a place to those that were really there. GPS error
- * and late reports put some on the wrong side of an outline, and overload sheds a known share of
- * all. The narrower a place, the more of it is near its outline. Those who stay just inside are
- * more often missed than those just outside are taken in, and traffic beside it adds visitors.
+ * and late reports put some on the wrong side of any outline, the more so the narrower the place.
+ * Far more err where traffic runs along it, and the proxies state how many were only seen moving at
+ * that <em>edge</em>. The constants are fitted to simulated phones, by {@code PlaceErrorStudy}.
  *
- * @param minStayMillis the place's; without one its visitors include passers-by, and are less sure
+ * @param minStayMillis the place's
  */
 public record PlaceErrors(Figure figure, long minStayMillis) {
-  // These are fitted to simulated phones, at a place of the usual breadth.
-  private static final Fit PRESENT_BELOW = new Fit(0.3, 0.03, 0.5);
-  private static final Fit PRESENT_ABOVE = new Fit(0.2, 0.025, 1);
-  private static final Fit VISITORS_BELOW = new Fit(0.6, 0.033, 0);
-  private static final Fit VISITORS_ABOVE = new Fit(0.5, 0.033, 1.5);
-  private static final Fit PASSING_BELOW = new Fit(0, 0.08, 0.5);
-  private static final Fit PASSING_ABOVE = new Fit(0, 0.06, 0.5);
 
-  /** Stray fixes from a road just outside. */
-  private static final Road STRAYS = new Road(new Fit(0, 0.165, 1.4), 300);
+  /** A variance for each phone. */
+  private static final double CHANCE = 0.5;
 
-  /** Those on a road just inside, whose fixes are often outside. */
-  private static final Road MISSED_PRESENT = new Road(new Fit(0, 0.05, 1), 2000);
+  /** A deviation, as a share of all phones, at a place of the usual breadth. */
+  static final double BIAS = 0.025;
 
-  private static final Road MISSED_PASSING = new Road(new Fit(0, 0.26, 0.5), 2500);
+  /** Another, as a share of those who pass. They may be there for barely an epoch, or a stay. */
+  private static final double PASSING_BIAS = 0.03;
 
-  /** One fix outside starts a stay afresh, so those who walk along the outline make no visit. */
-  private static final Road MISSED_STAYS = new Road(new Fit(0, 0.33, 0.5), 600);
+  /** Each phone at the edge may be from a road outside, whose poorer fixes stray in further. */
+  private static final double STRAYS = 1.25;
 
-  // In metres. The fits say nothing of narrower or broader places.
+  /** From a road further off only poor fixes stray in, so each may stand for so many more. */
+  private static final double FAR_STRAYS = 1.5;
+
+  /** Those are rare. With so many at the edge in an hour, only half can be such. */
+  private static final double BUSY = 100;
+
+  /** If all are at the edge, each may stand for so many whose fixes fell outside. */
+  private static final double MISSED = 1.5;
+
+  /** One fix outside starts a stay afresh, so each that is proved there stands for so many more. */
+  private static final double MISSED_STAYS = 4;
+
+  // In metres. The fit says nothing of narrower or broader places.
   private static final double USUAL_BREADTH = 250;
   private static final double LEAST_BREADTH = 100;
   private static final double MOST_BREADTH = 280;
-
-  /**
-   * An error on one side.
-   *
-   * @param chance a variance for each phone
-   * @param bias a deviation, as a share of them all
-   * @param power of the place's narrowness, which the bias grows by
-   */
-  private record Fit(double chance, double bias, double power) {
-    double reach(double phones, double narrowness) {
-      double biased = phones * bias * StrictMath.pow(narrowness, power);
-      return Approximation.REACH * Math.sqrt(chance * phones + biased * biased);
-    }
-  }
-
-  /**
-   * An error from a road along the outline, which nothing stored shows. A road carries only so
-   * many, so the busier the place is, the less of its number it can explain.
-   *
-   * @param busy with so many, present or in an hour, it explains half as much as it can
-   */
-  private record Road(Fit fit, double busy) {
-    double reach(double phones, double hours, double narrowness) {
-      return fit.reach(phones / (1 + phones / hours / busy), narrowness);
-    }
-  }
 
   public double narrowness() {
     return USUAL_BREADTH / Math.max(LEAST_BREADTH, Math.min(MOST_BREADTH, figure.breadth()));
   }
 
-  public static Approximation present(Approximation counted, double narrowness, double admitted) {
-    return withShed(
-        counted
-            .plus(error(PRESENT_BELOW, PRESENT_ABOVE, counted.value(), narrowness))
-            .plus(new Approximation(0, 0, MISSED_PRESENT.reach(counted.value(), 1, narrowness))),
-        admitted);
-  }
-
-  /** Of a window of so many hours. A share of its visitors may only have been {@code passing}. */
-  public Approximation visitors(
-      Approximation counted, double passing, double hours, double admitted) {
-    return withShed(
-        counted
-            .plus(error(VISITORS_BELOW, VISITORS_ABOVE, counted.value(), narrowness()))
-            .plus(errorOfPassers(passing * counted.value(), passing, hours)),
-        admitted);
-  }
-
-  private Approximation errorOfPassers(double passers, double passing, double hours) {
-    if (minStayMillis > 0) {
-      // Where many are still there as the window ends, few of the others can have been so brief.
-      return new Approximation(
-          0, 0, passing * passing * MISSED_STAYS.reach(passers, hours, narrowness()));
+  /** Takes how many of them are at the edge, if that is stated. */
+  public static Approximation present(
+      Approximation counted, OptionalDouble atEdge, double narrowness, double admitted) {
+    if (atEdge.isEmpty()) {
+      return withShed(UnstatedEdges.present(counted, narrowness), admitted);
     }
-    return error(PASSING_BELOW, PASSING_ABOVE, passers, narrowness())
-        .plus(
-            new Approximation(
-                0,
-                STRAYS.reach(passers, hours, narrowness()),
-                MISSED_PASSING.reach(passers, hours, narrowness())));
+    double edge = Math.min(counted.value(), atEdge.getAsDouble());
+    return withShed(
+        atAnyOutline(counted, 0, narrowness).plus(new Approximation(0, edge, edge)), admitted);
   }
 
-  private static Approximation error(Fit below, Fit above, double phones, double narrowness) {
-    return new Approximation(0, below.reach(phones, narrowness), above.reach(phones, narrowness));
+  /**
+   * Of a window of so many hours.
+   *
+   * @param passing the share of its visitors who were there at neither end
+   * @param atEdge the share of its visits that stayed at the edge, if that is stated
+   */
+  public Approximation visitors(
+      Approximation counted, double passing, OptionalDouble atEdge, double hours, double admitted) {
+    if (atEdge.isEmpty()) {
+      return withShed(UnstatedEdges.visitors(this, counted, passing, hours), admitted);
+    }
+    double share = atEdge.getAsDouble();
+    double edge = share * counted.value();
+    double missed = edge * (minStayMillis > 0 ? MISSED_STAYS : MISSED * share);
+    double strays = edge * (STRAYS + FAR_STRAYS / (1 + edge / hours / BUSY));
+    return withShed(
+        atAnyOutline(counted, passing, narrowness()).plus(new Approximation(0, strays, missed)),
+        admitted);
+  }
+
+  private static Approximation atAnyOutline(
+      Approximation counted, double passing, double narrowness) {
+    double biased = counted.value() * narrowness * StrictMath.hypot(BIAS, passing * PASSING_BIAS);
+    return counted.blurred(Math.sqrt(CHANCE * counted.value() + biased * biased));
   }
 
   private static Approximation withShed(Approximation counted, double admitted) {

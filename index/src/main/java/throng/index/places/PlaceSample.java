@@ -46,7 +46,7 @@ public record PlaceSample(
 
   /** The most phones that can have been there, with those that it states to be uncounted. */
   public long most() {
-    return present().most() + (uncounted().blank() ? 0 : uncounted().most());
+    return present().most() + (noted() ? withUncounted().most() - withoutUncounted() : 0);
   }
 
   /** Whether the proxies stated their {@link PlaceNotes}, as releases up to 0.4.0 did not. */
@@ -54,17 +54,42 @@ public record PlaceSample(
     return entry.notes() != null;
   }
 
-  StoredCount uncounted() {
-    return count(notes().uncounted(), PlaceHoldback.NOTES);
+  StoredCount withUncounted() {
+    return count(notes().withUncounted(), PlaceHoldback.NOTES);
+  }
+
+  private int withoutUncounted() {
+    return Math.max(entry.present(), entry.visits());
   }
 
   StoredCount spent() {
     return count(notes().spent(), PlaceHoldback.NOTES);
   }
 
-  /** How far a range reaches up for the uncounted. A settled place's blank stands for nobody. */
-  double mayLack() {
-    return settled && uncounted().blank() ? 0 : uncounted().estimate().high();
+  /** The phones that {@link #present} may lack. */
+  Uncounted uncounted() {
+    Approximation withUncounted = noted() ? withUncounted().estimate() : Approximation.NOBODY;
+    return new Uncounted(
+        Math.max(0, withUncounted.low() - withoutUncounted()),
+        Math.max(0, withUncounted.high() - withoutUncounted()));
+  }
+
+  /** Whether those would be enough for a count of their own. */
+  boolean mayLackCrowd() {
+    return notes().withUncounted() - withoutUncounted() >= k;
+  }
+
+  /**
+   * The phones present that are moving at the edge. A blank is left to the error of any outline.
+   */
+  double atEdge() {
+    return notes().atEdge() == 0 ? 0 : count(notes().atEdge(), PlaceHoldback.NOTES).expected();
+  }
+
+  /** The day's visits that ended at the edge. */
+  double edgeVisits() {
+    return Math.max(
+        0, count(notes().withEdgeVisits(), PlaceHoldback.VISITS).expected() - entry.visits());
   }
 
   /** This slot's returns in one band, with the mean holdback. A blank stands for none. */

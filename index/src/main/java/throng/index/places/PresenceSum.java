@@ -1,5 +1,6 @@
 package throng.index.places;
 
+import java.util.OptionalDouble;
 import throng.index.counts.Approximation;
 import throng.model.Completeness;
 
@@ -24,8 +25,11 @@ public final class PresenceSum {
   private long noise;
   private long blankBelow;
   private long blankAbove;
-  private long mayLack;
+  private long fewestUncounted;
+  private long mostUncounted;
   private long lacking;
+  private long noted;
+  private long atEdge;
 
   /** The highest, if the place was redrawn. */
   private double narrowness;
@@ -38,8 +42,11 @@ public final class PresenceSum {
     one.narrowness = errors.narrowness();
     one.blanks = present.blank() ? 1 : 0;
     one.most = sample.most();
-    one.mayLack = Math.round(sample.mayLack() * PARTS);
-    one.lacking = sample.uncounted().blank() ? 0 : 1;
+    one.fewestUncounted = Math.round(sample.uncounted().low() * PARTS);
+    one.mostUncounted = Math.round(sample.uncounted().high() * PARTS);
+    one.lacking = sample.mayLackCrowd() ? 1 : 0;
+    one.noted = sample.noted() ? 1 : 0;
+    one.atEdge = Math.round(sample.atEdge() * PARTS);
     one.expected = Math.round(present.expected() * PARTS);
     one.leastKept = Math.round(sample.kept().low() * Completeness.WHOLE);
     one.kept = Math.round(sample.kept().value() * Completeness.WHOLE);
@@ -65,8 +72,11 @@ public final class PresenceSum {
     noise += other.noise;
     blankBelow += other.blankBelow;
     blankAbove += other.blankAbove;
-    mayLack += other.mayLack;
+    fewestUncounted += other.fewestUncounted;
+    mostUncounted += other.mostUncounted;
     lacking += other.lacking;
+    noted += other.noted;
+    atEdge += other.atEdge;
   }
 
   public long epochs() {
@@ -105,8 +115,12 @@ public final class PresenceSum {
     // The blanks may well all stand for nobody, as between trains, and the others still err.
     Approximation released =
         Approximation.normal(Math.max(0, all.value() - blankBelow / parts), sd);
-    return PlaceErrors.present(all, narrowness, share)
-        .holding(PlaceErrors.present(released, narrowness, share).low())
-        .plusAlike(new Approximation(0, 0, mayLack / parts / share));
+    OptionalDouble edge =
+        noted == epochs ? OptionalDouble.of(atEdge / parts) : OptionalDouble.empty();
+    return new Uncounted(fewestUncounted / parts, mostUncounted / parts)
+        .times(1 / share)
+        .widen(
+            PlaceErrors.present(all, edge, narrowness, share)
+                .holding(PlaceErrors.present(released, edge, narrowness, share).low()));
   }
 }

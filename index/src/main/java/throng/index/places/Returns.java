@@ -56,8 +56,12 @@ final class Returns {
     return sum;
   }
 
-  /** How many of some arrivals were of such phones. */
-  Approximation among(double arrivals, long from) {
+  /**
+   * How many of some arrivals were of such phones.
+   *
+   * @param had the window's visitors up to the sample that the returns are after
+   */
+  Approximation among(double arrivals, long from, double had) {
     long slots = slotsSince(from);
     double surely = 0;
     double likely = 0;
@@ -65,10 +69,11 @@ final class Returns {
       long returns = Math.max(0, byAge[band]);
       boolean inside = AGES.get(band) < slots;
       // Most of the latest band have only stepped out.
-      likely += band == 0 || inside || returns == 0 ? returns : returns * shareInside(band, slots);
+      likely +=
+          band == 0 || inside || returns == 0 ? returns : returns * shareInside(band, slots, had);
       surely += stated && inside ? returns : 0;
     }
-    double most = stated ? stored(from) + last.uncounted().threshold() : arrivals;
+    double most = stated ? stored(from) + last.withUncounted().threshold() : arrivals;
     return Approximation.between(surely, likely, most).within(0, Math.max(0, arrivals));
   }
 
@@ -76,15 +81,15 @@ final class Returns {
    * Of a band that reaches back past the window's start. It goes by the share of the band's earlier
    * visitors that were in the window, or by the clock if they are few or no ladder shows them.
    */
-  private double shareInside(int band, long slots) {
+  private double shareInside(int band, long slots, double had) {
     double clock = (slots - youngest(band) + 0.5) / (AGES.get(band) - youngest(band) + 1);
     if (!after.hasLadder()) {
       return clock;
     }
     long[] starts = VisitorLadder.starts(epochs.slot(after.epoch() + 1));
-    double later = visitors(starts, youngest(band) - 1L);
+    double later = youngest(band) == 1 ? 0 : visitors(starts, youngest(band) - 1L);
     double few = after.visitors(0).threshold();
-    double inside = Math.max(0, visitors(starts, slots) - later);
+    double inside = Math.max(0, Math.min(had, visitors(starts, slots)) - later);
     return (inside + few * clock)
         / (Math.max(inside, visitors(starts, AGES.get(band)) - later) + few);
   }

@@ -66,6 +66,6 @@ final class ShedVisitors {
 
   private double cameInRun() {
     double arrivals = flow.arrivals(beforeRun, last).value();
-    return arrivals - returns.among(arrivals, first.epoch()).value();
+    return arrivals - returns.among(arrivals, first.epoch(), Double.POSITIVE_INFINITY).value();
   }
 }

@@ -1,6 +1,7 @@
 package throng.index.places;
 
 import java.util.Objects;
+import java.util.OptionalDouble;
 import throng.index.counts.Approximation;
 import throng.model.Epochs;
 
@@ -38,6 +39,27 @@ record VisitFlow(Epochs epochs, PlaceHistory history) {
     PlaceSample before = last(after, restart);
     PlaceSample first = first(restart, through);
     return arrivals(after, before).plus(growth(before, first)).plus(sameDay(first, through));
+  }
+
+  /** The share of the visits from one sample through another that stayed at the edge, if stated. */
+  OptionalDouble shareAtEdge(PlaceSample from, PlaceSample through) {
+    if (!from.noted() || !through.noted()) {
+      return OptionalDouble.empty();
+    }
+    double edge = through.atEdge();
+    double visits = from.present().expected();
+    PlaceSample end = through;
+    for (; crossesMidnight(from, end); end = last(from, midnight(end))) {
+      edge += end.edgeVisits();
+      visits += end.visits().expected();
+    }
+    // The growth of a few is lost in the noise, so then it goes by the day's share.
+    double came = Math.max(0, end.visits().expected() - from.visits().expected());
+    double usual = came * end.edgeVisits() / end.visits().expected();
+    double grown = end.edgeVisits() - from.edgeVisits();
+    double noise = NOISE * from.visits().spec().sd();
+    edge += Math.max(grown - noise, Math.min(grown + noise, usual));
+    return OptionalDouble.of(Math.max(0, Math.min(1, edge / (visits + came))));
   }
 
   boolean crossesMidnight(PlaceSample after, PlaceSample through) {

@@ -33,9 +33,9 @@ final class VisitorWindow {
   /** The highest value that an estimate of a shorter window had. */
   private double expectedBefore;
 
-  // The most whom any epoch's counts may lack, as a bound and as the reach of a range.
+  // The most whom any epoch's counts may lack, as a bound and as a range.
   private long mostUncounted;
-  private double uncounted;
+  private Uncounted uncounted = Uncounted.NONE;
 
   /** The most phones that may have woken with no visit since the newest ladder. */
   private StoredCount spent;
@@ -70,7 +70,7 @@ final class VisitorWindow {
     if (newest != null) {
       max = Math.min(max, mostAfter(newest.outer, from, seen));
     }
-    max += mostUncounted + (spent.blank() || sample.hasLadder() ? 0 : spent.most());
+    max += mostUncounted + (mayHaveWoken() ? spent.most() : 0);
     long had = newest == null ? first.present().stored() : newest.storedVisitors();
     long came =
         Math.max(0, flow.storedArrivals(from, sample) - returns.stored(first.epoch()) - noise());
@@ -87,13 +87,18 @@ final class VisitorWindow {
     expectedPeak =
         Math.max(expectedPeak, sample.present().estimate().low() / sample.kept().value());
     mostUncounted = Math.max(mostUncounted, sample.most() - sample.present().most());
-    uncounted = Math.max(uncounted, sample.mayLack() / sample.kept().value());
+    uncounted = uncounted.max(sample.uncounted().times(1 / sample.kept().value()));
     spent = sample.hasLadder() ? sample.spent() : spent.higher(sample.spent());
     if (sample.hasLadder()) {
       ladder = new Ladder(flow, first, sample);
       expectedAtLadder = ladder.expected();
       returns = new Returns(epochs, sample);
     }
+  }
+
+  /** Whether the {@link #spent} are stated, and no ladder has counted those of them that woke. */
+  private boolean mayHaveWoken() {
+    return last.noted() && !last.hasLadder();
   }
 
   long count() {
@@ -116,21 +121,23 @@ final class VisitorWindow {
     Approximation staying = first.present().estimate().max(last.present().estimate());
     Approximation all =
         had.plus(newcomers())
-            .plus(new Approximation(0, 0, spent.blank() || last.hasLadder() ? 0 : spent.expected()))
+            .plus(new Approximation(0, 0, mayHaveWoken() ? spent.expected() : 0))
             .plusAlike(new Approximation(0, 0, flow.unseenAtMidnight(from, last)))
-            .max(staying)
-            .max(Approximation.normal(peak.estimate().low(), 0));
+            .max(staying);
     Approximation counted =
         all.at(Math.max(all.value(), expectedBefore)).within((double) min, (double) max);
     double passing = Math.max(0, 1 - staying.value() / Math.max(1, counted.value()));
     double hours = (last.epoch() + 1 - first.epoch()) * epochs.lengthMillis() / HOUR_MILLIS;
     Approximation estimate =
-        shed.addTo(errors.visitors(counted, passing, hours, shed.mostKept()), passing);
+        shed.addTo(
+            errors.visitors(
+                counted, passing, flow.shareAtEdge(first, last), hours, shed.mostKept()),
+            passing);
     return new PlaceAnswer(
         (double) count,
         (double) min,
         (double) max,
-        estimate.plusAlike(new Approximation(0, 0, uncounted)),
+        uncounted.widen(estimate),
         min < last.k() && counted.low() < last.k(),
         1);
   }
@@ -145,7 +152,8 @@ final class VisitorWindow {
   /** The arrivals since the newest ladder that are new to the window. */
   private Approximation newcomers() {
     Approximation arrivals = flow.arrivals(ladder == null ? first : ladder.sample, last);
-    Approximation fresh = arrivals.minus(returns.among(arrivals.value(), first.epoch()));
+    Approximation fresh =
+        arrivals.minus(returns.among(arrivals.value(), first.epoch(), expectedAtLadder));
     return fresh.at(Math.max(0, fresh.value() - noise()));
   }
 

@@ -341,8 +341,11 @@ final class ShardScan {
     }
     phone.cell = cell;
     phone.still = motion == Motions.STILL;
-    count(rank, phone, position);
-    withoutVelocity += velocity == Rows.NO_VELOCITY ? 1 : 0;
+    SourceCounts.Counts counts = count(rank, phone, position);
+    if (velocity == Rows.NO_VELOCITY) {
+      withoutVelocity++;
+      counts.withoutVelocity.addTo(grid.tileOfCell(cell), 1);
+    }
     if (row != NO_ROW) {
       outcomes.place(row, grid.tileOfCell(cell));
     }

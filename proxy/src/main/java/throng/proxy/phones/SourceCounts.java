@@ -24,6 +24,7 @@ final class SourceCounts {
     final Int2IntOpenHashMap lapsed = new Int2IntOpenHashMap(0);
     final Int2IntOpenHashMap unplaced = new Int2IntOpenHashMap(0);
     final Int2IntOpenHashMap fixless = new Int2IntOpenHashMap(0);
+    final Int2IntOpenHashMap withoutVelocity = new Int2IntOpenHashMap(0);
     long phones;
     long neverShed;
     long excluded;
@@ -74,7 +75,8 @@ final class SourceCounts {
                   counts.carriedBack.build(),
                   TileCounts.of(counts.lapsed),
                   TileCounts.of(counts.fixless),
-                  TileCounts.of(counts.unplaced));
+                  TileCounts.of(counts.unplaced),
+                  TileCounts.of(counts.withoutVelocity));
             })
         .toList();
   }

@@ -3,6 +3,7 @@ package throng.proxy.places;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import throng.model.Input;
 import throng.model.Output;
 import throng.model.Place;
@@ -25,6 +26,10 @@ final class CountTable {
   int get(int place, int column) {
     int row = Arrays.binarySearch(places, place);
     return row < 0 ? 0 : counts[row * width + column];
+  }
+
+  IntStream places() {
+    return Arrays.stream(places);
   }
 
   /** The tables must be equally wide, unless one is empty. */
@@ -58,12 +63,15 @@ final class CountTable {
         Arrays.copyOfRange(counts, first * width, end * width));
   }
 
-  /** With every column a copy of one. */
-  CountTable filledFrom(int column) {
+  /** With each column a copy of the one that is given for it. Any further ones are zero. */
+  CountTable filledFrom(int... columns) {
     Builder copy = new Builder(width);
     for (int row = 0; row < places.length; row++) {
-      if (counts[row * width + column] != 0) {
-        Arrays.fill(copy.row(places[row]), counts[row * width + column]);
+      for (int column = 0; column < columns.length; column++) {
+        int count = counts[row * width + columns[column]];
+        if (count != 0) {
+          copy.row(places[row])[column] = count;
+        }
       }
     }
     return copy.build();

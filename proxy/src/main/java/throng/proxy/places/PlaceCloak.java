@@ -81,29 +81,35 @@ public final class PlaceCloak {
     long daily = day << Integer.SIZE | key;
     boolean crowd = released(tally.visitorsToday(place), threshold.get(depth - 1), daily, 1) > 0;
     int came = crowd ? released(tally.visits(place), visits.get(depth - 1), daily, 0) : 0;
+    int atEdge =
+        crowd ? released(came + tally.edgeVisits(place), visits.get(depth - 1), daily, 2) : 0;
     return new PlaceBlock.Entry(
         place,
         depth,
         here,
         came,
         visitors(place, depth, key),
-        notes(named, notes.get(depth - 1), key));
+        notes(named, depth, key, Math.max(here, came), atEdge));
   }
 
-  private PlaceNotes notes(Place place, SmoothNoise noise, long key) {
+  private PlaceNotes notes(Place place, int depth, long key, int stored, int withEdgeVisits) {
+    SmoothNoise noise = notes.get(depth - 1);
     long settling = Place.settlingEpochs(epochs, place.minStayMillis());
     long afresh = Math.max(tally.lastFault(), place.fromSlot() * epochs.perSlot());
     boolean settled = epoch - afresh >= settling;
-    int uncounted = tally.refused(place.id()) + (settled ? 0 : tally.waiting(place.id()));
+    // It starts from the stored number, so that it is no second reading of the phones in it.
+    int withUncounted = stored + tally.refused(place.id()) + tally.overdue(place.id());
     // Returns start from none in each slot, which would show noise that went on from the last.
     long inSlot = (epochs.slot(epoch) + 1) << Integer.SIZE | key;
     int[] returns = new int[PlaceNotes.RETURN_AGES.length()];
     Arrays.setAll(returns, band -> released(tally.returns(place.id(), band), noise, inSlot, band));
     return new PlaceNotes(
         settled,
-        released(uncounted, noise, key, 0),
+        released(withUncounted, noise, key, 0),
         released(tally.spent(place.id()), noise, key, 1),
-        ImmutableIntArray.copyOf(returns));
+        ImmutableIntArray.copyOf(returns),
+        released(tally.atEdge(place.id()), noise, key, returns.length),
+        withEdgeVisits);
   }
 
   private ImmutableIntArray visitors(int place, int depth, int key) {

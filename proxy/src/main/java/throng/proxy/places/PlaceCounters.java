@@ -8,32 +8,38 @@ import throng.model.Output;
  *
  * @param today since midnight
  * @param inSlot since the slot began
- * @param waiting in this epoch alone
+ * @param overdue in this epoch alone
  */
-record PlaceCounters(CountTable today, CountTable inSlot, CountTable waiting) {
+record PlaceCounters(CountTable today, CountTable inSlot, CountTable overdue) {
   static final PlaceCounters EMPTY =
       new PlaceCounters(CountTable.EMPTY, CountTable.EMPTY, CountTable.EMPTY);
 
   PlaceCounters plus(PlaceCounters other) {
     return new PlaceCounters(
-        today.plus(other.today), inSlot.plus(other.inSlot), waiting.plus(other.waiting));
+        today.plus(other.today), inSlot.plus(other.inSlot), overdue.plus(other.overdue));
   }
 
   /** The places {@code [from, to)}. */
   PlaceCounters slice(int from, int to) {
     return new PlaceCounters(
-        today.slice(from, to), inSlot.slice(from, to), waiting.slice(from, to));
+        today.slice(from, to), inSlot.slice(from, to), overdue.slice(from, to));
   }
 
   /** As if those who are present had all just come, and nobody else ever had. */
   PlaceCounters afresh() {
-    return new PlaceCounters(today.filledFrom(PlaceTally.PRESENT), CountTable.EMPTY, waiting);
+    return new PlaceCounters(onlyPresent(today), CountTable.EMPTY, overdue);
+  }
+
+  /** A day's counts as it starts, when those who are present are its visits and its visitors. */
+  static CountTable onlyPresent(CountTable today) {
+    return today.filledFrom(
+        PlaceTally.PRESENT, PlaceTally.PRESENT, PlaceTally.PRESENT, PlaceTally.AT_EDGE);
   }
 
   void write(Output out) {
     today.write(out);
     inSlot.write(out);
-    waiting.write(out);
+    overdue.write(out);
   }
 
   static PlaceCounters read(Input in) {

@@ -19,11 +19,16 @@ public final class PlaceIndex {
   /** Phones are watched at least this far outside a place: GPS error seldom takes them further. */
   private static final double WATCHED_METRES = 80;
 
+  /** Two deviations of a usual fix. */
+  private static final double EDGE_METRES = 12;
+
   private final Epochs epochs;
   private final PlaceLocator locator;
+  private final PlaceLocator cores;
   private final SquareSet watched;
 
   private final long[] minStayMillis;
+  private final long[] fromSlots;
   private final ImmutableListMultimap<Integer, Place> byPartition;
   private final ImmutableListMultimap<Integer, Depth> depths;
 
@@ -34,10 +39,15 @@ public final class PlaceIndex {
     this.epochs = epochs;
     PlaceShapes shapes = new PlaceShapes(places);
     locator = new PlaceLocator(shapes.all());
+    cores =
+        new PlaceLocator(
+            shapes.all().stream().flatMap(shape -> shape.inset(EDGE_METRES).stream()).toList());
     watched = new SquareSet(shapes.all().stream().map(PlaceIndex::surroundings).toList());
 
     minStayMillis = new long[places.stream().mapToInt(Place::id).max().orElse(0) + 1];
     places.forEach(place -> minStayMillis[place.id()] = place.minStayMillis());
+    fromSlots = new long[minStayMillis.length];
+    places.forEach(place -> fromSlots[place.id()] = place.fromSlot());
     byPartition =
         Multimaps.index(
             places.stream().sorted(Comparator.comparingInt(Place::id)).iterator(),
@@ -80,6 +90,19 @@ public final class PlaceIndex {
 
   long minStayMillis(int place) {
     return minStayMillis[place];
+  }
+
+  long firstEpoch(int place) {
+    return fromSlots[place] * epochs.perSlot();
+  }
+
+  /** Whether a position is too far inside a place's outline for the usual GPS error to explain. */
+  boolean isWellInside(int place, int longitudeE7, int latitudeE7, long slot) {
+    long ids = cores.at(longitudeE7, latitudeE7, slot);
+    while (ids != 0 && (ids & Place.MAX_ID) != place) {
+      ids >>>= PlaceLocator.ID_BITS;
+    }
+    return ids != 0;
   }
 
   /** True for every position in or near a place. */

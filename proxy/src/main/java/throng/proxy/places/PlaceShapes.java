@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.locationtech.jts.algorithm.locate.IndexedPointInAreaLocator;
 import org.locationtech.jts.geom.Coordinate;
@@ -11,6 +12,7 @@ import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Location;
 import org.locationtech.jts.geom.Polygonal;
+import org.locationtech.jts.geom.util.AffineTransformation;
 import org.locationtech.jts.geom.util.PolygonExtracter;
 import org.locationtech.jts.index.strtree.STRtree;
 import org.locationtech.jts.io.ParseException;
@@ -18,6 +20,7 @@ import org.locationtech.jts.io.WKTReader;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 import throng.model.Place;
+import throng.model.Wgs84;
 
 /** The outlines of some places, and where they overlap. Threads may share it. */
 public final class PlaceShapes {
@@ -29,6 +32,20 @@ public final class PlaceShapes {
     /** The outline itself is outside, so places that only touch share no point. */
     boolean holds(Coordinate point) {
       return locator.locate(point) == Location.INTERIOR;
+    }
+
+    /** The ground that is over so many metres inside the outline, if any is. */
+    Optional<Shape> inset(double metres) {
+      double latitude = outline.getEnvelopeInternal().centre().y;
+      double east = Wgs84.metresPerDegreeOfLongitude(latitude);
+      double north = Wgs84.metresPerDegreeOfLatitude(latitude);
+      Geometry ground = AffineTransformation.scaleInstance(east, north).transform(outline);
+      Geometry core =
+          AffineTransformation.scaleInstance(1 / east, 1 / north)
+              .transform(ground.buffer(-metres, 1));
+      return core.isEmpty()
+          ? Optional.empty()
+          : Optional.of(new Shape(place, core, new IndexedPointInAreaLocator(core)));
     }
   }
 

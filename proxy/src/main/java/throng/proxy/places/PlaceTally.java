@@ -15,7 +15,9 @@ public final class PlaceTally {
   static final int PRESENT = 0;
   static final int VISITS = 1;
   static final int VISITORS = 2;
-  static final int COLUMNS = 3;
+  static final int AT_EDGE = 3;
+  static final int EDGE_VISITS = 4;
+  static final int COLUMNS = 5;
 
   // The columns of the slot's counts. The returns have one for each band.
   static final int SPENT = 0;
@@ -67,9 +69,19 @@ public final class PlaceTally {
     return lastFault;
   }
 
-  /** The phones inside that have yet to prove their {@code min_stay}. */
-  public int waiting(int place) {
-    return counters.waiting().get(place, 0);
+  /** The phones inside that have yet to prove their {@code min_stay}, perhaps for a fault alone. */
+  public int overdue(int place) {
+    return counters.overdue().get(place, 0);
+  }
+
+  /** The phones present that have yet to stop, or be seen well inside, during their visit. */
+  public int atEdge(int place) {
+    return counters.today().get(place, AT_EDGE);
+  }
+
+  /** The visits that ended today while their phones were {@link #atEdge}. */
+  public int edgeVisits(int place) {
+    return counters.today().get(place, EDGE_VISITS);
   }
 
   /** The phones that have had no visit left in this slot, wherever they are. */

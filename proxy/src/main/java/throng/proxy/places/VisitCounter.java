@@ -16,6 +16,14 @@ final class VisitCounter {
   /** It gets one more entry in every so many slots. */
   private static final int REFILL_SLOTS = 4 * VisitorLadder.HOUR;
 
+  /** What became of a phone that came in. */
+  enum Entry {
+    VISIT,
+    /** It is present, but made no visit. */
+    WOKEN,
+    REFUSED
+  }
+
   private final VisitorLog log;
   private final long slot;
   private final long previousSlot;
@@ -31,18 +39,18 @@ final class VisitCounter {
   }
 
   /**
-   * Whether the phone is now present. If so, {@link #leave} must end that. A phone that drives in
-   * after a whole slot elsewhere spends no ration: a bus or a taxi passes dozens of times a day,
-   * and it is its hours on the road that tell most about it. One that wakes with none left is
-   * present, as it is in its cell, but makes no visit: those would add up until they showed it.
+   * Unless it is refused the phone is now present, and {@link #leave} must end that. A phone that
+   * drives in after a whole slot elsewhere spends no ration: a bus or a taxi passes dozens of times
+   * a day, and it is its hours on the road that tell most about it. One that wakes with none left
+   * is present, as it is in its cell, but makes no visit: those would add up until they showed it.
    */
-  boolean enter(long phone, int place, boolean driven) {
+  Entry enter(long phone, int place, boolean driven) {
     long record = log.find(phone, place);
     boolean known = record != VisitorRecord.NONE;
     boolean free = driven && (!known || VisitorRecord.lastSlot(record, slot) < slot - 1);
     boolean visits = free || hasEntry(record);
     if (!visits && !VisitorRecord.isDozing(record)) {
-      return false;
+      return Entry.REFUSED;
     }
     long full = fullSlot(record) + (visits && !free ? REFILL_SLOTS : 0);
     long entered = VisitorRecord.of(place, true, slot, full);
@@ -59,7 +67,21 @@ final class VisitCounter {
     if (!known || day(VisitorRecord.lastSlot(record, slot)) < day(slot)) {
       counts[PlaceTally.VISITORS]++;
     }
-    return true;
+    return visits ? Entry.VISIT : Entry.WOKEN;
+  }
+
+  /**
+   * Notes a visit whose phone has yet to stop or be well inside. {@link #leaveEdge} must end that.
+   */
+  void enterEdge(int place) {
+    added.row(place)[PlaceTally.AT_EDGE]++;
+  }
+
+  /** Notes that such a phone is now {@code surely} inside, or else that its visit has ended. */
+  void leaveEdge(int place, boolean surely) {
+    int[] counts = added.row(place);
+    counts[PlaceTally.AT_EDGE]--;
+    counts[PlaceTally.EDGE_VISITS] += surely ? 0 : 1;
   }
 
   /**
@@ -86,6 +108,10 @@ final class VisitCounter {
   /** Notes a phone that is inside in this epoch, and has yet to prove its stay. */
   void await(int place) {
     waiting.row(place)[0]++;
+  }
+
+  CountTable waiting() {
+    return waiting.build();
   }
 
   /** Ends a visit, whose last epoch was that of the step before. */
@@ -134,12 +160,12 @@ final class VisitCounter {
   }
 
   /** A new day starts with the phones that are present, and a new slot with the spent rations. */
-  PlaceCounters nextCounters(PlaceCounters before) {
+  PlaceCounters nextCounters(PlaceCounters before, CountTable overdue) {
     CountTable today = before.today().plus(added.build());
     return new PlaceCounters(
-        day(slot) == day(previousSlot) ? today : today.filledFrom(PlaceTally.PRESENT),
+        day(slot) == day(previousSlot) ? today : PlaceCounters.onlyPresent(today),
         (slot == previousSlot ? before.inSlot() : spent()).plus(inSlot.build()),
-        waiting.build());
+        overdue);
   }
 
   /**

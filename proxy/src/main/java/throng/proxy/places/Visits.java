@@ -27,7 +27,7 @@ public final class Visits {
   public static final Visits NONE =
       new Visits(
           Epochs.NONE,
-          Epochs.NONE,
+          UnprovedStays.NONE,
           Epochs.NONE,
           Epochs.NONE,
           new long[0],
@@ -41,7 +41,7 @@ public final class Visits {
   private static final int PART_LONGS = 1 << 15;
 
   private final long since;
-  private final long lastFault;
+  private final UnprovedStays unproved;
   private final long epoch;
 
   /** If the epoch is the last of its slot, the next slot; otherwise {@link Epochs#NONE}. */
@@ -53,14 +53,14 @@ public final class Visits {
 
   private Visits(
       long since,
-      long lastFault,
+      UnprovedStays unproved,
       long epoch,
       long ladderEnd,
       long[] watched,
       VisitorLog log,
       PlaceCounters counters) {
     this.since = since;
-    this.lastFault = lastFault;
+    this.unproved = unproved;
     this.epoch = epoch;
     this.ladderEnd = ladderEnd;
     this.watched = watched;
@@ -82,13 +82,16 @@ public final class Visits {
   /** The epoch's counts. In a slot's last epoch this reads every record. */
   public PlaceTally tally() {
     return new PlaceTally(
-        since, lastFault, counters, ladderEnd == Epochs.NONE ? CountTable.EMPTY : ladder());
+        since,
+        unproved.lastFault(),
+        counters,
+        ladderEnd == Epochs.NONE ? CountTable.EMPTY : ladder());
   }
 
   /** Remembers only those who are present, as if they had all come in this epoch. */
   public Visits afresh() {
     return new Visits(
-        epoch, lastFault, epoch, ladderEnd, watched, log.onlyPresent(), counters.afresh());
+        epoch, unproved, epoch, ladderEnd, watched, log.onlyPresent(), counters.afresh());
   }
 
   /** What its phones take of the heap. */
@@ -104,7 +107,8 @@ public final class Visits {
   /** The first part has the counts and the arrays' lengths, and each other a slice of an array. */
   public byte[] part(int index) {
     if (index == 0) {
-      Output out = new Output().signed(since).signed(lastFault).signed(epoch).signed(ladderEnd);
+      Output out = new Output().signed(since).signed(epoch).signed(ladderEnd);
+      unproved.write(out);
       counters.write(out);
       arrays().forEach(array -> out.unsigned(array.length));
       return out.toByteArray();
@@ -162,16 +166,16 @@ public final class Visits {
       }
       Input in = new Input(part);
       long since = in.signed();
-      long lastFault = in.signed();
       long epoch = in.signed();
       long ladderEnd = in.signed();
+      UnprovedStays unproved = UnprovedStays.read(in);
       PlaceCounters counters = PlaceCounters.read(in);
       List<long[]> arrays = new ArrayList<>();
       while (in.remaining() > 0) {
         arrays.add(new long[in.upTo(Integer.MAX_VALUE)]);
       }
       VisitorLog log = new VisitorLog(List.copyOf(arrays.subList(1, arrays.size())));
-      visits = new Visits(since, lastFault, epoch, ladderEnd, arrays.get(0), log, counters);
+      visits = new Visits(since, unproved, epoch, ladderEnd, arrays.get(0), log, counters);
       unfilled.addAll(slices(arrays));
     }
 
@@ -207,8 +211,10 @@ public final class Visits {
     private final BitSet removed = new BitSet();
     private int markedRow;
 
-    /** Whether a stay may have begun unseen. */
-    private boolean faulty;
+    private UnprovedStays unproved;
+
+    /** The earliest start of a fault that is first noted now: carried reports hid it until then. */
+    private final long carriedFrom;
 
     private Step(
         Visits before, long epoch, PlaceIndex index, long carryMillis, LongPredicate shed) {
@@ -218,9 +224,11 @@ public final class Visits {
       this.index = index;
       Epochs epochs = index.epochs();
       long previous = before.epoch == Epochs.NONE ? epoch : before.epoch;
-      faulty =
-          before.epoch == Epochs.NONE
-              || (epoch - previous - 1) * epochs.lengthMillis() > carryMillis;
+      unproved = before.epoch == Epochs.NONE ? UnprovedStays.unknownBefore(epoch) : before.unproved;
+      if ((epoch - previous - 1) * epochs.lengthMillis() > carryMillis) {
+        unproved = unproved.withFault(previous + 1, epoch);
+      }
+      carriedFrom = previous - carryMillis / epochs.lengthMillis();
       long slot = epochs.slot(epoch);
       counter = new VisitCounter(before.log, epochs.slot(previous), slot);
       current =
@@ -250,7 +258,7 @@ public final class Visits {
 
     /** Notes that overload or a failing source keeps some phones out of this epoch, anywhere. */
     public void noteFault() {
-      faulty = true;
+      unproved = unproved.withFault(carriedFrom, epoch);
     }
 
     /** Takes each phone whose silence may be its source's fault, in the same rising order. */
@@ -278,14 +286,15 @@ public final class Visits {
       missUpTo(Long.MAX_VALUE);
       Epochs epochs = index.epochs();
       long end = epochs.slot(epoch + 1);
+      unproved = unproved.withWaiting(counter.waiting());
       return new Visits(
           before.since == Epochs.NONE ? epoch : before.since,
-          faulty ? epoch : before.lastFault,
+          unproved,
           epoch,
           end == epochs.slot(epoch) ? Epochs.NONE : end,
           watched.toLongArray(),
           counter.nextLog(),
-          counter.nextCounters(before.counters));
+          counter.nextCounters(before.counters, unproved.overdue(epoch, index)));
     }
 
     private void watch(

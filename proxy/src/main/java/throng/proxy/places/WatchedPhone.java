@@ -50,7 +50,11 @@ final class WatchedPhone {
 
   // A stay is the seconds that it has lasted, until it is long enough to be one of these.
   private static final int COUNTED = (1 << STAY_BITS) - 1;
-  private static final int RATIONED = COUNTED - 1;
+
+  /** It is counted, but has yet to stop or be seen well inside. */
+  private static final int AT_EDGE = COUNTED - 1;
+
+  private static final int RATIONED = AT_EDGE - 1;
 
   /** The longest stay that is not yet one of them. */
   private static final int LONG_ENOUGH = RATIONED - 1;
@@ -239,13 +243,18 @@ final class WatchedPhone {
         before >>>= PlaceLocator.ID_BITS;
         beforeStays >>>= STAY_BITS;
       }
+      int next = -1;
       if (first(after) == place) {
-        stays |= (long) continued(place, stay, sign) << (STAY_BITS * kept++);
+        next = continued(place, stay, sign);
+        stays |= (long) next << (STAY_BITS * kept++);
         after >>>= PlaceLocator.ID_BITS;
       } else if (sign == Sign.ASLEEP && stay >= RATIONED) {
-        counter.doze(phone, place, stay == COUNTED);
-      } else if (stay == COUNTED) {
+        counter.doze(phone, place, stay >= AT_EDGE);
+      } else if (stay >= AT_EDGE) {
         counter.leave(phone, place);
+      }
+      if (stay == AT_EDGE && next != AT_EDGE) {
+        counter.leaveEdge(place, next == COUNTED);
       }
     }
   }
@@ -254,25 +263,26 @@ final class WatchedPhone {
   private int continued(int place, int stay, Sign sign) {
     if (sign == Sign.AWAITED) {
       if (stay >= RATIONED) {
-        counter.doze(phone, place, stay == COUNTED);
+        counter.doze(phone, place, stay >= AT_EDGE);
       }
       return stay >= LONG_ENOUGH ? LONG_ENOUGH : 0;
     }
-    if (sign == Sign.SHED && stay == COUNTED) {
+    if (sign == Sign.SHED && stay >= AT_EDGE) {
       counter.interrupt(phone, place);
       return LONG_ENOUGH;
     }
     if (sign == Sign.SHED && stay == RATIONED) {
       return stay;
     }
-    if (stay >= RATIONED) {
-      if (stay == COUNTED || (newSlot && counter.enter(phone, place, false))) {
-        return COUNTED;
-      }
-      if (sign == Sign.SHOWN && away == 0) {
+    if (stay >= AT_EDGE) {
+      return stay == AT_EDGE && sign == Sign.SHOWN && !isAtEdge(place) ? COUNTED : stay;
+    }
+    if (stay == RATIONED) {
+      int next = newSlot ? enter(place, false) : RATIONED;
+      if (next == RATIONED && sign == Sign.SHOWN && away == 0) {
         counter.refuse(phone, place);
       }
-      return RATIONED;
+      return next;
     }
     int lasted = sign == Sign.SHED ? stay : stay + elapsedSeconds;
     int seconds = stay < 0 || (unseen && stay < LONG_ENOUGH) ? 0 : Math.min(LONG_ENOUGH, lasted);
@@ -286,7 +296,23 @@ final class WatchedPhone {
       }
       return seconds;
     }
-    return counter.enter(phone, place, driven) ? COUNTED : RATIONED;
+    return enter(place, driven);
+  }
+
+  /** Gives the stay of a phone that has been there long enough. */
+  private int enter(int place, boolean drivenIn) {
+    VisitCounter.Entry entry = counter.enter(phone, place, drivenIn);
+    // Only visits are at the edge, so that the ration bounds those counts too.
+    if (entry == VisitCounter.Entry.VISIT && isAtEdge(place)) {
+      counter.enterEdge(place);
+      return AT_EDGE;
+    }
+    return entry == VisitCounter.Entry.REFUSED ? RATIONED : COUNTED;
+  }
+
+  /** A phone at rest never is, so that no count shows a room in a place's rim. */
+  private boolean isAtEdge(int place) {
+    return away != 0 && !index.isWellInside(place, longitude, latitude, slot);
   }
 
   private static int first(long ids) {

@@ -33,6 +33,8 @@ import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.CloakTask;
 import throng.proxy.wire.ProxyProtocol.Cloaked;
 import throng.proxy.wire.ProxyProtocol.CloakedBlock;
+import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.TileCounts;
 
 /**
  * Deals a tallied epoch's partitions out to proxies to cloak, and makes its release of their
@@ -119,7 +121,11 @@ final class ReleaseBuilder {
                     .thenApply(
                         stated ->
                             release(
-                                blocks, rest.weight(), stated.completeness(), stated.memory())));
+                                blocks,
+                                cloaked,
+                                rest.weight(),
+                                stated.completeness(),
+                                stated.memory())));
   }
 
   private CompletableFuture<Shortfall.Statement> state(
@@ -135,8 +141,19 @@ final class ReleaseBuilder {
     return restWeight + blocks.values().stream().mapToLong(CloakedBlock::weight).sum();
   }
 
+  private EpochTotals.V2 withVaguePhones(EpochTotals.V2 totals, List<Cloaked> cloaked) {
+    return VagueCloak.statePatches(
+        VagueCloak.state(totals, tallied.vague(), holdback, draft.epoch()),
+        TileCounts.byTile(tallied.sources().stream().map(SourceCount::withoutVelocity).toList()),
+        tile -> cloaked.stream().mapToInt(some -> some.present().byTile().in(tile)).sum(),
+        geography.grid(),
+        holdback,
+        draft.epoch());
+  }
+
   private Release release(
       SortedMap<Integer, CloakedBlock> blocks,
+      List<Cloaked> cloaked,
       int restWeight,
       Completeness completeness,
       SourceMemory memory) {
@@ -146,16 +163,14 @@ final class ReleaseBuilder {
     Manifest manifest =
         draft.manifest(
             digests,
-            VagueCloak.state(
+            withVaguePhones(
                 EpochTotals.V2.of(
                     draft.rules(),
                     HoldbackSecret.VERSION,
                     restWeight,
                     releasingTiles,
                     completeness),
-                tallied.vague(),
-                holdback,
-                draft.epoch()));
+                cloaked));
     ImmutableIntArray dense =
         ImmutableIntArray.copyOf(
             blocks.values().stream()

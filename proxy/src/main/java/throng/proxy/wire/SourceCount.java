@@ -29,6 +29,7 @@ import java.util.function.ToLongFunction;
  *     from such a silence before
  * @param fixless where phones last were that are out since their rows have no fix
  * @param unplaced roughly where the counted phones are that have no position
+ * @param withoutVelocity where those are that have a position but no velocity
  */
 public record SourceCount(
     int source,
@@ -50,7 +51,8 @@ public record SourceCount(
     PlotCounts carriedBack,
     TileCounts lapsed,
     TileCounts fixless,
-    TileCounts unplaced) {
+    TileCounts unplaced,
+    TileCounts withoutVelocity) {
 
   /** One run's rows, and the time of about the newest, in Unix milliseconds. */
   public record Run(long rows, long newestMillis) {
@@ -82,7 +84,8 @@ public record SourceCount(
         PlotCounts.sum(some.stream().map(SourceCount::carriedBack).toList()),
         TileCounts.sum(some.stream().map(SourceCount::lapsed).toList()),
         TileCounts.sum(some.stream().map(SourceCount::fixless).toList()),
-        TileCounts.sum(some.stream().map(SourceCount::unplaced).toList()));
+        TileCounts.sum(some.stream().map(SourceCount::unplaced).toList()),
+        TileCounts.sum(some.stream().map(SourceCount::withoutVelocity).toList()));
   }
 
   private static long sum(List<SourceCount> some, ToLongFunction<SourceCount> number) {

@@ -23,13 +23,18 @@ public record TileCounts(int[] tiles, int[] counts) {
     if (some.size() == 1) {
       return some.get(0);
     }
+    return of(byTile(some));
+  }
+
+  /** Their sum. */
+  public static Map<Integer, Integer> byTile(List<TileCounts> some) {
     Int2IntOpenHashMap sums = new Int2IntOpenHashMap();
     for (TileCounts each : some) {
       for (int i = 0; i < each.tiles.length; i++) {
         sums.addTo(each.tiles[i], each.counts[i]);
       }
     }
-    return of(sums);
+    return sums;
   }
 
   public int in(int tile) {

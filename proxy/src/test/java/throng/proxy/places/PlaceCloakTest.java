@@ -105,11 +105,74 @@ class PlaceCloakTest {
 
       if (epoch % 30 < 13) {
         assertThat(notes.settled()).isFalse();
-        assertThat(notes.uncounted()).isBetween(500 - 132, 499);
+        assertThat(notes.withUncounted()).isBetween(500 - 132, 499);
       } else {
         assertThat(notes).isEqualTo(PlaceNotes.USUAL);
       }
     }
+  }
+
+  /** The {@code min_stay} is 30 epochs. 2,500 come in a gap from epoch 100 to 119. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300})
+  void thoseWhoCameInAGapAreStatedOnlyOnceTheyMayBeDue(int cameInEpoch90) {
+    PlaceIndex index = new PlaceIndex(EPOCHS, List.of(place(1, 0, 300, 300_000)));
+    Visits visits = Visits.NONE;
+    for (int epoch = 0; epoch < 150; epoch += epoch == 99 ? 21 : 1) {
+      int before = 500 + (epoch < 90 ? 0 : cameInEpoch90);
+      visits = crowd(visits, index, epoch, before + (epoch < 100 ? 0 : 2500));
+      if (epoch >= 120) {
+        PlaceBlock.Entry entry = release(index, epoch, visits.tally(), 1, 0).entries().get(0);
+        assertThat(entry.present()).isEqualTo(500);
+        assertThat(entry.notes().withUncounted()).isEqualTo(before + (epoch < 130 ? 0 : 2500));
+      }
+    }
+  }
+
+  @Test
+  void visitsAtTheEdgeAreStatedOnTopOfAllVisits() {
+    PlaceIndex index = nested(1);
+    Visits.Step step = Visits.NONE.step(MORNING, index, 0);
+    for (int phone = 0; phone < 500; phone++) {
+      step.see(phone, units(phone < 30 ? 5 : 100), 0, true, true);
+    }
+    Visits passing = step.finish();
+    PlaceTally after = crowd(passing, index, MORNING + 1, 0).tally();
+
+    assertThat(release(index, MORNING, passing.tally(), 1, 0).entries().get(0).notes().atEdge())
+        .isEqualTo(30);
+    assertThat(release(index, MORNING + 1, after, 1, 0).entries().get(0).notes().withEdgeVisits())
+        .isEqualTo(530);
+  }
+
+  @Test
+  void aSecondFaultHidesNobodyWhoCameInTheFirst() {
+    PlaceIndex index = new PlaceIndex(EPOCHS, List.of(place(1, 0, 300, 300_000)));
+    Visits visits = Visits.NONE;
+    for (int epoch = 0; epoch < 100; epoch++) {
+      visits = crowd(visits, index, epoch, 0);
+    }
+    visits = crowd(crowd(crowd(visits, index, 140, 0), index, 141, 0), index, 145, 700);
+
+    assertThat(visits.tally().overdue(1)).isEqualTo(700);
+  }
+
+  /** Otherwise the two numbers together would show a stay twice as well as one does. */
+  @Test
+  void theUncountedAreAddedToAStoredNumberAndNotToAnExactOne() {
+    PlaceIndex index = nested(1);
+    PlaceTally tally = crowd(Visits.NONE, index, MORNING, 1000).tally();
+    PairedStatsAccumulator held = new PairedStatsAccumulator();
+    for (int secret = 0; secret < 1000; secret++) {
+      PlaceBlock.Entry entry = release(index, MORNING, tally, secret, 1).entries().get(0);
+      held.add(
+          1000 - entry.present(),
+          Math.max(entry.present(), entry.visits()) - entry.notes().withUncounted());
+    }
+
+    assertThat(held.yStats().mean()).isCloseTo(66, within(2.0));
+    assertThat(held.yStats().sampleStandardDeviation()).isCloseTo(12, within(1.0));
+    assertThat(held.pearsonsCorrelationCoefficient()).isCloseTo(0, within(0.12));
   }
 
   @Test

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Epochs;
 import throng.model.Place;
 import throng.model.VisitorLadder;
@@ -165,20 +164,20 @@ class VisitsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 0", "3, 0", "4, 1", "12, 1", "13, 2", "60, 2", "61, 3", "290, 3"})
+  @CsvSource({"0, 0", "1, 1", "2, 2", "3, 2", "4, 3", "12, 3", "13, 4", "60, 4", "61, 5", "290, 5"})
   void aReturnIsInOneBandUntilItsSlotEnds(int slotsAway, int band) {
     assertThat(returns(report(100, false))).containsOnly(0);
     report(5000, false);
     epoch += (long) slotsAway * EPOCHS.perSlot();
 
     assertThat(returns(report(100, false)))
-        .containsExactlyElementsOf(IntStream.range(0, 4).mapToObj(i -> i == band ? 1 : 0).toList());
+        .containsExactlyElementsOf(IntStream.range(0, 6).mapToObj(i -> i == band ? 1 : 0).toList());
     epoch += EPOCHS.perSlot();
     assertThat(returns(report(100, false))).containsOnly(0);
   }
 
   private static List<Integer> returns(PlaceTally tally) {
-    return IntStream.range(0, 4).mapToObj(band -> tally.returns(1, band)).toList();
+    return IntStream.range(0, 6).mapToObj(band -> tally.returns(1, band)).toList();
   }
 
   @Test
@@ -254,19 +253,41 @@ class VisitsTest {
     assertThat(report(100, false).present(1)).isOne();
   }
 
-  /** It drives along a road 6 m outside, 120 m an epoch, and one fix errs by 10 m. */
+  /** The same fixes come from a road 6 m outside, and from one 2 m inside. */
   @Test
-  @ExpectedToFail(
-      value = "est-7: one stray fix of passing traffic is a visit, so a roadside place reads high",
-      withExceptions = AssertionError.class)
-  void aCarOnTheRoadOutsideIsNoVisitor() {
+  void aCarWithOneFixJustInsideMakesAVisitAtTheEdge() {
     for (int i = 0; i < 5; i++) {
       Visits.Step step = visits.step(++epoch, index, CARRY);
       step.see(42, units(i == 2 ? 4 : -6), units(120 * (i - 2)), true, true);
       visits = step.finish();
+      assertThat(visits.tally().atEdge(1)).isEqualTo(i == 2 ? 1 : 0);
     }
 
-    assertThat(visits.tally().visits(1)).isZero();
+    assertThat(visits.tally().visits(1)).isOne();
+    assertThat(visits.tally().edgeVisits(1)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, true", "5, false"})
+  void aPhoneThatGoesFurtherInOrStopsIsNoLongerAtTheEdge(double metres, boolean moving) {
+    assertThat(report(5, true).atEdge(1)).isOne();
+    for (int i = 0; i < 3; i++) {
+      report(metres, moving);
+    }
+
+    assertThat(visits.tally().atEdge(1)).isZero();
+    assertThat(report(5, true).atEdge(1)).isZero();
+    assertThat(report(-200, true).edgeVisits(1)).isZero();
+  }
+
+  @Test
+  void theRationBoundsTheVisitsAtTheEdge() {
+    for (int i = 0; i < 60; i++) {
+      report(-10, true);
+      report(10, true);
+    }
+
+    assertThat(visits.tally().edgeVisits(1)).isEqualTo(6);
   }
 
   @Test

@@ -26,6 +26,7 @@ final class PlaceErrorSamples {
    *
    * @param epochs those of its window; 1 for the phones present
    * @param staying the more of those present at the window's two ends
+   * @param atEdge the share of its visits that stayed at the edge
    */
   record Sample(
       String place,
@@ -34,6 +35,7 @@ final class PlaceErrorSamples {
       int epochs,
       int counted,
       int staying,
+      double atEdge,
       int truth) {
     String kind() {
       if (epochs == 1) {
@@ -64,7 +66,8 @@ final class PlaceErrorSamples {
       int[] present = truth.present();
       for (int at = 0; at < LENGTH; at += EPOCHS_APART) {
         int counted = recording.everyone().get(at).present(id);
-        samples.add(new Sample(name, breadth, false, 1, counted, counted, present[at]));
+        double atEdge = shareAtEdge(recording.everyone(), id, at, at);
+        samples.add(new Sample(name, breadth, false, 1, counted, counted, atEdge, present[at]));
       }
       for (int end = HOUR; end <= LENGTH; end += SLOTS_APART * EPOCHS.perSlot()) {
         long[] starts = VisitorLadder.starts(EPOCHS.slot(FIRST + end));
@@ -82,6 +85,7 @@ final class PlaceErrorSamples {
                     end - from,
                     last.visitors(id, starts.length)[rung],
                     Math.max(tallies.get(from).present(id), last.present(id)),
+                    shareAtEdge(tallies, id, from, end - 1),
                     truth.visitors(from, end, minStay ? PlaceRecording.MIN_STAY : 0)));
           }
         }
@@ -89,5 +93,19 @@ final class PlaceErrorSamples {
     }
     samples.removeIf(sample -> sample.counted < FEWEST);
     return samples;
+  }
+
+  private static double shareAtEdge(List<PlaceTally> tallies, int id, int first, int last) {
+    PlaceTally start = tallies.get(first);
+    PlaceTally end = tallies.get(last);
+    int edge = end.atEdge(id) + end.edgeVisits(id) - start.edgeVisits(id);
+    int visits = start.present(id) + end.visits(id) - start.visits(id);
+    int midnight = (int) (Population.epoch("00:00") - FIRST);
+    if (first < midnight && midnight <= last) {
+      PlaceTally eve = tallies.get(midnight - 1);
+      edge += eve.edgeVisits(id);
+      visits += eve.visits(id) - eve.present(id);
+    }
+    return (double) edge / Math.max(1, visits);
   }
 }

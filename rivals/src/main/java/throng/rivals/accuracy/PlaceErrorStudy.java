@@ -10,6 +10,7 @@ import com.google.common.math.Stats;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.function.Function;
 import throng.index.counts.Approximation;
 import throng.index.geometry.Figure;
@@ -17,8 +18,9 @@ import throng.index.places.PlaceErrors;
 import throng.rivals.accuracy.PlaceErrorSamples.Sample;
 
 /**
- * Compares two ways to allow for GPS error at a named place's outline: the shipped {@link
- * PlaceErrors}, and a {@link QuantileTable}. For arguments, see {@link Cohort#parse}.
+ * Compares ways to allow for GPS error at a named place's outline: the shipped {@link PlaceErrors},
+ * with and without the stated edge, and a {@link QuantileTable}. For arguments, see {@link
+ * Cohort#parse}.
  */
 public final class PlaceErrorStudy {
   private static final double SELDOM = 0.7;
@@ -36,7 +38,8 @@ public final class PlaceErrorStudy {
 
   PlaceErrorStudy(List<Sample> samples) {
     this.samples = samples;
-    add("Fitted", PlaceErrorStudy::fitted);
+    add("By the stated edge", each -> fitted(each, OptionalDouble.of(each.atEdge())));
+    add("With none stated", each -> fitted(each, OptionalDouble.empty()));
     // Each half of the places is judged by the other half's table.
     Map<Boolean, List<Sample>> halves =
         samples.stream().collect(partitioningBy(PlaceErrorStudy::isOdd));
@@ -52,7 +55,7 @@ public final class PlaceErrorStudy {
   public static void main(String[] arguments) {
     System.out.println(
         new PlaceErrorStudy(
-            Cohort.parse(arguments, 1, "1000000/1").stream()
+            Cohort.parse(arguments, PlaceStudy.FIRST_SEED, "1000000/1").stream()
                 .flatMap(Cohort::populations)
                 .flatMap(population -> PlaceErrorSamples.of(population).stream())
                 .toList()));
@@ -96,14 +99,18 @@ public final class PlaceErrorStudy {
     return sample.place().hashCode() % 2 != 0;
   }
 
-  private static Approximation fitted(Sample sample) {
+  private static Approximation fitted(Sample sample, OptionalDouble atEdge) {
     double side = sample.breadth();
     PlaceErrors errors =
         new PlaceErrors(new Figure(4 * side, side * side), sample.minStay() ? 1 : 0);
     Approximation counted = Approximation.normal(sample.counted(), 0);
     return sample.epochs() == 1
-        ? PlaceErrors.present(counted, errors.narrowness(), 1)
+        ? PlaceErrors.present(
+            counted,
+            atEdge.stream().map(share -> share * sample.counted()).findAny(),
+            errors.narrowness(),
+            1)
         : errors.visitors(
-            counted, sample.passing(), (double) sample.epochs() / PlaceRecording.HOUR, 1);
+            counted, sample.passing(), atEdge, (double) sample.epochs() / PlaceRecording.HOUR, 1);
   }
 }

@@ -3,6 +3,7 @@ package throng.rivals.accuracy;
 import static throng.rivals.accuracy.Population.EPOCHS;
 
 import com.google.common.collect.Streams;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -57,7 +58,10 @@ record PlaceRecording(List<PlaceTally> everyone, List<PlaceTally> stayers, List<
 
   private static final double TOP_METRES_AN_EPOCH = 360;
 
-  private record Sighting(int phone, int longitude, int latitude, boolean moving, boolean fresh) {}
+  // A sighting is three ints: its phone above these flags, its longitude and its latitude.
+  private static final int MOVING = 1;
+  private static final int FRESH = 2;
+  private static final int FLAG_BITS = 2;
 
   static PlaceRecording of(Population population, List<Place> places) {
     return IntStream.rangeClosed(0, (population.phones() - 1) / PHONES_A_SHARD)
@@ -87,8 +91,8 @@ record PlaceRecording(List<PlaceTally> everyone, List<PlaceTally> stayers, List<
     private final double metresEast;
     private final double metresNorth;
     private final List<TrueStays> truth;
-    private final List<List<Sighting>> sightings =
-        Stream.<List<Sighting>>generate(ArrayList::new).limit(LENGTH).toList();
+    private final List<IntArrayList> sightings =
+        Stream.generate(IntArrayList::new).limit(LENGTH).toList();
     private final Fix fix = new Fix();
 
     Shard(Population population, List<Place> places) {
@@ -126,7 +130,7 @@ record PlaceRecording(List<PlaceTally> everyone, List<PlaceTally> stayers, List<
               .standing(phone, FIRST + i, parameters.graceMillis(), parameters.carryMillis(), fix)
               .positioned()) {
             // Each report has its own error of speed, which tells a new one from the last.
-            sightings.get(i).add(sighting(phone, fix.speed() != lastSpeed));
+            addSighting(sightings.get(i), phone, fix.speed() != lastSpeed);
             lastSpeed = fix.speed();
           }
         } else if (fix.speed() == 0) {
@@ -168,13 +172,11 @@ record PlaceRecording(List<PlaceTally> everyone, List<PlaceTally> stayers, List<
       }
     }
 
-    private Sighting sighting(int phone, boolean fresh) {
-      return new Sighting(
-          phone,
-          (int) Math.floor(fix.longitude() * Grid.UNITS_PER_DEGREE),
-          (int) Math.floor(fix.latitude() * Grid.UNITS_PER_DEGREE),
-          motions.classify((int) Math.round(100 * fix.speed()), 0) != Motions.STILL,
-          fresh);
+    private void addSighting(IntArrayList epoch, int phone, boolean fresh) {
+      boolean moving = motions.classify((int) Math.round(100 * fix.speed()), 0) != Motions.STILL;
+      epoch.add(phone << FLAG_BITS | (moving ? MOVING : 0) | (fresh ? FRESH : 0));
+      epoch.add((int) Math.floor(fix.longitude() * Grid.UNITS_PER_DEGREE));
+      epoch.add((int) Math.floor(fix.latitude() * Grid.UNITS_PER_DEGREE));
     }
 
     private List<PlaceTally> count(long minStayMillis) {
@@ -188,8 +190,15 @@ record PlaceRecording(List<PlaceTally> everyone, List<PlaceTally> stayers, List<
       Visits visits = Visits.NONE;
       for (int i = 0; i < LENGTH; i++) {
         Visits.Step step = visits.step(FIRST + i, index, parameters.carryMillis());
-        for (Sighting seen : sightings.get(i)) {
-          step.see(seen.phone, seen.longitude, seen.latitude, seen.moving, seen.fresh);
+        int[] seen = sightings.get(i).elements();
+        for (int at = 0; at < sightings.get(i).size(); at += 3) {
+          int first = seen[at];
+          step.see(
+              first >> FLAG_BITS,
+              seen[at + 1],
+              seen[at + 2],
+              (first & MOVING) != 0,
+              (first & FRESH) != 0);
         }
         visits = step.finish();
         tallies.add(visits.tally());

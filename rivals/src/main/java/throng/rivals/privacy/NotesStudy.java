@@ -14,6 +14,7 @@ import throng.city.Scenario;
 import throng.cloak.Holdback;
 import throng.cloak.SmoothNoise;
 import throng.cloak.Spectrum;
+import throng.model.Epochs;
 import throng.model.Place;
 import throng.model.PlaceHoldback;
 import throng.model.PlaceNotes;
@@ -21,8 +22,8 @@ import throng.proxy.places.PlaceTally;
 import throng.rivals.privacy.NestedPlaces.Visit;
 
 /**
- * What the {@link PlaceNotes} add to all that the {@link PlaceObserver} learns. They are nearly
- * always blank, so this observer also has enough phones of its own to keep every one from being so.
+ * What the {@link PlaceNotes} add to all that the {@link PlaceObserver} learns. Most are usually
+ * blank, so this observer also has enough phones of its own to keep every one from being so.
  */
 public final class NotesStudy {
   private static final int PHONES = 100_000;
@@ -32,10 +33,11 @@ public final class NotesStudy {
   private static final int OWN_PHONES = 600;
   private static final double SURE = Math.log(20);
 
-  /** The returns' bands come first, and then the refused and the spent. */
+  /** The returns' bands come first, and then the refused, the spent, and the two of the edge. */
   private static final int BANDS = PlaceNotes.RETURN_AGES.length();
 
-  private static final int NUMBERS = BANDS + 2;
+  private static final int NUMBERS = BANDS + 4;
+  private static final int EDGE_VISITS = NUMBERS - 1;
 
   private final Phones phones;
   private final NestedPlaces places;
@@ -86,11 +88,18 @@ public final class NotesStudy {
     for (int step = 0; step < NestedPlaces.STEPS; step++) {
       long epoch = phones.epoch(step);
       long slot = phones.epochs.slot(epoch);
+      long day = Math.floorDiv(slot, Epochs.SLOTS_PER_DAY);
       if (slot != phones.epochs.slot(epoch - 1)) {
-        // Returns have fresh noise in each slot.
-        filters.keySet().removeIf(key -> key.get(1) < BANDS);
+        // Returns have fresh noise in each slot, and visits in each day.
+        boolean midnight = slot % Epochs.SLOTS_PER_DAY == 0;
+        filters
+            .keySet()
+            .removeIf(key -> key.get(1) < BANDS || (midnight && key.get(1) == EDGE_VISITS));
       }
-      SmoothNoise noise =
+      SmoothNoise ofVisits =
+          holdback.noise(
+              Holdback.Stream.PLACE_NOTES, PlaceHoldback.VISITS.spec(Place.MAX_DEPTH), epoch);
+      SmoothNoise ofNotes =
           holdback.noise(
               Holdback.Stream.PLACE_NOTES, PlaceHoldback.NOTES.spec(Place.MAX_DEPTH), epoch);
       int slotsLast =
@@ -102,10 +111,11 @@ public final class NotesStudy {
           if (number < BANDS && count(places.claimed.get(slotsLast), place, number) == OWN_PHONES) {
             continue;
           }
+          SmoothNoise noise = number == EDGE_VISITS ? ofVisits : ofNotes;
           int yes = count(places.claimed.get(step), place, number);
           int no = count(places.otherwise.get(step), place, number);
-          int released =
-              yes - noise.draw(number < BANDS ? slot << Integer.SIZE | place : place, number);
+          long period = number < BANDS ? slot : number == EDGE_VISITS ? day : 0;
+          int released = yes - noise.draw(period << Integer.SIZE | place, number);
           NoiseFilter[] both =
               filters.computeIfAbsent(
                   List.of(place, number),
@@ -126,6 +136,12 @@ public final class NotesStudy {
     if (number < BANDS) {
       return OWN_PHONES + tally.returns(place, number);
     }
-    return OWN_PHONES + (number == BANDS ? tally.refused(place) : tally.spent(place));
+    return OWN_PHONES
+        + switch (number - BANDS) {
+          case 0 -> tally.refused(place);
+          case 1 -> tally.spent(place);
+          case 2 -> tally.atEdge(place);
+          default -> tally.edgeVisits(place);
+        };
   }
 }

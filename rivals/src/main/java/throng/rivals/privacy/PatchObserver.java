@@ -152,7 +152,8 @@ final class PatchObserver {
             PlotCounts.NONE,
             TileCounts.NONE,
             TileCounts.NONE,
-            poor);
+            poor,
+            TileCounts.NONE);
     EpochFacts facts =
         new EpochFacts(
             epoch,
