@@ -233,6 +233,12 @@ final class CheckedWorkload implements Closeable, LoadControl {
       findings.add(Promise.P1, "with every fault healed, storage can't be read: %s", e);
       throw e;
     }
+    // The other checks go through every epoch up to the newest, which after a jump takes hours.
+    if (!stored.isEmpty() && epochs.startMillis(stored.lastKey()) > clock.now()) {
+      findings.add(
+          Promise.P4, "storage has %s, which has not begun", epochs.start(stored.lastKey()));
+      throw new IOException("the cluster's time has jumped");
+    }
   }
 
   /**

@@ -120,7 +120,7 @@ class OverloadIT {
   private JsonNode everywhere(Instant epoch) throws Exception {
     Instant end = epoch.plusSeconds(5);
     return throng
-        .ok("count", "--dir", DIR, "--bbox=9,44,11,46", "--from", epoch, "--to", end, "--json")
+        .ok("count", "--dir", DIR, "--circle=10,45,60000", "--from", epoch, "--to", end, "--json")
         .json();
   }
 
