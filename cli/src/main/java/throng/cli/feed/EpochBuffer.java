@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.function.LongConsumer;
 
 /** One epoch's rows in the input's order, packed, so that millions cost the collector nothing. */
 final class EpochBuffer {
@@ -44,30 +44,27 @@ final class EpochBuffer {
     return !placed.isEmpty();
   }
 
-  /** The different phones of all its rows. */
-  LongSet phones() {
-    LongSet phones = new LongOpenHashSet();
+  void forEachPhone(LongConsumer action) {
     for (int i = 0; i < size(); i++) {
-      phones.add(phone(i));
+      action.accept(phone(i));
     }
-    return phones;
   }
 
   int phoneCount() {
     if (phoneCount == UNCOUNTED) {
-      phoneCount = phones().size();
+      LongSet phones = new LongOpenHashSet();
+      forEachPhone(phones::add);
+      phoneCount = phones.size();
     }
     return phoneCount;
   }
 
   /** Whether these epochs together have at least so many different phones in the service area. */
-  static boolean havePhones(Iterable<EpochBuffer> buffers, int wanted, LongPredicate counts) {
+  static boolean havePhones(Iterable<EpochBuffer> buffers, int wanted) {
     LongSet phones = new LongOpenHashSet();
     for (EpochBuffer buffer : buffers) {
       for (int i = buffer.placed.nextSetBit(0); i >= 0; i = buffer.placed.nextSetBit(i + 1)) {
-        if (counts.test(buffer.phone(i))
-            && phones.add(buffer.phone(i))
-            && phones.size() == wanted) {
+        if (phones.add(buffer.phone(i)) && phones.size() == wanted) {
           return true;
         }
       }

@@ -17,8 +17,7 @@ import throng.model.Parameters;
 import throng.model.Rules;
 
 /**
- * Puts a recording in time order, and moves the feed clock with its {@linkplain CrowdFollower
- * crowd}.
+ * Puts a recording in time order, and moves the feed clock up to its {@link Watermark}.
  *
  * <p>Rows wait here by epoch. When too many wait, the earlier half goes out, and when the input
  * ends or pauses, all that the crowd has reached. A row that time does not reach is refused alone.
@@ -51,7 +50,8 @@ final class Replay {
   private final int capacity;
   private final Known known;
   private final Target target;
-  private final CrowdFollower crowd;
+  private final Watermark watermark;
+  private final int k;
   private final NavigableMap<Long, EpochBuffer> waiting = new TreeMap<>();
 
   /** The number of the last row in each of the latest halves of a window. */
@@ -60,9 +60,13 @@ final class Replay {
   private long clock;
   private boolean advanced;
   private boolean evicted;
+
+  /** Set once the recording itself is being refused, so that all its rest can be fed again. */
+  private boolean stopped;
+
   private int held;
   private long added;
-  private long sent;
+  private long addedAtPause;
   private long lastRowSent;
 
   /**
@@ -84,16 +88,14 @@ final class Replay {
     this.target = target;
     epochs = parameters.epochs();
     this.rules = rules;
-    crowd = new CrowdFollower(parameters, rules.get().k(), capacity, known.end, nowMillis);
+    k = rules.get().k();
+    watermark = new Watermark(parameters, k, known, nowMillis);
   }
 
   void add(Row row) {
     long epoch = epochs.at(row.timeMillis());
-    crowd.add(row, epoch);
+    watermark.add(row, epoch, clock);
     if (advanced && epoch <= clock) {
-      if (epoch == clock) {
-        crowd.addAtClock(row);
-      }
       send(row);
     } else if (epoch < clock && row.timeMillis() < epochs.referenceMillis(clock) - carryMillis()) {
       refuse(row, Verdict.LATE);
@@ -103,6 +105,7 @@ final class Replay {
       held++;
     }
     if (++added % (capacity / 2) == 0) {
+      watermark.forget(waiting, clock);
       halves.add(row.number());
       if (halves.size() > MAX_HALVES) {
         // It must not hold up the verdicts after it for ever.
@@ -110,28 +113,29 @@ final class Replay {
       }
     }
     if (held >= capacity) {
-      makeRoom();
+      makeRoom(row.number());
     }
   }
 
   /** At a pause in the input, moves time with the crowd. Rows ahead of it go on waiting. */
   void pause() {
-    releaseThrough(reach(false));
+    if (added > addedAtPause) {
+      addedAtPause = added;
+      releaseThrough(reach(true));
+    }
   }
 
   /** Ends an input that was read to its end. */
   void finish() {
-    long end = reach(true);
+    long end = reach(false);
     if (known.end) {
       end = Long.MAX_VALUE;
     } else if (end != Epochs.NONE || advanced) {
       end = Math.max(end, clock);
-      end += crowd.endsJustAfter(waiting, end) ? 1 : 0;
+      // A recording may stop early in its last epoch. Fast clocks would go on after that.
+      end += hasCrowd(end + 1, end + 1) && !hasCrowd(end + 2, end + 2) ? 1 : 0;
     }
     releaseThrough(end);
-    if (advanced) {
-      releaseThrough(crowd.ending(waiting, clock));
-    }
     refuseTheRest();
   }
 
@@ -163,7 +167,7 @@ final class Replay {
     Set<Long> crowded =
         rest.stream()
             .map(each -> each.epoch)
-            .filter(epoch -> crowd.hasCrowdAround(waiting, epoch, carry))
+            .filter(epoch -> hasCrowd(epoch - carry, epoch + carry))
             .collect(Collectors.toSet());
     boolean goesOn =
         held > 1
@@ -190,23 +194,30 @@ final class Replay {
     return rules.get().carryMillis();
   }
 
-  private long reach(boolean ended) {
-    return crowd.reach(waiting.tailMap(start(), true), clock, sent, held >= capacity, ended);
+  /** Whether the waiting rows of these epochs have k phones in the service area. */
+  private boolean hasCrowd(long first, long last) {
+    return EpochBuffer.havePhones(waiting.subMap(first, true, last, true).values(), k);
+  }
+
+  private long reach(boolean canWait) {
+    return stopped ? Epochs.NONE : watermark.reach(waiting.tailMap(start(), true), clock, canWait);
   }
 
   /** A cluster's history must not begin in 1970 for the sake of a few rows. */
   private long start() {
-    return clock == Epochs.NONE && !known.start ? crowd.start(waiting) : Epochs.NONE;
+    return clock == Epochs.NONE && !known.start ? watermark.start(waiting) : Epochs.NONE;
   }
 
-  private void makeRoom() {
-    long reach = reach(false);
-    releaseThrough(known.end ? medianEpoch() : Math.min(medianEpoch(), reach));
+  private void makeRoom(long newest) {
+    releaseThrough(known.end ? medianEpoch() : Math.min(medianEpoch(), reach(false)));
+    boolean stuck =
+        advanced && held > capacity - capacity / 4 && hasCrowd(clock + 2, Long.MAX_VALUE);
     for (long number : halves) {
       if (held > capacity - capacity / 4) {
         evictThrough(number);
       }
     }
+    stopped |= stuck && newest - lastRowSent >= capacity / 2;
   }
 
   private void releaseThrough(long limit) {
@@ -220,7 +231,7 @@ final class Replay {
       return;
     }
     take(waiting.headMap(start).values(), Long.MAX_VALUE, row -> refuse(row, Verdict.LATE));
-    crowd.moveTo(last);
+    watermark.begin();
     for (EpochBuffer buffer : List.copyOf(waiting.headMap(last.epoch, true).values())) {
       if (buffer.anyPlaced()) {
         clock = buffer.epoch;
@@ -233,7 +244,7 @@ final class Replay {
 
   /** Gives up on the rows that are numbered up to {@code last}, and on no other. */
   private void evictThrough(long last) {
-    if (advanced && crowd.hasCrowd(waiting, clock + 1)) {
+    if (advanced && hasCrowd(clock + 1, clock + 1)) {
       // The cluster takes the next epoch's rows without time moving.
       take(waiting.headMap(clock + 1, true).values(), last, this::send);
     }
@@ -263,7 +274,6 @@ final class Replay {
   }
 
   private void send(Row row) {
-    sent++;
     lastRowSent = Math.max(lastRowSent, row.number());
     target.send(row);
   }

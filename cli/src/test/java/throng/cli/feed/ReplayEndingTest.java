@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Verdict;
 import throng.model.Epochs;
 
@@ -244,9 +243,6 @@ class ReplayEndingTest extends Recordings {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "feed-2: fast phones that make most of an epoch's rows pass for the crowd",
-      withExceptions = AssertionError.class)
   void norDoAFewThatReportMuchMoreOften() {
     Cluster cluster = new Cluster(NOW, ROOMY);
     for (int epoch = 0; epoch < 120; epoch++) {
@@ -271,7 +267,7 @@ class ReplayEndingTest extends Recordings {
     assertThat(cluster.replay(List.of()).refused).isEmpty();
   }
 
-  /** There are more phones than {@link LastReports} keeps, and they report at irregular times. */
+  /** There are more phones than {@link EpochPhones} keeps, and they report at irregular times. */
   @ParameterizedTest
   @ValueSource(ints = {0, 40_000})
   void aLargeRecordingIsJudgedByASampleOfItsPhones(int fast) {
@@ -314,7 +310,7 @@ class ReplayEndingTest extends Recordings {
   }
 
   @ParameterizedTest
-  @CsvSource({"200, 900, 1", "200, 350, 3", "200, 350, 40", "500, 900, 1"})
+  @CsvSource({"200, 900, 1", "200, 350, 3", "500, 900, 1"})
   void andOneThatSurgesAndGetsNewNames(int atStart, int most, int surge) {
     Cluster cluster = new Cluster(NOW, ROOMY);
     for (int epoch = 0; epoch < 180; epoch++) {
@@ -324,6 +320,46 @@ class ReplayEndingTest extends Recordings {
       }
     }
     assertThat(cluster.replay(List.of()).refused).isEmpty();
+  }
+
+  /** No name lasts, so nothing tells this from an end after which 200 fast clocks go on. */
+  @Test
+  void aLastingFallAmongPhonesThatGetNewNamesNeedsTheEndNamed() {
+    Cluster doubted = new Cluster(NOW, ROOMY);
+    Cluster told = new Cluster(NOW, ROOMY, END_NAMED);
+    for (int epoch = 0; epoch < 180; epoch++) {
+      for (int phone = 0; phone < (epoch < 150 ? 350 : 200); phone++) {
+        doubted.add(epoch / 30 * 1000 + phone, NOW + epoch);
+        told.add(epoch / 30 * 1000 + phone, NOW + epoch);
+      }
+    }
+    assertThat(doubted.fails()).isTrue();
+    assertThat(doubted.clock).isEqualTo(NOW + 149);
+    assertThat(told.replay(List.of()).refused).isEmpty();
+  }
+
+  @Test
+  void timeNeverPassesRowsThatWereRefusedForADoubt() {
+    Cluster cluster = new Cluster(NOW, 4000).add(recording(NOW, 60, 500));
+    for (int row = 0; row < 30_000; row++) {
+      cluster.add(-1 - row % 100, NOW + 60 + row / 100);
+    }
+
+    assertThat(cluster.add(recording(NOW + 360, 30, 500)).fails()).isTrue();
+    assertThat(cluster.clock).isEqualTo(NOW + 59);
+  }
+
+  @Test
+  void clocksThatJumpAheadInTheMiddleOfAFileDoNotMoveTime() {
+    Cluster cluster = new Cluster(NOW, ROOMY);
+    for (int epoch = 0; epoch < 180; epoch++) {
+      for (int phone = 0; phone < 200; phone++) {
+        cluster.add(phone, NOW + epoch + (phone < 60 && epoch > 50 ? 60 : 0));
+      }
+    }
+
+    assertThat(cluster.fails()).isTrue();
+    assertThat(cluster.clock).isEqualTo(NOW + 179);
   }
 
   @ParameterizedTest
