@@ -74,3 +74,40 @@ A rule by sizes alone, over equal windows, was drafted too: surges, bursts and s
 
 **Left.** Over a third of the phones with one fast clock still move time if they come and go, or if the file is longer than the window. So do fast phones that make most of an epoch's rows, such as 160 at 10 s beside 2,000 at five minutes.
 Each such file is, byte for byte, a true one, but `feed` exits with 0 and does not ask. `ReplayEndingTest.norDoAFewThatReportMuchMoreOften` is expected to fail.
+
+## One question: can the recording have ended here?
+
+`CrowdFollower` is deleted. At a recording's true end every right clock stops, and only fast ones go on. So `Watermark` asks of each epoch whether it may be that end, and time goes to the last epoch with no such doubt before it.
+
+| Step | Rule |
+|---|---|
+| A proof | A fast clock shifts a phone's rows, and does not stretch them. So the recording has lasted as long as its k-th longest unbroken run (`LongestRuns`). Most files need no more. |
+| A doubt | Half of the last five minutes' phones stop, and over two stretches of equal length a quarter fewer come than leave, by more than chance. Any later stretch with enough phones lifts it. |
+| No phone links the two sides | That passes only as a renaming or a next snapshot, with k phones, and never at a stream's pause. |
+
+Equal stretches are what the first `Watermark` lacked. Counting only the phones that are on one side is what the rule by sizes lacked: fast phones that report often are on both, and cancel.
+
+`RandomRecordingsTest` has crowds of 100 to 1,000, as files, long files and streams, with up to a third of the phones fast by a minute to an hour. These are 100 seeds a row, from 1000, on which nothing was tuned:
+
+| The crowd | Time went over 30 s too far: before | Now | A true recording needed `--to`: before | Now |
+|---|---|---|---|---|
+| Reports every 10 s | 0 | 0 | 0 | 0 |
+| Every minute | 21 | 0 | 0 | 0 |
+| Every four minutes | 57 | 1 | 1 | 2 |
+| Trips of two minutes | 0 | 0 | 0 | 0 |
+| A new name for each report | 60 | 0 | 0 | 0 |
+
+In the one miss, 42 fast phones stood beside 100, with four right rows an epoch. Time went 70 s too far, and then stopped and asked.
+
+**Wrong guesses.**
+
+- Two standard deviations, in McNemar's test. Thirty stretches are tried at each end, so thin recordings were often in doubt. The square roots must now differ by 2, which is 2.8 deviations.
+- Comparing names alone. A stretch that holds a renaming has twice the names, so the next looked like a fall.
+- Mending that by comparing reports. Fast phones that report often then made up for the crowd. It now compares the time for which phones are present.
+- A sample of 512 phones an epoch. Its noise alone made falls of a quarter. It is 2,048.
+
+**Cost.** A crowd that falls by a quarter for good needs `--to` if no k of its names last from the start; one case of `andOneThatSurgesAndGetsNewNames` now asserts that.
+So does a quiet ending under `--from` alone, since a cut start hides when the fast phones came. Once a full window is refused for a doubt, time stops for the run, so that all the rest can be fed again.
+It is still a statistical test, with a share and a level of chance. Only always asking for `--to` would need neither.
+
+**The limit.** From about two fifths of the phones, fast clocks can make a file that is also, byte for byte, an ordinary true one. Where names change often, 3 fast beside 4 right ones are a fall of a quarter; and if all are fast, the file is only a later recording.

@@ -46,3 +46,18 @@ Its test, which was expected to fail, has gone: it emptied every disk, and then 
 [The check](checking-the-limits.md) agrees that the two runs look the same. But a limit needs a refusal or an answer that says so, and here the promise breaks in silence.
 Asking for `reopen` after a cold start under the feed clock would be such a refusal, as asking for `--to` is in a replay. So it is listed as a bug.
 `LostHistoryTest.puttingEveryDiskBackCloaksNoEpochTwice` is expected to fail. Its disks go back to just after the first epoch, so the cluster is not a new one.
+
+## A fact that is on no disk
+
+The argument above assumed that all a cluster keeps is on its disks. A machine's memory outlasts its processes, and no copy or snapshot of a disk takes it back.
+Under the feed clock each proxy now notes the newest published epoch in `/dev/shm`, and asks the others for theirs when it starts (`RollbackGuard`).
+
+| After a cold start | The cluster |
+|---|---|
+| A proxy has a note, and none is ahead of the disks | Goes on. So `down` and `up`, or killing every process, need no command. |
+| A note is ahead of the disks, even of empty ones | Waits for `reopen`, whose gap reaches the note even if the operator names an earlier time. |
+| No proxy has a note, since every machine has restarted | Waits for `reopen`. That makes no gap if the time is one that the ledger has. |
+
+**Cost.** `reopen` after all proxies' machines have restarted, under the feed clock only. One small file for each proxy stays in memory until then.
+
+**What is left.** Release 0.4.0 kept no note, so its disks are believed without one, or every upgrade would need `reopen`. And a snapshot of the proxies' machines with their memory is no restart at all.

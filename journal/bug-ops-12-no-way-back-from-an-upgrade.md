@@ -1,6 +1,6 @@
 # ops-12: after the upgrade, 0.3.0 could not read its own folders
 
-**Found by** the `backup` and `leads` testers, both models. Fixed, but for bounds that were moved, which can't be noticed.
+**Found by** the `backup` and `leads` testers, both models. Fixed.
 
 **How it showed.** After one `key create`, a feed of 0.3.0 did not start, and the guide's way back started no node: `Unrecognized field "carryMillis"`.
 
@@ -29,3 +29,10 @@ A test that was expected to fail has gone. Its history was one zero byte, so it 
 ## Checked as a limit
 
 [The check](checking-the-limits.md) agrees that the data can't show a move. But a limit's answer must say what it does not know, and these closed answers move with no sign and no refusal. So it is listed as a bug. `EditedBoundsTest.norIfTheAreaWasMovedAndKeptItsSize` is expected to fail. Only a fact from outside the data, such as the operator's word, could make it pass.
+
+## Asking for the bounds
+
+A storage server whose newest epochs are of 0.3.0 now starts only with a record of its parameters. `up --bbox` or `serve --bbox` writes one, if the stated bounds are the settings'. A server that runs vouches for the others, as it does for any new node, so no new file was needed.
+The message asks for the bounds that the cluster was *created* with, and says what an edit would do. An operator can still state wrong ones, but no longer by not knowing that it matters.
+
+**Cost.** One option, once, in an upgrade straight from 0.3.0 or before. A cluster that has run 0.4.0 has the record, and is not asked.

@@ -114,3 +114,27 @@ Without a digest, a server that returns before `reopen` now brings its places on
 [The check](checking-the-limits.md) lists what is left as a bug. The ledger's two runs are sound, but it takes the settings with no sign and no refusal, and closed answers change.
 The gateway's case was not in the list of limits, and has a fix that was not tried: reading the blocks before it answers.
 `LostCatalogTest.withNoStampTheyAreNotTakenEither` and the gateway's `RestoreTest.norIfTheNewestManifestNamesNoCatalog` are expected to fail.
+
+## Asking, where the epochs of 0.4.0 can't tell
+
+| Who | Rule, while the newest manifest has no stamp and no server has a catalog |
+|---|---|
+| A gateway | Answers 503 until a server has been sent a manifest since its start. Proxies send none during a dispute, and send their catalog first to a server that has none. |
+| A ledger that was lost | Takes no settings, the first ones included, until `throng node recover NAME --settings` confirms them. The blocks can still overrule that. `restore` confirms them by itself if the backup has no catalog and the proxies' folders are at hand. |
+
+Reading the blocks in the gateway lost: they list places, and say nothing of revoked keys, or of anything in a gap.
+
+**Cost.** In an upgrade under the feed clock, the gateways of a cluster that was never changed may answer only once the new proxies run.
+
+## Exclusions, the audit trail and other settings
+
+| Setting | Why no old disk, old settings or restore can undo it |
+|---|---|
+| A key's scope | It is part of the key, and never changes. |
+| An exclusion | It is in the stamp once it has begun. `PrivacyRecords` also adds any that a rival catalog, a proxy's settings or an operator's folder has, from the next free slot, unless one of them has removed it. |
+| The audit trail | The trails of rival catalogs are merged by time. |
+| Sources, the time zone | `follows` can't judge what may be changed back. But each change leaves a line in the trail, so `restore` refuses to go on with a catalog that lacks one of the backup's lines. |
+
+Keeping an exclusion's own start lost: closed answers would call ground excluded on which phones were counted. So between a restore that lacks it and its return, and for up to five minutes more, that ground is counted.
+
+**Tests.** `PrivacyRecordsTest`, `CatalogChoiceTest`, and the two tests that were expected to fail.

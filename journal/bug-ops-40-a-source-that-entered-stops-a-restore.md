@@ -10,4 +10,4 @@ Before, the two had been equal by luck.
 
 **Test.** `BackupIT.aClusterThatLostEveryDiskComesBackAsItWasWithLaterRevocations` failed in two runs of two before it.
 
-**Not tried.** Whether one catalog follows another does not look at sources, since they can be retired. So an emptied cluster that is fed before the restore can raise its version past the backup's, and the backup's settings of sources may then be lost. That is from reading.
+**The same kind.** Whether one catalog follows another does not look at sources, since they can be retired. So an emptied cluster that raised its version past the backup's lost the backup's settings of sources. `restore` now [sees that by the audit trail](bug-ops-26-an-old-disk-backdates-changes.md#exclusions-the-audit-trail-and-other-settings), and refuses.

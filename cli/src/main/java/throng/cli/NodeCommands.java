@@ -168,8 +168,19 @@ final class NodeCommands {
       description = "Restart the ledger from the proxies that are left, after a disaster.",
       footer = "%nRun it where the proxy's folder is, and give that or the cluster's as --dir.")
   static final class Recover extends OfNode {
+    @Option(
+        names = "--settings",
+        description =
+            "Instead, confirm that its settings.json has the cluster's last change, if status asks.")
+    private boolean settings;
+
     @Override
     public void run() throws IOException {
+      if (settings) {
+        LedgerRecovery.confirmSettings(dir(), name);
+        System.out.println(name + " will give the ledger the catalog in its settings");
+        return;
+      }
       LedgerRecovery.request(dir(), name);
       System.out.println(name + " will restart the ledger once a majority of the voters run");
     }

@@ -7,11 +7,14 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import throng.cluster.LocalCluster;
+import throng.cluster.NodeProcess;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.AuditAdmin;
 import throng.cluster.backup.Restore;
 import throng.cluster.folder.ClusterFolder;
+import throng.cluster.folder.LedgerRecovery;
 import throng.model.ClockSource;
+import throng.model.Role;
 
 /** {@code throng restore}. */
 @Command(
@@ -67,7 +70,13 @@ final class RestoreCommand extends ClusterCommand {
       return restore.run();
     }
     try (LocalCluster cluster = LocalCluster.open(dir())) {
-      return cluster.withStorage(restore::run);
+      Restore.Result result = cluster.withStorage(restore::run);
+      if (restore.showsOnlyTheFirstCatalog()) {
+        for (NodeProcess proxy : cluster.nodes(Role.PROXY)) {
+          LedgerRecovery.confirmSettings(dir(), proxy.name());
+        }
+      }
+      return result;
     }
   }
 

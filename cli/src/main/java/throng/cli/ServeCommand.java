@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import throng.cluster.NodeJvm;
 import throng.cluster.folder.FolderResolver;
+import throng.model.Bounds;
 
 /**
  * {@code throng serve}. A node needs a JVM with its role's options, and a supervisor needs the node
@@ -27,9 +29,18 @@ final class ServeCommand extends ClusterCommand {
       description = "The node, if --dir is not its own folder but the cluster's.")
   private @Nullable String name;
 
+  @Option(
+      names = "--bbox",
+      paramLabel = "W,S,E,N",
+      description = "The bounds that the cluster was created with. Data of 0.3.0 needs them once.")
+  private @Nullable Bounds bbox;
+
   @Override
   public void run() throws IOException {
     Path folder = (name == null ? dir() : FolderResolver.node(dir(), name)).toRealPath();
+    if (bbox != null) {
+      StatedBounds.confirm(folder, bbox);
+    }
     ProcessBuilder node = NodeJvm.foreground(folder, FolderResolver.node(folder).role());
     String script = System.getProperty(SCRIPT);
     if (script == null) {

@@ -20,6 +20,7 @@ import picocli.CommandLine.Option;
 import throng.cli.places.PlaceFile;
 import throng.cli.places.PlaceOptions;
 import throng.cluster.LocalCluster;
+import throng.cluster.NodeProcess;
 import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.ClusterSpec;
 import throng.cluster.folder.PlaceDefinition;
@@ -135,6 +136,12 @@ final class UpCommand extends ClusterCommand {
         exists ? LocalCluster.open(dir()) : LocalCluster.create(dir(), spec())) {
       if (exists) {
         checkAgainst(cluster.parameters(), cluster.admin().knownCatalog());
+        if (cluster.parameters().bounds().equals(bbox)) {
+          for (NodeProcess server : cluster.nodes(Role.STORAGE)) {
+            StatedBounds.confirm(
+                cluster.folder().node(server.name()), cluster.parameters().bounds());
+          }
+        }
       }
       cluster.start(OutputOption::note);
       cluster.awaitCalm(OutputOption::note);

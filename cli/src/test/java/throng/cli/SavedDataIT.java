@@ -161,6 +161,7 @@ class SavedDataIT {
       Files.move(
           saved.resolve(name).resolve(NodeServer.DATA), dir.resolve(name).resolve(NodeServer.DATA));
       adapt(fixture, dir.resolve(name), fresh, routes);
+      StatedBounds.confirm(dir.resolve(name), settings.parameters().bounds());
     }
     // An operator that learned of a newer catalog would write its addresses into every folder.
     Catalog last = settings.catalog();

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Epochs;
@@ -310,9 +309,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ops-26: with no catalog and epochs of 0.4.0, a gateway goes by its first one",
-      withExceptions = AssertionError.class)
   void norIfTheNewestManifestNamesNoCatalog() throws IOException {
     publisher.stamps = false;
     publisher.change(backdated().places(), backdated().keys());
@@ -322,14 +318,17 @@ class RestoreTest {
 
     restartWithNoCatalog();
 
-    GatewayCluster.Reply reply = cluster.get("/v1/places");
-    if (reply.status() != 503) {
-      assertThat(reply.text()).isEqualTo(before);
-    }
+    assertThat(cluster.get("/v1/places").status()).isEqualTo(503);
+
+    publisher.change(backdated().places(), backdated().keys());
+    cluster.world.runFor(10_000);
+    assertThat(cluster.get("/v1/places").text()).isEqualTo(before);
   }
 
-  @Test
-  void norToAKeyThatTheLostCatalogHadRevoked() throws IOException {
+  @ParameterizedTest(name = "manifests name their catalog: {0}")
+  @CsvSource({"true", "false"})
+  void norToAKeyThatTheLostCatalogHadRevoked(boolean stamps) throws IOException {
+    publisher.stamps = stamps;
     Catalog first = cluster.world.catalog();
     publisher.change(first.places(), List.of(first.keys().get(0).asRevoked()));
     publisher.publish(FIRST, FORK);

@@ -146,7 +146,8 @@ public record Catalog(
         && Iterables.elementsEqual(
             Iterables.limit(changes, earlier.changes.size()), earlier.changes)
         && earlier.nodes.stream().allMatch(this::hasOrRemoved)
-        && keepsAll(earlier.places);
+        && keepsAll(earlier.places)
+        && earlier.get(CatalogPart.EXCLUSIONS).stream().allMatch(this::keeps);
   }
 
   /**
@@ -182,9 +183,10 @@ public record Catalog(
     return ZoneId.of(get(CatalogPart.TIME_ZONE));
   }
 
-  /** This with the places and the changes of another. */
+  /** This with the places, the exclusions and the changes of another. */
   public Catalog withRulesOf(Catalog other) {
-    return new Catalog(version, nodes, other.places, keys, revoked, gaps, other.changes, parts);
+    return new Catalog(version, nodes, other.places, keys, revoked, gaps, other.changes, parts)
+        .with(CatalogPart.EXCLUSIONS, other.get(CatalogPart.EXCLUSIONS));
   }
 
   /** The first version, as far as this one tells: with only the places that were always there. */
@@ -196,14 +198,20 @@ public record Catalog(
             .toList();
     return version == FIRST_VERSION
         ? this
-        : new Catalog(FIRST_VERSION, nodes, first, keys, revoked, List.of(), List.of(), parts);
+        : new Catalog(FIRST_VERSION, nodes, first, keys, revoked, List.of(), List.of(), parts)
+            .with(CatalogPart.EXCLUSIONS, List.of());
   }
 
-  /** Whether this gives an epoch up to {@code last} other rules or places than another does. */
+  /**
+   * Whether this gives an epoch up to {@code last} other rules, places or exclusions than another
+   * does.
+   */
   public boolean backdates(Catalog other, Epochs epochs, long last) {
     return last != Epochs.NONE
         && !(changesThrough(last).equals(other.changesThrough(last))
-            && placesThrough(epochs.slot(last)).equals(other.placesThrough(epochs.slot(last))));
+            && placesThrough(epochs.slot(last)).equals(other.placesThrough(epochs.slot(last)))
+            && exclusionsThrough(epochs.slot(last))
+                .equals(other.exclusionsThrough(epochs.slot(last))));
   }
 
   List<RuleChange> changesThrough(long epoch) {
@@ -215,6 +223,24 @@ public record Catalog(
         .filter(place -> place.fromSlot() <= slot)
         .map(place -> place.untilSlot() <= slot ? place : place.retiredAt(Place.FOREVER))
         .toList();
+  }
+
+  List<Exclusion> exclusionsThrough(long slot) {
+    return get(CatalogPart.EXCLUSIONS).stream()
+        .filter(each -> each.fromSlot() <= slot)
+        .map(
+            each ->
+                each.untilSlot() <= slot ? each : each.withSlots(each.fromSlot(), Place.FOREVER))
+        .toList();
+  }
+
+  private boolean keeps(Exclusion earlier) {
+    return get(CatalogPart.EXCLUSIONS).stream()
+        .filter(each -> each.id() == earlier.id())
+        .anyMatch(
+            each ->
+                each.equals(earlier)
+                    || each.withSlots(each.fromSlot(), Place.FOREVER).equals(earlier));
   }
 
   private Catalog withChanges(List<RuleChange> others) {

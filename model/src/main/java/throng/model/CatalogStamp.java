@@ -8,8 +8,8 @@ import java.util.List;
  * Names the catalog that an epoch was made under.
  *
  * @param version of that catalog
- * @param digest of its places and parameters up to the epoch. A change only takes effect later, so
- *     every catalog that came from that one gives the epoch the same digest.
+ * @param digest of its places, parameters and exclusions up to the epoch. A change only takes
+ *     effect later, so every catalog that came from that one gives the epoch the same digest.
  */
 public record CatalogStamp(long version, Digest digest) {
   public static CatalogStamp of(Catalog catalog, Epochs epochs, long epoch) {
@@ -27,6 +27,10 @@ public record CatalogStamp(long version, Digest digest) {
       out.signed(change.from()).decimal(bounds.west()).decimal(bounds.south());
       out.decimal(bounds.east()).decimal(bounds.north()).unsigned(change.k());
       out.unsigned(change.carryMillis()).unsigned(change.retentionMillis());
+    }
+    for (Exclusion exclusion : catalog.exclusionsThrough(epochs.slot(epoch))) {
+      out.signed(exclusion.fromSlot()).signed(exclusion.untilSlot());
+      out.bytes(exclusion.shape().getBytes(UTF_8));
     }
     return new CatalogStamp(catalog.version(), Digest.of(out.toByteArray()));
   }

@@ -3,6 +3,7 @@ package throng.proxy;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,7 @@ import throng.proxy.peers.Gossip;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.publishing.LedgerReconciler;
 import throng.proxy.publishing.Publisher;
+import throng.proxy.publishing.RollbackGuard;
 import throng.proxy.sealing.Cloaker;
 import throng.proxy.sealing.HoldbackSecret;
 import throng.proxy.sealing.LeaderCheck;
@@ -118,6 +120,7 @@ public final class ProxyService implements Service {
             new Capacity(
                 Runtime.getRuntime().maxMemory() * 2 / 5,
                 Long.getLong(MAX_REPORTS, Long.MAX_VALUE)),
+            RollbackGuard.noteOf(context.self().name(), credentials.phoneKey()),
             replica -> {
               try {
                 return RatisLedger.start(
@@ -150,6 +153,7 @@ public final class ProxyService implements Service {
       NodeContext node,
       PrivateKey signingKey,
       Capacity capacity,
+      Path note,
       Function<Ledger.Replica, Ledger> ledger) {
     admission = new CallAdmission(node);
     context = admission.inside();
@@ -170,7 +174,8 @@ public final class ProxyService implements Service {
     GeographyCache geographies = new GeographyCache(context, ledgerClient);
     holder = new ReportHolder(context, clock, peers, sources, rulings, geographies, shedder);
     intake = new ReportIntake(context, clock, peers, holder, metrics);
-    reconciler = new LedgerReconciler(context, clock, ledgerClient, storage);
+    reconciler =
+        new LedgerReconciler(context, clock, ledgerClient, storage, new RollbackGuard(node, note));
     leaderCheck = new LeaderCheck(loop, ledgerClient, reconciler);
     HoldbackSecret secret = new HoldbackSecret(signingKey);
     context

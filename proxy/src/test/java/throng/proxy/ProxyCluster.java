@@ -2,6 +2,7 @@ package throng.proxy;
 
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -204,6 +205,7 @@ public final class ProxyCluster {
                         context,
                         world.signingKey(),
                         new Capacity(maxHeldBytes, maxReports, fewReports),
+                        noteOf(context.data()),
                         replica -> ledger.join(node.name(), replica))));
       }
     }
@@ -346,5 +348,10 @@ public final class ProxyCluster {
     entry.epoch = epoch;
     entry.verdict = verdict;
     entry.answeredAt = world.nowMillis();
+  }
+
+  /** Outside the data folder, so that it stays when a disk is wiped or put back. */
+  public static Path noteOf(Path data) {
+    return data.resolveSibling("note");
   }
 }

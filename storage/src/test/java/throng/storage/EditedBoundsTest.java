@@ -3,14 +3,15 @@ package throng.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Bounds;
 import throng.model.Grid;
 import throng.model.Rules;
+import throng.net.rpc.ParameterCheck;
 import throng.testkit.SimMachine;
 
 /** A server starts on the epochs of release 0.3.0, which recorded no parameters. */
@@ -43,13 +44,10 @@ class EditedBoundsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ops-12: 0.3.0 recorded no bounds, so a server starts on moved ones with no sign",
-      withExceptions = AssertionError.class)
   void norIfTheAreaWasMovedAndKeptItsSize() {
     publishIn(MOVED);
 
-    assertThatThrownBy(server::restart).hasMessageContaining("bounds");
+    assertThatThrownBy(server::restart).hasMessageContaining("--bbox");
   }
 
   /** Nothing that the release stored can show a move. */
@@ -64,8 +62,9 @@ class EditedBoundsTest {
   }
 
   @Test
-  void itDoesIfNothingWasEdited() {
+  void itDoesOnceTheOperatorConfirmsThatNothingWasEdited() throws IOException {
     publishIn(UNEDITED.bounds());
+    ParameterCheck.confirm(StorageCluster.PARAMETERS, server.disk().folder());
 
     server.restart();
     cluster.world.runFor(10_000);

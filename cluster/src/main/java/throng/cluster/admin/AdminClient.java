@@ -25,6 +25,7 @@ import throng.model.CatalogPart;
 import throng.model.Node;
 import throng.model.OperatorChange;
 import throng.model.Parameters;
+import throng.model.PrivacyRecords;
 import throng.model.Revocations;
 import throng.model.Role;
 import throng.net.CallException;
@@ -113,7 +114,18 @@ public final class AdminClient implements Closeable {
           revocations.applyTo(current.catalog()).withVersion(current.catalog().version() + 1);
       current = insist(Member::ready, AdminProtocol.PROPOSE, next);
     }
-    return learn(current);
+    return learn(withKnownExclusions(current));
+  }
+
+  /** It hands exclusions on too, before this folder forgets them for a later catalog. */
+  private Current withKnownExclusions(Current found) throws IOException {
+    PrivacyRecords records = PrivacyRecords.of(knownCatalog());
+    Current current = found;
+    while (!records.lackedBy(current.catalog()).isEmpty()) {
+      Catalog next = records.applyTo(current.catalog(), current.firstFreeSlot());
+      current = insist(Member::ready, AdminProtocol.PROPOSE, next.withVersion(next.version() + 1));
+    }
+    return current;
   }
 
   static long version(Member member) {
@@ -232,7 +244,7 @@ public final class AdminClient implements Closeable {
    */
   public long reopen(long fed) throws IOException {
     long closed = insist(Member::leader, AdminProtocol.REOPEN, new Closed(fed)).epoch();
-    // Feeds come next, so this folder's revocations are handed on now.
+    // Feeds come next, so this folder's revocations and exclusions are handed on now.
     current();
     return closed;
   }

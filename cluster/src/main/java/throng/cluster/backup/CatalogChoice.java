@@ -1,5 +1,6 @@
 package throng.cluster.backup;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import throng.model.Catalog;
 import throng.model.Manifest;
 import throng.model.Parameters;
+import throng.model.PrivacyRecords;
 import throng.model.Revocations;
 import throng.model.Signed;
 
@@ -25,6 +27,7 @@ final class CatalogChoice {
   private record History(Manifest newest, Catalog catalog) {}
 
   private final Catalog known;
+  private final @Nullable Signed saved;
   private final StorageHeads storage;
   private final Parameters parameters;
   private final List<History> histories = new ArrayList<>();
@@ -44,6 +47,7 @@ final class CatalogChoice {
       Manifest backedUp,
       @Nullable Signed saved) {
     this.known = known;
+    this.saved = saved;
     this.storage = storage;
     this.parameters = parameters;
     this.rival =
@@ -79,11 +83,14 @@ final class CatalogChoice {
       // Two of one version may differ, and a later one still have all that either has.
       Catalog earlier = all.get(i - 1);
       if (all.stream().skip(i).noneMatch(later -> later.mayFollow(earlier, parameters))) {
-        throw new IOException(
-            "nodes, keys or places were changed after the cluster had lost its catalog, and a"
-                + " restore would undo those changes or the backup's. Stop every node, empty each"
-                + " one's data/, and restore from an operator's folder as it was before them");
+        throw grownApart();
       }
+    }
+    // Any setting can be changed back, so only the audit trail shows that the newest has them all.
+    if (saved != null
+        && !all.isEmpty()
+        && PrivacyRecords.of(StorageHeads.catalogIn(saved)).addTo(Iterables.getLast(all))) {
+      throw grownApart();
     }
     Optional<Signed> newest = StorageHeads.newestCatalog(kept.stream());
     Optional<Catalog> chosen = newest.map(StorageHeads::catalogIn);
@@ -100,6 +107,13 @@ final class CatalogChoice {
               + " from the cluster's folder, and then run 'throng status' from this one");
     }
     return newest;
+  }
+
+  private static IOException grownApart() {
+    return new IOException(
+        "nodes, keys, places or sources were changed after the cluster had lost its catalog, and a"
+            + " restore would undo those changes or the backup's. Stop every node, empty each"
+            + " one's data/, and restore from an operator's folder as it was before them");
   }
 
   /** Without a signed catalog, nodes go by their settings, in which any key may be good. */

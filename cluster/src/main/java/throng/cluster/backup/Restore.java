@@ -231,6 +231,11 @@ public final class Restore implements Closeable {
     return new Result(head.epoch(), filled, target.leftOut(), ahead, damage());
   }
 
+  /** Whether the backup is of a cluster that was never changed, and its manifests don't say so. */
+  public boolean showsOnlyTheFirstCatalog() {
+    return folder.index().catalog() == null && head.stamp().isEmpty();
+  }
+
   /** A proxy that has stopped asks storage when it starts, or is elected. */
   private boolean reconciles(Node proxy) {
     try {

@@ -14,17 +14,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Bounds;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Node;
+import throng.model.OperatorChange;
 import throng.model.Parameters;
 import throng.model.Revocations;
 import throng.model.Role;
 import throng.model.RuleChange;
 import throng.model.Signed;
+import throng.model.Source;
 import throng.protocol.BackupProtocol.Tip;
 
 class CatalogChoiceTest {
@@ -67,6 +70,23 @@ class CatalogChoiceTest {
     assertThatIOException()
         .isThrownBy(() -> choice(other, 0, null).newest(List.of(backup)))
         .withMessageContaining("would undo");
+  }
+
+  @Test
+  void soIsALaterVersionThatNeverHadTheBackupsSourceSettings() throws IOException {
+    List<OperatorChange> trail = List.of(new OperatorChange(1, "ann", "set the source west"));
+    Source west = Source.named("west", null);
+    Signed saved =
+        signed(catalog(2).withSource(west.withMinPhones(500)).with(CatalogPart.AUDIT, trail));
+    Catalog emptied = catalog(3).withSource(west);
+    Catalog setBack = emptied.with(CatalogPart.AUDIT, trail);
+
+    assertThatIOException()
+        .isThrownBy(() -> choice(emptied, 0, saved).newest(List.of(saved, signed(emptied))))
+        .withMessageContaining("would undo");
+    assertThat(choice(setBack, 0, saved).newest(List.of(saved, signed(setBack))))
+        .map(StorageHeads::catalogIn)
+        .contains(setBack);
   }
 
   @Test

@@ -67,6 +67,12 @@ final class CatalogChooser {
     return false;
   }
 
+  /** Whether neither a manifest nor any server says which catalog is in force. */
+  boolean hasOnlySettings(Manifest newest) {
+    return newest.stamp().isEmpty()
+        && witnesses.values().stream().allMatch(at -> at.catalog.equals(created));
+  }
+
   void clear() {
     witnesses.clear();
   }

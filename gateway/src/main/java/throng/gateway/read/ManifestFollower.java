@@ -28,6 +28,7 @@ import throng.model.Revocations;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.node.NodeContext;
+import throng.net.rpc.Empty;
 import throng.protocol.Ancestry;
 import throng.protocol.AnchoredRead;
 import throng.protocol.EpochSummary;
@@ -58,6 +59,7 @@ public final class ManifestFollower {
   private volatile ReferenceFrame frame;
   private Lineage lineage;
   private int history;
+  private boolean heardProxies;
   private long highest = Epochs.NONE;
 
   /** The catalog's version, or -1 until a new history's own catalog has come. */
@@ -232,6 +234,18 @@ public final class ManifestFollower {
 
   /** Goes by a catalog that a manifest was made under, or throws while none is known. */
   private void chooseCatalog(Node server, Manifest manifest) {
+    if (!heardProxies && catalogs.hasOnlySettings(manifest)) {
+      // Every copy may be lost. The proxies send a server their catalog before a manifest.
+      context
+          .loop()
+          .when(
+              context
+                  .network()
+                  .call(server, ReadProtocol.LAST_CLOSED, Empty.VALUE, ReadProtocol.WATCH_MILLIS),
+              closed -> heardProxies = true,
+              failure -> {});
+      throw new IllegalStateException("the proxies have yet to show that no catalog is lost");
+    }
     Optional<Catalog> chosen = catalogs.choose(catalog.nodes(Role.STORAGE), manifest);
     if (chosen.isEmpty()) {
       // It may give its catalog up for one of a lower version.

@@ -107,6 +107,18 @@ public final class ParameterCheck {
     return differences.stream().reduce((one, other) -> one + "; " + other);
   }
 
+  /** Whether a node has ever run on this data with parameters that were checked. */
+  public static boolean isRecorded(Path data) {
+    return Files.exists(data.resolve(FILE));
+  }
+
+  /** Records parameters on the operator's word, beside data that has no record. */
+  public static void confirm(Parameters parameters, Path data) throws IOException {
+    if (Files.isDirectory(data)) {
+      ofClient(parameters).keepRecorded(data);
+    }
+  }
+
   /** What a node says as a link opens. */
   public byte[] greeting() {
     return own;

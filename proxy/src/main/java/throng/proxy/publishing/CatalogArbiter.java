@@ -18,6 +18,8 @@ import throng.model.Catalog;
 import throng.model.CatalogStamp;
 import throng.model.Epochs;
 import throng.model.Manifest;
+import throng.model.Place;
+import throng.model.PrivacyRecords;
 import throng.model.Revocations;
 import throng.net.node.NodeContext;
 import throng.proxy.decisions.LedgerState;
@@ -27,7 +29,7 @@ import throng.proxy.storage.StorageHighWatermark;
  * Says which catalog the ledger should have, given those that storage servers have shown. After a
  * restore or a recovery, two may have grown apart from one. Only a catalog that fits the {@link
  * CatalogStamp} of the newest epoch can go on. Of those, the one that more servers hold does, above
- * the others' versions, with all that any has revoked.
+ * the others' versions, with all that any has revoked, excluded or recorded in its audit trail.
  */
 final class CatalogArbiter {
   /**
@@ -53,11 +55,16 @@ final class CatalogArbiter {
     }
   }
 
+  /** Proxies work on a few epochs beyond the newest, whose ground must not change under them. */
+  private static final int OPEN_EPOCHS = 4;
+
   private final NodeContext context;
   private final Catalog settings;
   private final Epochs epochs;
   private final Map<String, StorageHighWatermark> shown = new TreeMap<>();
   private Revocations revocations;
+  private PrivacyRecords records;
+  private boolean settingsConfirmed;
 
   /** The last ruling, which takes long with many places, and its question. */
   private @Nullable Ruling ruling;
@@ -72,6 +79,19 @@ final class CatalogArbiter {
     epochs = context.settings().parameters().epochs();
     settings = context.settings().catalog();
     revocations = Revocations.of(settings);
+    records = PrivacyRecords.of(settings);
+    readConfirmation(LedgerState.NOTHING);
+  }
+
+  /** Looks for the operator's {@link SettingsConfirmation}, while the ledger has no catalog. */
+  void readConfirmation(LedgerState state) {
+    boolean confirmed = state.catalog() == null && SettingsConfirmation.isIn(context.data());
+    ruling = confirmed == settingsConfirmed ? ruling : null;
+    settingsConfirmed = confirmed;
+  }
+
+  boolean settingsConfirmed() {
+    return settingsConfirmed;
   }
 
   /** Notes a server's answer, and returns whether it has news that rivals the ledger's catalog. */
@@ -84,11 +104,16 @@ final class CatalogArbiter {
       ruling = unstamped == null ? ruling : null;
       return false;
     }
-    catalog.ifPresent(each -> revocations = revocations.plus(each));
+    catalog.ifPresent(this::keepFrom);
     ruling = null;
     return catalog
         .filter(each -> each.version() >= ledgers.version() && !each.follows(ledgers))
         .isPresent();
+  }
+
+  private void keepFrom(Catalog catalog) {
+    revocations = revocations.plus(catalog);
+    records = records.plus(catalog);
   }
 
   /** Names the nodes of a catalog that another has revoked. */
@@ -100,7 +125,7 @@ final class CatalogArbiter {
 
   Ruling rule(Question question) {
     if (ruling == null || !question.equals(asked)) {
-      revocations = revocations.plus(question.ledgers);
+      keepFrom(question.ledgers);
       ruling = ruleAnew(question);
     }
     asked = question;
@@ -122,6 +147,9 @@ final class CatalogArbiter {
                 .distinct()
                 .toList());
     Predicate<Catalog> fits = fitting(question);
+    if (needsConfirmation(question)) {
+      return new Ruling(Optional.empty(), Optional.of(SettingsConfirmation.REQUEST));
+    }
     Optional<Catalog> live = best(rivals.stream().filter(fits)).or(() -> earlier(question, fits));
     if (live.isEmpty()) {
       return new Ruling(Optional.empty(), Optional.of(dispute(question)));
@@ -130,10 +158,24 @@ final class CatalogArbiter {
       // They were given up, and other nodes that have them must take this for the later.
       rivals.add(settings);
     }
+    long freeSlot =
+        question.head == null ? Place.ALWAYS : epochs.slot(question.head.epoch() + OPEN_EPOCHS) + 1;
     return new Ruling(
-        live.map(each -> above(revocations.applyTo(each), rivals))
+        live.map(each -> above(records.applyTo(revocations.applyTo(each), freeSlot), rivals))
             .filter(each -> each.version() > ledgers.version()),
         Optional.empty());
+  }
+
+  /** Without a stamp, old settings look just like the right ones. */
+  private boolean needsConfirmation(Question question) {
+    return unstamped != null
+        && !question.sealedHere
+        && onlySettings(question)
+        && !settingsConfirmed;
+  }
+
+  private boolean onlySettings(Question question) {
+    return question.decided == null && published().findAny().isEmpty();
   }
 
   /** Whether a catalog gives the epochs up to the head the places and rules that they had. */
@@ -146,8 +188,7 @@ final class CatalogArbiter {
     }
     if (head.stamp().isPresent()) {
       // Settings of an earlier version than the epoch's would bring revoked keys back.
-      boolean onlySettings = question.decided == null && published().findAny().isEmpty();
-      long least = onlySettings ? head.stamp().get().version() : 0;
+      long least = onlySettings(question) ? head.stamp().get().version() : 0;
       // The ledger refuses a release that its catalog does not fit, so that needs no digest.
       return each ->
           (question.sealedHere && each.equals(question.decided))

@@ -79,6 +79,16 @@ public final class CatalogPublisher {
         .whenComplete((done, failure) -> sending = false);
   }
 
+  /** Gives one server the ledger's catalog, unless that is the first. */
+  CompletableFuture<?> sendTo(Node server) {
+    Catalog catalog = ledgerClient.now().catalog();
+    return catalog == null || !catalog.wasChanged()
+        ? CompletableFuture.completedFuture(null)
+        : signer
+            .apply(catalog.encode())
+            .thenCompose(signed -> storage.call(server, PublishProtocol.CATALOG, signed));
+  }
+
   /** Servers pass catalogs on, but those that have this one may since have died. */
   private void remind(Node server) {
     if (sent != null) {

@@ -3,9 +3,11 @@ package throng.proxy.publishing;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import throng.model.Catalog;
+import throng.model.Epochs;
 import throng.model.Node;
+import throng.model.PrivacyRecords;
 import throng.model.Role;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
@@ -16,6 +18,7 @@ import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.LedgerClient;
 import throng.proxy.decisions.LedgerEntry;
 import throng.proxy.decisions.LedgerEntry.Change;
+import throng.proxy.decisions.LedgerEntry.TimelyChange;
 import throng.proxy.decisions.LedgerState;
 import throng.proxy.publishing.CatalogArbiter.Question;
 import throng.proxy.storage.StorageClient;
@@ -29,7 +32,7 @@ import throng.proxy.storage.StorageHighWatermark;
  */
 public final class LedgerReconciler {
   public static final String REOPEN =
-      "the cluster may have been restored from a backup, and takes no reports until"
+      "the cluster's disks may have been restored or put back, so it takes no reports until"
           + " 'throng reopen' says how far it had been fed";
 
   /** Between the questions that it asks once it has heard enough. */
@@ -42,16 +45,22 @@ public final class LedgerReconciler {
   private final StorageSurvey survey;
   private final CatalogArbiter catalogs;
   private final RevocationLease lease;
+  private final RollbackGuard rollback;
 
   private LedgerState seen = LedgerState.NOTHING;
   private LedgerState probed = LedgerState.NOTHING;
   private int probes;
   private long catalogAgreedAt;
   private boolean appending;
-  private Consumer<Node> onBehind = server -> {};
+  private BiConsumer<Node, Boolean> onBehind = (server, hasCatalog) -> {};
 
   public LedgerReconciler(
-      NodeContext context, ClusterClock clock, LedgerClient ledgerClient, StorageClient storage) {
+      NodeContext context,
+      ClusterClock clock,
+      LedgerClient ledgerClient,
+      StorageClient storage,
+      RollbackGuard rollback) {
+    this.rollback = rollback;
     this.context = context;
     this.clock = clock;
     this.ledgerClient = ledgerClient;
@@ -67,9 +76,9 @@ public final class LedgerReconciler {
   /**
    * Tells a listener of a server that lacks the newest published manifest or, under the feed clock,
    * of each in turn: one that has just started may have no other way to learn that it is the
-   * newest.
+   * newest. It also says whether the server has a catalog.
    */
-  void onBehind(Consumer<Node> listener) {
+  void onBehind(BiConsumer<Node, Boolean> listener) {
     onBehind = listener;
   }
 
@@ -81,6 +90,12 @@ public final class LedgerReconciler {
     }
     seen = now;
     survey.poll();
+    if (!clock.hasDeadlines()) {
+      rollback.askOthers(catalog());
+      if (caughtUp() && !awaitsOperator()) {
+        rollback.trust(now.published());
+      }
+    }
     if (lease.poll(ledgerClient.ledger().problems().isEmpty())) {
       catalog().nodes(Role.STORAGE).forEach(this::probe);
     }
@@ -93,15 +108,24 @@ public final class LedgerReconciler {
         survey.heardEnough() && (leading || ledgerClient.ledger().problems().isEmpty());
     if (mayAppend && !catalogs.awaitsBlocks(catalog()) && !appending && dispute().isEmpty()) {
       if (leading) {
-        lost.<LedgerEntry>map(Change::new)
+        lost.map(this::change)
             .or(this::lostHistory)
             .or(this::endOfRecovery)
             .ifPresent(this::append);
       } else if (loop.elapsedMillis() - catalogAgreedAt > PROBE_MILLIS) {
         // The leader may never be shown the change that this proxy has seen.
-        lost.filter(Catalog::wasChanged).map(Change::new).ifPresent(this::append);
+        lost.filter(each -> each.wasChanged() || catalogs.settingsConfirmed())
+            .map(this::change)
+            .ifPresent(this::append);
       }
     }
+  }
+
+  /** An exclusion that is brought back must not begin in an epoch that was decided meanwhile. */
+  private LedgerEntry change(Catalog next) {
+    return PrivacyRecords.of(next).lackedBy(ledgerClient.catalog()).isEmpty()
+        ? new Change(next)
+        : new TimelyChange(new Change(next), ledgerClient.now().lastEpoch());
   }
 
   /**
@@ -110,6 +134,7 @@ public final class LedgerReconciler {
    */
   private void probe() {
     LedgerState now = ledgerClient.now();
+    catalogs.readConfirmation(now);
     boolean stuck = !probed.unpublished().isEmpty() && probed.published() == now.published();
     probed = now;
     List<Node> servers = catalog().nodes(Role.STORAGE);
@@ -136,7 +161,7 @@ public final class LedgerReconciler {
           }
           boolean behind = shown.newest() < published;
           if ((behind || !clock.hasDeadlines()) && ledgerClient.ledger().leading()) {
-            onBehind.accept(server);
+            onBehind.accept(server, shown.catalog().isPresent());
           }
         });
   }
@@ -147,11 +172,24 @@ public final class LedgerReconciler {
   }
 
   /**
-   * Whether only the operator knows what was cloaked before the ledger was lost. Storage may be
-   * from a backup, and the feed clock, unlike the wall's, has gone back with it.
+   * Whether only the operator knows what was cloaked before the ledger was lost or put back.
+   * Storage may be from a backup, and the feed clock, unlike the wall's, has gone back with it.
    */
   public boolean awaitsOperator() {
-    return !clock.hasDeadlines() && ledgerClient.now().resumed();
+    LedgerState now = ledgerClient.now();
+    long onDisks =
+        survey.heardEnough() ? Math.max(now.lastEpoch(), survey.lastKnown()) : Long.MAX_VALUE;
+    return !clock.hasDeadlines() && (now.resumed() || rollback.doubts(now.last(), onDisks));
+  }
+
+  /** Takes the operator's word that the ledger has every epoch that was fed. */
+  public void trustDisks() {
+    rollback.trust(ledgerClient.now().published());
+  }
+
+  /** The last epoch that a proxy remembers from before its start, or {@link Epochs#NONE}. */
+  public long remembered() {
+    return rollback.remembered();
   }
 
   /** Whether storage has shown a catalog that the ledger lacks, or may lack. */

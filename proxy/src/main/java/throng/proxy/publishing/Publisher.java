@@ -201,10 +201,15 @@ public final class Publisher {
   }
 
   /** Storage may have lost its newest epochs, and only their manifest shows that they existed. */
-  private void remind(Node server) {
+  private void remind(Node server, boolean hasCatalog) {
     LedgerState now = ledgerClient.now();
     if (now.last() != null && now.unpublished().isEmpty() && reconciler.caughtUp()) {
-      sign(now.last().encode())
+      byte[] manifest = now.last().encode();
+      // A gateway takes a manifest that came with no catalog as the word that there is none.
+      CompletableFuture<?> catalog =
+          hasCatalog ? CompletableFuture.completedFuture(null) : catalogs.sendTo(server);
+      catalog
+          .thenCompose(sent -> sign(manifest))
           .thenCompose(signed -> storage.call(server, PublishProtocol.MANIFEST, signed));
     }
   }

@@ -171,6 +171,11 @@ final class StorageSurvey {
     return noticed;
   }
 
+  /** The newest epoch that a round has found a manifest or a notice of. */
+  long lastKnown() {
+    return Math.max(noticed, newest == null ? Epochs.NONE : newest.epoch());
+  }
+
   /** Why the last call failed, after a colon; or nothing. */
   String lastFailure() {
     return lastFailure;

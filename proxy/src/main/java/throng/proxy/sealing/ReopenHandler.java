@@ -43,9 +43,14 @@ public final class ReopenHandler {
           CallException.Code.UNAVAILABLE, reconciler.problem().orElse("it does not lead"));
     }
     LedgerState now = ledgerClient.now();
+    if (fed.epoch() <= now.lastEpoch()) {
+      // After the machines have only restarted, nothing is missing, so no gap is needed.
+      reconciler.trustDisks();
+    }
     if (reconciler.awaitsOperator()) {
       // The gap is the ledger's record of the operator's word, so it has at least one epoch.
       long through = Math.max(fed.epoch(), Math.max(reconciler.noticed(), now.lastEpoch() + 1));
+      through = Math.max(through, reconciler.remembered());
       // Nothing that is fed into a declared gap could ever be read.
       for (Gap declared : ledgerClient.catalog().gaps()) {
         through = Math.max(through, declared.to() - 1);

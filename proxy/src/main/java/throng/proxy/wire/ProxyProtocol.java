@@ -262,6 +262,13 @@ public final class ProxyProtocol {
   public static final RpcMethod<RulingsRequest, RulingsCopies> FETCH_RULINGS =
       cbor(127, "fetch-rulings", RulingsRequest.class, RulingsCopies.class);
 
+  /** The last epoch that had been published when a proxy started, if it has a way to know. */
+  public record Remembered(boolean known, long epoch) {}
+
+  /** Asked only under the feed clock. */
+  public static final RpcMethod<Empty, Remembered> REMEMBERED =
+      cbor(139, "remembered", Empty.class, Remembered.class);
+
   private ProxyProtocol() {}
 
   private static <Q, R> RpcMethod<Q, R> cbor(int id, String name, Class<Q> in, Class<R> out) {

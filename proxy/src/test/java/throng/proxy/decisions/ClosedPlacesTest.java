@@ -362,6 +362,7 @@ class ClosedPlacesTest {
     ReconcilingTest.loseTheLedger(cluster);
     if (!stamps && !cluster.archive.manifests().isEmpty()) {
       cluster.archive.dropStamp(cluster.world.signingKey());
+      cluster.proxies.forEach(LostCatalogTest::confirmSettings);
     }
   }
 

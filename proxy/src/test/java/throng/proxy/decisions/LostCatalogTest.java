@@ -1,6 +1,7 @@
 package throng.proxy.decisions;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static throng.proxy.ProxyCluster.SQUARE;
 import static throng.proxy.decisions.ReconcilingTest.EPOCH;
@@ -14,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Node;
@@ -27,6 +27,7 @@ import throng.protocol.AdminProtocol;
 import throng.protocol.PublishProtocol;
 import throng.protocol.PublishProtocol.Tip;
 import throng.proxy.ProxyCluster;
+import throng.proxy.publishing.SettingsConfirmation;
 import throng.testkit.SimMachine;
 
 /** An empty ledger, and servers that have epochs but no catalog: never changed, or all lost? */
@@ -142,12 +143,9 @@ class LostCatalogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ops-26: with no stamp and no blocks, old settings on every node are believed",
-      withExceptions = AssertionError.class)
   void withNoStampTheyAreNotTakenEither() {
     assumeFalse(stamps);
-    count(List.of());
+    countUnconfirmed(List.of());
     showNoCatalog(ProxyCluster.STORAGE);
     cluster.archive.losePlaceBlocks();
 
@@ -156,7 +154,33 @@ class LostCatalogTest {
     assertAllWait();
   }
 
+  @Test
+  void norTheFirstSettingsUntilTheOperatorConfirmsThemAtAnyProxy() {
+    assumeFalse(stamps);
+    countUnconfirmed(List.of());
+    startProxiesWith(first);
+    assertAllWait();
+
+    cluster.proxies.stream()
+        .filter(proxy -> !proxy.name().equals(cluster.ledger.leader()))
+        .limit(1)
+        .forEach(LostCatalogTest::confirmSettings);
+    cluster.world.runFor(20_000);
+
+    assertEverywhere(first);
+  }
+
+  static void confirmSettings(SimMachine<?> proxy) {
+    assertThatNoException().isThrownBy(() -> SettingsConfirmation.write(proxy.disk().folder()));
+  }
+
+  /** The operator confirms whatever settings the proxies have, so only the epochs can object. */
   private void count(List<Catalog> changes) {
+    countUnconfirmed(changes);
+    cluster.proxies.forEach(LostCatalogTest::confirmSettings);
+  }
+
+  private void countUnconfirmed(List<Catalog> changes) {
     assertCounts(cluster, EPOCH * 10_000);
     for (Catalog next : changes) {
       Node leader = cluster.world.machine(cluster.ledger.leader()).node();

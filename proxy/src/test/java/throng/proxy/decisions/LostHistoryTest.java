@@ -5,9 +5,13 @@ import static throng.proxy.decisions.ReconcilingTest.EPOCH;
 import static throng.proxy.decisions.ReconcilingTest.assertCounts;
 import static throng.proxy.decisions.ReconcilingTest.loseTheLedgerAt;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Verdict;
@@ -25,6 +29,7 @@ import throng.protocol.PublishProtocol.Tip;
 import throng.proxy.ProxyCluster;
 import throng.proxy.ProxyCluster.Sent;
 import throng.proxy.ProxyService;
+import throng.proxy.publishing.LedgerReconciler;
 import throng.testkit.SimDisk;
 import throng.testkit.SimMachine;
 
@@ -150,11 +155,9 @@ class LostHistoryTest {
   }
 
   /** Storage's stand-in keeps all that it has received, and fails at an epoch's second cloak. */
-  @Test
-  @ExpectedToFail(
-      value = "leak-8: under the feed clock, an epoch is cloaked again once every disk is put back",
-      withExceptions = AssertionError.class)
-  void puttingEveryDiskBackCloaksNoEpochTwice() {
+  @ParameterizedTest(name = "machines that restarted: {0}")
+  @ValueSource(ints = {0, 2, 3})
+  void puttingEveryDiskBackCloaksNoEpochTwice(int restarted) throws IOException {
     ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
     assertCounts(cluster, EPOCH * 10_000);
     cluster.world.runFor(5000);
@@ -166,6 +169,7 @@ class LostHistoryTest {
     cluster.proxies.forEach(SimMachine::crash);
     cluster.world.runFor(5000);
     cluster.ledger.keepFirst(entries);
+    loseMemory(cluster, restarted);
     for (int i = 0; i < disks.size(); i++) {
       cluster.proxies.get(i).disk().restore(disks.get(i));
       cluster.proxies.get(i).start();
@@ -176,6 +180,33 @@ class LostHistoryTest {
     cluster.finish(again);
 
     assertThat(sent).noneMatch(each -> each.verdict == Verdict.COUNTED);
+    cluster.reopen(EPOCH + 11);
+    assertCounts(cluster, (EPOCH + 12) * 10_000);
+  }
+
+  @ParameterizedTest(name = "machines that restarted: {0}")
+  @ValueSource(ints = {0, 2, 3})
+  void aColdStartNeedsTheOperatorOnlyIfNoMachineRemembersAndCostsNoEpoch(int restarted)
+      throws IOException {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
+    assertCounts(cluster, EPOCH * 10_000);
+    cluster.world.runFor(5000);
+    cluster.proxies.forEach(SimMachine::crash);
+    loseMemory(cluster, restarted);
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.world.runFor(10_000);
+
+    assertThat(cluster.proxies)
+        .filteredOn(at -> at.service().status().problems().contains(LedgerReconciler.REOPEN))
+        .hasSize(restarted == 3 ? 3 : 0);
+    assertThat(cluster.reopen(EPOCH)).isEqualTo(EPOCH);
+    assertCounts(cluster, (EPOCH + 1) * 10_000);
+  }
+
+  private static void loseMemory(ProxyCluster cluster, int machines) throws IOException {
+    for (SimMachine<?> proxy : cluster.proxies.subList(0, machines)) {
+      Files.delete(ProxyCluster.noteOf(proxy.disk().folder()));
+    }
   }
 
   @Test

@@ -17,6 +17,7 @@ import throng.model.Catalog;
 import throng.model.Format;
 import throng.model.FormatException;
 import throng.model.Output;
+import throng.model.PrivacyRecords;
 import throng.model.Revocations;
 import throng.model.Signed;
 import throng.protocol.PublishProtocol;
@@ -42,7 +43,10 @@ public final class CatalogStore {
   /** The newest that was handed to the disk. Only it is ever written, so none overtakes it. */
   private @Nullable Published offered;
 
-  /** Catalogs of other histories whose revocations the proxies may have yet to learn. */
+  /**
+   * Catalogs of other histories whose revocations or privacy records the proxies may have yet to
+   * learn.
+   */
   private final List<Published> givenUp = new ArrayList<>();
 
   private boolean foundDamaged;
@@ -82,9 +86,9 @@ public final class CatalogStore {
     }
   }
 
-  /** The newest published one, or one that was given up while that lacks any of its revocations. */
+  /** The newest published one, or one that was given up while that lacks what must outlive it. */
   public @Nullable Signed forProxies() {
-    givenUp.removeIf(old -> stored != null && !revokesMore(old.catalog, stored.catalog));
+    givenUp.removeIf(old -> stored != null && !addsTo(old.catalog, stored.catalog));
     if (!givenUp.isEmpty()) {
       return givenUp.get(0).signed;
     }
@@ -92,8 +96,8 @@ public final class CatalogStore {
     return lost ? PublishProtocol.LOST_CATALOG : after(-1);
   }
 
-  private static boolean revokesMore(Catalog old, Catalog live) {
-    return !Revocations.of(old).applyTo(live).equals(live);
+  private static boolean addsTo(Catalog old, Catalog live) {
+    return Revocations.of(old).addTo(live) || PrivacyRecords.of(old).addTo(live);
   }
 
   public void onCatalog(Consumer<Catalog> listener) {
@@ -120,7 +124,7 @@ public final class CatalogStore {
    */
   public CompletableFuture<?> accept(Catalog catalog, Signed signed) {
     if (offered == null || catalog.version() > offered.catalog.version()) {
-      if (offered != null && revokesMore(offered.catalog, catalog)) {
+      if (offered != null && addsTo(offered.catalog, catalog)) {
         givenUp.add(offered);
         disk.quarantine(file);
       }

@@ -14,6 +14,7 @@ import throng.index.geometry.ReferenceFrames;
 import throng.model.Placement;
 import throng.model.Signed;
 import throng.net.node.NodeContext;
+import throng.net.rpc.ParameterCheck;
 import throng.protocol.ReadProtocol;
 import throng.storage.common.StorageErrors;
 import throng.storage.disk.DamageListener;
@@ -54,7 +55,7 @@ public record LocalStore(
     chain.recover(files);
     requireOurs(context, chain.head());
     requireOurs(context, catalogs.after(-1));
-    VersionOneGrid.check(chain, frames);
+    VersionOneGrid.check(chain, frames, ParameterCheck.isRecorded(context.data()));
     blockStore.recover(files);
     return new LocalStore(disk, catalogs, new NoticeStore(folder, disk, damage), chain, blockStore);
   }

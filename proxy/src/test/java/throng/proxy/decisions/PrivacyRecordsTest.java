@@ -1,0 +1,128 @@
+package throng.proxy.decisions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static throng.proxy.decisions.ReconcilingTest.EPOCH;
+import static throng.proxy.decisions.ReconcilingTest.assertCounts;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.model.Catalog;
+import throng.model.CatalogPart;
+import throng.model.ClockSource;
+import throng.model.Epochs;
+import throng.model.Exclusion;
+import throng.model.Node;
+import throng.model.OperatorChange;
+import throng.model.Place;
+import throng.model.Role;
+import throng.model.Signed;
+import throng.net.rpc.Empty;
+import throng.net.rpc.Network;
+import throng.protocol.AdminProtocol;
+import throng.protocol.PublishProtocol.Tip;
+import throng.proxy.ProxyCluster;
+import throng.testkit.SimMachine;
+
+/** No restore, old disk or old settings undo an exclusion, or a line of the audit trail. */
+class PrivacyRecordsTest {
+  private static final long LATER = EPOCH + 120;
+  private static final OperatorChange LINE = new OperatorChange(1, "ann", "added the clinic");
+
+  private final ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
+  private final Network operator = cluster.world.client("operator", Role.OPERATOR).network();
+  private final Catalog first = cluster.world.catalog();
+  private final Epochs epochs = cluster.parameters.epochs();
+  private final long slot = epochs.slot(EPOCH + 40);
+  private final Exclusion clinic =
+      new Exclusion(
+          7,
+          "Clinic",
+          "POLYGON ((10.02 45.02, 10.022 45.02, 10.022 45.022, 10.02 45.022, 10.02 45.02))",
+          slot,
+          Place.FOREVER);
+
+  @ParameterizedTest(name = "from a disk: {0}")
+  @ValueSource(booleans = {true, false})
+  void thoseThatARestoreGaveUpComeBackAndChangeNoClosedEpoch(boolean disk) {
+    assertCounts(cluster, LATER * 10_000);
+
+    bringBack(excluding(3, clinic).with(CatalogPart.AUDIT, List.of(LINE)), disk);
+
+    Catalog live = live();
+    assertThat(live.get(CatalogPart.AUDIT)).containsExactly(LINE);
+    assertThat(live.get(CatalogPart.EXCLUSIONS))
+        .containsExactly(clinic.withSlots(epochs.slot(LATER + 4) + 1, Place.FOREVER));
+    assertCounts(cluster, (LATER + 90) * 10_000);
+    assertThat(cluster.archive.manifests()).allMatch(manifest -> manifest.fits(live, epochs));
+    assertThat(cluster.archive.manifests()).anyMatch(manifest -> !manifest.fits(first, epochs));
+  }
+
+  @ParameterizedTest(name = "the exclusion has begun: {0}")
+  @ValueSource(booleans = {true, false})
+  void aHigherVersionWithoutThemUndoesNeitherThoughTheLedgerIsLost(boolean begun) {
+    assertCounts(cluster, EPOCH * 10_000);
+    propose(excluding(2, clinic));
+    List<OperatorChange> trail = live().get(CatalogPart.AUDIT);
+    assertCounts(cluster, (begun ? LATER : EPOCH + 1) * 10_000);
+    ReconcilingTest.loseTheLedger(cluster);
+
+    cluster.world.setCatalog(first.withVersion(9));
+    claim(first.withVersion(9));
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.world.runFor(20_000);
+
+    assertThat(live().get(CatalogPart.EXCLUSIONS)).containsExactly(clinic);
+    assertThat(live().get(CatalogPart.AUDIT)).isNotEmpty().isEqualTo(trail);
+  }
+
+  @ParameterizedTest(name = "from a disk: {0}")
+  @ValueSource(booleans = {true, false})
+  void oneThatWasRemovedStaysRemoved(boolean disk) {
+    assertCounts(cluster, EPOCH * 10_000);
+    propose(excluding(2, clinic));
+    Catalog old = live();
+    propose(excluding(3, clinic.withSlots(slot, slot + 1)));
+    Catalog removed = live();
+
+    bringBack(old, disk);
+
+    assertThat(live()).isEqualTo(removed);
+  }
+
+  private Catalog excluding(long version, Exclusion exclusion) {
+    return first.withVersion(version).with(CatalogPart.EXCLUSIONS, List.of(exclusion));
+  }
+
+  private void bringBack(Catalog old, boolean disk) {
+    if (disk) {
+      claim(old);
+    } else {
+      cluster.world.setCatalog(old);
+      cluster.proxies.get(2).restart();
+    }
+    cluster.world.runFor(20_000);
+  }
+
+  private void claim(Catalog catalog) {
+    String server = cluster.storage.get(0).name();
+    Signed signed = Signed.sign(catalog.encode(), cluster.world.signingKey());
+    cluster.archive.claim(server, new Tip(cluster.archive.tip(server).manifest(), signed, null));
+  }
+
+  private void propose(Catalog next) {
+    cluster.world.await(operator.call(leader(), AdminProtocol.PROPOSE, next, 5000));
+    cluster.world.runFor(1000);
+  }
+
+  private Catalog live() {
+    return cluster
+        .world
+        .await(operator.call(leader(), AdminProtocol.READ, Empty.VALUE, 5000))
+        .catalog();
+  }
+
+  private Node leader() {
+    return cluster.world.machine(cluster.ledger.leader()).node();
+  }
+}
