@@ -3,25 +3,32 @@ package throng.model;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
+import com.google.common.collect.Iterables;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
- * The exclusions and the audit trails of some catalogs. Like {@link Revocations}, these only add
- * up, whichever catalog goes on after a restore or a recovery.
+ * The exclusions, opt-out lists and audit trails of some catalogs. Like {@link Revocations}, these
+ * only add up, whichever catalog goes on after a restore or a recovery.
  *
  * @param exclusions by id
+ * @param optOuts for each {@link CatalogPart#JSON_OPT_OUT} path, the last change after which it was
+ *     in force
  */
-public record PrivacyRecords(Map<Long, Exclusion> exclusions, List<OperatorChange> trail) {
+public record PrivacyRecords(
+    Map<Long, Exclusion> exclusions,
+    Map<String, OperatorChange> optOuts,
+    List<OperatorChange> trail) {
+  private static final Comparator<OperatorChange> BY_TIME =
+      Comparator.comparingLong(OperatorChange::timeMillis);
+
   public static PrivacyRecords of(Catalog catalog) {
-    return new PrivacyRecords(
-        Maps.uniqueIndex(catalog.get(CatalogPart.EXCLUSIONS), Exclusion::id),
-        catalog.get(CatalogPart.AUDIT));
+    return new PrivacyRecords(Map.of(), Map.of(), List.of()).plus(catalog);
   }
 
   public PrivacyRecords plus(Catalog catalog) {
@@ -29,7 +36,14 @@ public record PrivacyRecords(Map<Long, Exclusion> exclusions, List<OperatorChang
     for (Exclusion each : catalog.get(CatalogPart.EXCLUSIONS)) {
       all.merge(each.id(), each, (known, shown) -> known.stands() ? shown : known);
     }
-    return new PrivacyRecords(ImmutableMap.copyOf(all), trailWith(catalog));
+    Map<String, OperatorChange> lists = new LinkedHashMap<>(optOuts);
+    String path = catalog.get(CatalogPart.JSON_OPT_OUT);
+    List<OperatorChange> changes = catalog.get(CatalogPart.AUDIT);
+    if (!path.isEmpty() && !changes.isEmpty()) {
+      lists.merge(path, Iterables.getLast(changes), BinaryOperator.maxBy(BY_TIME));
+    }
+    return new PrivacyRecords(
+        ImmutableMap.copyOf(all), ImmutableMap.copyOf(lists), trailWith(catalog));
   }
 
   /**
@@ -44,6 +58,7 @@ public record PrivacyRecords(Map<Long, Exclusion> exclusions, List<OperatorChang
         .with(
             CatalogPart.EXCLUSIONS,
             Stream.concat(catalog.get(CatalogPart.EXCLUSIONS).stream(), renewed).toList())
+        .with(CatalogPart.JSON_OPT_OUT, optOutFor(catalog))
         .with(CatalogPart.AUDIT, trailWith(catalog));
   }
 
@@ -61,13 +76,21 @@ public record PrivacyRecords(Map<Long, Exclusion> exclusions, List<OperatorChang
         .toList();
   }
 
+  /** A catalog with no list has given one up only if it came from the catalog that had it. */
+  private String optOutFor(Catalog catalog) {
+    String own = catalog.get(CatalogPart.JSON_OPT_OUT);
+    return optOuts.entrySet().stream()
+        .filter(list -> own.isEmpty() && !catalog.get(CatalogPart.AUDIT).contains(list.getValue()))
+        .filter(list -> trailWith(catalog).contains(list.getValue()))
+        .max(Map.Entry.comparingByValue(BY_TIME))
+        .map(Map.Entry::getKey)
+        .orElse(own);
+  }
+
   private List<OperatorChange> trailWith(Catalog catalog) {
     List<OperatorChange> own = catalog.get(CatalogPart.AUDIT);
     List<OperatorChange> merged =
-        Stream.concat(own.stream(), trail.stream())
-            .distinct()
-            .sorted(Comparator.comparingLong(OperatorChange::timeMillis))
-            .toList();
+        Stream.concat(own.stream(), trail.stream()).distinct().sorted(BY_TIME).toList();
     Set<OperatorChange> had = Set.copyOf(own);
     // Proxies' clocks differ, so sorting alone could reorder a trail that lacks nothing.
     return had.containsAll(merged) || had.containsAll(OperatorChange.kept(merged))

@@ -3,7 +3,6 @@ package throng.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,7 +10,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import throng.model.Bounds;
 import throng.model.Grid;
 import throng.model.Rules;
-import throng.net.rpc.ParameterCheck;
 import throng.testkit.SimMachine;
 
 /** A server starts on the epochs of release 0.3.0, which recorded no parameters. */
@@ -46,6 +44,7 @@ class EditedBoundsTest {
   @Test
   void norIfTheAreaWasMovedAndKeptItsSize() {
     publishIn(MOVED);
+    cluster.confirmsParameters = false;
 
     assertThatThrownBy(server::restart).hasMessageContaining("--bbox");
   }
@@ -62,9 +61,8 @@ class EditedBoundsTest {
   }
 
   @Test
-  void itDoesOnceTheOperatorConfirmsThatNothingWasEdited() throws IOException {
+  void itDoesOnceTheOperatorConfirmsThatNothingWasEdited() {
     publishIn(UNEDITED.bounds());
-    ParameterCheck.confirm(StorageCluster.PARAMETERS, server.disk().folder());
 
     server.restart();
     cluster.world.runFor(10_000);

@@ -2,6 +2,7 @@ package throng.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ import throng.model.Signed;
 import throng.net.CallException;
 import throng.net.node.Service;
 import throng.net.rpc.Empty;
+import throng.net.rpc.ParameterCheck;
 import throng.net.rpc.RpcMethod;
 import throng.protocol.AnchoredRead;
 import throng.protocol.BlockReader;
@@ -58,6 +60,10 @@ public final class StorageCluster {
   private static final long CALL_MILLIS = 1500;
 
   public final World world;
+
+  /** Whether servers start as if the operator had confirmed their parameters. */
+  boolean confirmsParameters = true;
+
   public final Releases releases;
   private final SimMachine<Service> proxy;
   private final SimMachine<Service> gateway;
@@ -328,7 +334,20 @@ public final class StorageCluster {
   private void start(Node node) {
     FaultyDevice device = new FaultyDevice();
     devices.put(node.name(), device);
-    servers.put(node.name(), world.start(node, context -> StorageService.start(context, device)));
+    servers.put(
+        node.name(),
+        world.start(
+            node,
+            context -> {
+              if (confirmsParameters) {
+                ParameterCheck.confirm(PARAMETERS, context.data());
+              }
+              StorageService started = StorageService.start(context, device);
+              // The record is the node's, and the simulated device knows only the storage role's
+              // files.
+              Files.deleteIfExists(context.data().resolve("parameters"));
+              return started;
+            }));
   }
 
   private CompletableFuture<Integer> place(

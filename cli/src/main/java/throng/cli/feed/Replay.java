@@ -94,12 +94,14 @@ final class Replay {
 
   void add(Row row) {
     long epoch = epochs.at(row.timeMillis());
-    watermark.add(row, epoch, clock);
     if (advanced && epoch <= clock) {
+      watermark.add(row, epoch, clock);
       send(row);
     } else if (epoch < clock && row.timeMillis() < epochs.referenceMillis(clock) - carryMillis()) {
+      watermark.add(row, epoch, clock);
       refuse(row, Verdict.LATE);
     } else {
+      watermark.add(row, Math.max(epoch, clock), clock);
       // A late row that the open epoch would take waits too: sending it would close that epoch.
       waiting.computeIfAbsent(Math.max(epoch, clock), EpochBuffer::new).add(row);
       held++;

@@ -22,7 +22,7 @@ import throng.model.Parameters;
  * may be {@linkplain #isMisdated misread}.
  */
 final class Watermark {
-  /** Phones are compared over stretches of up to this long. */
+  /** Phones are compared over stretches of up to this long, or of two longer epochs. */
   private static final long NEAR_MILLIS = 300_000;
 
   /** True traffic seldom falls below this share within minutes. */
@@ -50,7 +50,7 @@ final class Watermark {
     this.k = k;
     this.known = known;
     latestStart = parameters.epochs().at(nowMillis + MAX_AHEAD_MILLIS);
-    near = NEAR_MILLIS / parameters.epochMillis();
+    near = Math.max(2, NEAR_MILLIS / parameters.epochMillis());
     day = DAY_MILLIS / parameters.epochMillis();
     retention = parameters.retentionMillis() / parameters.epochMillis();
     seen = new EpochPhones(k);
@@ -164,7 +164,7 @@ final class Watermark {
     long came = countNotIn(after, before);
     LongPredicate hasLeft = phone -> !after.contains(phone);
     boolean hadStayed = seen.reports(end - length, end, level, hasLeft) >= 2 * left;
-    if (!isFall(left, came) || Math.sqrt(left) - Math.sqrt(came) < CHANCE) {
+    if (!isFall(left, came) || Math.sqrt((double) left) - Math.sqrt((double) came) < CHANCE) {
       return few && hadStayed && left >= k;
     }
     if (few || !hadStayed) {

@@ -236,6 +236,12 @@ class ReplayTest extends Recordings {
   }
 
   @Test
+  void aCrowdThatIsOnlyALittleLateGoesToTheOpenEpoch() {
+    assertThat(new Cluster(NOW, ROOMY).replay(recording(NOW - 1, 1, 40)).visited)
+        .containsExactly(NOW);
+  }
+
+  @Test
   void anInputThatBreaksOffSendsNothingThatWaits() {
     Cluster cluster = new Cluster(Epochs.NONE, ROOMY).add(recording(NOW, 10, 100));
     cluster.replay.abandon();

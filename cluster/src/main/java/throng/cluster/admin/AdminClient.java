@@ -114,18 +114,23 @@ public final class AdminClient implements Closeable {
           revocations.applyTo(current.catalog()).withVersion(current.catalog().version() + 1);
       current = insist(Member::ready, AdminProtocol.PROPOSE, next);
     }
-    return learn(withKnownExclusions(current));
+    return learn(withPrivacyRecords(current));
   }
 
-  /** It hands exclusions on too, before this folder forgets them for a later catalog. */
-  private Current withKnownExclusions(Current found) throws IOException {
+  /**
+   * It hands exclusions and the opt-out list on too, before this folder forgets them for a later
+   * catalog.
+   */
+  private Current withPrivacyRecords(Current found) throws IOException {
     PrivacyRecords records = PrivacyRecords.of(knownCatalog());
     Current current = found;
-    while (!records.lackedBy(current.catalog()).isEmpty()) {
+    while (true) {
       Catalog next = records.applyTo(current.catalog(), current.firstFreeSlot());
+      if (next.withoutTrail().equals(current.catalog().withoutTrail())) {
+        return current;
+      }
       current = insist(Member::ready, AdminProtocol.PROPOSE, next.withVersion(next.version() + 1));
     }
-    return current;
   }
 
   static long version(Member member) {

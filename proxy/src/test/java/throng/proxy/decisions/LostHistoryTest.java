@@ -180,8 +180,8 @@ class LostHistoryTest {
     cluster.finish(again);
 
     assertThat(sent).noneMatch(each -> each.verdict == Verdict.COUNTED);
-    cluster.reopen(EPOCH + 11);
-    assertCounts(cluster, (EPOCH + 12) * 10_000);
+    assertThat(cluster.proxies)
+        .allMatch(at -> at.service().status().problems().contains(LedgerReconciler.REOPEN));
   }
 
   @ParameterizedTest(name = "machines that restarted: {0}")

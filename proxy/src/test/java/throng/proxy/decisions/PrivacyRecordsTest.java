@@ -24,9 +24,13 @@ import throng.protocol.PublishProtocol.Tip;
 import throng.proxy.ProxyCluster;
 import throng.testkit.SimMachine;
 
-/** No restore, old disk or old settings undo an exclusion, or a line of the audit trail. */
+/**
+ * No restore, old disk or old settings undo an exclusion, an opt-out list or a line of the audit
+ * trail.
+ */
 class PrivacyRecordsTest {
   private static final long LATER = EPOCH + 120;
+  private static final String OPT_OUT = "/lists/opt-out.txt";
   private static final OperatorChange LINE = new OperatorChange(1, "ann", "added the clinic");
 
   private final ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
@@ -50,6 +54,7 @@ class PrivacyRecordsTest {
     bringBack(excluding(3, clinic).with(CatalogPart.AUDIT, List.of(LINE)), disk);
 
     Catalog live = live();
+    assertThat(live.get(CatalogPart.JSON_OPT_OUT)).isEqualTo(OPT_OUT);
     assertThat(live.get(CatalogPart.AUDIT)).containsExactly(LINE);
     assertThat(live.get(CatalogPart.EXCLUSIONS))
         .containsExactly(clinic.withSlots(epochs.slot(LATER + 4) + 1, Place.FOREVER));
@@ -73,6 +78,7 @@ class PrivacyRecordsTest {
     cluster.world.runFor(20_000);
 
     assertThat(live().get(CatalogPart.EXCLUSIONS)).containsExactly(clinic);
+    assertThat(live().get(CatalogPart.JSON_OPT_OUT)).isEqualTo(OPT_OUT);
     assertThat(live().get(CatalogPart.AUDIT)).isNotEmpty().isEqualTo(trail);
   }
 
@@ -91,7 +97,10 @@ class PrivacyRecordsTest {
   }
 
   private Catalog excluding(long version, Exclusion exclusion) {
-    return first.withVersion(version).with(CatalogPart.EXCLUSIONS, List.of(exclusion));
+    return first
+        .withVersion(version)
+        .with(CatalogPart.EXCLUSIONS, List.of(exclusion))
+        .with(CatalogPart.JSON_OPT_OUT, exclusion.stands() ? OPT_OUT : "");
   }
 
   private void bringBack(Catalog old, boolean disk) {
