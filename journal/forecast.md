@@ -59,7 +59,36 @@ A window of half an hour cost up to 0.01.
 | Of that, the fit, once an hour | 20 to 35 ms |
 | A forecast from a cached fit, of 90 and of 360 epochs | 0.08 and 0.13 ms |
 
-Full hours on real servers were not measured. A gateway's first forecast must also fetch 150,000 summaries, which all areas then share.
+### On real servers
+
+Four storage servers and a gateway shared three cores of a busy machine. Their files were written directly: every 10 s epoch of 84 days, with 300 places of made-up counts.
+The five hours a day that were read repeat one hour of 400,000 phones, and the others one of 20,000. Files were in the page cache. Times are over HTTP, for the next 15 minutes.
+
+| | Time | CPU of all servers, before and after the changes below |
+|---|---|---|
+| A new circle of 400 m, median of 20 | 182 ms | 1,618 and 672 ms, as a mean with the cold start |
+| The first two of those, on a new gateway | 2,074 and 894 ms. The first had `earlier_days: null`, and kept its estimate. | |
+| A new place, median of 20 | 136 ms; at most 209 | 749 and 203 ms |
+| The city's heat map, first and later | 1.2 and 0.4 s | 2,173 and 970 ms |
+| 300 places in one call, first and later | 17 s, and 190 to 220 ms | Not measured, and 450 to 540 ms |
+
+The earlier run shared its cores with a replay, and the changes were not measured apart. Storage passed over each hour twelve times, once for each sampled epoch, and now does so once.
+A gateway unpacked all 360 epochs of a place's hour to use twelve. A new gateway must still fetch 150,000 summaries, which all areas then share.
+A board would have waited for all its places again at the top of each hour, so a subject that is asked about again has its next hour learned beforehand.
+
+## A real cluster's replay
+
+Phones followed four real series, in 60 s epochs. After eight days each place was asked every half hour, for four days. Release 0.4.0 is scored on the same moments.
+
+| | Forecasts | Error | 0.4.0's | The range holds | Interval score, over 0.4.0's |
+|---|---|---|---|---|---|
+| A car park in Münster | 183 | 0.73 / 0.40 | 0.96 / 0.62 | 97% / 95% | 0.38 / 0.40 |
+| The gym | 139 / 147 | 0.82 / 0.66 | 1.08 / 0.89 | 94% / 88% | 0.73 / 0.79 |
+| Dodgers | 154 | 0.78 / 0.66 | 1.03 / 0.88 | 83% / 87% | 0.70 / 0.68 |
+| A station in Hangzhou | 130 | 0.51 / 0.41 | 0.83 / 0.65 | 93% / 90% | 0.52 / 0.51 |
+
+Another cluster took the end of three simulated matches, at 400,000 phones. With `events`, another seed and another time of day, the station's peak was forecast within 8% at four moments, such as 1,121 for 1,141.
+Told nothing, a day later at the same local time, it read up to 41% low: earlier days give only their five-minute marks.
 
 ## A slow read
 
@@ -81,12 +110,23 @@ The range holds ten times those, up to the square's people, leaving, or coming t
 ## Heat maps
 
 One epoch of a city's map costs as much as a small area's twelve weeks. So a map reads ten more epochs, and gives them to the same classes: the trend, one of five hours ago, and two of each of three earlier days.
-Its cells then follow a question about them on a first day, to within 2% of the crowd in `LeavingCrowdTest`. With weeks of history they are the rougher.
+That agreed with questions only roughly. Giving every cell a question's 91 epochs of today and 5,040 of earlier days was not built: the fit alone would take minutes for 10,000 cells.
+So the cells that differ most among those maps are read one by one, as questions are. Around the stadium on a real cluster, on three match days, 24 maps' cells then equalled the questions to within rounding.
+
+Equal cells still disagreed with the place around them: one read 427 for a true 35, inside a stadium that was forecast at 0. A cell's own fall is within chance, though its square's is not.
+So a part of a square that is losing a leaving crowd falls at least at the square's rate, and is believed as the square's fall would be. Circles of 200 m around the emptying stadium, 1,056 answers:
+
+| | Error |
+|---|---|
+| Neither | 0.74 / 0.64 |
+| The rate alone | 0.75 / 0.63 |
+| The belief alone | 0.72 / 0.55 |
+| **Both** | 0.74 / 0.52 |
 
 ## What is left
 
-A named place used to follow a fall that had lasted one minute. That rule went with the second forecaster, and [a named stadium's first match got worse](bug-est-45-a-named-stadiums-first-match.md). The study of areas was not run again at 4 million phones.
-A replay of two real series through a real cluster was begun, and given up for time. It did show that 60-second epochs were never `complete`, so that they taught nothing; that is mended.
+Three minutes after a first whistle, the named stadium was forecast at 508 for a true 513, while its fullest cell kept 1,145 (0 to 1,452) for a true 62. That run came before the last rule, which can't act until a square's walkers have doubled.
+The studies were not run again at 4 million phones.
 
 ## The first forecast, up to release 0.4.0
 
