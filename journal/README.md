@@ -273,6 +273,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [leak-13: widening the service area left a missing crowd in the wrong tile](bug-leak-13-widening-splits-a-dark-tile.md)
 - [leak-14: a name of many accents stalled a gateway for every key](bug-leak-14-a-name-of-accents-stalls-a-gateway.md)
 - [leak-15: one valid polygon ran a gateway out of memory](bug-leak-15-touching-holes-end-a-gateway.md)
+- [leak-16: a daily habit shows within a month](bug-leak-16-a-daily-habit.md)
+- [leak-17: two stolen proxy keys mislead a client with old settings](bug-leak-17-two-stolen-proxy-keys.md)
 - [leak-20: polygons side by side were refused, far within the stated limit](bug-leak-20-adjacent-polygons-refused.md)
 - [leak-21: a key with a very long name got tokens that no gateway took](bug-leak-21-a-long-name-spoils-tokens.md)
 

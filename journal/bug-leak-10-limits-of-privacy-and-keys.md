@@ -56,3 +56,13 @@ Tests: `RenewalTest` in `net`, and `CommandsIT.renewedCertificatesWorkAndRevoked
 
 - **A daily habit.** The argument shows that some habit beats any noise. It does not show that every fix leaks within a month, and no fix was measured.
 - **Two stolen keys.** The two runs are sound, but the feed neither refuses nor says that it could not tell. It sends its reports to the thieves.
+
+## Changing the keys
+
+The habit is now [leak-16](bug-leak-16-a-daily-habit.md), and the two stolen keys [leak-17](bug-leak-17-two-stolen-proxy-keys.md).
+
+`cert rotate` replaces the authority and the phone key of a stopped cluster. A rolling change lost: it must trust the stolen authority meanwhile, and a phone under two keys is two phones, which breaks k.
+The new authority is made in a folder of its own and takes the old one's place last, so a run that is cut short can be repeated (`RenewalTest`).
+
+**Left.** The signing key. Stored manifests, catalogs and backups are verified by it, so each reader needs the old key too, and the last epoch for which that holds. The holdback's secret would change with it, which [shows more](holdback.md) of a person who stays at home.
+`RenewalTest.aRotationReplacesTheSigningKey` is expected to fail.

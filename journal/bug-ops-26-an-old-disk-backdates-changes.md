@@ -132,6 +132,7 @@ Reading the blocks in the gateway lost: they list places, and say nothing of rev
 |---|---|
 | A key's scope | It is part of the key, and never changes. |
 | An exclusion | It is in the stamp once it has begun. `PrivacyRecords` also adds any that a rival catalog, a proxy's settings or an operator's folder has, from the next free slot, unless one of them has removed it. |
+| The JSON opt-out list | A catalog with none takes a rival's, unless its trail shows that it came from that rival. |
 | The audit trail | The trails of rival catalogs are merged by time. |
 | Sources, the time zone | `follows` can't judge what may be changed back. But each change leaves a line in the trail, so `restore` refuses to go on with a catalog that lacks one of the backup's lines. |
 

@@ -24,6 +24,7 @@ import throng.model.Role;
       CertCommands.Add.class,
       CertCommands.Revoke.class,
       CertCommands.Renew.class,
+      CertCommands.Rotate.class,
       CertCommands.Show.class
     })
 final class CertCommands {
@@ -94,6 +95,21 @@ final class CertCommands {
     @Override
     public void run() throws IOException {
       print(output, new CertificateAdmin(ClusterFolder.open(dir())).renew(names));
+    }
+  }
+
+  @Command(
+      name = "rotate",
+      description = "Replace a stopped cluster's authority, phone key and every certificate.")
+  static final class Rotate extends ClusterCommand {
+    @Mixin private OutputOption output;
+
+    @Override
+    public void run() throws IOException {
+      print(output, new CertificateAdmin(ClusterFolder.open(dir())).rotate());
+      OutputOption.note(
+          "Copy each folder's .pem files to where it is used, and give partners the new ca.pem. No"
+              + " other folder works any more.");
     }
   }
 

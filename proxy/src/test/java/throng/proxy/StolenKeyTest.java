@@ -111,7 +111,7 @@ class StolenKeyTest {
 
   @Test
   @ExpectedToFail(
-      value = "leak-10: two thieves win a feed with old settings that reaches no other proxy",
+      value = "leak-17: two thieves win a feed with old settings that reaches no other proxy",
       withExceptions = AssertionError.class)
   void twoThievesWhoAreNotOutnumberedGetNoReport() {
     assertCountsOnceTheHonestAreBack(withTwoThieves());

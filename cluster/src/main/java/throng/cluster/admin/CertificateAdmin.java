@@ -117,6 +117,31 @@ public final class CertificateAdmin {
     return renewed;
   }
 
+  /** Gives a stopped cluster a new authority and phone key, in every folder that is not revoked. */
+  public List<Issued> rotate() throws IOException {
+    List<Issued> live;
+    try (AdminClient admin = AdminClient.open(folder.path())) {
+      Catalog catalog = admin.knownCatalog();
+      live =
+          list().stream()
+              .filter(each -> !each.revoked() && !catalog.revoked().contains(each.name()))
+              .toList();
+      for (ClusterStatus.Member node : admin.ask(catalog.nodes())) {
+        if (node.answer() != null) {
+          throw new IllegalArgumentException(node.name() + " still runs; stop every node first");
+        }
+        if (live.stream().noneMatch(each -> each.name().equals(node.name()))) {
+          throw new IllegalArgumentException(
+              "this needs every node's folder; put one back at " + folder.node(node.name()));
+        }
+      }
+    }
+    List<Path> folders = live.stream().map(Issued::folder).toList();
+    folder.authority().rotate(folders);
+    AuditAdmin.recordLater(folder.path(), "replaced the authority and the phone key");
+    return list().stream().filter(each -> folders.contains(each.folder())).toList();
+  }
+
   /** Cuts a client off for good, with the partner key that its folder holds. */
   public static Revoked revoke(Path dir, String name) throws IOException {
     TopologyRules.refuse(TopologyRules.nameProblem(name));

@@ -1,6 +1,8 @@
 package throng.net.tls;
 
 import com.google.common.collect.Comparators;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.InetAddresses;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
@@ -19,6 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.HexFormat;
+import java.util.List;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -44,6 +47,7 @@ import throng.net.DurableFiles;
  */
 public final class CertificateAuthority {
   private static final String KEY_FILE = "ca-key.pem";
+  private static final String NEXT_FOLDER = "next";
   private static final int PHONE_KEY_BYTES = 16;
   private static final Duration AUTHORITY_LIFE = Duration.ofDays(20 * 365);
   private static final Duration CERTIFICATE_LIFE = Duration.ofDays(2 * 365);
@@ -110,6 +114,10 @@ public final class CertificateAuthority {
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("can't issue a certificate for " + name, e);
     }
+    share(folder, role);
+  }
+
+  private void share(Path folder, Role role) throws IOException {
     DurableFiles.write(
         folder.resolve(Credentials.AUTHORITY_FILE), read(Credentials.AUTHORITY_FILE));
     DurableFiles.write(
@@ -129,10 +137,14 @@ public final class CertificateAuthority {
    * and host. A process that runs from the folder shows them from its next handshake on.
    */
   public void renew(Path folder) throws IOException {
-    X509Certificate old = new Pem(folder.resolve(Credentials.IDENTITY_FILE)).certificates().get(0);
+    renew(folder, this);
+  }
+
+  private Role renew(Path folder, CertificateAuthority issuer) throws IOException {
+    X509Certificate old = certificateIn(folder);
     try {
       // Unchecked, a storage server could write itself a proxy's certificate and have it renewed.
-      old.verify(certificate.getPublicKey());
+      old.verify(issuer.certificate.getPublicKey());
       Identity holder = Identity.of(old);
       // A certificate's times are whole seconds, and this machine's clock may have gone back.
       Instant expiry =
@@ -142,9 +154,41 @@ public final class CertificateAuthority {
           new Identity(holder.name(), holder.role(), expiry),
           GeneralNames.fromExtensions(
               new JcaX509CertificateHolder(old).getExtensions(), Extension.subjectAlternativeName));
+      return holder.role();
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException(folder + " holds no certificate from this authority", e);
     }
+  }
+
+  /**
+   * Replaces this authority and the phone key, and renews these folders under the new ones. Every
+   * other folder stops working. The signing key stays, since stored manifests are verified by it.
+   * If it is cut short, calling it again finishes it.
+   */
+  public void rotate(List<Path> folders) throws IOException {
+    Path nextHome = DurableFiles.createFolders(home.resolve(NEXT_FOLDER));
+    Path begun = nextHome.resolve(Credentials.AUTHORITY_FILE);
+    CertificateAuthority next = Files.exists(begun) ? open(nextHome) : create(nextHome);
+    for (String kept : List.of(Credentials.PUBLISHER_FILE, Credentials.SIGNING_FILE)) {
+      DurableFiles.writeSecret(nextHome.resolve(kept), read(kept));
+    }
+    for (Path folder : folders) {
+      boolean done =
+          certificateIn(folder)
+              .getIssuerX500Principal()
+              .equals(next.certificate.getSubjectX500Principal());
+      next.share(folder, next.renew(folder, done ? next : this));
+    }
+    for (String secret : List.of(KEY_FILE, Credentials.PHONE_FILE)) {
+      DurableFiles.writeSecret(home.resolve(secret), next.read(secret));
+    }
+    DurableFiles.write(home.resolve(Credentials.AUTHORITY_FILE), Files.readAllBytes(begun));
+    Files.delete(begun);
+    MoreFiles.deleteRecursively(nextHome, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  private static X509Certificate certificateIn(Path folder) throws IOException {
+    return new Pem(folder.resolve(Credentials.IDENTITY_FILE)).certificates().get(0);
   }
 
   private void certify(Path folder, Identity holder, @Nullable GeneralNames hosts)

@@ -113,7 +113,7 @@ class ObserversTest {
 
   @Test
   @ExpectedToFail(
-      value = "leak-10: the holdback's noise averages out over weeks of the same habit",
+      value = "leak-16: the holdback's noise averages out over weeks of the same habit",
       withExceptions = AssertionError.class)
   void aFortnightsHabitIsProvedNoMoreOftenThanOneStay() {
     new StayTrials(City.HALVERN, SEED, 400_000, 1, 1)
