@@ -44,7 +44,6 @@ class EditedBoundsTest {
   @Test
   void norIfTheAreaWasMovedAndKeptItsSize() {
     publishIn(MOVED);
-    cluster.confirmsParameters = false;
 
     assertThatThrownBy(server::restart).hasMessageContaining("--bbox");
   }
@@ -63,6 +62,7 @@ class EditedBoundsTest {
   @Test
   void itDoesOnceTheOperatorConfirmsThatNothingWasEdited() {
     publishIn(UNEDITED.bounds());
+    cluster.confirmsParameters = true;
 
     server.restart();
     cluster.world.runFor(10_000);

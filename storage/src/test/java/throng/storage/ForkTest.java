@@ -193,6 +193,7 @@ class ForkTest {
   void segmentsOfVersion1AreServedAndUpgradedOnlyIfTheyMatchTheirManifests() throws IOException {
     StorageCluster cluster = compacted(ofVersion1(1));
     StorageCluster other = compacted(ofVersion1(2));
+    cluster.confirmsParameters = true;
     List<Path> files = StorageCluster.files(cluster.server(1), ".segment");
     List<ByteBuffer> current = contents(files);
     cluster.servers().forEach(SimMachine::crash);

@@ -42,6 +42,7 @@ class RandomFaultsTest {
     RandomGenerator random = cluster.world.random();
     if (seed % 2 == 1) {
       upgradeAndWiden(cluster.releases);
+      cluster.confirmsParameters = true;
     }
     cluster.publish(2);
     for (int round = 0; round < ROUNDS; round++) {

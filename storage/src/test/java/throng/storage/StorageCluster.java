@@ -62,7 +62,7 @@ public final class StorageCluster {
   public final World world;
 
   /** Whether servers start as if the operator had confirmed their parameters. */
-  boolean confirmsParameters = true;
+  boolean confirmsParameters;
 
   public final Releases releases;
   private final SimMachine<Service> proxy;
