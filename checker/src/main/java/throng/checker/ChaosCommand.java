@@ -113,6 +113,11 @@ public final class ChaosCommand implements Callable<Integer> {
   private boolean noUnrulyFeeds;
 
   @Option(
+      names = "--exclusions",
+      description = "Exclude some crowded ground, and let some phones opt out.")
+  private boolean exclusions;
+
+  @Option(
       names = "--old-hours",
       paramLabel = "N",
       description =
@@ -171,6 +176,9 @@ public final class ChaosCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (exclusions && dir != null) {
+      throw new IllegalArgumentException("--exclusions does not go with --dir");
+    }
     Size size = fullSize ? FULL : SMALL;
     SeedOutcome outcome = dir == null ? withFaults(size) : withoutFaults(size, dir);
     report(outcome);
@@ -267,7 +275,8 @@ public final class ChaosCommand implements Callable<Integer> {
         Objects.requireNonNullElse(duration, size.duration),
         Objects.requireNonNullElse(
             freshWithin, FRESH_AFTER_EPOCH.plusMillis(parameters.epochMillis())),
-        !noUnrulyFeeds);
+        !noUnrulyFeeds,
+        exclusions);
   }
 
   private Path newFolder() throws IOException {

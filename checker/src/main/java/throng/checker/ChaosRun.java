@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
+import throng.checker.evidence.Exclusions;
 import throng.checker.evidence.FaultTimes;
 import throng.checker.evidence.Log;
 import throng.checker.evidence.Message;
@@ -26,9 +27,11 @@ import throng.checker.promise.TrafficCheck;
 import throng.city.City;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
+import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.ClusterSpec;
 import throng.cluster.folder.PlaceDefinition;
 import throng.cluster.partner.GatewayClient;
+import throng.model.Catalog;
 import throng.model.Placement;
 import throng.model.Role;
 
@@ -111,6 +114,7 @@ public final class ChaosRun {
         testBed.limitReports(2L * ROOM * plan.phones() / spec.proxies());
       }
       new Histories(testBed).write(schedule);
+      Exclusions exclusions = exclude(testBed.cluster());
       testBed.cluster().start(waiting -> {});
       TrafficCheck received =
           new TrafficCheck(
@@ -122,6 +126,7 @@ public final class ChaosRun {
               overloads ? SURGE * plan.phones() : 0,
               access(testBed),
               old,
+              exclusions,
               folder,
               clock,
               findings)) {
@@ -133,6 +138,19 @@ public final class ChaosRun {
       }
     }
     return SeedOutcome.of(plan, folder, findings);
+  }
+
+  /** A running cluster takes none for the present slot, so they go into the nodes' settings. */
+  private Exclusions exclude(LocalCluster cluster) throws IOException {
+    if (!plan.exclusions()) {
+      return Exclusions.none(cluster.parameters());
+    }
+    Exclusions exclusions =
+        Exclusions.from(clock.now(), cluster.parameters(), folder.resolve("opt-outs.txt"));
+    Catalog catalog =
+        exclusions.applyTo(cluster.admin().knownCatalog(), (SURGE + 2) * plan.phones());
+    ClusterFolder.remember(cluster.folder().path(), catalog);
+    return exclusions;
   }
 
   private static CheckedWorkload.Access access(TestBed testBed) throws IOException {

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import throng.checker.evidence.EpochPhones;
 import throng.checker.evidence.Exchange;
+import throng.checker.evidence.Exclusions;
 import throng.checker.evidence.FaultTimes;
 import throng.checker.evidence.FeedSpec;
 import throng.checker.evidence.Log;
@@ -39,6 +40,7 @@ import throng.checker.promise.CompletenessCheck.Area;
 import throng.checker.promise.CompletenessCheck.Ground;
 import throng.checker.promise.CountCheck;
 import throng.checker.promise.CountedCheck;
+import throng.checker.promise.ExclusionCheck;
 import throng.checker.promise.Findings;
 import throng.checker.promise.LeakCheck;
 import throng.checker.promise.PatchCheck;
@@ -76,6 +78,7 @@ final class CheckedWorkload implements Closeable, LoadControl {
 
   private final LoadPlan plan;
   private final OldHours oldHours;
+  private final Exclusions exclusions;
   private final AdminClient admin;
   private final Parameters parameters;
   private final Epochs epochs;
@@ -104,12 +107,14 @@ final class CheckedWorkload implements Closeable, LoadControl {
       int surgePhones,
       Access access,
       OldHours oldHours,
+      Exclusions exclusions,
       Path folder,
       RunClock clock,
       Findings findings)
       throws IOException {
     this.plan = plan;
     this.oldHours = oldHours;
+    this.exclusions = exclusions;
     this.clock = clock;
     this.findings = findings;
     admin = access.admin();
@@ -121,6 +126,7 @@ final class CheckedWorkload implements Closeable, LoadControl {
     population =
         new Population(
             parameters, plan.scenario(), plan.seed(), plan.phones(), surgePhones, clock.now());
+    population.setOptedOut(exclusions::optedOut);
     hashes = new long[population.unrulyFeed().getKey().endPhone()];
     for (Map.Entry<FeedSpec, Traffic> feed : population.mainFeeds().entrySet()) {
       connect(feed, access.feeds().apply(TestBed.FEED));
@@ -151,7 +157,10 @@ final class CheckedWorkload implements Closeable, LoadControl {
   }
 
   private PhoneLoad connect(Map.Entry<FeedSpec, Traffic> feed, Path folder) throws IOException {
-    return carry(feed, listener -> new FeedReportSender(folder, feed.getKey(), hashes, listener));
+    return carry(
+        feed,
+        listener ->
+            new FeedReportSender(folder, feed.getKey(), hashes, exclusions.optOuts(), listener));
   }
 
   private PhoneLoad carry(Map.Entry<FeedSpec, Traffic> feed, ReportSender.Opener opener)
@@ -253,16 +262,19 @@ final class CheckedWorkload implements Closeable, LoadControl {
     oldHours.epochs().forEach(history::add);
     stored.values().forEach(history::add);
     NavigableMap<Long, EpochPhones> phones =
-        new CarryModel(parameters, reports, times, shed(), findings)
+        new CarryModel(parameters, reports, times, shed(), exclusions, findings)
             .phones(stored.isEmpty() ? firstEpoch : stored.lastKey());
     new ReportCheck(parameters, findings).check(reports, phones, stored);
     if (!usedBefore) {
       new PatchCheck(parameters, findings).check(reports, phones, stored);
     }
     CountCheck counts = new CountCheck(history, catalog.places(), phones, findings);
-    counts.check(asked);
+    ExclusionCheck excluded = new ExclusionCheck(exclusions, findings);
+    excluded.check(reports, stored.values(), asked);
+    List<Exchange> scannable = excluded.scannable(asked);
+    counts.check(scannable);
     counts.checkPlaces(usedBefore);
-    new RouteCheck(history, findings).check(asked);
+    new RouteCheck(history, findings).check(scannable);
     new CompletenessCheck(history, reports, phones, times, findings).check(areas());
     new CountedCheck(history, times, findings).check(phones, population, reports.epochs().last());
     List<TimeInterval> unpromised = new ArrayList<>(times.beyondBudget());

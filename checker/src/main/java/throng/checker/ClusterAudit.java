@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
+import throng.checker.evidence.Exclusions;
 import throng.checker.evidence.FaultTimes;
 import throng.checker.evidence.OldHours;
 import throng.checker.evidence.RunClock;
@@ -62,7 +63,14 @@ final class ClusterAudit implements Closeable {
         new CheckedWorkload.Access(admin, name -> feed, url -> new GatewayClient(url, key, tls));
     try (CheckedWorkload workload =
         new CheckedWorkload(
-            plan, 0, access, OldHours.none(parameters()), folder, clock, findings)) {
+            plan,
+            0,
+            access,
+            OldHours.none(parameters()),
+            Exclusions.none(parameters()),
+            folder,
+            clock,
+            findings)) {
       long firstEpoch = workload.start();
       progress.accept("under load; faults may begin");
       clock.sleep(plan.duration().toMillis());

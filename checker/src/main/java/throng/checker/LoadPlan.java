@@ -9,6 +9,7 @@ import throng.city.Scenario;
  * @param freshWithin the longest from sending a report to counting it
  * @param unruly whether it has the two feeds that misbehave. They are never complete, so neither is
  *     the whole service area.
+ * @param exclusions whether some ground is excluded, and some phones have opted out
  */
 public record LoadPlan(
     long seed,
@@ -16,14 +17,19 @@ public record LoadPlan(
     int phones,
     Duration duration,
     Duration freshWithin,
-    boolean unruly) {
+    boolean unruly,
+    boolean exclusions) {
   /** A load with every feed. */
   public LoadPlan(
       long seed, Scenario scenario, int phones, Duration duration, Duration freshWithin) {
-    this(seed, scenario, phones, duration, freshWithin, true);
+    this(seed, scenario, phones, duration, freshWithin, true, false);
   }
 
   public LoadPlan withoutUnrulyFeeds() {
-    return new LoadPlan(seed, scenario, phones, duration, freshWithin, false);
+    return new LoadPlan(seed, scenario, phones, duration, freshWithin, false, exclusions);
+  }
+
+  public LoadPlan withExclusions() {
+    return new LoadPlan(seed, scenario, phones, duration, freshWithin, unruly, true);
   }
 }

@@ -50,13 +50,20 @@ class PromisesIT {
 
   @Test
   void killingTheLeaderAndAStorageServerLosesNoAcknowledgedReport() throws IOException {
-    LoadPlan plan = new LoadPlan(SEED, Scenario.STADIUM, PHONES, Duration.ofSeconds(5), PROMISED);
+    LoadPlan plan =
+        new LoadPlan(SEED, Scenario.STADIUM, PHONES, Duration.ofSeconds(5), PROMISED)
+            .withExclusions();
 
     Map<String, Long> figures =
         run(plan, Parameters.DEFAULT_MAX_CELL, Set.of(FaultKind.KILL), Severity.WORST_MOMENT);
 
     assertThat(figures.get("fault_kill")).isGreaterThanOrEqualTo(2);
-    assertThat(figures).containsKeys("verdict_counted", "bounds_checked_series");
+    assertThat(figures)
+        .containsKeys(
+            "verdict_counted",
+            "bounds_checked_series",
+            "reports_opted_out",
+            "reports_on_excluded_ground");
   }
 
   @Test

@@ -47,6 +47,9 @@ public final class EpochPhones {
   /** The position is a poor one, which the proxies never saw. */
   public static final int NOWHERE = 4;
 
+  /** The position is on excluded ground, so the phone is only in the total. */
+  public static final int EXCLUDED = 8;
+
   private static final int ROW_BYTES = 16;
   private static final int LONGITUDE = 4;
   private static final int LATITUDE = 8;
@@ -67,7 +70,12 @@ public final class EpochPhones {
    *
    * @param doubt how far along either axis the proxies' arithmetic may put it from there
    */
-  public record Position(int longitudeE7, int latitudeE7, int doubt, int motion, boolean nowhere) {
+  public record Position(
+      int longitudeE7, int latitudeE7, int doubt, int motion, boolean nowhere, boolean excluded) {
+    public Position asExcluded() {
+      return new Position(longitudeE7, latitudeE7, doubt, motion, false, true);
+    }
+
     /** The cells that it may be in, with -1 for the outside. */
     public long[] cells(Grid grid) {
       int x = longitudeE7;
@@ -105,7 +113,7 @@ public final class EpochPhones {
             UnsignedBytes.saturatedCast(
                 IntMath.divide(position.doubt, DOUBT_STEP, RoundingMode.UP)));
         out.write(presence.ordinal());
-        out.write(flags | (position.nowhere ? NOWHERE : 0));
+        out.write(flags | (position.nowhere ? NOWHERE : 0) | (position.excluded ? EXCLUDED : 0));
         flags = 0;
       }
     }
@@ -165,7 +173,7 @@ public final class EpochPhones {
 
   /** Whether the phone may be counted at this row's position. */
   public boolean positioned(int row) {
-    return !is(NOWHERE, row) && presence(row) != Presence.KEPT_OUT;
+    return !is(NOWHERE | EXCLUDED, row) && presence(row) != Presence.KEPT_OUT;
   }
 
   /** The number of phones with a presence. */
@@ -186,7 +194,7 @@ public final class EpochPhones {
 
   /** As {@link Position#cells}. */
   public long[] cells(Grid grid, int row) {
-    return new Position(longitudeE7(row), latitudeE7(row), doubt(row), motion(row), false)
+    return new Position(longitudeE7(row), latitudeE7(row), doubt(row), motion(row), false, false)
         .cells(grid);
   }
 }

@@ -2,6 +2,7 @@ package throng.checker.load;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import throng.checker.evidence.FeedSpec;
 import throng.checker.evidence.ReportSheet;
@@ -14,13 +15,17 @@ public final class FeedReportSender implements ReportSender {
   private final long[] ids;
 
   /** Connects with a feed's folder, and fills in the keyed hashes of its phones. */
-  public FeedReportSender(Path folder, FeedSpec lane, long[] hashes, Listener listener)
+  public FeedReportSender(
+      Path folder, FeedSpec lane, long[] hashes, Optional<Path> optOuts, Listener listener)
       throws IOException {
     feed =
         Feed.connect(
             folder,
             source(lane),
             (tag, epoch, verdict, sent, answered) -> listener.hear(tag, epoch, verdict));
+    if (optOuts.isPresent()) {
+      feed.optOut(optOuts.get(), note -> {});
+    }
     ids = hashes;
     IntStream.range(lane.firstPhone(), lane.endPhone())
         .forEach(phone -> ids[phone] = feed.phone(FeedSpec.PHONE_PREFIX + phone));

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import throng.checker.evidence.FeedSpec;
 import throng.checker.evidence.Reading;
@@ -69,6 +70,7 @@ public final class Population {
   private volatile long firstTick;
   private volatile boolean takenOver;
   private volatile boolean surging;
+  private volatile IntPredicate optedOut = phone -> false;
   private final AtomicLong switchedOffMillis = new AtomicLong(Long.MAX_VALUE);
 
   /** Phones in a scenario that opens now. The unruly feed has those of a surge. */
@@ -128,6 +130,11 @@ public final class Population {
     this.takenOver = takenOver;
   }
 
+  /** They report as ever, but are not due to be counted. */
+  public void setOptedOut(IntPredicate phones) {
+    optedOut = phones;
+  }
+
   public void setSurging(boolean surging) {
     this.surging = surging;
   }
@@ -145,6 +152,7 @@ public final class Population {
   /** Whether a well-behaved feed carries a phone, and it is switched on. */
   public boolean isDue(int phone, long millis) {
     return isRegular(phone)
+        && !optedOut.test(phone)
         && !isSwitchedOff(phone, millis)
         && (!isRough(phone, epochs.at(millis)) || city.isOn(simulated(phone), millis));
   }

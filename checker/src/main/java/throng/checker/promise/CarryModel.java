@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import throng.checker.evidence.EpochPhones;
 import throng.checker.evidence.EpochPhones.Position;
 import throng.checker.evidence.EpochPhones.Presence;
+import throng.checker.evidence.Exclusions;
 import throng.checker.evidence.FaultTimes;
 import throng.checker.evidence.ReportSheet;
 import throng.checker.evidence.Reports;
@@ -46,6 +48,7 @@ public final class CarryModel {
   private final Reports reports;
   private final FaultTimes times;
   private final Shed shed;
+  private final Exclusions exclusions;
   private final Findings findings;
 
   /** Says which phones an overloaded epoch left out, and forgot. */
@@ -83,13 +86,19 @@ public final class CarryModel {
 
   /** A model of a run that has ended. */
   public CarryModel(
-      Parameters parameters, Reports reports, FaultTimes times, Shed shed, Findings findings) {
+      Parameters parameters,
+      Reports reports,
+      FaultTimes times,
+      Shed shed,
+      Exclusions exclusions,
+      Findings findings) {
     this.parameters = parameters;
     this.epochs = parameters.epochs();
     this.grid = parameters.grid(parameters.initialRules());
     this.reports = reports;
     this.times = times;
     this.shed = shed;
+    this.exclusions = exclusions;
     this.findings = findings;
   }
 
@@ -162,7 +171,7 @@ public final class CarryModel {
       rows.clear();
       lastShed = shed.last(phone, epoch);
       for (ReportSheet sheet : sheets) {
-        if (sheet.sent(phone)) {
+        if (sheet.sent(phone) && !exclusions.optedOut(phone)) {
           long time = sheet.timeMillis(phone);
           // A poor fix from outside says nothing, unless the feed found it surely outside.
           boolean inside = serves(sheet.longitudeE7(phone), sheet.latitudeE7(phone), 0);
@@ -276,9 +285,21 @@ public final class CarryModel {
         return Presence.OPTIONAL;
       }
       Position at = position(parameters, row.sheet, row.phone, epoch);
-      positions.add(at);
-      if (!row.poor() && !serves(at.longitudeE7(), at.latitudeE7(), at.doubt())) {
-        // A phone that would be moved out of the service area stays where it reported.
+      // Once a table has found a position excluded, it stays so for as long as it is carried.
+      if (exclusions.covers(row.sheet, row.phone, Math.min(row.epoch(), epoch), epoch)) {
+        positions.add(at.asExcluded());
+        if (!row.unknown() || exclusions.covers(row.sheet, row.phone, epoch, epoch)) {
+          return Presence.SURE;
+        }
+      }
+      long[] cells = exclusions.squares().isEmpty() || row.poor() ? new long[0] : at.cells(grid);
+      long barred =
+          Arrays.stream(cells).filter(cell -> exclusions.covers(cell, epoch, epoch)).count();
+      if (barred == 0 || barred < cells.length) {
+        positions.add(at);
+      }
+      if (barred > 0 || (!row.poor() && !serves(at.longitudeE7(), at.latitudeE7(), at.doubt()))) {
+        // A phone that would be moved outside, or onto excluded ground, stays where it reported.
         positions.add(position(parameters, row.sheet, row.phone, epochs.at(row.time)));
       }
       return Presence.SURE;
@@ -306,7 +327,8 @@ public final class CarryModel {
                 + ReportSheet.units((DOUBT_OF_SPEED * seconds + DOUBT_OF_WAY * way) / east)
             : 0,
         motion(parameters.speeds(), sheet.speed(phone), sheet.heading(phone)),
-        sheet.poor(phone));
+        sheet.poor(phone),
+        false);
   }
 
   /**
@@ -323,7 +345,10 @@ public final class CarryModel {
               && tooOldAt(sheet.sentMillis(phone), sheet, phone);
       return sheet.answeredMillis(phone) >= epochs.endMillis(sheet.epoch(phone)) && !refusedAtOnce;
     }
-    return verdict == Verdict.COUNTED || verdict == Verdict.SPARSE || verdict == Verdict.DUPLICATE;
+    return verdict == Verdict.COUNTED
+        || verdict == Verdict.SPARSE
+        || verdict == Verdict.DUPLICATE
+        || verdict == Verdict.EXCLUDED;
   }
 
   /**

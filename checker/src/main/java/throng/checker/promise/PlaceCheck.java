@@ -57,7 +57,11 @@ public final class PlaceCheck {
       EpochPhones rows = epoch.getValue();
       BitSet inside = new BitSet();
       for (int row = 0; row < rows.rows(); row++) {
-        if (rows.positioned(row)) {
+        if (rows.is(EpochPhones.EXCLUDED, row)) {
+          everOutside.set(rows.phone(row));
+          perhaps.set(
+              rows.phone(row), perhaps.get(rows.phone(row)) && !rows.is(EpochPhones.ONLY, row));
+        } else if (rows.positioned(row)) {
           int phone = rows.phone(row);
           boolean only = rows.is(EpochPhones.ONLY, row);
           int where = shape.locate(rows.longitude(row), rows.latitude(row), rows.doubtDegrees(row));

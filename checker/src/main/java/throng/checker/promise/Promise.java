@@ -16,6 +16,8 @@ public enum Promise {
   P6,
   /** Waits: a report with too few neighbours waits for its epoch to close, and is refused. */
   P7,
+  /** Excluded: no opted-out phone is taken, and none on excluded ground is in a region or place. */
+  P8,
   /** The service goes on within the fault budget, and comes back after any fault. */
   AVAILABLE
 }

@@ -194,7 +194,8 @@ public final class ReportCheck {
           case OUTSIDE -> good && cell < 0;
           case LATE ->
               time < CarryModel.oldestMillis(parameters, epochs.at(sheet.answeredMillis(phone)));
-          case UNKNOWN, OVERLOADED, UNAVAILABLE -> true;
+          // ExclusionCheck judges the last.
+          case UNKNOWN, OVERLOADED, UNAVAILABLE, EXCLUDED -> true;
           default -> false;
         };
     if (!right) {

@@ -105,7 +105,8 @@ public final class ServiceCheck {
           verdicts.size()
               - verdicts.count(Verdict.SPARSE)
               - verdicts.count(Verdict.INACCURATE)
-              - verdicts.count(Verdict.OUTSIDE);
+              - verdicts.count(Verdict.OUTSIDE)
+              - verdicts.count(Verdict.EXCLUDED);
       int served = verdicts.count(Verdict.COUNTED) + verdicts.count(Verdict.DUPLICATE);
       due += asked;
       acknowledged += served;

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import throng.checker.evidence.EpochPhones;
+import throng.checker.evidence.Exclusions;
 import throng.checker.evidence.FaultTimes;
 import throng.checker.evidence.FeedSpec;
 import throng.checker.evidence.Reading;
@@ -120,7 +121,13 @@ final class SmallRun {
   }
 
   NavigableMap<Long, EpochPhones> phones(Findings findings, long lastEpoch) {
-    return new CarryModel(parameters, reports, times, (phone, epoch) -> Epochs.NONE, findings)
+    return new CarryModel(
+            parameters,
+            reports,
+            times,
+            (phone, epoch) -> Epochs.NONE,
+            Exclusions.none(parameters),
+            findings)
         .phones(lastEpoch);
   }
 }
