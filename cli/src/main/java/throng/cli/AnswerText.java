@@ -75,7 +75,9 @@ final class AnswerText {
   static String headline(JsonNode answer) {
     JsonNode people = answer.path("people");
     if (!people.path("count").isNumber()) {
-      return "No data";
+      return answer.path("excluded").asDouble() == 1
+          ? "Excluded: nobody is counted here"
+          : "No data";
     }
     String what =
         switch (text(people, "method")) {

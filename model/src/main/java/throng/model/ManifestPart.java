@@ -39,8 +39,18 @@ public record ManifestPart<T>(
           NoVelocityPatches::write,
           NoVelocityPatches::read);
 
+  
+  /** There if any ground is excluded, so that the rest object may hold phones of no tile. */
+  public static final ManifestPart<Boolean> EXCLUDES_GROUND =
+      new ManifestPart<>(
+          5,
+          "excludes ground",
+          Boolean.class,
+          (yes, out) -> out.unsigned(yes ? 1 : 0),
+          in -> in.upTo(1) == 1);
+
   private static final List<ManifestPart<?>> ALL =
-      List.of(CATALOG, ESTIMATOR, COMPLETENESS, VAGUE_PHONES, NO_VELOCITY_PATCHES);
+      List.of(CATALOG, ESTIMATOR, COMPLETENESS, VAGUE_PHONES, EXCLUDES_GROUND, NO_VELOCITY_PATCHES);
 
   /** A part that is unknown may change what the epoch means, so it is never skipped. */
   static ManifestPart<?> tagged(int tag) {

@@ -15,6 +15,7 @@ import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Exclusion;
 import throng.model.Manifest;
+import throng.model.ManifestPart;
 import throng.model.Node;
 import throng.model.Place;
 import throng.model.Role;
@@ -60,6 +61,9 @@ class ExcludedGroundTest {
 
     assertThat(before).allMatch(sent -> sent.verdict == Verdict.COUNTED);
     assertThat(after).allMatch(sent -> sent.verdict == Verdict.EXCLUDED);
+    assertThat(List.of(manifest(first - 1), manifest(first)))
+        .map(each -> each.totals().parts().get(ManifestPart.EXCLUDES_GROUND).isPresent())
+        .containsExactly(false, true);
     assertThat(stored(first - 1)).isEqualTo(new Stored(CROWD, true, true));
     assertThat(IntStream.range(0, 4).mapToObj(i -> stored(first + i))).containsOnly(Stored.HIDDEN);
   }

@@ -7,6 +7,7 @@ import throng.index.geometry.Share;
 import throng.model.Completeness;
 import throng.model.EpochTotals;
 import throng.model.HoldbackSpec;
+import throng.model.ManifestPart;
 import throng.model.Rules;
 import throng.model.VaguePhones;
 
@@ -67,6 +68,13 @@ public final class AreaEstimator {
   private final int blankTiles;
   private final double inReleasing;
   private final double inBlank;
+
+  /** Whether the rest object also holds the phones on excluded ground, whose number is secret. */
+  private final boolean excludes;
+
+  /** The part of it that no tile can have left, and so must be of those. */
+  private final double surplus;
+
   private final double admitted;
 
   private final VaguePhones vague;
@@ -86,7 +94,9 @@ public final class AreaEstimator {
     int rest = totals.restWeight() - vague.withoutPosition();
     double beyond = Math.max(0, rest - leftOver * releasingTiles);
     inBlank = Math.min(beyond, leftOver * blankTiles);
-    inReleasing = rest - inBlank;
+    excludes = totals.parts().get(ManifestPart.EXCLUDES_GROUND).orElse(false);
+    surplus = excludes ? beyond - inBlank : 0;
+    inReleasing = rest - inBlank - surplus;
     admitted = admitted(totals);
     unstated = totals.estimator() == 0 ? new UnstatedPositions(totals, inBlank) : null;
   }
@@ -123,16 +133,25 @@ public final class AreaEstimator {
     double inItsBlank =
         Math.max(
             inBlank * ofBlank, Math.min(inBlank * ofReleasing, BLANK_NEIGHBOUR * leftOver * blank));
-    double users = area.users + inReleasing * ofReleasing + inItsBlank;
+    boolean everywhere = area.tiles >= releasingTiles + blankTiles;
+    double users = area.users + inReleasing * ofReleasing + inItsBlank + (everywhere ? surplus : 0);
+    // The tiles' leftovers have a known sum, unless excluded phones are mixed in with them.
+    boolean mixed = excludes && !everywhere;
     double variance =
         area.variance
-            + leftOverVariance * area.releasing * Math.min(1, area.releasing) * (1 - ofReleasing)
+            + leftOverVariance
+                * area.releasing
+                * Math.min(1, area.releasing)
+                * (mixed ? 1 : 1 - ofReleasing)
             + square(BLANK_TILE_ERROR * leftOver) * blank * Math.min(1, blank) * (1 - ofBlank)
             + square(BLANK_COMMON_ERROR * inItsBlank * (1 - ofBlank))
             + square(EDGE_ERROR * users * (1 - ofReleasing)) / Math.max(1, area.releasing);
     // Areas are drawn where people gather, so many of them err alike, and each may hide a crowd.
     double reach = Approximation.REACH * Math.sqrt(Math.max(0, variance) * figure.pieces());
     Approximation counted = new Approximation(users, reach, GATHERING * reach);
+    if (mixed) {
+      counted = counted.plus(new Approximation(0, inItsBlank, 0));
+    }
     if (unstated != null) {
       counted = unstated.widen(counted, area, inItsBlank, ofReleasing);
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import throng.cloak.Holdback;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.CatalogStamp;
 import throng.model.Digest;
 import throng.model.EpochTotals;
@@ -124,11 +125,14 @@ record EpochDraft(
   Manifest manifest(Map<Integer, Digest> blocks, EpochTotals.V2 totals) {
     Manifest last = before.last();
     ManifestId parent = last == null ? new ManifestId(Epochs.NONE, Digest.NONE) : last.id();
+    long slot = parameters.epochs().slot(epoch);
+    boolean excludes =
+        catalog.get(CatalogPart.EXCLUSIONS).stream().anyMatch(ground -> ground.holdsIn(slot));
     return Manifest.of(
         epoch,
         parent,
         blocks,
-        totals
+        (excludes ? totals.with(ManifestPart.EXCLUDES_GROUND, true) : totals)
             .with(ManifestPart.CATALOG, CatalogStamp.of(catalog, parameters.epochs(), epoch))
             .with(ManifestPart.ESTIMATOR, EpochTotals.CURRENT_ESTIMATOR),
         new ExpiryMark(parameters, catalog).at(epoch, last));
