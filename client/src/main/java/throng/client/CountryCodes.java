@@ -28,8 +28,11 @@ final class CountryCodes {
    */
   private static final int TAIL_DIGITS = 4;
 
+  /** Longer names are mostly IMSIs, which lie far apart. */
+  private static final int LONG_TAIL_DIGITS = 7;
+
   /** In a shorter number the last digits may matter, and a longer one is no phone's. */
-  private static final Range<Integer> IN_BLOCKS = Range.closed(9, 20);
+  private static final Range<Integer> IN_BLOCKS = Range.closed(9, 17);
 
   private static final Range<Integer> IN_BLOCKS_WITH_CODE = Range.closed(11, MAX_DIGITS);
 
@@ -41,15 +44,16 @@ final class CountryCodes {
       new AtomicReferenceArray<>(1 << 19);
 
   /** What the leading digits of a block's numbers become; null if its first and last disagree. */
-  private record Block(long head, String country, @Nullable String name) {
-    static Block of(long head, String country) {
-      String first = byLibrary(head + "0".repeat(TAIL_DIGITS), country);
-      String last = byLibrary(head + "9".repeat(TAIL_DIGITS), country);
-      String name = first.substring(0, Math.max(0, first.length() - TAIL_DIGITS));
+  private record Block(long head, int tail, String country, @Nullable String name) {
+    static Block of(long head, int tail, String country) {
+      String first = byLibrary(head + "0".repeat(tail), country);
+      String last = byLibrary(head + "9".repeat(tail), country);
+      String name = first.substring(0, Math.max(0, first.length() - tail));
       return new Block(
           head,
+          tail,
           country,
-          last.equals(name + "9".repeat(TAIL_DIGITS)) && !name.isEmpty() ? name : null);
+          last.equals(name + "9".repeat(tail)) && !name.isEmpty() ? name : null);
     }
   }
 
@@ -57,15 +61,22 @@ final class CountryCodes {
 
   /** Takes digits with no leading zeros, and returns the same. The country may be empty. */
   static String without(String digits, String country) {
+    if (digits.length() > IN_BLOCKS.upperEndpoint()) {
+      return digits;
+    }
     if (!(country.isEmpty() ? IN_BLOCKS_WITH_CODE : IN_BLOCKS).contains(digits.length())) {
       return byLibrary(digits, country);
     }
-    int split = digits.length() - TAIL_DIGITS;
+    int tail = digits.length() > MAX_DIGITS ? LONG_TAIL_DIGITS : TAIL_DIGITS;
+    int split = digits.length() - tail;
     long head = Long.parseLong(digits, 0, split, 10);
     int slot = (int) (head % (BLOCKS.length() - 1));
     Block block = BLOCKS.get(slot);
-    if (block == null || block.head != head || !block.country.equals(country)) {
-      block = Block.of(head, country);
+    if (block == null
+        || block.head != head
+        || block.tail != tail
+        || !block.country.equals(country)) {
+      block = Block.of(head, tail, country);
       BLOCKS.set(slot, block);
     }
     return block.name == null ? byLibrary(digits, country) : block.name + digits.substring(split);

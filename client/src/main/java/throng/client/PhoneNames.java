@@ -188,7 +188,7 @@ public final class PhoneNames {
     return !country.isEmpty()
         && !DIGIT.matchesAllOf(name)
         && !LETTER.matchesAnyOf(name)
-        && CountryCodes.isNumber(name, country);
+        && (DIGIT.matchesAllOf(hexadecimal(name)) || CountryCodes.isNumber(name, country));
   }
 
   /**

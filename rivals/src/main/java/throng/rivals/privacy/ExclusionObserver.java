@@ -3,6 +3,7 @@ package throng.rivals.privacy;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMaps;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -78,14 +79,10 @@ final class ExclusionObserver {
             HOUR,
             step -> keys[step] == Phones.SILENT ? Long2DoubleMaps.EMPTY_MAP : strays,
             step -> keys[step]);
-    // The observer knows the neighbours' reports, so one epoch of them serves for all.
-    long[] neighbours =
-        around.crowd(0).users().long2IntEntrySet().stream()
-            .flatMapToLong(each -> LongStream.generate(each::getLongKey).limit(each.getIntValue()))
-            .toArray();
-    Crowd others = Crowd.of(phones.grid, without(ground, neighbours));
+    IdentityHashMap<Crowd, Crowd> neighbours = new IdentityHashMap<>();
     Proxies proxies = new Proxies(phones, holdback, secret);
     for (int step = 0; step < keys.length; step++) {
+      Crowd others = neighbours.computeIfAbsent(around.crowd(step), all -> without(ground, all));
       Crowd visitor = Crowd.of(phones.grid, keys[step]);
       Release release = proxies.release(step, others, visitor);
       claim.see(step, release, release.pools(others, visitor));
@@ -161,6 +158,14 @@ final class ExclusionObserver {
         metres / Wgs84.metresPerDegreeOfLongitude(middle.latitude()),
         metres / Wgs84.metresPerDegreeOfLatitude(middle.latitude()));
     return square;
+  }
+
+  private Crowd without(ExcludedCells ground, Crowd crowd) {
+    long[] keys =
+        crowd.users().long2IntEntrySet().stream()
+            .flatMapToLong(each -> LongStream.generate(each::getLongKey).limit(each.getIntValue()))
+            .toArray();
+    return Crowd.of(phones.grid, without(ground, keys));
   }
 
   private static long[] without(ExcludedCells ground, long[] keys) {
