@@ -39,7 +39,6 @@ public record ManifestPart<T>(
           NoVelocityPatches::write,
           NoVelocityPatches::read);
 
-  
   /** There if any ground is excluded, so that the rest object may hold phones of no tile. */
   public static final ManifestPart<Boolean> EXCLUDES_GROUND =
       new ManifestPart<>(

@@ -119,6 +119,16 @@ class ExcludedGroundTest {
   }
 
   @Test
+  void aCrowdThatLosesItsFixesIndoorsLeavesItsSourceComplete() {
+    runUntilEpochsBefore(square.fromSlot(), 0);
+    for (int epoch = 0; epoch < 16; epoch++) {
+      epochWith(ON_IT, 0, epoch < 7 ? 5 : -1);
+    }
+
+    assertThat(cluster.sources()).extracting(SourceStatus::complete).containsExactly(true);
+  }
+
+  @Test
   void noChangeReachesThePast() {
     runUntilEpochsBefore(square.fromSlot(), 0);
     Exclusion begun = new Exclusion(2, "b", square.shape(), square.fromSlot(), Place.FOREVER);

@@ -407,9 +407,14 @@ final class ShardScan {
    * meanwhile.
    */
   private void runOut(long rank, Phone phone) {
-    if (phone.position == LEFT
-        || positions.cellOf(phone.position) == PositionRule.EXCLUDED
-        || phone.heardTime < window.oldest() - MISSING_MILLIS) {
+    if (phone.position == LEFT || phone.heardTime < window.oldest() - MISSING_MILLIS) {
+      return;
+    }
+    if (positions.cellOf(phone.position) == PositionRule.EXCLUDED) {
+      // If it were forgotten, its next report with no fix would count against its source.
+      if (phone.fixless) {
+        next.add(rank, PositionRule.HIDDEN, pack(phone.source, 0), phone.times(GONE));
+      }
       return;
     }
     boolean silent = phone.stood || awaited(phone);

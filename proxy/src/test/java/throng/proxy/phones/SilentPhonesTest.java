@@ -88,6 +88,31 @@ class SilentPhonesTest {
     assertThat(table.visits().tally().present(1)).isEqualTo(presentAfter);
   }
 
+  /**
+   * The times that docs/exclusions.md gives for a phone that has opted out, from its last report.
+   */
+  @ParameterizedTest
+  @CsvSource({"1080, true", "1250, false", "1439, false"})
+  void aPhoneThatIsNoLongerSentIsForgotten(long last, boolean sourceFails) {
+    String hall = "POLYGON ((10.04 45.04, 10.06 45.04, 10.06 45.06, 10.04 45.06, 10.04 45.04))";
+    places = List.of(new Place(1, "Hall", hall, Place.ALWAYS, Place.FOREVER));
+    failing = sourceFails ? failing : new int[0];
+    epoch = last;
+    scan(LATITUDE);
+    assertThat(LongStream.range(0, 3).mapToObj(each -> scan().counted())).endsWith(0);
+    LongStream.range(3, 15).forEach(each -> scan());
+    assertThat(table.visits().tally().present(1)).isZero();
+    LongStream.range(15, 363).forEach(each -> scan());
+    assertThat(table.size()).isZero();
+    assertThat(table.visits().heapBytes()).isPositive();
+
+    for (int hours = 2; hours <= 26; hours++) {
+      epoch = last + 360L * hours;
+      scan();
+    }
+    assertThat(table.visits().heapBytes()).isZero();
+  }
+
   /** Scans the next epoch, with a report from its start for each latitude. */
   private Found scan(int... latitudes) {
     List<HeldParcel> parcels = List.of();
