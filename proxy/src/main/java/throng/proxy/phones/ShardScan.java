@@ -47,7 +47,7 @@ final class ShardScan {
   /** Each epoch in which it reports in good time leaves this share of that. */
   private static final double STILL_EXPECTED = 0.75;
 
-  private static final int NO_ROW = -1;
+  static final int NO_ROW = -1;
 
   private final ScanContext context;
   private final EpochScanner.Input input;
@@ -65,75 +65,6 @@ final class ShardScan {
   private int phones;
   private int withoutPosition;
   private int withoutVelocity;
-
-  /** The phone that the scan has come to. */
-  private static final class Phone {
-    long position;
-    int velocity;
-    int source;
-    int fixTime;
-    int heardTime;
-
-    /** For so long, it is taken to be between two reports if it runs out, and not switched off. */
-    int expectedSeconds;
-
-    /** Its newest row had no fix. It is then expected for as long as that row would have stood. */
-    boolean fixless;
-
-    /** Its {@link EntryTimes} in the table before. */
-    long oldTimes;
-
-    /** Whether the table before had a standing report of it. */
-    boolean stood;
-
-    /** The time of its oldest new report, if it has any. */
-    int firstTime;
-
-    /** The point of its newest report, if that was a poor fix. */
-    long rough;
-
-    int winner;
-
-    /** Where it is counted, or last was; negative if in no cell. */
-    long cell;
-
-    boolean still;
-
-    void clear() {
-      position = NOWHERE;
-      velocity = 0;
-      source = 0;
-      fixTime = NO_FIX;
-      heardTime = Integer.MIN_VALUE;
-      expectedSeconds = 0;
-      fixless = false;
-      stood = false;
-      firstTime = Integer.MAX_VALUE;
-      rough = NOWHERE;
-      winner = NO_ROW;
-    }
-
-    void load(long[] table, int at, int ageMillis, int ageSeconds) {
-      oldTimes = table[at + TIMES];
-      position = table[at + POSITION];
-      source = high(table[at + MOTION]);
-      velocity = (int) table[at + MOTION];
-      fixTime = EntryTimes.fixTime(oldTimes);
-      stood = EntryTimes.stands(fixTime);
-      fixTime -= fixTime > SILENT ? ageMillis : 0;
-      heardTime = EntryTimes.heardTime(oldTimes) - ageMillis;
-      expectedSeconds = Math.max(0, EntryTimes.expectedSeconds(oldTimes) - ageSeconds);
-      fixless = EntryTimes.fixless(oldTimes) && expectedSeconds > 0;
-    }
-
-    long times(int fix) {
-      return EntryTimes.of(fix, heardTime, fixless, expectedSeconds);
-    }
-
-    boolean reported() {
-      return firstTime != Integer.MAX_VALUE;
-    }
-  }
 
   /**
    * Adds to {@code sources}, and to {@code keys} if given: one for each phone that is in a cell.
@@ -192,7 +123,7 @@ final class ShardScan {
     long[] table = old.words;
     long now = context.epochs().startMillis(context.epoch());
     int ageSeconds = (int) (now / 1000 - (now - ageMillis) / 1000);
-    Phone phone = new Phone();
+    ScannedPhone phone = new ScannedPhone();
     int at = 0;
     for (long rank;
         (rank = Math.min(table[old.at + RANK], reports[at + RANK])) != PhoneTable.Cursor.END; ) {
@@ -214,7 +145,7 @@ final class ShardScan {
   }
 
   /** Takes a phone's new rows, and returns where the next phone's begin. */
-  private int takeAll(long rank, Phone phone, long[] reports, int first) {
+  private int takeAll(long rank, ScannedPhone phone, long[] reports, int first) {
     int from = phone.source;
     boolean followed = phone.stood || phone.fixTime == SILENT;
     int at = first;
@@ -236,7 +167,7 @@ final class ShardScan {
   }
 
   /** Such a row is no report, since its phone may be anywhere. It only shows that it is on. */
-  private void takeWithoutFix(Phone phone, long[] reports, int at) {
+  private void takeWithoutFix(ScannedPhone phone, long[] reports, int at) {
     int time = high(reports[at + TIMES]);
     outcomes.refuse((int) reports[at + TIMES], Verdict.INACCURATE);
     if (time <= phone.heardTime) {
@@ -253,7 +184,7 @@ final class ShardScan {
   }
 
   /** An absence is put down to the source that the phone left, whichever it comes back through. */
-  private void noteReturn(Phone phone) {
+  private void noteReturn(ScannedPhone phone) {
     if (phone.fixless) {
       return;
     }
@@ -272,7 +203,7 @@ final class ShardScan {
     }
   }
 
-  private void take(Phone phone, long[] reports, int at) {
+  private void take(ScannedPhone phone, long[] reports, int at) {
     int time = high(reports[at + TIMES]);
     int row = (int) reports[at + TIMES];
     boolean newest = time > phone.heardTime;
@@ -300,7 +231,7 @@ final class ShardScan {
     }
   }
 
-  private void settle(long rank, Phone phone) {
+  private void settle(long rank, ScannedPhone phone) {
     long motion = pack(phone.source, phone.velocity);
     if (phone.fixTime >= window.oldest()) {
       next.add(rank, locate(rank, phone), motion, phone.times(phone.fixTime));
@@ -320,7 +251,7 @@ final class ShardScan {
   }
 
   /** Counts a phone where its report puts it, and returns the position that the table keeps. */
-  private long locate(long rank, Phone phone) {
+  private long locate(long rank, ScannedPhone phone) {
     int velocity = phone.velocity;
     int row = phone.winner;
     long position = phone.position;
@@ -357,7 +288,7 @@ final class ShardScan {
   }
 
   /** Adds a phone to the epoch's total alone. Any count by tile or by kind would show the crowd. */
-  private long exclude(long rank, Phone phone) {
+  private long exclude(long rank, ScannedPhone phone) {
     phones++;
     sources.of(phone.source).excluded += window.neverShed(rank) ? 1 : 0;
     visits.remove(rank);
@@ -365,7 +296,7 @@ final class ShardScan {
   }
 
   /** Adds a phone to the epoch's total, and to its source's. */
-  private SourceCounts.Counts count(long rank, Phone phone, long position) {
+  private SourceCounts.Counts count(long rank, ScannedPhone phone, long position) {
     phones++;
     SourceCounts.Counts counts = sources.of(phone.source);
     counts.phones++;
@@ -385,7 +316,7 @@ final class ShardScan {
     return counts;
   }
 
-  private void addTo(PlotCounts.Builder counts, Phone phone, long position) {
+  private void addTo(PlotCounts.Builder counts, ScannedPhone phone, long position) {
     if (phone.cell < 0) {
       counts.addToTile(positions.nearestTile(position));
     } else {
@@ -394,7 +325,7 @@ final class ShardScan {
   }
 
   /** Where a phone with no standing position last said that it was. */
-  private static long roughPosition(Phone phone) {
+  private static long roughPosition(ScannedPhone phone) {
     if (phone.rough != NOWHERE) {
       return phone.rough;
     }
@@ -406,7 +337,7 @@ final class ShardScan {
    * only the sealer knows whether it is, and only after the scan. Its stay at a place is kept open
    * meanwhile.
    */
-  private void runOut(long rank, Phone phone) {
+  private void runOut(long rank, ScannedPhone phone) {
     if (phone.position == LEFT || phone.heardTime < window.oldest() - MISSING_MILLIS) {
       return;
     }
@@ -445,7 +376,7 @@ final class ShardScan {
   }
 
   /** Whether it has run out while its source is failing. */
-  private boolean awaited(Phone phone) {
+  private boolean awaited(ScannedPhone phone) {
     return phone.fixTime == SILENT && Arrays.binarySearch(failing, phone.source) >= 0;
   }
 

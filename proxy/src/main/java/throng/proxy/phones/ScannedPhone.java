@@ -1,0 +1,78 @@
+package throng.proxy.phones;
+
+import static throng.proxy.phones.EntryTimes.NO_FIX;
+import static throng.proxy.phones.EntryTimes.SILENT;
+import static throng.proxy.phones.PhoneTable.MOTION;
+import static throng.proxy.phones.PhoneTable.POSITION;
+import static throng.proxy.phones.PhoneTable.TIMES;
+import static throng.proxy.phones.PositionRule.NOWHERE;
+import static throng.proxy.phones.SortedReports.high;
+
+/** The phone that a {@link ShardScan} has come to. */
+final class ScannedPhone {
+  long position;
+  int velocity;
+  int source;
+  int fixTime;
+  int heardTime;
+
+  /** For so long, it is taken to be between two reports if it runs out, and not switched off. */
+  int expectedSeconds;
+
+  /** Its newest row had no fix. It is then expected for as long as that row would have stood. */
+  boolean fixless;
+
+  /** Its {@link EntryTimes} in the table before. */
+  long oldTimes;
+
+  /** Whether the table before had a standing report of it. */
+  boolean stood;
+
+  /** The time of its oldest new report, if it has any. */
+  int firstTime;
+
+  /** The point of its newest report, if that was a poor fix. */
+  long rough;
+
+  int winner;
+
+  /** Where it is counted, or last was; negative if in no cell. */
+  long cell;
+
+  boolean still;
+
+  void clear() {
+    position = NOWHERE;
+    velocity = 0;
+    source = 0;
+    fixTime = NO_FIX;
+    heardTime = Integer.MIN_VALUE;
+    expectedSeconds = 0;
+    fixless = false;
+    stood = false;
+    firstTime = Integer.MAX_VALUE;
+    rough = NOWHERE;
+    winner = ShardScan.NO_ROW;
+  }
+
+  void load(long[] table, int at, int ageMillis, int ageSeconds) {
+    oldTimes = table[at + TIMES];
+    position = table[at + POSITION];
+    source = high(table[at + MOTION]);
+    velocity = (int) table[at + MOTION];
+    fixTime = EntryTimes.fixTime(oldTimes);
+    stood = EntryTimes.stands(fixTime);
+    fixTime -= fixTime > SILENT ? ageMillis : 0;
+    heardTime = EntryTimes.heardTime(oldTimes) - ageMillis;
+    expectedSeconds = Math.max(0, EntryTimes.expectedSeconds(oldTimes) - ageSeconds);
+    fixless = EntryTimes.fixless(oldTimes) && expectedSeconds > 0;
+  }
+
+  long times(int fix) {
+    return EntryTimes.of(fix, heardTime, fixless, expectedSeconds);
+  }
+
+  boolean reported() {
+    return firstTime != Integer.MAX_VALUE;
+  }
+}
