@@ -48,3 +48,19 @@ A phone stays in each until it has a visit again, wherever it goes, so neither f
 Where the refused phones are is a limit. That a blank adds nothing to `max` or the range is a bug, since the answer is then sure of what it does not know.
 In [the check](checking-the-limits.md), 300 staff and 60 refused phones read 298 (272 to 330). With 80 they read 298 (272 to 370). Adding a blank's top would hold them, at the price of wider ranges everywhere. That was not built, since it would raise every `high` and `max` of every named place, though few have any refused phone.
 `PlaceVisitorsTest.aFewPhonesWithNoVisitLeftAreWithinTheBounds` is expected to fail.
+
+## A few that are never blank
+
+**Fixed.** The proxies add the refused phones to a number that storage has anyway, the higher of the stored `present` and `visits`, and hold the sum back again (`with_uncounted`).
+The sum is k or more, or blank. A reader takes the stored number off, and has the refused to within a deviation of 12, however few they are. `max` now always has the top of that, and of `spent`, blank or not.
+
+| Option | For a place of 300 with nobody refused, by arithmetic |
+|---|---|
+| Always add a blank's top | `high` 98 and `max` 151 higher |
+| Hold back the exact present and refused together | As narrow, but a second reading of every stay |
+| **Add them to a stored number** | `high` about 8 and `max` about 66 higher |
+
+The first try added them to `present` alone. I changed that because small stayers' ranges were 65% wide, but the guess was wrong: they stayed at 65%. Much of that width is the blank `spent` after a window's last ladder.
+
+**Cost.** With the other changes of [est-7](bug-est-7-ranges-that-miss.md#stating-the-edge), the landmarks' range for 150 to 499 stayers is 43 to 71% wide, where other seeds gave 29 to 41%. A wholly blank place's `max` is 302, not 151.
+An observer no longer needs phones of its own to read this note. `NotesStudy` already gave it those.

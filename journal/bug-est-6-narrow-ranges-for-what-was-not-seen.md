@@ -31,3 +31,18 @@ The range of visitors holds twice their share of the area's people driving throu
 
 **Still open.** The count is of the whole service area. A small feed with a town to itself is far over twice its share there: `soMayThoseOfASmallFeedThatHasATownToItself` is expected to fail.
 Taking every such phone to be in the area would hold that, but one phone in a hundred with no velocity would then widen every area of a city eightfold. It needs the count by squares, or by source. That was not built.
+
+## Stating where they are
+
+**Fixed.** A manifest now lists the tiles whose phones with no velocity are over twice their overall share, with that *surplus* held back (`NoVelocityPatches`). What no tile lists is pooled in its square of 16.
+An area's range holds the surplus of every patch that it meets being in cars. A feed that is spread evenly has no surplus, and widens nothing more than before.
+
+| Option that lost, on paper | Why |
+|---|---|
+| A count for each source | It says nothing of where, so one small feed widens every area |
+| The plain count in each tile | One phone in a hundred is 300 in a city's tile, which would widen every small area there |
+| That count and the tile's total | The total is one more reading of every phone. The surplus moves by only twice the overall share for a phone that has a velocity. |
+
+**Cost.** The simulated phones all have velocities, so no row of the study can change. A phone with none is in two more noisy counts, each a quarter of a pool; no observer was run for them. A surplus under about 180 in a square is blank.
+
+**Tests.** `AreaEstimateTest.soMayThoseOfASmallFeedThatHasATownToItself` and `thatFeedWidensNoOtherTown`, `VaguePhonesTest.aTownWhereNoneHasAVelocityIsListed`, and `VagueCloakTest`.

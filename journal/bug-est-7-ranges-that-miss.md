@@ -1,6 +1,6 @@
 # est-7: the 90% range missed far more often in many rows of the studies
 
-**Partly fixed.** **Found by** the accuracy studies; it was a known issue.
+**Fixed by [stating the edge](#stating-the-edge), up to a limit.** **Found by** the accuracy studies; it was a known issue.
 
 **How it showed.** The range held the truth in 36% of answers about street places' visitors, 52% about visits to quiet areas, and 77% about 2 km squares. A quiet place beside a road read double, and was never in range.
 A window's range lay above that of a window around it 14 times in 39,000; now it never does.
@@ -219,3 +219,46 @@ That study also gives the size of what is open: the fit's range of visitors hold
 
 This is no limit. One fix can't tell a road outside from one inside, but a day of fixes could. The proxies could state, held back, how many visits were one fix of a moving phone within 10 m of the outline.
 A range could then be wide just where that number is large. That was not tried.
+
+## Stating the edge
+
+The proxies now state the visits whose phone never stopped and was never over 12 m inside. Four definitions were counted on the same 113 places (seeds 1 and 2, about 400,000 phones).
+Each got its own best fit. The score is the quantile loss of both ends at 3%, so lower is better.
+
+| A visit is at the edge until | Score, visitors | Width | Score, present |
+|---|---|---|---|
+| It is 12 m inside | 0.53 | 26% | 0.15 |
+| **That, or it stops** | 0.49 | 26% | 0.16 |
+| The same, but never in its first epoch | 0.68 | 39% | 0.16 |
+| It is 6 m inside, or stops | 0.46 | 22% | 0.16 |
+
+Leaving out phones at rest costs nothing, and keeps a room in a place's rim from showing. 6 m scores a little better, but its counts are half as large, so I expected the holdback to drown them. That was not measured.
+
+On seed 601, which no tuning used (`./study PlaceErrorStudy 400000/1`):
+
+| | Places that hold under 70%: before | Now | Width before | Now |
+|---|---|---|---|---|
+| Present, 61 | 1 | 1 | 18% | 19% |
+| Visitors, 114 | 7 | 1 | 48% | 31% |
+| Stayers, 108 | 8 | 1 | 24% | 22% |
+
+The places that still miss were not looked into. Every row of `PlaceStudy` holds 96% or more, which is wider than the 90% that is promised.
+Ten fits became eight constants. The old fits stay, frozen, for epochs with no notes (`UnstatedEdges`).
+
+| Term taken out, on the tuning seeds | Places that then hold under 80% |
+|---|---|
+| None | 0 of 149 |
+| Poor fixes from a road further off | 7 |
+| Those whose fixes fell outside | 8 |
+| The bias of passers-by | 2 |
+| The edge, for those present | 1 of 72, from 0 |
+
+**What failed.**
+- With 1.5 missed stays for each proved at the edge, seed 501 had a square that read 149 for 448. It is now 4, and the final figures moved on to seed 601.
+- A plain count of the edge's visits is blank under 119, and allowing for that put 240 on the `high` of a seated 500. So it is added to the stored `visits`, like [the refused](bug-est-19-the-ration-drops-phones-that-doze.md#a-few-that-are-never-blank).
+- Capping the edge's share by that of the passers-by narrowed one row by under a point, and was taken out.
+
+**Cost.** An observer with every note is sure of 49 of 64 taxis, where it was of 47, and still of no single stay. A moving phone at an edge takes a second look-up; its CPU and the notes' bytes were not measured.
+
+**The limit.** Cars 6 m outside whose fixes lean 8 m inwards send the same reports as cars 2 m inside. So `value` can't be right for both, and the range holds both.
+Where fixes don't lean, a count of those just outside might correct the value. That was not tried.

@@ -106,3 +106,22 @@ A table from some thousands of places might win. The fit's first version was tun
 
 Blocks with no notes go by what their own hour shows, in a few lines of `PlaceHour`. They lose something: a fault that ended just before the hour no longer widens a place with a `min_stay`, and a window with an unsettled epoch has no estimate.
 Keeping `ProvedStays` for them would have kept 235 lines, and the early expiry, for data that ages out.
+
+## Why the visitors got worse
+
+The guess above, that blank bands were to blame, was wrong. At 4 million phones the worst answers were windows under ten minutes, up to 49% *low*.
+The first band reached back three slots, and all of it was taken for phones that the window already had. So a car that came back after ten minutes was left out of a window of three.
+
+That band is now three: this slot, the last, and the two before. Only this slot's returns are all taken for the window's. The landmarks' 95th percentile, for Halvern and Port Ansel:
+
+| Bands | Seed | Error | Of the proxies' exact ladders |
+|---|---|---|---|
+| Four | 401 | 15.5%; 18.0% | 8.2%; 4.9% |
+| Six | 501 | 13.5%; 7.9% | 9.5%; 4.9% |
+| Six | 601 | 10.9%; 8.4% | Not worked out |
+
+Halvern's worst are now long windows that read high, at a station with roads along it. It is still above release 0.4.0's 8.3%, which was of another seed; the two were not run on one.
+
+## Special cases, back-tested
+
+A window's visitors were held above the low end of its highest `present`. The highest of many noisy numbers leans high, so that made ranges miss: Halvern's small stayers held 81% with it and 94% without, on seed 401. It is deleted.
