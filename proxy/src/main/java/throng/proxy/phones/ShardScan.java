@@ -272,11 +272,8 @@ final class ShardScan {
     }
     phone.cell = cell;
     phone.still = motion == Motions.STILL;
-    SourceCounts.Counts counts = count(rank, phone, position);
-    if (velocity == Rows.NO_VELOCITY) {
-      withoutVelocity++;
-      counts.withoutVelocity.addTo(grid.tileOfCell(cell), 1);
-    }
+    count(rank, phone, position).addVelocity(velocity, grid.tileOfCell(cell));
+    withoutVelocity += velocity == Rows.NO_VELOCITY ? 1 : 0;
     if (row != NO_ROW) {
       outcomes.place(row, grid.tileOfCell(cell));
     }

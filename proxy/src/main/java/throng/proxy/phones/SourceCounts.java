@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import throng.client.wire.Rows;
 import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.SourceCount;
 import throng.proxy.wire.TileCounts;
@@ -36,6 +37,12 @@ final class SourceCounts {
     long moved;
     long returned;
     long absentEpochs;
+
+    void addVelocity(int velocity, int tile) {
+      if (velocity == Rows.NO_VELOCITY) {
+        withoutVelocity.addTo(tile, 1);
+      }
+    }
   }
 
   /** A parcel's last row is about its newest, and the newest of all parcels' more nearly so. */

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -408,39 +407,6 @@ class VisitsTest {
 
   private static int since(List<Replay> phones, long epoch) {
     return (int) phones.stream().filter(phone -> phone.lastEpochs.ceiling(epoch) != null).count();
-  }
-
-  /** One phone at one place, with three epochs to a slot. */
-  private static final class Replay {
-    final Place place;
-    final TreeSet<Long> lastEpochs = new TreeSet<>();
-    boolean inside;
-    boolean counted;
-
-    /** In 48ths of an entry. */
-    long ration = 6 * 48;
-
-    long slot;
-
-    Replay(Place place) {
-      this.place = place;
-    }
-
-    void see(long epoch, boolean now) {
-      ration = Math.min(6 * 48, ration + epoch / 3 - slot);
-      boolean again = !counted && slot != epoch / 3;
-      slot = epoch / 3;
-      if (now && (!inside || again)) {
-        counted = ration >= 48;
-        ration -= counted ? 48 : 0;
-      } else if (now && counted) {
-        lastEpochs.pollLast();
-      }
-      if (now && counted) {
-        lastEpochs.add(epoch);
-      }
-      inside = now;
-    }
   }
 
   private PlaceTally report(double metres, boolean moving) {
