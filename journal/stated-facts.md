@@ -126,5 +126,5 @@ Halvern's worst are now long windows that read high, at a station with roads alo
 
 A window's visitors were held above the low end of its highest `present`. The highest of many noisy numbers leans high, so that made ranges miss: Halvern's small stayers held 81% with it and 94% without, on seed 401. It is deleted.
 
-Without the ladder's two widenings, for a blank inner start and for a crowd that comes back, no row at 4 million phones held over 0.4 points less often. The first is deleted.
-The second stays: the simulator has no half-time, and `PlaceVisitorsTest.thoseWhoCameBackMayAllBeOnOneSideOfTheStart` has two truths, 3,000 and 6,000, for one reading. The other widenings were not back-tested.
+Without the ladder's two widenings, for a blank inner start and for a crowd that comes back, no row at 4 million phones held over 0.4 points less often. Both stay all the same. Without the first, an empty place had visitors (`PlaceVisitorsTest.aPlaceThatACrowdHasLeftHasTooFew`).
+As for the second, the simulator has no half-time, and `PlaceVisitorsTest.thoseWhoCameBackMayAllBeOnOneSideOfTheStart` has two truths, 3,000 and 6,000, for one reading. The other widenings were not back-tested.

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Bounds;
 import throng.model.Box;
 import throng.model.CloakedObjects;
@@ -246,6 +247,25 @@ class AreaEstimateTest {
 
     assertNear(together, oneByOne, 0.01);
     assertHolds(together, stops.size() * (160 + LEFT_OVER));
+  }
+
+  /** The crowd fills a circle of 110 m evenly, and nobody is outside it. */
+  @Test
+  @ExpectedToFail(
+      value = "est-46: the cells that an outline cuts are taken to err independently",
+      withExceptions = AssertionError.class)
+  void aCrowdMayEndAtTheOutline() {
+    int[] byDistance = {1480, 780, 120};
+    for (int column = -1; column <= 1; column++) {
+      for (int row = -1; row <= 1; row++) {
+        long cell = grid.regionAt(0, 86 + column, 86 + row);
+        weights.put(
+            CloakedObjects.key(cell, Motions.STILL), byDistance[Math.abs(column) + Math.abs(row)]);
+      }
+    }
+    publish(0, 1);
+
+    assertHolds(ask(circle(grid.regionAt(0, 86, 86), 110), 0, 1).get("people"), 5080 + LEFT_OVER);
   }
 
   /** A stream of walkers at 1.4 m/s renews a 300 m circle three times in 20 minutes. */
