@@ -13,8 +13,8 @@ import throng.storage.disk.StorageFiles;
 
 /**
  * Finds the files that have been written since it last looked. The server puts a finished file in
- * place by renaming it, so one that is newer than the folder was at the start has been written
- * since the last run.
+ * place by renaming it, so one that is no older than the folder was at the start may have been
+ * written since the last run: file times are coarse.
  */
 public final class WriteTimes {
   private final Optional<FileTime> folderAtStart;
@@ -36,7 +36,7 @@ public final class WriteTimes {
                 now.put(file, time);
                 if (seen.containsKey(file)
                     ? !time.equals(seen.get(file))
-                    : folderAtStart.filter(start -> time.compareTo(start) > 0).isPresent()) {
+                    : folderAtStart.filter(start -> time.compareTo(start) >= 0).isPresent()) {
                   written.add(file);
                 }
               });
