@@ -21,6 +21,9 @@ Each epoch in which it reports in good time takes a quarter off, so a town that 
 Patches store the lapsed as a third number. A state on the town's tile would have made the whole service area `null` for good, and adding them to `missing` would state a coverage from a count that is only a lower bound.
 An area is `false` and `null` from 4% lapsed: the promised 5% of 8,000, less three deviations of the holdback. The source with the most of them fails `lapsed`, so `status` says what to do.
 
+A real replay then read `true` in 5 of 19 epochs, for a town of 8,000 with 5.5% out. A quarter of its lapsed were in tiles too small to show them, and so went to the square's empty ground.
+They are now shared out among the peopled tiles even where noise could explain them (`ScatteredLapsesTest`).
+
 **Cost.** Tables hold up to a quarter more phones. `Eviction` keeps those that are expected back first, and then the newest; one in 16 of the rest stays as the sample.
 That takes one more pass over each table's times. Where phones switch off so fast that a town's are evicted before their next report, only its sampled sixteenth is seen.
 

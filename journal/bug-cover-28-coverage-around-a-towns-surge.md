@@ -17,6 +17,9 @@ A patch gets its own number only if it is three deviations from its neighbours' 
 
 Late newcomers are no longer `delayed` while the proxies shed.
 
+Real processes then still read 0.828 for 0.802, in the whole service area. The sample was of phones that three epochs had not shed, but a report can stand from half an epoch earlier.
+The first test had ended its surge on an epoch's edge, which hid that. So `shed` now lasts one epoch longer.
+
 In virtual time, the healthy town had read 0.724 for 1.000, and the surge's 0.724 for 0.639. Both are now within 0.02.
 
 **Tests.** `LocalSurgeTest`. On real processes, this failed its check C19, in about four minutes:

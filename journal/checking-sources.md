@@ -85,3 +85,14 @@ The last breaks the promise of 19 in 20. Release 0.4.0's test allowed it under 1
 ## Repeated on `1e79a74b`
 
 The replays with a town's times 400 days off, the shuffled file that is cut by `--from` and `--to`, and the phones that switch off and come back were run again. None read short and `true`, and the last two were complete after their first carry.
+
+## What was restored
+
+The rule's author made these changes, and no second model has checked them.
+
+| Test | Now |
+|---|---|
+| `RandomFeedsTest` | 200 seeds. It fails a sound town that is not complete, and a short count with no coverage, but not around restarts of the proxies, stray sources or copies. It found [three faults](named-sources.md#rules-that-changed). |
+| `CoverageCloakTest`'s shapes | `LossShapesTest` sends them through real proxies. It holds every number to 0.05, where the old test had 0.02, and demands fewer numbers at a loss's edge. |
+| `FaultSimulationTest` | Its 1,500 runs allow no broken rule but those of new and random phones. The case with complete sources has 1,500 seeds, for 300. |
+| `OverloadIT` | A new case holds a partner's coverage of the whole service area to 0.02 under shedding. |

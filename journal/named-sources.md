@@ -70,6 +70,17 @@ The first form of that also held on to any source with seldom phones. On real pr
 
 **Shedding is no reason to keep phones that ran out.** At first every incomplete source kept them, for its places' stays. Under shedding they filled the tables, so the shedding did not end (`FullTablesTest`: 68% admitted, six epochs after the load had gone).
 
+**Rows with no fix are judged by phone.** As refused rows, 1.5% of them at random kept a source incomplete for good, with every phone counted. A feed could have forgiven a phone's first such row, but a JSON request has no memory, and phones that report every 30 s run out on one.
+So the row is sent, counts nobody, and marks its phone for as long as it would have stood. Marked phones that have run out are missing where they last were. With 5% of such rows at random, a real replay of 20,000 phones read `true` after its first carry.
+
+**Three more faults showed when `RandomFeedsTest` got its 200 seeds back,** and its checks for a needless `null`.
+
+| Seeds | What it read | Cause and fix |
+|---|---|---|
+| 143 | `true` with 20% out | A second silence hit the very phones that the first had kept out, so none ran out anew. An interruption now inherits those that are not back. |
+| 132, 195 | Not `false` for one epoch, with 15% and 6% out | A lag had become the median before its phones ran out. The usual lag is now the least of five epochs. |
+| 4, 11, 30, 37 and others | `null` for the whole service area | A second fault hid where a loss was, but not its size: that is now the state `unlocated`. And refused rows were called unexplained before their phones could have run out. |
+
 ## Where a loss is
 
 The plan spread `1 - now / then` by the source's frozen shares. It is right for a whole source that dies, and wrong in three ways that the checker's city showed.
@@ -100,18 +111,19 @@ The mean is now scaled too, and a patch shows from about 160 phones.
 
 `PatchObserver` has its own phones at a lonely address, and makes every epoch list the address's three patches. That is the most looks that any number gets: shares and the places of missing phones have the same noise, and are stored only in an outage.
 
-`./study PatchStudy` gives the share of 400 real stays that it is sure of, and in brackets its mean log odds. A tenth of the holdback has 50 trials.
+`./study PatchStudy` gives the share of real stays that it is sure of, and in brackets its mean log odds. With the default holdback and 400 trials, it was sure of none from the cells, the patches' counted or missing phones, or cells and patches together.
+
+At a tenth of the holdback it was at first sure of 60 to 70% from the patches, and of none from the cells. There were two causes. Patches were not rounded, where cells release whole groups of k.
+And the observer always had 600 phones, which left the cells far from a multiple of k. Patches now keep whole groups too, which raises their deviation from 26 to 26.6, and the observer has 600 to 619. In 200 trials:
 
 | Read from | Holdback | 5 minutes | An hour | 8 hours |
 |---|---|---|---|---|
-| The cells | 1 | 0 (0.07) | 0 (0.14) | 0 (0.17) |
-| The patches' counted phones | 1 | 0 (0.05) | 0 (0.03) | 0 (0.03) |
-| Their missing phones | 1 | 0 (0.04) | 0 (0.05) | 0 (0.06) |
-| Cells and counted phones | 1 | 0 (0.12) | 0 (0.17) | 0 (0.20) |
-| The cells | 0.1 | 0 | 0 | 0 |
-| The patches' counted phones | 0.1 | 60% | 66% | 70% |
+| The cells | 1 | 0 (0.08) | 0 (0.17) | 0 (0.17) |
+| The patches' counted phones | 1 | 0 (0.05) | 0 (0.04) | 0 (0.04) |
+| The cells | 0.1 | 12.5% (0.81) | 25% (2.08) | 37% (4.04) |
+| The patches' counted phones | 0.1 | 6.5% (0.62) | 20% (1.26) | 33% (2.16) |
 
-At a tenth of the holdback the cells did better, probably because 600 phones are not near a multiple of k once that is taken off. Patches are not rounded.
+The other two views were not run again. Lapsed phones and a tile's spread have the same noise, but no observer of their own.
 
 Not covered: a source with a handful of phones shows by `complete` whether it is sending. One phone that sends ten times as many bad rows as others counts as ten refused phones, and is hidden that much less.
 
@@ -119,8 +131,8 @@ Not covered: a source with a handful of phones shows by `complete` whether it is
 
 - `proxy.sources` has about 2,900 lines, and 3,500 were deleted from the proxy. The plan was for 800 new ones. Most of the difference is holes, unnamed runs and placing a loss.
 - An unnamed run that closes beside a newer one comes back as a missing part if the source loses 1% of its phones in the next carry. With a long carry, an evening's decline will do that. Named parts have no such rule.
-- A real hole, with a carry of an hour, keeps its source incomplete for the hour. It could be bounded by the rows that the hole held.
-- A source with over 1% of rows that have no fix is never complete, even if no phone is ever out for it. Such rows name their phones, so they could be judged by phone.
+- A real hole, with a carry of an hour, keeps its source incomplete for the hour. Bounding it by the rows that the hole held helps little: with phones every two minutes, 1% is 1.2 s.
+- The arc of shed phones turns by 9% in an hour, so with such a carry the phones that were "never shed" are no fair sample.
 - The least admitted share came from the ledger's last 128 decisions, too few for five minutes of 2 s epochs. `SourceMemory` now keeps it.
 - [cover-26](bug-cover-26-a-small-town-of-seldom-phones.md) and [cover-27](bug-cover-27-a-tiny-seldom-source.md) were fixed later, by remembering all phones that run out, and not only the sample.
 

@@ -55,7 +55,7 @@ final class CompletenessBuilder {
   }
 
   Completeness build(Layer lapses) {
-    lapsed.putAll(patches.spread(lapses, present));
+    lapsed.putAll(patches.spreadAll(lapses, present));
     unreached.forEach(this::add);
     addLosses();
     addRefusedAndUnplaced();

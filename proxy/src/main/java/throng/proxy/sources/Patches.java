@@ -157,6 +157,15 @@ public record Patches(Grid grid, SourceNoise noise) {
    * have beyond their other children. {@code present} says where people are.
    */
   Map<PatchId, Double> spread(Layer layer, Map<PatchId, Double> present) {
+    return shareOut(layer, present, false);
+  }
+
+  /** As {@link #spread}, even where noise could explain the rest, so that no area has too few. */
+  Map<PatchId, Double> spreadAll(Layer layer, Map<PatchId, Double> present) {
+    return shareOut(layer, present, true);
+  }
+
+  private Map<PatchId, Double> shareOut(Layer layer, Map<PatchId, Double> present, boolean any) {
     Map<PatchId, Double> shown = layer.shown();
     Map<PatchId, Double> all = new HashMap<>(shown);
     ImmutableListMultimap<PatchId, PatchId> listed = byParent(shown.keySet());
@@ -165,7 +174,7 @@ public record Patches(Grid grid, SourceNoise noise) {
         new PatchLevel[] {PatchLevel.WHOLE, PatchLevel.DISTRICT, PatchLevel.SQUARE}) {
       for (PatchId key : all.keySet().stream().filter(each -> each.level == level).toList()) {
         double rest = all.getOrDefault(key, 0.0) - total(listed.get(key), shown);
-        if (!shown.containsKey(key) || beyondNoise(rest, listed.get(key).size())) {
+        if (any || !shown.containsKey(key) || beyondNoise(rest, listed.get(key).size())) {
           List<PatchId> blank =
               peopled.get(key).stream().filter(each -> !shown.containsKey(each)).toList();
           double people =

@@ -1,0 +1,37 @@
+package throng.proxy.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.Feed;
+import throng.model.Bounds;
+import throng.model.Box;
+import throng.model.Grid;
+import throng.proxy.ProxyCluster;
+
+/** A town of 8,000 lies in four tiles, some of which have too few lapsed phones to show. */
+class ScatteredLapsesTest extends TwoTowns {
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 4400, 5000, 5600})
+  void itIsNotCompleteWithOverATwentiethOut(int inFirstTile) {
+    use(ProxyCluster.lifeSize(inFirstTile, new Bounds(10, 44.95, 10.3, 45.05), Long.MAX_VALUE));
+    Feed feed = cluster.feed("west");
+    west = town(Town.WEST, 20_000, feed);
+    for (int tile = 0; tile < 4; tile++) {
+      int phones = tile == 0 ? inFirstTile : (8000 - inFirstTile) / 3;
+      double longitude = 10.165 + 0.022 * tile;
+      town(longitude, phones * 87 / 100, feed);
+      town(longitude + 1e-5, phones * 13 / 100, feed).periodMillis = 60_000;
+    }
+    run(130_000);
+    before = released().size();
+    run(60_000);
+
+    Grid grid = cluster.parameters.grid(cluster.parameters.initialRules());
+    Box row = grid.tileBox(grid.nearestTile(grid.x(10.165), grid.y(Town.LATITUDE)));
+    Box area = new Box(row.west(), row.south(), (int) grid.x(10.242), row.north());
+    assertThat(afterFault()).allMatch(each -> scenario.coverage(each, area).isIncomplete());
+    assertCompleteThroughout(west);
+  }
+}
