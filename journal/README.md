@@ -74,6 +74,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [A step's numbers, whatever the window](steps-and-windows.md)
 - [A key's scope, and the audit](key-scopes.md)
 - [Places from real files, and their ids](place-ids.md)
+- [Batches, watches and periods through the single question](batches-and-watches.md)
 - [Place counts apart from summaries](many-places.md)
 - [Reading one place's own counts](place-columns.md)
 - [A gateway that has just started](cold-gateway.md)

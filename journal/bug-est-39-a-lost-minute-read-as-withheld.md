@@ -9,3 +9,5 @@
 **Test.** `PartnerIT.pythonTellsALostMinuteFromOneThatIsWithheld`. Its first case printed "withheld, at most 74" before the fix.
 
 **Cost.** None.
+
+The example now takes its states from [`/v1/watch`](batches-and-watches.md), and `WatchTest` tells `incomplete` from `withheld`.

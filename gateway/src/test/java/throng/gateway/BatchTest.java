@@ -8,6 +8,7 @@ import static throng.gateway.StationCrowds.ALWAYS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Bounds;
 import throng.model.ClockSource;
+import throng.model.PartnerKey;
 import throng.model.Place;
 import throng.protocol.CountProtocol;
 
@@ -105,6 +107,28 @@ class BatchTest {
         .hasSize(1000)
         .map(answer -> answer.get("from").asText())
         .containsOnly(time(START + 1));
+  }
+
+  @Test
+  void aRepeatIsCheapAndFollowsNewEpochsAndPlaces() {
+    GatewayCluster own = new GatewayCluster(3, ClockSource.FEED);
+    List<Place> places = new ArrayList<>(own.world.catalog().places());
+    List<PartnerKey> keys =
+        List.of(new PartnerKey("thrifty", PartnerKey.hashOf(GatewayCluster.KEY), 100, 50, false));
+    own.publisher.change(places, keys);
+    own.publisher.publish(START);
+    String board = "{'places':'*','to':'+15m'}";
+
+    for (int screen = 0; screen < 40; screen++) {
+      assertThat(own.post("/v1/counts", board).status()).isEqualTo(200);
+    }
+    own.publisher.publish(START + 1);
+    own.world.runFor(1000);
+    assertThat(own.post("/v1/counts", board).json().at("/answers/0/as_of").asText())
+        .isEqualTo(time(START + 1));
+    places.add(new Place(2, "West", GatewayCluster.wkt(WEST), START / 30 + 1, Place.FOREVER));
+    own.publisher.change(places, keys);
+    assertThat(own.post("/v1/counts", board).json().get("answers")).hasSize(2);
   }
 
   @Test

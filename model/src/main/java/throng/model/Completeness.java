@@ -148,8 +148,11 @@ public record Completeness(
   /** The coverage of the whole service area. */
   public Coverage overall() {
     State worst = whole.state;
-    for (Patch each : Iterables.concat(districts, squares, tiles)) {
-      worst = worst.worse(each.state);
+    // Every epoch of every count comes here, and nearly all list nothing.
+    if (listed() > 0) {
+      for (Patch each : Iterables.concat(districts, squares, tiles)) {
+        worst = worst.worse(each.state);
+      }
     }
     return asWhole(worst == State.UNLOCATED ? State.SHORT : worst);
   }

@@ -24,6 +24,14 @@ public final class Extent {
     to = to == null ? end : Comparators.max(to, end);
   }
 
+  /** Takes that of a request that has ended. */
+  public synchronized void add(Extent earlier) {
+    add(earlier.degrees);
+    if (earlier.from != null && earlier.to != null) {
+      add(earlier.from, earlier.to);
+    }
+  }
+
   public synchronized @Nullable Instant from() {
     return from;
   }

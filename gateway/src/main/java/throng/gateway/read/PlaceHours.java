@@ -23,6 +23,11 @@ public final class PlaceHours implements PlaceHistory {
   private final NavigableMap<Long, PlaceHour> hours = new TreeMap<>();
   private final Map<Long, @Nullable PlaceSample[]> unpacked = new HashMap<>();
 
+  /** The span that was used last. Epochs are nearly always asked for in order. */
+  private @Nullable PlaceSample[] current = {};
+
+  private long currentStart;
+
   PlaceHours(Place place, Epochs epochs, int epochsPerSpan) {
     this.epochs = epochs;
     this.place = place;
@@ -35,13 +40,19 @@ public final class PlaceHours implements PlaceHistory {
 
   /** An epoch's sample, if the place was counted in it. */
   public @Nullable PlaceSample at(long epoch) {
-    @Nullable PlaceSample[] samples = samples(span(epoch));
-    int at = Math.floorMod(epoch, epochsPerSpan);
-    return at < samples.length ? samples[at] : null;
+    if (epoch < currentStart || epoch >= currentStart + current.length) {
+      currentStart = span(epoch) * epochsPerSpan;
+      current = samples(span(epoch));
+    }
+    int at = (int) (epoch - currentStart);
+    return at < current.length ? current[at] : null;
   }
 
   @Override
   public @Nullable PlaceSample first(long from, long to) {
+    if (from < to && at(from) != null) {
+      return at(from);
+    }
     for (Long span = hours.ceilingKey(span(from));
         span != null && span * epochsPerSpan < to;
         span = hours.higherKey(span)) {
@@ -76,6 +87,7 @@ public final class PlaceHours implements PlaceHistory {
     hours.merge(
         span, hour, (a, b) -> a.slice().epochs().length() < b.slice().epochs().length() ? b : a);
     unpacked.remove(span);
+    current = new PlaceSample[0];
   }
 
   private @Nullable PlaceSample[] samples(long span) {

@@ -2,14 +2,17 @@ package throng.gateway.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Equivalence;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import throng.index.history.PlaceColumn;
 import throng.model.Place;
 import throng.model.PlaceBlock;
@@ -31,7 +34,13 @@ public final class PlaceReader {
 
   private static final int BYTES_PER_RESULT = 250;
 
+  /** Over a month of one partition. */
+  private static final int MAX_EMPTY_HOURS = 1024;
+
   private record Key(int place, long span) {}
+
+  /** Epochs without a break. Another history's summaries are other objects. */
+  private record Run(int partition, int epochs, Equivalence.Wrapper<EpochSummary> last) {}
 
   /** Columns that together cover a slice. */
   private record Known(Slice slice, List<SliceResult<PlaceColumn>> columns) {
@@ -56,6 +65,8 @@ public final class PlaceReader {
           .maximumWeight(MAX_CACHED_BYTES)
           .weigher((Key key, Known known) -> known.heapBytes())
           .build();
+  private final Cache<Run, PlaceHour> emptyHours =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_EMPTY_HOURS).build();
   private long fetched;
 
   PlaceReader(
@@ -122,8 +133,7 @@ public final class PlaceReader {
       long first = spans.firstEpoch(span);
       long end = spans.firstEpoch(span + 1);
       PlaceHour hour =
-          PlaceHour.of(
-              PlaceBlock.partitionOf(place), span, first, SummaryCache.within(found, first, end));
+          hourOf(PlaceBlock.partitionOf(place), span, SummaryCache.within(found, first, end));
       if (!hour.slice().isEmpty()) {
         atHand(place, hour.slice())
             .ifPresentOrElse(
@@ -132,6 +142,17 @@ public final class PlaceReader {
       left = SummaryCache.within(left, end, Long.MAX_VALUE);
     }
     return missing.isEmpty() ? completedFuture(null) : fetch(hours, missing, timeouts);
+  }
+
+  /** It is the same for all places of a partition, so a batch works it out once. */
+  private PlaceHour hourOf(int partition, long span, List<EpochSummary> some) {
+    Supplier<PlaceHour> make = () -> PlaceHour.of(partition, span, spans.firstEpoch(span), some);
+    EpochSummary last = Iterables.getLast(some);
+    if (last.epoch() - some.get(0).epoch() >= some.size()) {
+      return make.get();
+    }
+    Run run = new Run(partition, some.size(), Equivalence.identity().wrap(last));
+    return emptyHours.asMap().computeIfAbsent(run, absent -> make.get());
   }
 
   private Optional<List<SliceResult<PlaceColumn>>> atHand(int place, Slice slice) {

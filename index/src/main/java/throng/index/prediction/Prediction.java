@@ -1,5 +1,6 @@
 package throng.index.prediction;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +76,7 @@ public record Prediction(Counts counts, Total passing, List<Counts> instants) {
   public Counts at(long epoch) {
     return counts.covers(epoch)
         ? counts
-        : instants.stream().filter(instant -> instant.covers(epoch)).findAny().orElseThrow();
+        : Iterables.find(instants, instant -> instant.covers(epoch));
   }
 
   /** These objects and some others, for the same query. */
