@@ -11,9 +11,11 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -35,8 +37,8 @@ import throng.net.node.ClientEndpoint;
 public final class KafkaFeed implements AutoCloseable {
   private static final long IDLE_MILLIS = 100;
 
-  /** Connecting takes a moment, which is no problem worth telling. */
-  private static final long START_MILLIS = 5000;
+  /** A start, or a recovery, gets so long before anything is said of it. */
+  private static final long SETTLE_MILLIS = 5000;
 
   /** A report that waits longer can't be counted as soon as is promised. */
   private static final long MAX_LAG_MILLIS = 15_000;
@@ -59,7 +61,8 @@ public final class KafkaFeed implements AutoCloseable {
   private final Feed feed;
   private final TopicWatch watch;
   private final GroupMember member;
-  private List<String> toldProblems = List.of();
+  private final Set<String> toldProblems = new HashSet<>();
+  private long troubledAt;
   private volatile boolean stopped;
   private int toldPartitions;
   private long toldSkipped;
@@ -202,12 +205,13 @@ public final class KafkaFeed implements AutoCloseable {
       awaited = checkpoints.awaited();
       awaitedSince = toldAt;
     }
-    List<String> problems = elapsedMillis() < START_MILLIS ? List.of() : problems();
-    problems.stream().filter(problem -> !toldProblems.contains(problem)).forEach(notes);
-    if (problems.isEmpty() && !toldProblems.isEmpty()) {
+    List<String> problems = elapsedMillis() < SETTLE_MILLIS ? List.of() : problems();
+    problems.stream().filter(toldProblems::add).forEach(notes);
+    troubledAt = problems.isEmpty() ? troubledAt : toldAt;
+    if (!toldProblems.isEmpty() && toldAt - troubledAt > SETTLE_MILLIS) {
+      toldProblems.clear();
       notes.accept("healthy again");
     }
-    toldProblems = problems;
     if (skipped() > toldSkipped && skipNotes.tryAcquire()) {
       toldSkipped = skipped();
       notes.accept("skipped " + toldSkipped + " records so far, which were too old to count");
