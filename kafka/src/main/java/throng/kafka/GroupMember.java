@@ -13,7 +13,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -21,8 +20,11 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import throng.client.wire.Origin;
 
 /**
@@ -31,7 +33,9 @@ import throng.client.wire.Origin;
  * {@link #step} again and again.
  */
 final class GroupMember implements ConsumerRebalanceListener {
-  private static final Pattern NO_TOPIC = Pattern.compile("(?!)");
+  private static final Logger LOG = LoggerFactory.getLogger(GroupMember.class);
+
+  private static final Duration LAST_COMMIT = Duration.ofSeconds(10);
   private static final Duration PAUSE = Duration.ofMillis(10);
   private static final Duration TICK = Duration.ofMillis(100);
   private static final long COMMIT_MILLIS = 500;
@@ -127,22 +131,22 @@ final class GroupMember implements ConsumerRebalanceListener {
     polledAt = now;
   }
 
-  /**
-   * Hands its partitions over at once, for good. Kafka takes commits only from a member, so it
-   * joins again, for no topic.
-   */
+  /** Hands its partitions over at once, for good. */
   void retire() {
     retired = true;
-    if (member) {
-      leave();
-      consumer.subscribe(NO_TOPIC);
-      member = true;
-    }
+    leave();
   }
 
-  /** Whether a member that has retired still has offsets to commit, of the verdicts so far. */
-  boolean owesCommit() {
-    return member && !checkpoints.safe().isEmpty();
+  /**
+   * After it has retired, commits what has had its verdict since. Kafka takes that only while the
+   * group is empty; otherwise another member has read those records again.
+   */
+  void commitLast() {
+    try {
+      consumer.commitSync(checkpoints.safe(), LAST_COMMIT);
+    } catch (KafkaException e) {
+      LOG.info("the last offsets were not committed: {}", e.getMessage());
+    }
   }
 
   private void leave() {

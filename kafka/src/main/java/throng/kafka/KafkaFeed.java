@@ -46,9 +46,6 @@ public final class KafkaFeed implements AutoCloseable {
   /** A verdict is overdue after two epochs and this long. */
   private static final long VERDICT_MILLIS = 10_000;
 
-  /** A rebalance that waits for a dead member takes a session's length. */
-  private static final long LAST_COMMIT_MILLIS = 10_000;
-
   private final TopicSettings settings;
   private final Consumer<String> notes;
   private final Closer resources = Closer.create();
@@ -160,7 +157,7 @@ public final class KafkaFeed implements AutoCloseable {
     member.retire();
     CompletableFuture<Void> finished = feed.finish();
     stepWhile(() -> !finished.isDone() && inTouch(), overdueMillis());
-    stepWhile(member::owesCommit, LAST_COMMIT_MILLIS);
+    member.commitLast();
   }
 
   private void stepWhile(BooleanSupplier going, long mostMillis) throws InterruptedException {

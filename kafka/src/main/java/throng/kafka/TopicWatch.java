@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * its own fetches, so it can't tell a quiet topic from a dead broker, or its lag while it waits.
  */
 final class TopicWatch implements Closeable {
+  private static final String NOT_YET = "waiting for Kafka's first answer";
+
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final KafkaConsumer<byte[], byte[]> consumer;
@@ -50,7 +52,7 @@ final class TopicWatch implements Closeable {
     properties.remove(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG);
     properties.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (name, id) -> id + "-watch");
     servers = String.valueOf(properties.get(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG));
-    problem = silence();
+    problem = NOT_YET;
     consumer = settings.open(properties);
     thread.scheduleWithFixedDelay(() -> ask(clock.getAsLong()), 0, 1, TimeUnit.SECONDS);
   }
