@@ -20,6 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Digest;
+import throng.net.tls.Credentials;
+import throng.proxy.publishing.RollbackGuard;
 
 /** {@code backup} and {@code restore}, on hours of twelve epochs. */
 class BackupIT {
@@ -142,6 +144,7 @@ class BackupIT {
 
     throng.ok("down", "--dir", DIR);
     empty("");
+    forgetAsAfterAReboot();
     throng.ok("up", "--dir", DIR);
     feed(60, 61);
     assertThat(failed("backup", BACKUP, "--dir", DIR)).contains("history ends at");
@@ -220,6 +223,14 @@ class BackupIT {
         () ->
             throng.nodes(OPERATOR).stream()
                 .allMatch(node -> node.get("state").asText().equals("ready")));
+  }
+
+  /** Proxies that remember later epochs would refuse to begin another history. */
+  private void forgetAsAfterAReboot() throws Exception {
+    for (String proxy : List.of("proxy-1", "proxy-2", "proxy-3")) {
+      Credentials held = Credentials.load(home.resolve(DIR).resolve("nodes").resolve(proxy));
+      Files.deleteIfExists(RollbackGuard.noteOf(proxy, held.phoneKey()));
+    }
   }
 
   private String feed(int from, int to) throws Exception {
