@@ -62,6 +62,17 @@ class SlowLeaderTest {
     world.schedule(905, () -> starve(world, machine));
   }
 
+  /** It has the lost one's work too, and so would any other that took its place. */
+  @Test
+  void aBusySuccessorKeepsTheLeadWhileAnotherProxyIsDown() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 5, 10_000, ClockSource.WALL);
+    cluster.world.machine(cluster.ledger.leader()).crash();
+    cluster.world.runFor(2000);
+    String successor = cluster.ledger.leader();
+    cluster.world.delay(successor, 100);
+    assertThat(leadersUnderLoad(cluster)).containsExactly(successor);
+  }
+
   @Test
   void oneFollowerThatFindsItSlowDoesNotTakeTheLead() {
     ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);

@@ -43,9 +43,13 @@ public final class SlowLinks {
 
   /** Whether another proxy is gone, or would be much slower to commit than this one. */
   boolean slowToLead(String proxy) {
+    // While another site is down, whoever leads is busy with its work, and an election only adds.
+    boolean onlyFault =
+        peers.down().stream()
+            .noneMatch(other -> !other.equals(proxy) && peers.shards().sites().apart(proxy, other));
     boolean gone = peers.peer(proxy).failed;
     long millis = gone ? clock.timeoutMillis(PeerClient.SILENCE_MILLIS) : linkMillis(proxy);
-    return (gone || millis >= peers.hedgeMillis(SLOW_TO_LEAD_MILLIS))
+    return (gone || (onlyFault && millis >= peers.hedgeMillis(SLOW_TO_LEAD_MILLIS)))
         && millis / TIMES_SLOWER > lagMillis();
   }
 
