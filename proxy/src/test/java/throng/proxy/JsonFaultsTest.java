@@ -108,6 +108,17 @@ class JsonFaultsTest {
     assertThat(atSound).as("the client's own link is slow").isNotDone();
   }
 
+  @Test
+  void aProxyThatHasLongBeenSlowDoesNotWaitForTheBody() {
+    world.delay("proxy-" + follower, 250);
+    world.runFor(22_000 - world.nowMillis() % 10_000);
+    Request head = LateReportsTest.request("x", "a", world.nowMillis());
+    CompletableFuture<String> overdue = intakes.get(follower).whenOverdue(head);
+
+    world.runFor(10);
+    assertThat(overdue).isCompleted();
+  }
+
   /** As in a collection, or when a feed's first large bodies meet cold code. */
   @ParameterizedTest
   @ValueSource(ints = {350, 400, 450, 500, 600, 1000})

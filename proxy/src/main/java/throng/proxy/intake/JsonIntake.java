@@ -263,16 +263,18 @@ public final class JsonIntake implements Admission {
 
   /**
    * Gives a reason if a request is still under way as its epoch nears its end, and another proxy
-   * would be quicker. Otherwise it never completes, and the caller cancels it.
+   * would be quicker. One that has long been slow does so at once. Otherwise it never completes,
+   * and the caller cancels it.
    */
   private CompletableFuture<String> whenStuck(BooleanSupplier underWay, String reason) {
     CompletableFuture<String> stuck = new CompletableFuture<>();
     long intoEpoch = Math.floorMod(clock.nowMillis(), epochs.lengthMillis());
+    long patience = Math.max(TRY_MILLIS, epochs.lengthMillis() - intoEpoch - TRY_MILLIS);
     Loop.Timer timer =
         context
             .loop()
             .timeout(
-                Math.max(TRY_MILLIS, epochs.lengthMillis() - intoEpoch - TRY_MILLIS),
+                peers.passesReportsOn() ? patience : 0,
                 () -> {
                   if (underWay.getAsBoolean() && peers.links().anotherIsQuicker()) {
                     stuck.complete(reason + "; try another proxy");
