@@ -287,6 +287,25 @@ class FaultTest {
   }
 
   @Test
+  void norDoesItBlameStorageWhenItStandsStillAgainAsItAsks() {
+    GatewayCluster cluster = published(ClockSource.FEED);
+    SimMachine<?> gateway = cluster.gateways.get(0);
+    cluster.servers.forEach(server -> cluster.world.delay(gateway.name(), server.name(), 30));
+    gateway.pause();
+    cluster.world.runFor(5000);
+    gateway.resume();
+    // The second question comes too late for the first one's round of calls.
+    var first =
+        cluster.send(0, GatewayCluster.request(GatewayCluster.KEY, "POST", "/v1/count", NEWEST));
+    cluster.world.runFor(10);
+    cluster.world.schedule(20, gateway::pause);
+    cluster.world.schedule(520, gateway::resume);
+
+    assertThat(cluster.count(NEWEST).status()).isEqualTo(200);
+    assertThat(first.join().status()).isEqualTo(200);
+  }
+
+  @Test
   void staleDataIsRefusedUnlessThePartnerAllowsIt() {
     GatewayCluster cluster = published(ClockSource.WALL);
     assertThat(cluster.count(NEWEST).status()).isEqualTo(200);

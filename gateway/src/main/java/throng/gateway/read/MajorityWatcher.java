@@ -170,7 +170,7 @@ public final class MajorityWatcher implements AutoCloseable {
   CompletableFuture<Boolean> hear(long withinMillis) {
     Waiter waiter = new Waiter(calls, loop.elapsedMillis(), new CompletableFuture<>());
     waiters.add(waiter);
-    loop.schedule(
+    loop.timeout(
         withinMillis,
         () -> {
           if (!waiter.heard.isDone()) {
