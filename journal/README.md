@@ -148,6 +148,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-45: one follower that is short of CPU makes counts late, and the cluster shed](bug-core-45-a-follower-with-slow-tallies.md)
 - [core-46: a JSON request to a proxy on a thin link can miss its epoch](bug-core-46-json-through-a-thin-proxy.md)
 - [core-47: a starved leader keeps the lead, and counts are late](bug-core-47-a-starved-leader-commits-late.md)
+- [core-48: a cluster that starts under a large overload is late for minutes](bug-core-48-a-cold-start-under-a-large-overload.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
 

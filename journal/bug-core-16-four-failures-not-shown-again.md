@@ -1,6 +1,6 @@
 # core-16: Four failures that were not shown again
 
-**Found by** earlier benchmarks and fault runs. The testers, who are models, did not show them on version 2's last commit. **The first two are open, the third is a limit, and the fourth is fixed as far as there is data to rehearse on.**
+**Found by** earlier benchmarks and fault runs. The testers, who are models, did not show them on version 2's last commit. **The first is open, the second is half fixed, the third is a limit, and the fourth is fixed as far as there is data to rehearse on.**
 
 | What | Seen | What is known |
 |---|---|---|
@@ -16,7 +16,15 @@ The first two have no marked test. They come of the time that real work takes.
 Five proxies on one core beside 20 busy loops showed it again: each had a thirtieth of a core, and there was no leader for most of 90 s. Raft's threads took half of that share and the idle loop most of the rest, so no shedding could help.
 Beside 6 busy loops, with [the new shedding](overload.md) and no hand-over of a busy leader, the leader stayed and every epoch was sealed. The first case was not run again with those.
 
-Election timeouts that back off are the usual cure, and were not built. Ratis fixes them when a server starts, and the start gate's safety rests on an election being over within 800 ms, so each start would have to wait out the longest.
+**The leader now stays.** A member measures how late its own thread wakes, and stretches its election timeout by that, up to eight times (`ElectionTimeout`). Backing off after failed elections, the usual cure, would also slow the election after a split heals.
+Ratis fixes the timeout at its start, so this sets a private field. The start gate rests on an election being over in a known time, so it waits out the longest, but only if some voter does not answer.
+
+**Epochs are still late.** Beside 25 busy loops, five proxies kept one leader for 90 s, but sealed only two epochs. An idle proxy of five took a tenth of a core on that machine, three times its share.
+Nearly half of that is its loop, which mostly trades heartbeats and probes, and a third is the ledger. Slowing those when all are starved is the next thing to try; every limit on silence would have to stretch with them.
+
+## At 100 million phones
+
+That load [is an overload](overload.md#at-100-million-phones) of the machine on which it was run again. The epochs around the leader's death took 17.6 and 17.8 s, as did the one before them.
 
 ## The cold gateway
 

@@ -14,3 +14,6 @@ With 4 million phones and up to ten busy loops on the follower's core, nothing w
 **Test.** `SlowTallyTest`, in which a report took 16.9 s before.
 
 **Cost.** The first late epoch takes about two and a half times a usual tally. While the proxy stays slow, the others do its tallies before the decision, where they would have scanned the same shards after it.
+
+**The gateways' 503s.** Some runs of that script logged a few: 29 in one, and 169 in another. The second run's all came in the first 30 s, before any fault, and said that the gateway could not reach most of storage.
+A gateway whose lease has run out waits 250 ms for a majority, and that wait counted its own stalls. It now goes by [the running clock](running-clock.md) (`FaultTest`). Cold storage servers that are as slow would give the same answer; the run could not tell which it was.

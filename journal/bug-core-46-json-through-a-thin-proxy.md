@@ -1,6 +1,6 @@
 # core-46: a JSON request to a proxy on a thin link can miss its epoch
 
-**Found by** the last sweep of [racing late work](racing.md), once. **It is open.**
+**Found by** the last sweep of [racing late work](racing.md), once.
 
 **How it showed.** Five proxies in sites 12 ms apart, on a busy machine. One follower's connections carried 10 kB/s for 12 s. Once `status --check` passed again, the leader was starved of CPU as the next epoch closed.
 17 JSON reports took 15.1 s from sending to counting. Nothing was lost.
@@ -11,6 +11,15 @@
 They probably waited at the thin proxy until their own had closed. A proxy answers JSON with 503 only once its round trips to half of the others average 300 ms, and a link that is only thin may never show that.
 Two earlier runs with such a link, and no second fault, gave 13.5 and 14.2 s. Whether 0.4.0, which took a proxy for slow sooner, would have turned the request away was not tried.
 
-**Fix.** None was built. A proxy could answer 503 once a request's own batches have had no receipt for a second, so that the client tries another while there is time. That goes by the work, and would replace the limit on round trips.
+**Fix.** A second before its epoch ends, or a second after it came, a request gets 503 if it is stuck and another proxy's round trips are three times quicker. The limit of 300 ms is gone. A request can be stuck in two places:
 
-**Test.** None yet. `JsonFaultsTest.aClientOfASlowProxyIsCountedInTime` has only delayed links.
+- **Its batches have no receipt.** They go on, in a race with the client's next try, and keep their memory meanwhile. Withdrawing them would leave rows declared and never tallied.
+- **Its body is still arriving.** We had missed this one. In a real run with only the first rule, each 503 took 3 to 4 s, since the proxy read all of the body before it answered, and a report took 14.4 s. With both it took 13.9 s. Those are single faults.
+
+A sweep of five proxies then had 8 reports at 15.6 s. Their proxy had long known that it was slow, and still gave the body its second. Such a proxy now refuses at the head.
+
+Answering after any second without a receipt was the first idea. It would turn away requests that have most of an epoch left.
+
+**Tests.** Three in `JsonFaultsTest`, and one in `HttpIdleTest`.
+
+**Cost.** After such a 503 the first copy may still count, and the second is then `duplicate`, as after a broken connection.

@@ -84,3 +84,25 @@ No work is thrown away any more. This is one kill of an earlier run, which gave 
 
 The election, the new leader's first commit and its first publishing all run on cold code, and the compilers take a third of each process's share meanwhile. The next things to try are to have followers rehearse signing and publishing,
 and to give the compilers a lower priority. Since that run, a new leader keeps a stand-in's offer until it may decide, and starts no attempt of its own beside it.
+
+## Cold code
+
+With class loading logged, one kill took 19.0 s on a busier machine. The four other proxies each loaded 400 to 630 classes in those seconds, mostly lambdas of the sealing, the sources' rules and publishing.
+Ratis also dialled the other followers only then, so its first votes waited for TLS handshakes.
+
+- Each proxy now joins the sealing and publishing of the first epoch that it sees, as a stand-in would.
+- Followers ask each other every second for a pre-vote that is always refused, which keeps those connections open.
+- Voters that find the leader gone [call the election at once](bug-core-47-a-starved-leader-commits-late.md).
+
+Rehearsing in turn, one proxy an epoch, came first. The two epochs in which a cold proxy rehearsed on busy cores took 16.7 and 17.7 s. In the first epoch the leader is as cold, so nobody waits for the others.
+
+**It is still open.** These are all the runs of the script. The machine's load average was 50 to 140 on 32 cores, and builds sometimes shared the script's five, so they can't tell what each change gained.
+
+| Code | Slowest with no fault, s | After each kill |
+|---|---|---|
+| Before | 13.1 | 19.0 |
+| Rehearsals in turn | 17.7 | 13.6, 13.6 |
+| One rehearsal; a slow successor loses the lead | 14.1; 17.4 | 24.5, 13.8; 17.6, 18.9. The second run shed 850,000 reports. |
+| The successor stays | 15.7 | 15.5, 17.0 |
+
+The quickest kills came after two rehearsals on each proxy, so one may be too few. With no fault, the slowest epoch was mostly the fourth, as the busy loops start.

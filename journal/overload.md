@@ -77,7 +77,39 @@ One slow proxy used to lower every share, though the others could tally for it.
 - Cutting the epoch in hand, and scanning it again. That throws away the work that is scarcest.
 - Projecting an epoch's rate forward once it has overflowed. The proxies still take in about twice what a first epoch admits, but a feed that sends in bursts would be shed to nothing.
 
+## Why single epochs fell to half
+
+`checker/record/overload.py` showed it again, with each tally's time logged. From 2 to 24 million phones, the epochs counted 7.6, 4.6, 2.0, 2.6, 2.7, and then about 5 million.
+The leap's first tally took two to three times as long for each report as later ones, and the second shared the core with the first's much larger second scans. Both were believed.
+
+| Cause | Cure |
+|---|---|
+| The first epoch took half as much again as quick tallies had shown. That risk is meant to keep an epoch whole, and this one was shed anyway. | Once an epoch is shed, it takes what was shown. |
+| A tally of new phones passed for the steady pace. | A new phone counts as two. |
+| A tally in a backlog counted by half its time, however large the epoch before. | It counts by its share of the two epochs' reports. |
+
+Neither allowance can make a tally count as quick. The three were not run apart. Together they made that run 5.3 to 6.1 million in every epoch, and its slowest verdict 18.9 s, from 27.5.
+In virtual time, with a new phone at three times the cost, the least epoch was 34 to 90% of the best rate, and is now 98% or more (`ScarceCoresTest`).
+
+Two later runs [kept only 71 and 74%](../docs/benchmarks.md#an-overload) of their best epoch. Those dips came three to five epochs in, while a build shared the core, so they may be the core's own speed. That was not shown.
+
+**The cost** is at a cold start. Its first tally is excused too, so less is shed while it is worked off: counts were late for eight epochs, where five had been.
+
+## At 100 million phones
+
+`bench --rough --city country --phones 100000000 --proxies 8 --storage 12`, with 8 GB heaps, on 32 cores that ran nothing else. About 82 million reports an epoch can count. Each row is one run of 18 epochs, in which the leader and a storage server are killed.
+
+| Options | Served from the third epoch, in millions | Slowest verdict; the last epoch's | Counts that failed |
+|---|---|---|---|
+| `--processes 8` | 39 to 65 | 33 s; 26 s. The simulator itself was up to 18 s late. | None |
+| `--processes 16` | 47 to 74 | 26 s; 15 s | None |
+| `--processes 16 --server-cpus 0-7` | 30, then 19, then 7 to 10 for six epochs, then about 16 | 102 s; 28 s | 81%, with 503 |
+
+No run had a gap, an `unknown` verdict or a wrong answer. The nodes' logs were not kept. The one gateway did not keep up with 1,000 counts a second: their median took 11 and 23 s in the first two rows.
+The third row is [core-48](bug-core-48-a-cold-start-under-a-large-overload.md).
+
+A run on a busy machine seemed to collapse, to 7 million an epoch. Its logs showed epochs decided in under 6 s, and 1% shed. The eight simulators had fallen 59 s behind, so their reports were refused as `late`.
+
 ## What is left
 
-A leap from a small load or a cold start comes in whole. While it is worked off, single epochs take as little as half of the best rate, though the mean over each overload was 80 to 103%.
-The first epoch after the fall is still shed by the old forecast. None of this has been run at 100 million phones.
+A leap from a small load or a cold start comes in whole. The first epoch after the fall is still shed by the old forecast.

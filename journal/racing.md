@@ -72,12 +72,36 @@ Shared out, a cloak is 15 ms of CPU on each proxy. And one hand-over under such 
 | `SlowLeaderDetector`, `OwnSlowness`, and gossip of who finds whom slow | One number that each proxy states, its *lag* (`SlowLinks`) |
 
 Round trips still decide three things that can't be raced: who commits, which proxy a JSON client uses, and the operator's warning. A slow link delays every call, and a busy process answers some at once.
-So a leader hands over early only if no round trip was quick for a second, and otherwise after 10 s. The ledger's own rule for a slow disk stays, and so does the one for a new leader that can't reach storage.
+So a leader handed over early only if no round trip was quick for a second, and otherwise after 10 s. [The voters now take the lead from it](bug-core-47-a-starved-leader-commits-late.md). The ledger's own rule for a slow disk stays, and so does the one for a new leader that can't reach storage.
 
 The sealer's detectors went first, and the script above was run. The rest went together, and not one at a time as planned. The sweep below was run after that.
 
 Counting the `static final` durations and tick counts, `proxy`, `client` and `ledger` had 79, 22 and 21. This change removed 19 from `proxy`, and added 17, of which 8 are in `SlowLinks`.
 That is far less than we had hoped. What changed is what they decide: the choice of talliers and standbys went by a dozen of them, and now goes by one.
+
+### A second pass
+
+Other work had brought the count to 127. This is the method:
+
+```sh
+grep -rE 'static final (Duration|TimeDuration|(long|int|double) \w*(MILLIS|SECONDS|TICKS|NANOS|_MS))' {proxy,client,ledger}/src/main | wc -l
+```
+
+Eight went, and none came. Each row was followed by the tests that concern it, and all by the sweep.
+
+| Deleted | What does its job |
+|---|---|
+| The limit on round trips for JSON | The request's own progress ([core-46](bug-core-46-json-through-a-thin-proxy.md)) |
+| A leader's two measures of its own slowness, for 1 s and for 10 s | The voters' mean round trip |
+| The ledger's ping, and its timeout | A pre-vote that is always refused |
+| The 10 s for which a partly cut leader held back | It waits for holders that another voter reaches, as for any that show life |
+| A feed's two more seconds for verdicts | The running clock |
+| The cap on a round trip, and a heartbeat's timeout | The limits for silence and for lost contact |
+
+Two were switched off, and stay. Without `ThinLinks`, `status` passes before a failover that makes reports late. Without a feed's memory of late proxies, no report was late, but the feed goes on filling a thin link.
+The overdue copies, the early hedge and a rebuild's head start were not tried.
+
+An early form of [the rehearsal](bug-core-6-a-slow-leader-makes-counts-late.md#cold-code) showed a hole. Two proxies that were cut from the leader could both stand in, and so keep out the one that could have offered its release. The leader then sealed without their shards. Such sealers no longer count (`PartlyCutLeaderTest`).
 
 ## The sweep
 
