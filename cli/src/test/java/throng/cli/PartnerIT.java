@@ -173,6 +173,19 @@ class PartnerIT {
               Crowd.epoch(0).toString());
       assertThat(watched.out())
           .contains(Crowd.epoch(1) + "  " + PLACE + "  About ", Crowd.epoch(2) + "  ");
+
+      Process alerts =
+          throng
+              .command("count", "--dir", DIR, "--place", PLACE, "--to=+15m", "--above=50")
+              .start();
+      try {
+        assertThat(alerts.inputReader(UTF_8).readLine())
+            .contains(
+                "now above 50: about %s %s; forecast above 50"
+                    .formatted(people.get("value"), range));
+      } finally {
+        alerts.destroyForcibly();
+      }
     }
 
     @Test
