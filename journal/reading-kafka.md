@@ -1,0 +1,72 @@
+# Reading a Kafka topic
+
+## The problem
+
+Operators' events are in Kafka. A bridge on the feed library, with Kafka's defaults, failed in two ways. Killing one consumer of three left
+a 20 s gap for the whole city. And a backlog that was replayed in order made a 10-minute outage last 13.
+
+## Decisions
+
+Only the options that have figures below were built. The others lost on paper.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Which group protocol? | The classic one, with cooperative rebalances and a 6 s session, the least that a default broker allows | The newer one works, but its session is the broker's setting: 45 s, which is beyond the carry. |
+| When is an offset safe? | Rows are numbered as they are read, and a ring has a bit for each verdict. Every 100 ms the positions become a checkpoint. | Committing at the receipt: a receipt is no acknowledgement. A set of open offsets: 4 million entries an epoch. |
+| Who says that a reader is behind? | The reports' own times: useless ones outnumber useful ones by 100 | The newest time: one fast clock would hide a backlog. Records' timestamps: a producer's slow clock would skip fresh reports. |
+| Where does it skip to? | The oldest time that can count, by Kafka's time index, less the most by which stamps were slow. If it is still behind a carry later, the present. | Always the present: that loses reports which could count. Never: a slow reader would stay at the edge of uselessness. |
+| What does a member do without proxies? | It leaves the group | Pausing would keep its partitions from members that can reach them. |
+| A field that only resembles a speed or accuracy | A note | CSV refuses it. In a topic, a producer that adds such a field would stop a running feed. |
+| Avro and Protocol Buffers | The libraries parse schemas and primitives, and a small walker picks the fields | Generic records build every field, and Avro allocates whatever length a bad record claims. |
+
+The libraries take the release archive from 55 to 83 MB.
+
+## The fault run
+
+`broker/run faults`: a million phones, 64 partitions, three members, five proxies and the broker, on four cores of a busy machine.
+This run was of the first version, before the change in the next section. No complete epoch was short by even 0.01%. A gap has no count, and `complete: null`.
+
+| Fault | Epochs | Gaps | Not complete | Least count |
+|---|---|---|---|---|
+| Kill a member (taken over in 6.4 s) | 8 | 0 | 0 | 100% |
+| Stop a member, and start it again (0.6 s) | 6 | 0 | 0 | 100% |
+| Stop and start each in turn | 9 | 0 | **4** | 100% |
+| Pause a member for 4 s | 5 | 0 | 0 | 100% |
+| Pause a member for 50 s | 10 | 0 | 0 | 100% |
+| Add a member | 9 | 0 | 0 | 100% |
+| Kill a member and a proxy (6.4 s) | 9 | 0 | 0 | 100% |
+| Kill the broker, and start it at once | 5 | 0 | 0 | 100% |
+| Kill the broker for 50 s | 17 | 6 | 8 | 17.5% |
+| Stall one partition's producer for 50 s | 10 | 0 | 4 | 98.4% |
+| Stall 16 partitions' producer for 22 s | 7 | 0 | 0 | 100% |
+| Lose 22 s of its reports | 7 | 0 | 3 | 95.0% |
+| Stall a fifth of every partition, with `min-phones` | 15 | 0 | 5 | 80.0% |
+| Add 16 partitions (0.8 s) | 5 | 0 | 0 | 100% |
+| Kill every member for 90 s | 15 | 8 | 4 | 71.2% |
+| Kill every proxy for 50 s | 11 | 6 | 3 | 100% |
+
+After the 90 s without members, the first epoch counted every phone. The stall of a fifth needs `min-phones`: to the proxies it is the same input as
+a fifth of the phones switching off.
+
+By hand, at 400,000 reports a second with a 512 MB heap, all storage was paused for 48 s. The member stopped reading, and stayed at 711 MB resident.
+Afterwards it skipped 6.6 million records, and read 256,000 late ones.
+
+## A rolling deploy made whole counts incomplete
+
+A partition that moved again within 13 s had no member for long enough to commit. Its offset fell behind the carry, and rows that had been counted were read again as `late`.
+
+| Way | Takeover after a stop | Epochs not complete |
+|---|---|---|
+| Forget a partition's checkpoints when it is handed over | 0.8 to 2.6 s | 4 of 9 |
+| Commit them when their verdicts come. A member that is stopped joins again for no topic, so that it may commit too. | **15 to 20 s** | 6 of 11 |
+| Commit them, but a member that is stopped just leaves (chosen) | 0.6 to 0.7 s | 0 of 8 |
+
+The second way handed over in 0.2 s with two members and eight partitions. Why it was slow in the fault run was not found. It was dropped, since the next member commits those rows in the same epoch anyway.
+
+## Speed
+
+[The manual](../docs/kafka.md#measured) has the whole member's cost. Parsing alone, with no hash, takes 650 ns for JSON, 750 for CSV, 235 for Avro and 250 for Protocol Buffers.
+A shortcut for names that are plain numbers took the hash from 330 to 150 ns with no country, and from 190 to 160 ns with one. The JSON run that had its core to itself, at 2.08 µs, was before it; the machine was too busy afterwards to show its gain in a whole member.
+
+Two early runs counted nothing, and six partitions were silent for over a minute. The first guess was that the reader starved them. The likelier cause is the test's
+idempotent producer, stuck on a new topic's first batches. It has not happened since that producer was held to one request in flight.
