@@ -226,6 +226,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [ops-38: a backup kept an abandoned catalog](bug-ops-38-a-backup-keeps-an-abandoned-catalog.md)
 - [ops-39: a place on wider ground stopped revocations after a restore](bug-ops-39-a-restored-place-stops-revocations.md)
 - [ops-40: a source that had entered the catalog stopped a restore](bug-ops-40-a-source-that-entered-stops-a-restore.md)
+- [ops-41: another cluster's newest manifest log stops a storage server](bug-ops-41-a-foreign-newest-log-stops-a-server.md)
 
 ### Coverage
 
