@@ -16,4 +16,6 @@ With 4 million phones and up to ten busy loops on the follower's core, nothing w
 **Cost.** The first late epoch takes about two and a half times a usual tally. While the proxy stays slow, the others do its tallies before the decision, where they would have scanned the same shards after it.
 
 **The gateways' 503s.** Some runs of that script logged a few: 29 in one, and 169 in another. The second run's all came in the first 30 s, before any fault, and said that the gateway could not reach most of storage.
-A gateway whose lease has run out waits 250 ms for a majority, and that wait counted its own stalls. It now goes by [the running clock](running-clock.md) (`FaultTest`). Cold storage servers that are as slow would give the same answer; the run could not tell which it was.
+A gateway whose lease has run out waits 250 ms for a majority, and that wait counted its own stalls. It now goes by [the running clock](running-clock.md) (`FaultTest`). That was not all: the next run had 21. Cold storage servers that take longer than 250 ms would give the same answer.
+
+In two of three later runs, `status --check` passed at one of its three looks, 20 s after the follower was starved.

@@ -87,7 +87,7 @@ Other work had brought the count to 127. This is the method:
 grep -rE 'static final (Duration|TimeDuration|(long|int|double) \w*(MILLIS|SECONDS|TICKS|NANOS|_MS))' {proxy,client,ledger}/src/main | wc -l
 ```
 
-Eight went, and none came. Each row was followed by the tests that concern it, and all by the sweep.
+Seven went, and none came. Each row was followed by the tests that concern it, and all by the sweep.
 
 | Deleted | What does its job |
 |---|---|
@@ -95,10 +95,9 @@ Eight went, and none came. Each row was followed by the tests that concern it, a
 | A leader's two measures of its own slowness, for 1 s and for 10 s | The voters' mean round trip |
 | The ledger's ping, and its timeout | A pre-vote that is always refused |
 | The 10 s for which a partly cut leader held back | It waits for holders that another voter reaches, as for any that show life |
-| A feed's two more seconds for verdicts | The running clock |
 | The cap on a round trip, and a heartbeat's timeout | The limits for silence and for lost contact |
 
-Two were switched off, and stay. Without `ThinLinks`, `status` passes before a failover that makes reports late. Without a feed's memory of late proxies, no report was late, but the feed goes on filling a thin link.
+Three were switched off, and stay. Without a feed's two more seconds for verdicts, 90 of `SlowReplayTest`'s 240 reports were `unknown`. Without `ThinLinks`, `status` passes before a failover that makes reports late. Without a feed's memory of late proxies, no report was late, but the feed goes on filling a thin link.
 The overdue copies, the early hedge and a rebuild's head start were not tried.
 
 An early form of [the rehearsal](bug-core-6-a-slow-leader-makes-counts-late.md#cold-code) showed a hole. Two proxies that were cut from the leader could both stand in, and so keep out the one that could have offered its release. The leader then sealed without their shards. Such sealers no longer count (`PartlyCutLeaderTest`).
@@ -119,6 +118,10 @@ An early form of [the rehearsal](bug-core-6-a-slow-leader-makes-counts-late.md#c
 **The cost** is in the third row. 0.4.0 gave 14.0 s at worst in a like sweep, since its leader went after half a second. It now waits a second to be sure.
 
 Six faults were run again on the final code, with five proxies. Nothing was lost, but some JSON reports took 15.1 s ([core-46](bug-core-46-json-through-a-thin-proxy.md)).
+
+After the second pass, 18 faults on three proxies gave 11.8 to 13.9 s. They include a leader or a follower beside 7 to 29 busy loops, and all proxies on one core beside 5.
+On five proxies, 12 faults gave up to 13.8 s, but for [8 JSON reports](bug-core-46-json-through-a-thin-proxy.md). With that fixed, the first eight faults gave 13.0 to 14.5 s.
+`status --check` often passed while one proxy was beside 7 or 15 loops, under that light load.
 
 ## What did not work
 

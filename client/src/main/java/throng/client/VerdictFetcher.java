@@ -21,6 +21,9 @@ final class VerdictFetcher {
   /** How long to wait for a proxy that can prove what became of a published epoch's parcels. */
   private static final long PROOF_TIMEOUT_MILLIS = 20_000;
 
+  /** What comes just as either time is up is still asked for. */
+  private static final long LAST_CALL_MILLIS = 2000;
+
   private static final List<Verdict> VERDICTS = List.of(Verdict.values());
 
   private final long feed;
@@ -60,8 +63,8 @@ final class VerdictFetcher {
       } else if (account.unanswered > 0) {
         ask(account);
       }
-      if (now - account.dueSince > PUBLISHING_TIMEOUT_MILLIS
-          || now - account.publishedSince > PROOF_TIMEOUT_MILLIS) {
+      if (now - account.dueSince > PUBLISHING_TIMEOUT_MILLIS + LAST_CALL_MILLIS
+          || now - account.publishedSince > PROOF_TIMEOUT_MILLIS + LAST_CALL_MILLIS) {
         account.waiting().forEach(tracker::giveUp);
       }
     }
