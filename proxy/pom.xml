@@ -45,7 +45,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- These tests run in virtual time, so sharing the machine can't change their results. -->
-          <forkCount>0.125C</forkCount>
+          <forkCount>0.25C</forkCount>
           <argLine>-Xmx6g</argLine>
         </configuration>
       </plugin>
