@@ -2,7 +2,6 @@ package throng.gateway;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import throng.gateway.answer.ExcludedGridMarks;
 import throng.gateway.answer.GridAnswer;
 import throng.gateway.answer.GridMeans;
@@ -98,7 +97,8 @@ record GridRoute(
     ExcludedShares shares = readers.excluded().get();
     Terms terms = Terms.of(body.when(), body.events());
     List<Batch.Item> cells =
-        IntStream.range(0, question.cells())
+        question
+            .shown()
             .mapToObj(
                 cell ->
                     new Batch.Item(
@@ -116,6 +116,7 @@ record GridRoute(
                 caller.readOn(
                     () ->
                         writer.response(
+                            question,
                             new ExcludedGridMarks(question, window, shares)
                                 .addTo(GridMeans.of(question, window, means)))));
   }
@@ -145,6 +146,7 @@ record GridRoute(
                 worker.compute(
                     () ->
                         writer.response(
+                            question,
                             new ExcludedGridMarks(question, window, shares).addTo(answer))));
   }
 

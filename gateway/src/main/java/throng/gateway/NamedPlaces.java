@@ -97,6 +97,8 @@ final class NamedPlaces {
         first = end;
       }
     }
+    // Before any other fault of the question is found, which would show that the place exists.
+    caller.scope().checkGround(parts, window);
     return parts;
   }
 

@@ -13,11 +13,14 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Completeness;
+import throng.model.KeyScope;
+import throng.model.PartnerKey;
 import throng.protocol.PlaceProtocol;
 
 /**
@@ -198,6 +201,35 @@ class LearnedForecastTest {
             .json();
 
     assertThat(answer.at("/peak/estimate/value").asInt()).isCloseTo(1700, withinPercentage(10));
+  }
+
+  /** Otherwise moving an earlier event by an epoch at a time would read it epoch by epoch. */
+  @Test
+  void aKeyWithAFinestStepFollowsEventsOnlyInWholeSteps() {
+    long today = 3 * DAY + 2 * HOUR;
+    station.stay("staff", 200, -ALWAYS, ALWAYS);
+    station.stay("train", 1500, SLOT + 11, 2 * SLOT + 9);
+    station.publish(0, 4 * SLOT);
+    station.publish(today, today + SLOT);
+    KeyScope steps = new KeyScope("", List.of(), 0, 300_000, 0, List.of());
+    cluster.publisher.change(
+        cluster.world.catalog().places(),
+        List.of(new PartnerKey("steps", PartnerKey.hashOf("steps"), 1e6, 1e9, false, steps)));
+
+    List<JsonNode> answers =
+        Stream.of(event(0), event(3))
+            .map(
+                then ->
+                    "{%s,'to':'+10m','step':'5m','events':[%s,%s]}"
+                        .formatted(PLACE, then, event(today)))
+            .map(
+                body ->
+                    cluster.call(GatewayCluster.request("steps", "POST", "/v1/count", body)).json())
+            .toList();
+
+    assertThat(answers.get(0).at("/forecast/peak").asInt()).isGreaterThan(1000);
+    assertThat(answers.get(1)).isEqualTo(answers.get(0));
+    assertThat(answers.get(0).at("/forecast/peak_time").asText()).matches(".*[05]:00Z");
   }
 
   @Test

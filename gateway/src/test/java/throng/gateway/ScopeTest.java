@@ -128,6 +128,64 @@ class ScopeTest {
   }
 
   @Test
+  void anAreaThatIsNoRectangleHasAHeatMapOfItsOwnCells() {
+    String triangle = "POLYGON ((10.07 45.05, 10.1 45.05, 10.07 45.07, 10.07 45.05))";
+    use(new KeyScope(triangle, List.of(), 0, 0, 0, List.of()));
+
+    for (String when : List.of("", ",'time':'+1m'", ",'from':'-1m','to':'now'")) {
+      String view = "{'bbox':[10.07,45.05,10.1,45.07],'cell':400" + when + "}";
+      Reply reply = post("/v1/grid", view);
+      assertThat(reply.status()).as(reply.text()).isEqualTo(200);
+      JsonNode grid = reply.json();
+      int own = 0;
+      for (int row = 0; row + 1 < grid.get("latitudes").size(); row++) {
+        for (int column = 0; column + 1 < grid.get("longitudes").size(); column++) {
+          double east = (grid.get("longitudes").get(column + 1).asDouble() - 10.07) / 0.03;
+          double north = (grid.get("latitudes").get(row + 1).asDouble() - 45.05) / 0.02;
+          own += east + north < 1 ? 1 : 0;
+          for (String number : List.of("count", "min", "max", "withheld_at_most")) {
+            assertThat(grid.at("/cells/" + number).get(row).get(column).isNumber())
+                .isEqualTo(east + north < 1);
+          }
+        }
+      }
+      assertThat(own).isPositive();
+      assertThat(post("/v1/grid?format=csv", view).text()).hasLineCount(1 + own);
+      assertThat(post("/v1/grid?format=geojson", view).json().get("features")).hasSize(own);
+    }
+    assertThat(post("/v1/grid", "{'bbox':[10.09,45.065,10.1,45.07]}").status()).isEqualTo(403);
+  }
+
+  @Test
+  void anothersPlaceIsRefusedJustAsOneThatDoesNotExist() {
+    use(new KeyScope("", List.of("Quay Station"), 60_000, 0, 0, List.of()));
+
+    for (String more : List.of("", ",'step':'7s'", ",'from':'-3m'")) {
+      assertThat(post("/v1/count", "{'place':'Temple'" + more + "}").text())
+          .isEqualTo(post("/v1/count", "{'place':'Nowhere'" + more + "}").text());
+    }
+  }
+
+  @Test
+  void aComingEventDoesNotReplayTheHoursBeforeTheHistory() {
+    use(new KeyScope("", List.of(), 2 * 3_600_000, 0, 0, List.of()));
+    String events = "'events':[{'start':'-110m','end':'-100m'},{'start':'+90m','end':'+100m'}]";
+
+    assertThat(station("'to':'+5m'," + events).status()).isEqualTo(403);
+    assertThat(post("/v1/grid", "{'time':'+5m'," + events + "}").status()).isEqualTo(403);
+    use(new KeyScope("", List.of(), 4 * 3_600_000, 0, 0, List.of()));
+    assertThat(station("'to':'+5m'," + events).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aMomentStandsForItsStepHoweverItIsGiven() {
+    use(steps());
+
+    assertThat(station("'from':'-70s','to':'-70s'").text())
+        .isEqualTo(station("'from':'-2m','to':'-1m'").text());
+  }
+
+  @Test
   void historyHoldsOnEveryRouteAndForEvents() {
     use(new KeyScope("", List.of(), 3_600_000, 0, 0, List.of()));
 

@@ -69,15 +69,23 @@ public record Answer(
             || (forecast != null && forecast.earlierDays == null));
   }
 
-  /** As a key with this clock may see it: the peak's time is the start of its step. */
+  /** As a key with this clock may see it: a peak's time is the start of its step. */
   public Answer by(KeyClock clock) {
-    if (!clock.isCoarse() || peak.time == null) {
+    if (!clock.isCoarse()) {
       return this;
     }
-    Instant step =
-        clock.epochs().start(clock.startOfStep(clock.epochs().at(peak.time.toEpochMilli())));
+    Instant step = peak.time == null ? null : clock.startOfStep(peak.time);
     return with(
-        new Peak(step, peak.over, peak.count, peak.min, peak.max, peak.estimate), forecast, series);
+        new Peak(step, peak.over, peak.count, peak.min, peak.max, peak.estimate),
+        forecast == null || forecast.peakTime == null
+            ? forecast
+            : new Outlook(
+                forecast.from,
+                forecast.peak,
+                clock.startOfStep(forecast.peakTime),
+                forecast.mean,
+                forecast.earlierDays),
+        series);
   }
 
   /** The whole window as one step. */

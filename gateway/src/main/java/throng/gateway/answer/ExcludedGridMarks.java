@@ -12,11 +12,15 @@ import throng.index.geometry.Rectangle;
 import throng.index.prediction.Raster;
 import throng.model.Grid;
 
-/** As {@link ExcludedMarks}, for a heat map, its cells and its regions. */
+/**
+ * As {@link ExcludedMarks}, for a heat map, its cells and its regions. Cells that the key may not
+ * see lose their numbers too, and don't say whether they are excluded.
+ */
 public final class ExcludedGridMarks {
   private final Grid grid;
   private final Raster raster;
   private final Window window;
+  private final GridQuestion question;
   private final ExcludedShares.View view;
 
   /** A region may reach far out of the view. */
@@ -24,6 +28,7 @@ public final class ExcludedGridMarks {
 
   public ExcludedGridMarks(GridQuestion question, Window window, ExcludedShares shares) {
     this.window = window;
+    this.question = question;
     grid = question.frame().grid();
     raster = question.raster();
     view = shares.in(question.frame(), raster.served());
@@ -31,7 +36,8 @@ public final class ExcludedGridMarks {
   }
 
   public GridAnswer addTo(GridAnswer answer) {
-    BigDecimal share = shareOf(view, raster.served());
+    BigDecimal share =
+        question.hidden().isEmpty() ? shareOf(view, raster.served()) : shareOfShown();
     GridAnswer.Cells cells = answer.cells();
     List<RegionList.Region> regions = answer.regions();
     return new GridAnswer(
@@ -45,13 +51,15 @@ public final class ExcludedGridMarks {
         answer.cell(),
         answer.longitudes(),
         answer.latitudes(),
-        cells == null || share == null ? cells : mark(cells),
+        cells == null || (share == null && question.hidden().isEmpty())
+            ? cells
+            : mark(cells, share != null),
         answer.forecast(),
         regions == null ? null : Lists.transform(regions, this::mark),
         share);
   }
 
-  private GridAnswer.Cells mark(GridAnswer.Cells cells) {
+  private GridAnswer.Cells mark(GridAnswer.Cells cells, boolean anyExcluded) {
     List<List<@Nullable BigDecimal>> shares = GridAnswer.rows(raster, this::shareOfCell);
     GridEstimate estimate = cells.estimate();
     return new GridAnswer.Cells(
@@ -65,17 +73,35 @@ public final class ExcludedGridMarks {
                 blank(estimate.value(), shares),
                 blank(estimate.low(), shares),
                 blank(estimate.high(), shares)),
-        shares);
+        anyExcluded ? shares : null);
+  }
+
+  private @Nullable BigDecimal shareOfShown() {
+    int columns = raster.columns();
+    double epochs =
+        question
+            .shown()
+            .mapToDouble(at -> view.of(cell(at % columns, at / columns)).epochsIn(window))
+            .average()
+            .orElseThrow();
+    return ExcludedShares.stated(epochs, window);
   }
 
   private BigDecimal shareOfCell(int column, int row) {
-    Rectangle cell =
-        box(
-            raster.longitude(column),
-            raster.latitude(row),
-            raster.longitude(column + 1),
-            raster.latitude(row + 1));
-    return Objects.requireNonNullElse(shareOf(view, cell), BigDecimal.ZERO);
+    return Objects.requireNonNullElse(
+        isHidden(column, row) ? null : shareOf(view, cell(column, row)), BigDecimal.ZERO);
+  }
+
+  private boolean isHidden(int column, int row) {
+    return question.hidden().contains(row * raster.columns() + column);
+  }
+
+  private Rectangle cell(int column, int row) {
+    return box(
+        raster.longitude(column),
+        raster.latitude(row),
+        raster.longitude(column + 1),
+        raster.latitude(row + 1));
   }
 
   private <T> List<List<@Nullable T>> blank(
@@ -83,7 +109,9 @@ public final class ExcludedGridMarks {
     return GridAnswer.rows(
         raster,
         (column, row) ->
-            ExcludedMarks.isAll(shares.get(row).get(column)) ? null : numbers.get(row).get(column));
+            isHidden(column, row) || ExcludedMarks.isAll(shares.get(row).get(column))
+                ? null
+                : numbers.get(row).get(column));
   }
 
   private RegionList.Region mark(RegionList.Region region) {

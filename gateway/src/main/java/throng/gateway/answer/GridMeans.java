@@ -6,7 +6,9 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Lists;
 import java.math.BigDecimal;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.GridQuestion;
 import throng.gateway.question.Window;
@@ -33,9 +35,20 @@ public final class GridMeans {
     }
   }
 
+  private static final Cell HIDDEN =
+      new Cell(
+          new Answer.Mean(null, null, null, null),
+          null,
+          Coverage.unstated(Double.NaN),
+          BigDecimal.ZERO,
+          null);
+
   private GridMeans() {}
 
-  /** Takes the cells by row and then column. The map's caveats are those of its worst. */
+  /**
+   * Takes the cells that are shown, by row and then column. The map's caveats are those of its
+   * worst.
+   */
   public static GridAnswer of(GridQuestion question, Window window, List<Cell> cells) {
     Epochs epochs = question.frame().epochs();
     BigDecimal dataShare = Collections.min(Lists.transform(cells, Cell::dataShare));
@@ -50,9 +63,16 @@ public final class GridMeans {
         cells.stream().map(Cell::coverage).reduce(Coverage::and).orElseThrow(),
         cells.stream().allMatch(cell -> cell.dataShare.signum() == 0)
             ? null
-            : numbers(cells, question.raster()),
+            : numbers(withHidden(question, cells), question.raster()),
         window.closed() ? null : new GridAnswer.Outlook(earlierDays),
         null);
+  }
+
+  private static List<Cell> withHidden(GridQuestion question, List<Cell> shown) {
+    Iterator<Cell> next = shown.iterator();
+    return IntStream.range(0, question.cells())
+        .mapToObj(cell -> question.hidden().contains(cell) ? HIDDEN : next.next())
+        .toList();
   }
 
   private static GridAnswer.Cells numbers(List<Cell> cells, Raster raster) {

@@ -7,10 +7,10 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.AnswerFormat;
+import throng.gateway.question.GridQuestion;
 import throng.net.http.Response;
 
 /** Writes a heat map as JSON, or as a row of CSV or a GeoJSON Feature for each cell. */
@@ -40,11 +40,10 @@ public record GridWriter(AnswerFormat format, ZoneId zone) {
     }
   }
 
-  public Response response(GridAnswer grid) {
+  public Response response(GridQuestion question, GridAnswer grid) {
     int columns = grid.longitudes().size() - 1;
     Stream<Cell> cells =
-        IntStream.range(0, columns * (grid.latitudes().size() - 1))
-            .mapToObj(at -> new Cell(grid, at / columns, at % columns));
+        question.shown().mapToObj(at -> new Cell(grid, at / columns, at % columns));
     return format.response(
         switch (format) {
           case CSV -> Csv.write(Stream.concat(Stream.of(header(grid)), cells.map(this::row)));

@@ -53,6 +53,14 @@ public final class KeyGround {
         || prepared.get().filter(own -> own.covers(shape.get())).isPresent();
   }
 
+  /** Whether a shape is inside the box around the key's area. */
+  boolean boundsCover(Geometry shape) {
+    return prepared
+        .get()
+        .filter(own -> own.getGeometry().getEnvelopeInternal().covers(shape.getEnvelopeInternal()))
+        .isPresent();
+  }
+
   public boolean has(Place place) {
     return !scope.limitsGround()
         || places.contains(place.publicId())

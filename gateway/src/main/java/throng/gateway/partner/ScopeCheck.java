@@ -1,13 +1,20 @@
 package throng.gateway.partner;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+
 import com.google.common.primitives.Longs;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.locationtech.jts.geom.GeometryFactory;
 import throng.gateway.question.GridQuestion;
 import throng.gateway.question.KeyClock;
 import throng.gateway.question.Problem;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Window;
 import throng.index.forecast.Event;
+import throng.index.forecast.Precedents;
+import throng.model.Epochs;
 import throng.model.Place;
 
 /**
@@ -17,50 +24,80 @@ import throng.model.Place;
  * @param newest the gateway's newest epoch, which a resumed stream's window may be older than
  */
 public record ScopeCheck(Caller caller, KeyClock clock, long newest) {
+  /** Gives the plan that the key may have. */
   public QuestionPlan check(QuestionPlan plan) {
-    plan.parts().forEach(part -> caller.extent().add(part.area().bounds()));
-    check("from", plan.window(), plan.events());
+    checkGround(plan.parts(), plan.window());
+    List<Event> events = check("from", plan.window(), plan.events());
     if (clock.isCoarse()) {
       clock.requireWholeSteps("step", plan.series().step());
       clock.requireWholeSteps("step", Longs.toArray(plan.series().starts()));
     }
+    return plan.with(events);
+  }
+
+  /** Gives the heat map that the key may have: without any cells that jut out of its area. */
+  public GridQuestion check(GridQuestion question, Window window) {
+    note(window);
+    caller.extent().add(question.view().bounds());
+    List<Event> events =
+        check("time", window, question.events().at(clock.epochs(), window.newest()));
+    // Regions reach beyond the view, carry their vectors, and are of one epoch.
+    if (question.regions() && (clock.isCoarse() || clock.scope().limitsGround())) {
+      throw Problem.of(Problem.Kind.FORBIDDEN, "regions", "this key may not list them");
+    }
     KeyGround ground = caller.ground();
-    for (QuestionPlan.Part part : plan.parts()) {
+    if (ground.covers(() -> question.view().geometry())) {
+      return question.limitedTo(events, Set.of());
+    }
+    return question
+        .trimmed()
+        .filter(inner -> ground.boundsCover(inner.view().geometry()))
+        .map(inner -> inner.limitedTo(events, outside(inner)))
+        .filter(inner -> inner.hidden().size() < inner.cells())
+        .orElseThrow(() -> ground.refusal("bbox"));
+  }
+
+  /** Gives the events as the key may declare them. */
+  private List<Event> check(String field, Window window, List<Event> declared) {
+    Epochs epochs = clock.epochs();
+    // A prediction shows the epoch that it is made from.
+    clock.requireRecent(field, Math.min(window.first(), window.newest()), newest);
+    clock.requireWholeSteps(field, window.first(), window.end(), window.newest() + 1);
+    List<Event> events = clock.inWholeSteps(declared);
+    for (Event event : events) {
+      clock.requireRecent("events", epochs.at(event.start().toEpochMilli()), newest);
+    }
+    // In the hours before an event, a forecast replays the hours before the earlier ones.
+    Precedents.events(epochs.start(window.newest()), events)
+        .orElse(Precedents.NONE)
+        .all()
+        .forEach(
+            each -> clock.requireRecent("events", each.matching(epochs, window.newest()), newest));
+    return events;
+  }
+
+  /** The part of a plan's check that needs only its shapes. */
+  public void checkGround(List<QuestionPlan.Part> parts, Window window) {
+    note(window);
+    parts.forEach(part -> caller.extent().add(part.area().bounds()));
+    KeyGround ground = caller.ground();
+    for (QuestionPlan.Part part : parts) {
       Place place = part.place();
       if (place == null ? !ground.covers(part.area()::geometry) : !ground.has(place)) {
         throw ground.refusal(place == null ? "area" : "place");
       }
     }
-    return plan;
   }
 
-  /** Gives the heat map that the key may have: without any cells that jut out of its area. */
-  public GridQuestion check(GridQuestion question, Window window) {
-    caller.extent().add(question.view().bounds());
-    check("time", window, question.events().at(clock.epochs(), window.newest()));
-    // Regions reach beyond the view, carry their vectors, and are of one epoch.
-    if (question.regions() && (clock.isCoarse() || clock.scope().limitsGround())) {
-      throw Problem.of(Problem.Kind.FORBIDDEN, "regions", "this key may not list them");
-    }
-    return covers(question)
-        ? question
-        : question
-            .trimmed()
-            .filter(this::covers)
-            .orElseThrow(() -> caller.ground().refusal("bbox"));
-  }
-
-  private void check(String field, Window window, List<Event> events) {
+  private void note(Window window) {
     caller.extent().add(clock.epochs().start(window.first()), clock.epochs().start(window.end()));
-    // A prediction shows the epoch that it is made from.
-    clock.requireRecent(field, Math.min(window.first(), window.newest()), newest);
-    clock.requireWholeSteps(field, window.first(), window.end(), window.newest() + 1);
-    for (Event event : events) {
-      clock.requireRecent("events", clock.epochs().at(event.start().toEpochMilli()), newest);
-    }
   }
 
-  private boolean covers(GridQuestion question) {
-    return caller.ground().covers(() -> question.view().geometry());
+  private Set<Integer> outside(GridQuestion question) {
+    GeometryFactory shapes = new GeometryFactory();
+    return IntStream.range(0, question.cells())
+        .filter(cell -> !caller.ground().covers(() -> shapes.toGeometry(question.square(cell))))
+        .boxed()
+        .collect(toImmutableSet());
   }
 }

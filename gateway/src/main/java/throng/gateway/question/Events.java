@@ -15,6 +15,17 @@ public record Events(List<Times> all) {
   /** One event. */
   public record Times(Moment start, Moment end) {}
 
+  static Events of(List<Event> events) {
+    return new Events(
+        events.stream()
+            .map(
+                each ->
+                    new Times(
+                        Moment.at(each.start().toEpochMilli()),
+                        Moment.at(each.end().toEpochMilli())))
+            .toList());
+  }
+
   static Events read(Fields fields) {
     JsonNode list = fields.get(FIELD);
     if (list == null) {

@@ -8,10 +8,13 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Envelope;
 import throng.index.area.Area;
 import throng.index.area.AreaException;
+import throng.index.forecast.Event;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.Raster;
 import throng.model.Bounds;
@@ -22,6 +25,7 @@ import throng.model.Parameters;
  *
  * @param cell the least side of the raster's cells, in metres
  * @param regions whether the cloaked objects in the view are wanted too
+ * @param hidden the cells that the key may not see, by their places in the rows
  */
 public record GridQuestion(
     ReferenceFrame frame,
@@ -30,7 +34,8 @@ public record GridQuestion(
     long cell,
     int minCell,
     boolean regions,
-    Events events) {
+    Events events,
+    Set<Integer> hidden) {
   private static final List<String> FIELDS =
       List.of(
           "bbox", "cell", "time", "from", "to", "regions", "events", "time_zone", "max_staleness");
@@ -106,7 +111,7 @@ public record GridQuestion(
         raster = rasterOf(frame, view, ++chosen, most);
       }
       return new GridQuestion(
-          frame, view, raster, (long) minCell << chosen, minCell, regions, events);
+          frame, view, raster, (long) minCell << chosen, minCell, regions, events, Set.of());
     }
   }
 
@@ -116,14 +121,22 @@ public record GridQuestion(
   }
 
   public GridQuestion withoutRegions() {
-    return new GridQuestion(frame, bbox, raster, cell, minCell, false, events);
+    return new GridQuestion(frame, bbox, raster, cell, minCell, false, events, hidden);
+  }
+
+  /** As a key's scope lets it be asked. */
+  public GridQuestion limitedTo(List<Event> allowed, Set<Integer> hiddenCells) {
+    return new GridQuestion(
+        frame, bbox, raster, cell, minCell, regions, Events.of(allowed), hiddenCells);
   }
 
   /** Without the cells that jut out of its {@code bbox}, if any are left. */
   public Optional<GridQuestion> trimmed() {
     return raster
         .inside(bbox)
-        .map(inner -> new GridQuestion(frame, bbox, inner, cell, minCell, regions, events));
+        .map(
+            inner ->
+                new GridQuestion(frame, bbox, inner, cell, minCell, regions, events, Set.of()));
   }
 
   /** All its cells together. */
@@ -139,20 +152,28 @@ public record GridQuestion(
 
   /** One cell as an area, by its place in the rows. */
   public Area area(int index) {
+    return Area.ofView(frame, square(index));
+  }
+
+  /** One cell's bounds, in degrees. */
+  public Envelope square(int index) {
     int row = index / raster.columns();
     int column = index % raster.columns();
-    Envelope square =
-        new Envelope(
-            raster.longitude(column),
-            raster.longitude(column + 1),
-            raster.latitude(row),
-            raster.latitude(row + 1));
-    return Area.ofView(frame, square);
+    return new Envelope(
+        raster.longitude(column),
+        raster.longitude(column + 1),
+        raster.latitude(row),
+        raster.latitude(row + 1));
   }
 
   /** The outline of one cell, in sides of the smallest. */
   public long cellOutline() {
     return 4 * cell / minCell;
+  }
+
+  /** The cells that are not hidden, in order. */
+  public IntStream shown() {
+    return IntStream.range(0, cells()).filter(index -> !hidden.contains(index));
   }
 
   public int cells() {

@@ -1,5 +1,8 @@
 package throng.gateway.question;
 
+import java.time.Instant;
+import java.util.List;
+import throng.index.forecast.Event;
 import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.KeyScope;
@@ -21,7 +24,8 @@ public record KeyClock(Epochs epochs, KeyScope scope) {
    */
   public Window window(When when, long newestOfAll, String fromField, String toField) {
     Window asked = when.window(epochs, newest(newestOfAll), fromField, toField);
-    if (step() == 1 || (when.to() != null && asked.length() < step())) {
+    boolean period = when.to() != null && !when.to().equals(when.from());
+    if (step() == 1 || (period && asked.length() < step())) {
       return asked;
     }
     return When.between(
@@ -32,6 +36,22 @@ public record KeyClock(Epochs epochs, KeyScope scope) {
 
   public long startOfStep(long epoch) {
     return epoch - Math.floorMod(epoch, step());
+  }
+
+  public Instant startOfStep(Instant time) {
+    return epochs.start(startOfStep(epochs.at(time.toEpochMilli())));
+  }
+
+  /**
+   * A forecast replays an earlier event. If that could be moved by an epoch, two forecasts would
+   * give that epoch away.
+   */
+  public List<Event> inWholeSteps(List<Event> events) {
+    return !isCoarse()
+        ? events
+        : events.stream()
+            .map(event -> new Event(startOfStep(event.start()), startOfStep(event.end())))
+            .toList();
   }
 
   public long lastOfStep(long epoch) {

@@ -56,6 +56,10 @@ public record QuestionPlan(
         daysAgo);
   }
 
+  public QuestionPlan with(List<Event> others) {
+    return new QuestionPlan(epochs, parts, window, series, forecast, others, daysAgo);
+  }
+
   /** Whether an earlier plan of the same question needs the same epochs of the same place. */
   public boolean hasTheAnswerOf(QuestionPlan earlier) {
     return places().equals(earlier.places())

@@ -37,6 +37,7 @@ function cellAt({ longitudes, latitudes, cells }, row, column) {
   // The first format has no estimates. There the rest object spreads a trace over blank tiles,
   // which says nothing about who is there.
   const blank = cells.estimate ? !estimate : withheld > 0 && band === 0;
+  const excluded = cells.excluded?.[row][column] ?? 0;
   return {
     box,
     count,
@@ -46,7 +47,8 @@ function cellAt({ longitudes, latitudes, cells }, row, column) {
     withheld,
     band,
     blank,
-    excluded: cells.excluded?.[row][column] ?? 0,
+    excluded,
+    outsideKey: cells.count[row][column] === null && excluded < 1,
   };
 }
 
@@ -81,7 +83,7 @@ export class HeatLayer {
     const partly = [];
     for (const cell of this.#cells()) {
       if (cell.excluded > 0) (cell.excluded === 1 ? excluded : partly).push([ring(cell.box)]);
-      if (cell.excluded === 1) continue;
+      if (cell.excluded === 1 || cell.outsideKey) continue;
       if (cell.withheld > 0 || cell.blank) withheld.push([ring(cell.box)]);
       if (cell.count > 0 && !cell.blank) bands[cell.band].push([ring(cell.box)]);
     }
@@ -92,6 +94,11 @@ export class HeatLayer {
     byId("excluded-key").hidden = !this.#grid?.excluded;
   }
 
+  /** The rings of the cells that are not wholly in the key's area. */
+  outsideKey() {
+    return [...this.#cells()].filter((cell) => cell.outsideKey).map((cell) => ring(cell.box));
+  }
+
   /** What the cell at a point holds, in words; empty if there is no cell. */
   describe({ lat, lng }) {
     if (!this.#grid) return "";
@@ -99,6 +106,7 @@ export class HeatLayer {
     const column = this.#grid.longitudes.findIndex((edge) => edge > lng) - 1;
     if (row < 0 || column < 0) return "";
     const cell = cellAt(this.#grid, row, column);
+    if (cell.outsideKey) return "";
     const size = `${whole(this.#grid.cell)} m cell`;
     if (cell.excluded === 1) return `${size}: excluded, so nobody is counted`;
     const people = cell.blank ? "withheld" : `${whole(cell.count)} people (${range(cell)})`;

@@ -93,7 +93,9 @@ export class MapView extends Refresher {
     const known = grid && isUnknown(grid) ? null : grid;
     this.#heat.show(known);
     this.#regions.show(known?.cells && known.regions);
-    this.#ground.setLatLngs(known?.cells ? ring(this.#served(extent(known))) : []);
+    this.#ground.setLatLngs(
+      known?.cells ? [ring(this.#served(extent(known))), ...this.#heat.outsideKey()] : [],
+    );
     this.#point(this.#pointer);
     document.body.classList.toggle("stale", problem?.field === "max_staleness");
     byId("map-problem").textContent = problem ? this.#explain(problem) : "";
@@ -103,7 +105,7 @@ export class MapView extends Refresher {
   #explain({ status, field, message }) {
     if (status !== 403 || field !== "bbox") return message;
     return this.#hasOwnArea
-      ? "Zoom in to within the dashed line. Your key has heat maps only there."
+      ? "Move inside the dashed line. Your key has heat maps only there."
       : "Your key is for its own places only, so there is no heat map.";
   }
 
