@@ -66,15 +66,15 @@ final class ScopeOptions {
 
   KeyScope read(Epochs epochs, List<Place> known) throws IOException {
     long epoch = epochs.lengthMillis();
-    checkArgument(
-        history == null || history.toMillis() >= epoch,
-        "--history must be at least an epoch, %s",
-        Durations.text(epoch));
     long step = minStep == null ? epoch : minStep.toMillis();
     checkArgument(
         step > 0 && step % epoch == 0 && DAY_MILLIS % step == 0,
         "--min-step must be a multiple of the epoch, %s, that divides a day, such as 5m or 1h",
         Durations.text(epoch));
+    checkArgument(
+        history == null || history.toMillis() >= step,
+        "--history must be at least the finest step, %s",
+        Durations.text(step));
     checkArgument(
         expires == null || expires.isAfter(Instant.now()), "--expires: %s has passed", expires);
     PlaceDirectory directory = new PlaceDirectory(known);

@@ -1,5 +1,7 @@
 package throng.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.time.ZoneId;
@@ -46,6 +48,9 @@ final class SetCommand extends ClusterCommand {
             .map(last -> Values.timeZone(last.value()));
     Optional<String> optOut =
         Streams.findLast(all.stream().filter(SetCommand::isOptOut)).map(Assignment::value);
+    checkArgument(
+        !optOut.equals(Optional.of("")),
+        "json-opt-out needs a file; to use no list, give json-opt-out=none");
     optOut.ifPresent(path -> JsonOptOuts.checkPath(path.equals(NONE) ? "" : path));
     try (AdminClient admin = AdminClient.open(dir())) {
       ParameterAdmin parameters = new ParameterAdmin(admin);

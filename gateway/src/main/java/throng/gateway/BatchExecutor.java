@@ -52,6 +52,7 @@ public final class BatchExecutor {
             ? batch.listed()
             : places.visible(caller).stream()
                 .filter(place -> place.untilSlot() > firstSlot)
+                .filter(place -> places.isVisibleThroughout(caller, place, window))
                 .filter(place -> pending || places.firstSlot(place) <= epochs.slot(window.newest()))
                 .map(place -> Batch.Item.named("places", place.publicId()))
                 .toList();

@@ -51,6 +51,9 @@ final class NamedPlaces {
   /** By shape, since a restore can give an id to another place. */
   private record Drawing(String shape, Rules rules) {}
 
+  /** The epochs {@code [first, end)} of a window that one drawing counts. */
+  private record Stretch(long first, long end, Place place) {}
+
   private final ManifestFollower follower;
 
   private final Cache<Drawing, Area> areas =
@@ -80,26 +83,38 @@ final class NamedPlaces {
    * place.
    */
   List<QuestionPlan.Part> parts(Caller caller, String name, Window window, EpochFrames.Choice in) {
-    List<Place> named = find(caller, name);
     List<QuestionPlan.Part> parts = new ArrayList<>();
-    long first = window.first();
-    for (int i = 0; i < named.size(); i++) {
-      long end =
-          i + 1 == named.size()
-              ? window.end()
-              : Math.min(
-                  window.split(),
-                  named.get(i + 1).fromSlot() * follower.frames().epochs().perSlot());
-      if (first < end) {
-        Place place = named.get(i);
-        Area area = in.firstServing(frame -> area(place, frame));
-        parts.add(new QuestionPlan.Part(first, end, area, place));
-        first = end;
-      }
+    for (Stretch each : stretches(find(caller, name), window)) {
+      Area area = in.firstServing(frame -> area(each.place, frame));
+      parts.add(new QuestionPlan.Part(each.first, each.end, area, each.place));
     }
     // Before any other fault of the question is found, which would show that the place exists.
     caller.scope().checkGround(parts, window);
     return parts;
+  }
+
+  private List<Stretch> stretches(List<Place> drawings, Window window) {
+    List<Stretch> stretches = new ArrayList<>();
+    long first = window.first();
+    for (int i = 0; i < drawings.size(); i++) {
+      long end =
+          i + 1 == drawings.size()
+              ? window.end()
+              : Math.min(
+                  window.split(),
+                  drawings.get(i + 1).fromSlot() * follower.frames().epochs().perSlot());
+      if (first < end) {
+        stretches.add(new Stretch(first, end, drawings.get(i)));
+        first = end;
+      }
+    }
+    return stretches;
+  }
+
+  /** Whether a caller may ask about each shape that a place had in a window. */
+  boolean isVisibleThroughout(Caller caller, Place place, Window window) {
+    return stretches(directory().drawings(place), window).stream()
+        .allMatch(each -> caller.ground().has(each.place));
   }
 
   /** Each drawing of the place with an id or a name, in order. */

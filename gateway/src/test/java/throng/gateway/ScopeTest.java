@@ -167,6 +167,23 @@ class ScopeTest {
   }
 
   @Test
+  void everyPlaceLeavesOutOneThatWasOutsideTheAreaDuringTheWindow() {
+    long slot = cluster.world.parameters().epochs().slot(START);
+    places.add(new Place(3, "Fair", GatewayCluster.wkt(TEMPLE), Place.ALWAYS, slot, 0, "F1"));
+    places.add(new Place(4, "Fair", GatewayCluster.wkt(INSIDE), slot, Place.FOREVER, 0, "F1"));
+    use(area());
+
+    assertThat(post("/v1/counts", "{'places':'*'}").json().findValuesAsText("id"))
+        .containsExactly("Quay Station", "F1");
+    assertThat(
+            post("/v1/counts", "{'places':'*','from':'-1h','to':'now'}")
+                .json()
+                .findValuesAsText("id"))
+        .containsExactly("Quay Station");
+    assertThat(post("/v1/count", "{'place':'F1','from':'-1h','to':'now'}").status()).isEqualTo(403);
+  }
+
+  @Test
   void aComingEventDoesNotReplayTheHoursBeforeTheHistory() {
     use(new KeyScope("", List.of(), 2 * 3_600_000, 0, 0, List.of()));
     String events = "'events':[{'start':'-110m','end':'-100m'},{'start':'+90m','end':'+100m'}]";

@@ -1,10 +1,13 @@
 package throng.proxy.catalog;
 
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -38,6 +41,9 @@ final class CatalogDiff {
           CatalogPart.EXCLUSIONS.name(),
           CatalogPart.SUPERSEDED.name(),
           CatalogPart.AUDIT.name());
+
+  /** More than a line of the trail holds. It spares the loop reading thousands of shapes. */
+  private static final int MAX_LISTED = 200;
 
   private final Epochs epochs;
   private final Catalog before;
@@ -88,15 +94,20 @@ final class CatalogDiff {
         (old == null ? added : changed).add(now);
       }
     }
-    say("added", noun, added.stream().map(text).toList());
-    say("changed", noun, changed.stream().map(text).toList());
-    say("removed", noun, gone.values().stream().map(text).toList());
+    say("added", noun, added, text);
+    say("changed", noun, changed, text);
+    say("removed", noun, gone.values(), text);
   }
 
-  private void say(String verb, String noun, List<String> items) {
+  private <T> void say(String verb, String noun, Collection<T> items, Function<T, String> text) {
     if (!items.isEmpty()) {
       String what = items.size() == 1 ? noun : items.size() + " " + noun + "s:";
-      phrases.add(verb + " " + what + " " + String.join(", ", items));
+      phrases.add(
+          verb
+              + " "
+              + what
+              + " "
+              + items.stream().limit(MAX_LISTED).map(text).collect(joining(", ")));
     }
   }
 
@@ -133,7 +144,8 @@ final class CatalogDiff {
   }
 
   private static String place(Place place) {
-    return place.name() + " (" + slots(place.fromSlot(), place.untilSlot()) + ")";
+    return "%s (%s, %s)"
+        .formatted(place.name(), bounds(place.shape()), slots(place.fromSlot(), place.untilSlot()));
   }
 
   private static String node(Node node) {
