@@ -74,6 +74,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [What a count costs a gateway](count-cost.md)
 - [A step's numbers, whatever the window](steps-and-windows.md)
 - [A key's scope, and the audit](key-scopes.md)
+- [An independent try of scopes, exclusions, opt-outs and the audit](privacy-controls-tried.md)
 - [Places from real files, and their ids](place-ids.md)
 - [Batches, watches and periods through the single question](batches-and-watches.md)
 - [Place counts apart from summaries](many-places.md)

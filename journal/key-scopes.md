@@ -31,7 +31,7 @@ The cost is that such a key's forecast is up to a step old. It still sees each s
 ## Cells that jut out
 
 A heat map's cells and CAMARA's geohashes cover what was asked for, so they reach beyond it. With `cell` at 6.4 km, a small box inside the area would count the town around it.
-Refusing those means that a key's own rectangle is refused as a `bbox`. So the cells that jut out are dropped, and the request is refused only if the rest is not inside. Regions can't be cut like that, and a predicted view lists those that come from anywhere, so a limited key gets none.
+Refusing those means that a key's own rectangle is refused as a `bbox`. So the cells that jut out are dropped, or blanked where the area is no rectangle. Regions can't be cut like that, and a predicted view lists those that come from anywhere, so a limited key gets none.
 
 ## Origins
 

@@ -211,10 +211,7 @@ class LearnedForecastTest {
     station.stay("train", 1500, SLOT + 11, 2 * SLOT + 9);
     station.publish(0, 4 * SLOT);
     station.publish(today, today + SLOT);
-    KeyScope steps = new KeyScope("", List.of(), 0, 300_000, 0, List.of());
-    cluster.publisher.change(
-        cluster.world.catalog().places(),
-        List.of(new PartnerKey("steps", PartnerKey.hashOf("steps"), 1e6, 1e9, false, steps)));
+    createKey(new KeyScope("", List.of(), 0, 300_000, 0, List.of()));
 
     List<JsonNode> answers =
         Stream.of(event(0), event(3))
@@ -222,14 +219,39 @@ class LearnedForecastTest {
                 then ->
                     "{%s,'to':'+10m','step':'5m','events':[%s,%s]}"
                         .formatted(PLACE, then, event(today)))
-            .map(
-                body ->
-                    cluster.call(GatewayCluster.request("steps", "POST", "/v1/count", body)).json())
+            .map(body -> askWithKey("/v1/count", body))
             .toList();
 
     assertThat(answers.get(0).at("/forecast/peak").asInt()).isGreaterThan(1000);
     assertThat(answers.get(1)).isEqualTo(answers.get(0));
     assertThat(answers.get(0).at("/forecast/peak_time").asText()).matches(".*[05]:00Z");
+  }
+
+  /** The rush was a week ago, and a forecast that learned from it would show it. */
+  @ParameterizedTest
+  @CsvSource({"6, false", "7, true"})
+  void aForecastLearnsOnlyFromTheKeysHistory(int days, boolean seen) {
+    rush(0, 3000);
+    now(7 * DAY);
+    createKey(new KeyScope("", List.of(), days * 86_400_000L, 0, 0, List.of()));
+
+    JsonNode count = askWithKey("/v1/count", "{%s,'from':'+50m'}".formatted(PLACE));
+    JsonNode grid = askWithKey("/v1/grid", "{'cell':1600,'time':'+50m'}");
+
+    assertThat(count.at("/mean/estimate/value").asInt() > 1000).isEqualTo(seen);
+    assertThat(cellOfTheHall(grid) > 1000).isEqualTo(seen);
+  }
+
+  private void createKey(KeyScope scope) {
+    cluster.publisher.change(
+        cluster.world.catalog().places(),
+        List.of(new PartnerKey("own", PartnerKey.hashOf("own"), 1e6, 1e9, false, scope)));
+  }
+
+  private JsonNode askWithKey(String path, String body) {
+    GatewayCluster.Reply reply = cluster.call(GatewayCluster.request("own", "POST", path, body));
+    assertThat(reply.status()).as(reply.text()).isEqualTo(200);
+    return reply.json();
   }
 
   @Test

@@ -158,7 +158,7 @@ public final class ForecastReader {
       DoubleConsumer charge) {
     long epoch = window.newest();
     List<Event> events = question.events().at(epochs, epoch);
-    List<Precedents> few = precedents(events, Precedents.FEW_DAYS, epoch);
+    List<Precedents> few = precedents(events, question.allowed(Precedents.FEW_DAYS), epoch);
     Deadline deadline = new Deadline(loop);
     CompletableFuture<GridPast> ofAll =
         new GridReader(readers, question, newest, worker)
@@ -166,7 +166,7 @@ public final class ForecastReader {
     if (question.cellOutline() > MAX_OUTLINE_CELLS) {
       return ofAll;
     }
-    List<Precedents> all = precedents(events, Precedents.ALL_DAYS, epoch);
+    List<Precedents> all = precedents(events, question.allowed(Precedents.ALL_DAYS), epoch);
     int history = readers.follower().history();
     return ofAll.thenCompose(
         past ->

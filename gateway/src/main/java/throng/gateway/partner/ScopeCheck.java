@@ -32,7 +32,7 @@ public record ScopeCheck(Caller caller, KeyClock clock, long newest) {
       clock.requireWholeSteps("step", plan.series().step());
       clock.requireWholeSteps("step", Longs.toArray(plan.series().starts()));
     }
-    return plan.with(events);
+    return plan.limitedTo(events, clock.daysBefore(plan.window().newest(), newest));
   }
 
   /** Gives the heat map that the key may have: without any cells that jut out of its area. */
@@ -45,14 +45,15 @@ public record ScopeCheck(Caller caller, KeyClock clock, long newest) {
     if (question.regions() && (clock.isCoarse() || clock.scope().limitsGround())) {
       throw Problem.of(Problem.Kind.FORBIDDEN, "regions", "this key may not list them");
     }
+    long days = clock.daysBefore(window.newest(), newest);
     KeyGround ground = caller.ground();
     if (ground.covers(() -> question.view().geometry())) {
-      return question.limitedTo(events, Set.of());
+      return question.limitedTo(events, days, Set.of());
     }
     return question
         .trimmed()
         .filter(inner -> ground.boundsCover(inner.view().geometry()))
-        .map(inner -> inner.limitedTo(events, outside(inner)))
+        .map(inner -> inner.limitedTo(events, days, outside(inner)))
         .filter(inner -> inner.hidden().size() < inner.cells())
         .orElseThrow(() -> ground.refusal("bbox"));
   }

@@ -25,6 +25,7 @@ import throng.model.Parameters;
  *
  * @param cell the least side of the raster's cells, in metres
  * @param regions whether the cloaked objects in the view are wanted too
+ * @param mostDaysAgo of the days that its forecast may learn from
  * @param hidden the cells that the key may not see, by their places in the rows
  */
 public record GridQuestion(
@@ -35,6 +36,7 @@ public record GridQuestion(
     int minCell,
     boolean regions,
     Events events,
+    long mostDaysAgo,
     Set<Integer> hidden) {
   private static final List<String> FIELDS =
       List.of(
@@ -111,7 +113,15 @@ public record GridQuestion(
         raster = rasterOf(frame, view, ++chosen, most);
       }
       return new GridQuestion(
-          frame, view, raster, (long) minCell << chosen, minCell, regions, events, Set.of());
+          frame,
+          view,
+          raster,
+          (long) minCell << chosen,
+          minCell,
+          regions,
+          events,
+          Long.MAX_VALUE,
+          Set.of());
     }
   }
 
@@ -121,13 +131,13 @@ public record GridQuestion(
   }
 
   public GridQuestion withoutRegions() {
-    return new GridQuestion(frame, bbox, raster, cell, minCell, false, events, hidden);
+    return new GridQuestion(frame, bbox, raster, cell, minCell, false, events, mostDaysAgo, hidden);
   }
 
   /** As a key's scope lets it be asked. */
-  public GridQuestion limitedTo(List<Event> allowed, Set<Integer> hiddenCells) {
+  public GridQuestion limitedTo(List<Event> allowed, long days, Set<Integer> hiddenCells) {
     return new GridQuestion(
-        frame, bbox, raster, cell, minCell, regions, Events.of(allowed), hiddenCells);
+        frame, bbox, raster, cell, minCell, regions, Events.of(allowed), days, hiddenCells);
   }
 
   /** Without the cells that jut out of its {@code bbox}, if any are left. */
@@ -136,7 +146,13 @@ public record GridQuestion(
         .inside(bbox)
         .map(
             inner ->
-                new GridQuestion(frame, bbox, inner, cell, minCell, regions, events, Set.of()));
+                new GridQuestion(
+                    frame, bbox, inner, cell, minCell, regions, events, mostDaysAgo, Set.of()));
+  }
+
+  /** Those of some earlier days that its forecast may learn from. */
+  public List<Integer> allowed(List<Integer> daysAgo) {
+    return daysAgo.stream().filter(ago -> ago <= mostDaysAgo).toList();
   }
 
   /** All its cells together. */

@@ -1,5 +1,6 @@
 package throng.gateway.question;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import throng.index.forecast.Event;
@@ -83,6 +84,17 @@ public record KeyClock(Epochs epochs, KeyScope scope) {
           field,
           "this key may ask only about the last " + Durations.text(scope.historyMillis()));
     }
+  }
+
+  /**
+   * How many days before an epoch a forecast from it may learn from, since it shows those days. An
+   * epoch that is under a slot old counts as the newest, so that a 7d key always has its week.
+   */
+  public long daysBefore(long epoch, long newestOfAll) {
+    long slotsAgo = Math.max(0, newest(newestOfAll) - epoch) / epochs.perSlot();
+    return scope.historyMillis() == 0
+        ? Long.MAX_VALUE
+        : Duration.ofMillis(scope.historyMillis() - slotsAgo * Epochs.SLOT_MILLIS).toDays();
   }
 
   /** The first epoch of the key's history. */

@@ -56,8 +56,10 @@ public record QuestionPlan(
         daysAgo);
   }
 
-  public QuestionPlan with(List<Event> others) {
-    return new QuestionPlan(epochs, parts, window, series, forecast, others, daysAgo);
+  /** As a key's scope lets it be asked. */
+  public QuestionPlan limitedTo(List<Event> allowed, long mostDaysAgo) {
+    List<Integer> days = daysAgo.stream().filter(ago -> ago <= mostDaysAgo).toList();
+    return new QuestionPlan(epochs, parts, window, series, forecast, allowed, days);
   }
 
   /** Whether an earlier plan of the same question needs the same epochs of the same place. */
