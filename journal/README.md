@@ -8,6 +8,8 @@ of the time. [The manual](../README.md#docs) has today's.
 - [The cloak: exact weights, multiples of k, or multiples with a margin](the-cloak.md)
 - [The holdback: noise that never makes a weight false](holdback.md)
 - [Observers for a cloak with noise](observers.md)
+- [Excluded ground](excluded-ground.md)
+- [Opt-outs, and a list that may be half written](opt-outs.md)
 - [Estimates for areas](area-estimates.md)
 - [Sharpness: widening, motion tables, cell sizes and `visits`](accuracy.md)
 - [Counting named places by their own outline](named-places.md)

@@ -188,6 +188,17 @@ abstract class MapPageChecks {
   }
 
   @Test
+  void excludedGroundIsNamedAndNotShownAsEmpty() throws Exception {
+    alterAnswers(
+        "Response.json((all => ({...all, excluded: 1, cells: all.cells"
+            + " && {...all.cells, excluded: all.cells.count.map(row => row.map(() => 1))}}))"
+            + "(await response.json()))");
+
+    assertThat(browser.awaitText("#moment", "Excluded")).doesNotContain("present");
+    browser.find(".heat-excluded" + DRAWN);
+  }
+
+  @Test
   void lostCoverageIsNoted() throws Exception {
     alterAnswers("Response.json({...await response.json(), coverage: 0.75})");
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -61,6 +62,11 @@ class SetIT {
             Crowd.epoch(HOUR - 1) + ",3,9.62,44.73,10.38,45.27,20,0,30,false,0,1,1,1,,false",
             Crowd.epoch(HOUR) + ",3,9,44,12,46,25,0,0,false,30,2,1,1,,false");
 
+    Path ground =
+        Files.writeString(home.resolve("ground.csv"), "name,lon,lat\nFar,11.2004,45.1004\n");
+    assertThat(throng.ok("exclusion", "add", ground, "--radius=4000", "--dir", DIR).out())
+        .contains(Crowd.epoch(HOUR + 30).toString());
+
     throng.ok("backup", "backup", "--dir", DIR);
     throng.ok("down", "--dir", DIR);
     for (Path node : MoreFiles.listFiles(home.resolve(DIR).resolve("nodes"))) {
@@ -70,6 +76,11 @@ class SetIT {
     throng.ok("up", "--dir", DIR, "--k", "20", "--time-zone=Asia/Kolkata");
     assertThat(count(Crowd.CIRCLE, 0, 1)).isEqualTo(before);
     assertThat(count(FAR, HOUR - 1, HOUR + 1)).isEqualTo(far);
+
+    throng.ok("reopen", "--after", Crowd.epoch(HOUR + 1), "--dir", DIR);
+    assertThat(feedBothCrowds(HOUR + 30).at("/reasons/excluded").asInt()).isEqualTo(Crowd.SIZE);
+    throng.ok("exclusion", "remove", "Far", "--dir", DIR);
+    assertThat(throng.ok("count", "--dir", DIR, FAR, from(HOUR + 30)).out()).startsWith("Excluded");
   }
 
   private JsonNode feedBothCrowds(int epoch) throws Exception {

@@ -37,6 +37,11 @@ record OptOutFile(PhoneSet phones, boolean begun, boolean ended, boolean whole) 
   private static final CharMatcher BINARY =
       CharMatcher.javaIsoControl().and(CharMatcher.isNot('\t')).precomputed();
 
+  /** A column's title is no name, or an export that failed after it would pass for a list. */
+  private static final Pattern TITLE =
+      Pattern.compile(
+          "(?i)(phone|msisdn|imsi|imei|mobile|subscriber|device)s?([ _-]?(number|id)s?)?");
+
   /** A remark after a name, or a long number and a space with more on its other side. */
   private static final Pattern SECOND_VALUE =
       Pattern.compile(" #|(?<![\\d ()+-])\\s+\\+?\\d{9}|\\d{9} |.\\s\\+\\d|-\\d\\d \\d{9}");
@@ -132,7 +137,7 @@ record OptOutFile(PhoneSet phones, boolean begun, boolean ended, boolean whole) 
       boolean quoted = isQuoted(line);
       String name = quoted ? line.substring(1, line.length() - 1).replace("\"\"", "\"") : line;
       // No report with a placeholder for its phone is ever sent.
-      if (PhoneNames.isPlaceholder(name)) {
+      if (PhoneNames.isPlaceholder(name) || (lines == 1 && TITLE.matcher(name).matches())) {
         return Optional.empty();
       }
       whole = false;

@@ -75,7 +75,7 @@ class OptOutListTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "\n", "# exported today\n", "# begin\na\n"})
+  @ValueSource(strings = {"", "\n", "# exported today\n", "MSISDN\n", "# begin\na\n"})
   void aFirstListThatLooksCutOffIsRefused(String text) throws IOException {
     write(text);
     assertThat(list.problem().orElseThrow()).contains("cut off");

@@ -1,0 +1,48 @@
+package throng.cli.places;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.locationtech.jts.geom.Geometry;
+import picocli.CommandLine;
+import throng.model.Bounds;
+
+class ExclusionFileTest {
+  @TempDir private Path folder;
+
+  @Test
+  void featuresOfOneNameAreOneExclusion() throws IOException {
+    Map<String, Geometry> shapes = read(point("10.1,45.1"), point("10.2,45.2"));
+
+    assertThat(shapes).containsOnlyKeys("Clinic");
+    assertThat(shapes.get("Clinic").getNumGeometries()).isEqualTo(2);
+  }
+
+  @Test
+  void aFeatureThatWouldExcludeNothingRefusesTheFile() {
+    assertThatThrownBy(() -> read(point("10.1,45.1"), point("45.2,10.2"), feature("null")))
+        .hasMessageContaining("features[1]: 'Clinic' is outside the service area")
+        .hasMessageContaining("features[2], which has no geometry");
+  }
+
+  private static String point(String position) {
+    return feature("{'type':'Point','coordinates':[" + position + "]}");
+  }
+
+  private static String feature(String geometry) {
+    return "{'type':'Feature','properties':{'name':'Clinic'},'geometry':" + geometry + "}";
+  }
+
+  private Map<String, Geometry> read(String... features) throws IOException {
+    String json = "{'type':'FeatureCollection','features':[" + String.join(",", features) + "]}";
+    Path file = Files.writeString(folder.resolve("ground.geojson"), json.replace('\'', '"'));
+    return CommandLine.populateCommand(new ExclusionFile(), file.toString(), "--radius", "60")
+        .read(new Bounds(10, 45, 11, 46));
+  }
+}
