@@ -40,10 +40,10 @@ These are seconds of CPU above a list of one name, for `feed` with `--country IT
 
 | Ten million | Blocks of 10,000 | With the two later changes |
 |---|---|---|
-| Numbers such as `+393471234567`, at random among 100 million | 18 | NNN |
+| Numbers such as `+393471234567`, at random among 100 million | 18 | 16 |
 | 32 hexadecimal digits | 14 | |
-| IMSIs, at random among 10¹⁰ (ten times the figure for a million) | 505 | III |
-| Numbers such as `347 123 4567` (the same) | 155 | SSS |
+| IMSIs, at random among 10¹⁰ (ten times the figure for a million) | 505 | 50 |
+| Numbers such as `347 123 4567` (the same) | 155 | 103 |
 
 - IMSIs lie too far apart to share blocks, and each miss costs two lookups. Names of over 14 digits now go by blocks of ten million.
 - A number with spaces and no plus was parsed only to learn that its spaces may go. A pattern says that first.
