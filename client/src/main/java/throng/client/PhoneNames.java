@@ -47,7 +47,12 @@ public final class PhoneNames {
       CharMatcher.forPredicate(c -> Character.getType(c) == Character.FORMAT);
   private static final CharMatcher DASH =
       CharMatcher.forPredicate(c -> Character.getType(c) == Character.DASH_PUNCTUATION);
-  private static final String LINK = "tel:";
+
+  /** A number in a link, a SIP address, or a 5G core's identifier. */
+  private static final Pattern LABELLED =
+      Pattern.compile("(?i)(?:tel:|sips?:(?=\\+)|msisdn-|imsi-)([^@;]+)(?:[@;].*)?");
+
+  private static final CharMatcher LABEL_END = CharMatcher.anyOf(":-");
   private static final CharMatcher LETTER = CharMatcher.forPredicate(Character::isLetter);
   private static final CharMatcher HEX = DIGIT.or(CharMatcher.inRange('a', 'f')).precomputed();
   private static final CharMatcher HEX_OR_PUNCTUATION =
@@ -158,11 +163,17 @@ public final class PhoneNames {
 
   /** A number that was pasted from an address book or a link, as it would be typed. */
   private static String asTyped(String name) {
-    boolean link = name.regionMatches(true, 0, LINK, 0, LINK.length());
-    if (!link && CharMatcher.ascii().matchesAllOf(name)) {
+    String bare = LABEL_END.matchesAnyOf(name) ? withoutLabel(name) : name;
+    if (bare.equals(name) && CharMatcher.ascii().matchesAllOf(name)) {
       return name;
     }
-    String number = INVISIBLE.removeFrom(link ? name.substring(LINK.length()) : name);
+    String number =
+        INVISIBLE
+            .removeFrom(bare)
+            .chars()
+            .map(PhoneNames::narrow)
+            .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+            .toString();
     number = DASH.replaceFrom(CharMatcher.whitespace().trimAndCollapseFrom(number, ' '), '-');
     boolean dialled =
         DIGIT.matchesAnyOf(number)
@@ -182,6 +193,16 @@ public final class PhoneNames {
       }
     }
     return start < text.length() ? start : -1;
+  }
+
+  private static String withoutLabel(String name) {
+    Matcher labelled = LABELLED.matcher(name);
+    return labelled.matches() ? labelled.group(1) : name;
+  }
+
+  /** A digit of any script, or a full-width plus, in ASCII. */
+  private static int narrow(int c) {
+    return Character.isDigit(c) ? '0' + Character.digit(c, 10) : c == '＋' ? '+' : c;
   }
 
   private static boolean isPunctuatedNumber(String name, String country) {

@@ -45,6 +45,10 @@ class OptOutListTest {
         "447400123456.0\n",
         "+44 7400123456\n",
         "\u202A+44\u00A07400\u2011123456\u202C\n",
+        "＋４４７４００１２３４５６\n",
+        "sip:+447400123456@ims.example.org\n",
+        "\"sip:+447400123456@ims.example.org;user=phone\"\n",
+        "msisdn-447400123456\n",
         "tel:+44-7400-123456\n"
       })
   void aPhoneIsListedInAnySpelling(String text) throws IOException {
