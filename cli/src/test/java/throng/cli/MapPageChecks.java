@@ -34,9 +34,9 @@ abstract class MapPageChecks {
   /** Leaflet gives a layer with nothing in it this path. */
   private static final String EMPTY = "[d='M0 0']";
 
-  private static final String DRAWN = ":not(" + EMPTY + ")";
+  static final String DRAWN = ":not(" + EMPTY + ")";
 
-  private Browser browser;
+  Browser browser;
 
   @BeforeEach
   void open() throws Exception {
@@ -185,17 +185,6 @@ abstract class MapPageChecks {
 
     browser.awaitText("#moment", "At " + clock(now - 2), present(now - 2));
     browser.find("body:not(.stalled) .heat" + DRAWN);
-  }
-
-  @Test
-  void excludedGroundIsNamedAndNotShownAsEmpty() throws Exception {
-    alterAnswers(
-        "Response.json((all => ({...all, excluded: 1, cells: all.cells"
-            + " && {...all.cells, excluded: all.cells.count.map(row => row.map(() => 1))}}))"
-            + "(await response.json()))");
-
-    assertThat(browser.awaitText("#moment", "Excluded")).doesNotContain("present");
-    browser.find(".heat-excluded" + DRAWN);
   }
 
   @Test
@@ -395,7 +384,7 @@ abstract class MapPageChecks {
   }
 
   /** Stands in for faults that this cluster can't have, from the page's next questions on. */
-  private void alterAnswers(String newResponse) {
+  void alterAnswers(String newResponse) {
     browser.run(
         """
           const real = fetch;

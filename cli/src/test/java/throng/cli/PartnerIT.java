@@ -102,7 +102,18 @@ class PartnerIT {
   }
 
   @Nested
-  class MapPage extends MapPageChecks {}
+  class MapPage extends MapPageChecks {
+    @Test
+    void excludedGroundIsNamedAndNotShownAsEmpty() throws Exception {
+      alterAnswers(
+          "Response.json((all => ({...all, excluded: 1, cells: all.cells"
+              + " && {...all.cells, excluded: all.cells.count.map(row => row.map(() => 1))}}))"
+              + "(await response.json()))");
+
+      assertThat(browser.awaitText("#moment", "Excluded")).doesNotContain("present");
+      browser.find(".heat-excluded" + DRAWN);
+    }
+  }
 
   @Nested
   class Examples {
