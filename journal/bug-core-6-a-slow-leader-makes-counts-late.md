@@ -100,9 +100,9 @@ Rehearsing in turn, one proxy an epoch, came first. The two epochs in which a co
 
 | Code | Slowest with no fault, s | After each kill |
 |---|---|---|
-| Before | 13.1 | 19.0 |
+| Before | 13.1; 15.1 in a run with no kill | 19.0 |
 | Rehearsals in turn | 17.7 | 13.6, 13.6 |
 | One rehearsal; a slow successor loses the lead | 14.1; 17.4 | 24.5, 13.8; 17.6, 18.9. The second run shed 850,000 reports. |
-| The successor stays | 15.7 | 15.5, 17.0 |
+| The successor stays | 15.7; 17.4 | 15.5, 17.0; 15.2, 13.9 |
 
-The quickest kills came after two rehearsals on each proxy, so one may be too few. With no fault, the slowest epoch was mostly the fourth, as the busy loops start.
+The quickest kills came after two rehearsals on each proxy, so one may be too few. With no fault, the slowest epoch was mostly the fourth, as the busy loops start. Whether these changes made it slower needs a quiet machine.

@@ -87,7 +87,7 @@ Other work had brought the count to 127. This is the method:
 grep -rE 'static final (Duration|TimeDuration|(long|int|double) \w*(MILLIS|SECONDS|TICKS|NANOS|_MS))' {proxy,client,ledger}/src/main | wc -l
 ```
 
-Seven went, and none came. Each row was followed by the tests that concern it, and all by the sweep.
+Seven went. Other features added four meanwhile, so it stands at 124. Each row was followed by the tests that concern it, and all by the sweep.
 
 | Deleted | What does its job |
 |---|---|
