@@ -17,11 +17,13 @@ import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
 import throng.cluster.folder.ClusterSpec;
 import throng.model.BlockId;
+import throng.model.CatalogStamp;
 import throng.model.Digest;
 import throng.model.EpochTotals;
 import throng.model.Format;
 import throng.model.Manifest;
 import throng.model.ManifestId;
+import throng.model.ManifestPart;
 import throng.model.Node;
 import throng.model.Output;
 import throng.model.Parameters;
@@ -187,7 +189,9 @@ public final class Histories {
     ManifestId parent = last.map(Manifest::id).orElse(ManifestId.NONE);
     long expiredBefore = epoch + 1 - parameters.retentionMillis() / parameters.epochMillis();
     if (stored.summary().totals() instanceof EpochTotals.V2 totals) {
-      return Manifest.of(epoch, parent, digests, totals, expiredBefore);
+      CatalogStamp stamp = CatalogStamp.of(proxy.settings().catalog(), parameters.epochs(), epoch);
+      return Manifest.of(
+          epoch, parent, digests, totals.with(ManifestPart.CATALOG, stamp), expiredBefore);
     }
     Output out = new Output().signed(epoch);
     parent.write(out);
