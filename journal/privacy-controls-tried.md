@@ -60,3 +60,4 @@ A list that was cut off in a name kept its phones out. One that ended in `# end`
 
 When 400 phones came to excluded ground, the estimate around it went from 1,247 to 1,218, and beside it from 377 to 365. No region over it gained weight. Its cells had no numbers, and its place's stored counts stayed blank.
 `dump --place` prints those as 0, and does not say that the ground is excluded.
+The map drew the ground in violet. But a place that was 99.5% excluded, with 560 phones in it, was headed "Withheld: too few phones are here", and named the exclusion only in its last line. Both are still so.
