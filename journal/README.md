@@ -293,6 +293,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-4: a restart doubled a place's visitors, a move dropped them, and a gap counted as a stay](bug-est-4-restart-move-and-silence-at-a-place.md)
 - [est-5: under shedding, a named place's phones were scaled up though none had been taken off](bug-est-5-shed-phones-scaled-twice.md)
 - [est-6: narrow ranges for what was not seen](bug-est-6-narrow-ranges-for-what-was-not-seen.md)
+- [est-47: light traffic at a place's edge is not in the range](bug-est-47-light-traffic-at-the-edge.md)
 - [est-7: the 90% range missed far more often in many rows of the studies](bug-est-7-ranges-that-miss.md)
 - [est-8: CAMARA said "no data" for a period that ends at the caller's clock](bug-est-8-camara-has-no-data-until-now.md)
 - [est-9: the map showed withheld counts as numbers, and misnamed others](bug-est-9-the-map-misnames-its-numbers.md)

@@ -111,3 +111,7 @@ So does a quiet ending under `--from` alone, since a cut start hides when the fa
 It is still a statistical test, with a share and a level of chance. Only always asking for `--to` would need neither.
 
 **The limit.** From about two fifths of the phones, fast clocks can make a file that is also, byte for byte, an ordinary true one. Where names change often, 3 fast beside 4 right ones are a fall of a quarter; and if all are fast, the file is only a later recording.
+
+**Still a bug.** A reviewer, a model, moved it back from the limits. A limit's answer must say what it does not know, and here nothing does. And two fifths is where this rule's quarter puts the line, not where every rule must.
+With 320 fast phones beside 400, and a new name for each report, time went 15 minutes too far. `RandomRecordingsTest.norDoFourFastPhonesBesideEveryFiveRightOnes` is expected to fail.
+One way out, not tried: ask for `--to` whenever no k names last long enough to prove the recording's length.

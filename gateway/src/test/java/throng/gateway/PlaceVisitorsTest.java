@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Bounds;
 import throng.model.Place;
 import throng.model.VaguePhones;
@@ -234,6 +235,21 @@ class PlaceVisitorsTest {
     int low = station.ask(0, 30).at("/people/estimate/low").asInt();
 
     assertThat(low).isBetween(atEdge ? 0 : 2700, atEdge ? 250 : 3100);
+  }
+
+  /** The cars are on a road just outside. */
+  @Test
+  @ExpectedToFail(
+      value = "est-47: a blank count of phones at the edge adds nothing to the range",
+      withExceptions = AssertionError.class)
+  void theRangeOfThosePresentAllowsForTrafficThatIsTooLightToBeStated() {
+    StationCrowds station = new StationCrowds(1, 0).stay("staff", 200, 0, ALWAYS);
+    for (int epoch = 0; epoch < 30; epoch++) {
+      station.stay(StationCrowds.AT_EDGE + epoch, 60, epoch, epoch + 1);
+    }
+    station.publish(0, 30);
+
+    assertHolds(station.ask(0, 30).get("mean"), 200);
   }
 
   /** None of the crowd has a visit left, so it is in no count. */

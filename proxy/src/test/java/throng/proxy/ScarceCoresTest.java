@@ -82,7 +82,7 @@ class ScarceCoresTest {
 
     assertEveryEpochIsSealedFromItsTables();
     assertThat(IntStream.range(RISE + 1, FALL).mapToObj(this::counted))
-        .allMatch(phones -> phones >= BEST * 8 / 10 && phones <= 2 * BEST);
+        .allMatch(phones -> phones >= BEST * 8 / 10 && phones <= BEST * 5 / 4);
     assertInTime(0, END);
     assertWhole(FALL + 3, END);
   }

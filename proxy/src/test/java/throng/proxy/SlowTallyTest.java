@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.Verdict;
+import throng.model.Completeness;
 import throng.proxy.phones.EpochScanner;
 import throng.testkit.SimCore;
 import throng.testkit.SimMachine;
@@ -90,6 +91,8 @@ class SlowTallyTest {
     world.runFor(3000);
     world.machine(cluster.ledger.leader()).crash();
     long epoch = cluster.sendCrowd(feed, 10, world.nowMillis()).get(0).epoch;
+    world.runFor(10_000);
+    run(2);
     cluster.finish(feed);
 
     StorageAudit.check(cluster);
@@ -98,6 +101,11 @@ class SlowTallyTest {
         .extracting(cluster.archive::weight)
         .as("the phones of the epoch before are carried")
         .containsExactly(PHONES);
+    assertThat(cluster.archive.manifests())
+        .filteredOn(each -> !each.gap())
+        .map(ProxyCluster::coverage)
+        .allMatch(each -> each.admitted() == Completeness.WHOLE, "nothing is shed")
+        .allMatch(each -> each.reached() == Completeness.WHOLE, "no table is lost");
   }
 
   private void start(String racks, boolean leads) {

@@ -103,7 +103,7 @@ public final class PatchCheck {
         findings.add(Promise.P5, "epoch %d: its coverage has a number under k: %s", epoch, patch);
       }
     }
-    listed.values().removeIf(patch -> patch.present() + patch.missing() == 0);
+    listed.values().removeIf(patch -> patch.present() + patch.missing() + patch.lapsed() == 0);
     listed.keySet().forEach(each -> listings.putIfAbsent(each, new Listing(epoch, new BitSet())));
     if (!listed.isEmpty()) {
       rows.ifPresent(phones -> compare(listed, phones));

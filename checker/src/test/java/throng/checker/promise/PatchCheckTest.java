@@ -39,6 +39,14 @@ class PatchCheckTest {
   }
 
   @Test
+  void soDoesOneThatShowsOnlyLapsedPhones() {
+    run.send(k - 1, 0, 0, COUNTED);
+
+    assertThat(broken(0, new Patch(tile(0, 0, 0).id(), 0, 0, 100, 0, State.SHORT)))
+        .containsExactly(Promise.P5);
+  }
+
+  @Test
   void phonesBesideAPatchOrYetToComeAreNotItsOwn() {
     run.send(k, SmallRun.NEXT_TILE, 0, COUNTED);
     for (int phone = 0; phone < k; phone++) {

@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replays random recordings, as files, long files and streams. {@code -Dseeds=N} tries more. */
 class RandomRecordingsTest extends Recordings {
@@ -51,6 +53,18 @@ class RandomRecordingsTest extends Recordings {
       }
     }
     assertThat(moved).as("seeds").isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "feed-2: a large minority with one fast clock moves time, and nothing says so",
+      withExceptions = AssertionError.class)
+  void norDoFourFastPhonesBesideEveryFiveRightOnes() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Report> reports = reports(random, Habit.NAMELESS, 400, 900, 0);
+    reports.addAll(reports(random, Habit.NAMELESS, 320, 900, 900));
+
+    assertThat(replay(reports, 2).clock - NOW).isLessThanOrEqualTo(93);
   }
 
   @ParameterizedTest

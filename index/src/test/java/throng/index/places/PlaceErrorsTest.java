@@ -68,6 +68,15 @@ class PlaceErrorsTest {
     assertThat(truth).isBetween(visitors.low(), visitors.high());
   }
 
+  @Test
+  void withNoEdgeStatedABusySquaresVisitorsAreNoStrays() {
+    Approximation visitors =
+        new PlaceErrors(new Figure(440, 12_100), 0)
+            .visitors(Approximation.normal(22_000, 20), 1, OptionalDouble.empty(), 1, 1);
+
+    assertThat(visitors.low()).isGreaterThan(17_000);
+  }
+
   private static Approximation visitors(double side, double counted, double hours, double atEdge) {
     return new PlaceErrors(new Figure(4 * side, side * side), 0)
         .visitors(Approximation.normal(counted, 20), 1, OptionalDouble.of(atEdge), hours, 1);

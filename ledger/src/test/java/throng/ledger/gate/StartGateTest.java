@@ -5,6 +5,7 @@ import static throng.ledger.LedgerCluster.A_WHILE;
 import static throng.ledger.LedgerCluster.eventually;
 import static throng.ledger.LedgerCluster.throughout;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,7 +106,12 @@ class StartGateTest {
       List<Proxy> rest = cluster.up();
       cluster.commit("with four");
       rest.get(0).wipe();
+      Stopwatch atGate = Stopwatch.createStarted();
       rest.get(0).start();
+      eventually(() -> assertThat(cluster.statusOf(rest.get(0)).state().open()).isTrue());
+      assertThat(atGate.elapsed())
+          .as("the unheard voter may be a starved candidate that has this one's forgotten vote")
+          .isGreaterThanOrEqualTo(Duration.ofMillis(6400));
       cluster.awaitAgreement();
 
       rest.forEach(Proxy::stop);
