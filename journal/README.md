@@ -284,6 +284,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [leak-17: two stolen proxy keys mislead a client with old settings](bug-leak-17-two-stolen-proxy-keys.md)
 - [leak-20: polygons side by side were refused, far within the stated limit](bug-leak-20-adjacent-polygons-refused.md)
 - [leak-21: a key with a very long name got tokens that no gateway took](bug-leak-21-a-long-name-spoils-tokens.md)
+- [leak-22: a place's notes go under k and the minimum area](bug-leak-22-notes-under-k-and-the-minimum-area.md)
 
 ### Estimates, forecasts and the map
 

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.cloak.Holdback;
 import throng.model.Epochs;
 import throng.model.PlaceBlock;
@@ -132,17 +133,35 @@ class PlaceCloakTest {
   @Test
   void visitsAtTheEdgeAreStatedOnTopOfAllVisits() {
     PlaceIndex index = nested(1);
-    Visits.Step step = Visits.NONE.step(MORNING, index, 0);
-    for (int phone = 0; phone < 500; phone++) {
-      step.see(phone, units(phone < 30 ? 5 : 100), 0, true, true);
-    }
-    Visits passing = step.finish();
+    Visits passing = passing(index, 30);
     PlaceTally after = crowd(passing, index, MORNING + 1, 0).tally();
 
     assertThat(release(index, MORNING, passing.tally(), 1, 0).entries().get(0).notes().atEdge())
         .isEqualTo(30);
     assertThat(release(index, MORNING + 1, after, 1, 0).entries().get(0).notes().withEdgeVisits())
         .isEqualTo(530);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "leak-22: a note that is added to a stored number has no floor of k",
+      withExceptions = AssertionError.class)
+  void withNoHoldbackOneVisitAtTheEdgeLooksLikeNone() {
+    PlaceIndex index = nested(1);
+    PlaceTally none = crowd(passing(index, 0), index, MORNING + 1, 0).tally();
+    PlaceTally one = crowd(passing(index, 1), index, MORNING + 1, 0).tally();
+
+    assertThat(release(index, MORNING + 1, one, 1, 0).entries().get(0).notes())
+        .isEqualTo(release(index, MORNING + 1, none, 1, 0).entries().get(0).notes());
+  }
+
+  /** 500 moving phones, of which some are 5 m inside. */
+  private static Visits passing(PlaceIndex index, int atEdge) {
+    Visits.Step step = Visits.NONE.step(MORNING, index, 0);
+    for (int phone = 0; phone < 500; phone++) {
+      step.see(phone, units(phone < atEdge ? 5 : 100), 0, true, true);
+    }
+    return step.finish();
   }
 
   @Test
