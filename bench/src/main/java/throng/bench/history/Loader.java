@@ -12,10 +12,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import throng.model.Block;
+import throng.model.CatalogStamp;
 import throng.model.Digest;
 import throng.model.Epochs;
 import throng.model.Manifest;
 import throng.model.ManifestId;
+import throng.model.ManifestPart;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Place;
@@ -148,8 +150,15 @@ public final class Loader {
   private byte[] chain(long epoch, Map<Integer, byte[]> blocks) {
     Map<Integer, Digest> digests = Maps.transformValues(blocks, Digest::of);
     long expiredBefore = epoch + 1 - parameters.retentionMillis() / parameters.epochMillis();
+    CatalogStamp stamp = CatalogStamp.of(proxy.settings().catalog(), parameters.epochs(), epoch);
     byte[] manifest =
-        Manifest.of(epoch, previous, digests, hour.at(epoch).totals(), expiredBefore).encode();
+        Manifest.of(
+                epoch,
+                previous,
+                digests,
+                hour.at(epoch).totals().with(ManifestPart.CATALOG, stamp),
+                expiredBefore)
+            .encode();
     previous = new ManifestId(epoch, Digest.of(manifest));
     return manifest;
   }
