@@ -94,6 +94,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [How peak load grows with machines](scaling.md)
 - [Fault testing](fault-testing.md)
 - [Checking the limits, strict CSV and the changed fault tests](checking-the-limits.md)
+- [A review of the ledger's changes, changed tests, new limits and stored facts](review-of-ledger-tests-and-limits.md)
 - [Promises that were weakened, and which are back](weakened-promises.md)
 - [The first version, and what moved the number](first-version.md)
 - [Measuring against other databases](peers.md)
@@ -285,6 +286,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [leak-20: polygons side by side were refused, far within the stated limit](bug-leak-20-adjacent-polygons-refused.md)
 - [leak-21: a key with a very long name got tokens that no gateway took](bug-leak-21-a-long-name-spoils-tokens.md)
 - [leak-22: a place's notes go under k and the minimum area](bug-leak-22-notes-under-k-and-the-minimum-area.md)
+- [leak-23: a cut opt-out list passes for whole](bug-leak-23-a-cut-opt-out-list.md)
 
 ### Estimates, forecasts and the map
 

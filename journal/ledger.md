@@ -37,7 +37,7 @@ minute. The trial got round that by moving the leadership. Overriding one method
   C and F elect a leader without it. So unless the leader or everyone answers, a second round ends the
   term. With that, one of five can restart while another is dead.
 - **An election may still be open** in which F voted before it stopped. Answers count only from 800 ms
-  after the start, when that election has timed out. This is the gate's one assumption about time.
+  after the start, when that election has timed out; or from 6.4 s if a voter is unheard, since a starved one stretches its timeout. This is the gate's one assumption about time.
 - **Two empty disks of three vouch for each other.** An empty member's answer now counts only in a new
   cluster, or once it has passed its own gate. Ratis's rule about empty logs is then switched off,
   since the floor does its job.

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OptOutListTest {
   private static final PhoneHash HASH = new PhoneHash(new byte[16], "GB");
@@ -76,6 +77,15 @@ class OptOutListTest {
 
     assertThat(list.problem().orElseThrow()).contains("line 2 ").doesNotContain("123456");
     assertThat(list.phones()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "leak-23: a list with no marks that is cut before the start passes for whole",
+      withExceptions = AssertionError.class)
+  void aFirstListWithNoMarkOfItsEndIsRefused() throws IOException {
+    write(NUMBER + "\n");
+    assertThat(list.problem()).isPresent();
   }
 
   @ParameterizedTest
