@@ -22,7 +22,7 @@ The first test had ended its surge on an epoch's edge, which hid that. So `shed`
 
 In virtual time, the healthy town had read 0.724 for 1.000, and the surge's 0.724 for 0.639. Both are now within 0.02.
 
-**Tests.** `LocalSurgeTest`. On real processes, this failed its check C19, in about four minutes:
+**Tests.** `LocalSurgeTest`. On real processes, this failed its check C19, and passed in one run after the last fix. It takes about four minutes:
 
 ```sh
 THRONG_PROXY_OPTS='-Xmx320m -Dthrong.proxy.maxReports=20000' checker/record/record.py --seed 4106 --scale 0.5 --spare 40000 \

@@ -63,11 +63,13 @@ Once the proxies' faults were fixed:
 | Seeds 8301 and 8302, of 35 s with faults beyond the budget, side by side on five cores with `--fresh-within 15s` | `6c1eda1` | Pass |
 | `PromisesIT`'s mixed faults beside a second cold cluster, on five cores | `2bec615`, and `6c1eda1` | Before tallies were raced, it lost phone tables within the budget. After, it passed, as did its neighbour: seed 8201 with `--cold-start --within-budget`. Each was run once. |
 | `record.py kill:leader lag:lib:30+50/45` | `f7be551` | Pass. The lagging town read 0.434 for 0.441. |
-| 11 of the 32 planted bugs: the nine about sources, and two of P1 | Various | Caught. The run of `P3-settle-too-soon` at first ended before the hold did, and now goes on. |
+| Seeds 9101 to 9120; the even ones with `--no-unruly-feeds` | `4647af3` | 17 pass with faults beyond the budget, and 9106 drew none. 9109 fails: [ops-41](bug-ops-41-a-foreign-newest-log-stops-a-server.md). 9117 fails P2 by 0.6 s, with four clusters on seven cores and stalls of up to 4.9 s. Neither was run again. |
+| Seeds 9121, 9122 and 9124 to 9126 | `a546955` | Pass. Just before it no run with old hours could start, since proxies had begun to wait at manifests that name no catalog. |
+| All 34 planted bugs | Various | Caught. The run of `P3-settle-too-soon` at first ended before the hold did, and now goes on. That of `P4-follow-a-clock-jump` was stopped after 23 minutes of checking 40 days of epochs; a run now ends once storage has an epoch that has not begun. |
 
 ## What is left
 
 - The checker never says that a source surely breaks `refused`, `delayed`, `carry-too-short` or `min-phones`. No load of `chaos` breaks only one of those. A fault that makes phones report seldom would leave the rest of its run undecided, since that rule remembers ten minutes.
 - The unruly feeds' refused and poor reports leave most small areas undecided, since all of them are taken to be in each area. A run with `--no-unruly-feeds` held 432 of 944 areas and epochs to `true`, and 260 to `false`.
-- The surge of an overload comes through the unruly feed, so the whole service area's `coverage` is not checked under shedding.
+- The surge of an overload comes through the unruly feed, so the whole service area's `coverage` is checked under shedding only by `OverloadIT` and `checker/record`.
 - `--full-size` and `--dir` have not been run with these checks.
