@@ -287,6 +287,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [leak-21: a key with a very long name got tokens that no gateway took](bug-leak-21-a-long-name-spoils-tokens.md)
 - [leak-22: a place's notes go under k and the minimum area](bug-leak-22-notes-under-k-and-the-minimum-area.md)
 - [leak-23: a cut opt-out list passes for whole](bug-leak-23-a-cut-opt-out-list.md)
+- [leak-24: a crowd on excluded ground shows in the rest object](bug-leak-24-a-crowd-on-excluded-ground.md)
 
 ### Estimates, forecasts and the map
 

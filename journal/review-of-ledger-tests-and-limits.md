@@ -1,6 +1,6 @@
 # A review of the ledger's changes, changed tests, new limits and stored facts
 
-The reviewer, a model, wrote none of `b26f4d97..91adeab9` but its last two commits. It read the diffs, and ran only the tests that it changed. It made no fault run.
+The reviewer, a model, wrote none of `b26f4d97..cf1aa070` but this review's three commits. It read the diffs, and ran only the tests that it changed. It made no fault run.
 
 ## The ledger
 
@@ -43,6 +43,8 @@ These are as strict, or follow a change that the docs state:
 - `VisitsTest` lost est-7's marked test, with the move to a limit. `UnprovedStaysTest` merged two tests, and kept the tighter bound.
 - `withoutTrail()` leaves out only what the proxy writes, which `AuditTrailTest` and `PrivacyRecordsTest` check. `AuditLogTest`'s file grew with its lines.
 - `PaceTest`'s first tallies take twice as long, since a new phone now counts double. `BackupIT` clears the proxies' notes, as a reboot would.
+- `ClosedPlacesTest` takes version 3 or 6 after a disk is emptied. Both are right, and the content and every proxy's agreement are still exact.
+- `RouteCheck` and `OrderTest` follow the CSV's empty cells. `CarryModel`, `PlaceCheck`, `ReportCheck` and `ServiceCheck` are as before with no exclusions, since `ExclusionCheck` fails any wrong `excluded`.
 - The storage, restore, lost-history, coverage and fault-simulation tests have more cases or seeds.
 
 ## New limits
@@ -52,9 +54,9 @@ These are as strict, or follow a change that the docs state:
 | A road along an outline | It stays. Its two runs need fixes that lean, and a fix for those that don't is untried. The range did not hold light traffic, which is [est-47](bug-est-47-light-traffic-at-the-edge.md). |
 | A recording's clocks | [A bug again](bug-feed-2-few-phones-move-time.md) |
 | A cut opt-out list | A bug, [leak-23](bug-leak-23-a-cut-opt-out-list.md) |
-| A crowd on excluded ground | It stays. Leaving it out would show each visitor in the exact total. |
+| A crowd on excluded ground | Argued, and not measured, so it is [leak-24](bug-leak-24-a-crowd-on-excluded-ground.md) |
 
-The older rows for a cut CSV and a phone with two names were not reviewed. Their answers seem to say no more than those of the two that were moved.
+The older rows for a cut CSV and a phone with two names were not reviewed. Their answers seem to say no more than those for a recording's clocks.
 
 ## Newly stored facts
 
