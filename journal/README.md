@@ -328,6 +328,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-39: the example alert printed a lost minute as withheld](bug-est-39-a-lost-minute-read-as-withheld.md)
 - [est-40: after a fault, a range holds those who can't be due yet](bug-est-40-in-range-before-they-are-due.md)
 - [est-45: the forecast of a first match got worse at a named stadium](bug-est-45-a-named-stadiums-first-match.md)
+- [est-46: a crowd that ends at a drawn outline read low, out of range](bug-est-46-a-crowd-that-ends-at-the-outline.md)
 
 ### Tests and the release
 

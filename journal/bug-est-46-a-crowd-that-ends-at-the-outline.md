@@ -1,13 +1,57 @@
-# est-46: a crowd that ends at a drawn outline reads low, out of range
+# est-46: a crowd that ends at a drawn outline read low, out of range
 
-**Open.** **Found by** the study of forecasts.
+**Found by** the study of forecasts.
 
-**How it showed.** At 400,000 phones on seed 2, Port Ansel's stadium, drawn as an area, read 4,502 (3,947 to 5,166) for a true 5,933, and missed all match long. Halvern's read 4,806 for 5,829.
+**How it showed.** At 400,000 phones on seed 2, Port Ansel's stadium, drawn as an area, read 4,502 (3,947 to 5,166) for a true 5,933, and missed all match long.
+The accuracy study asked only about random squares, which seldom follow a crowd's edge. `OutlineTrial` now adds venues of many shapes. Their ranges held under a tenth of the time.
 
-On seed 401, two rows of steady forecasts also missed, probably by their present estimate. Circles around Port Ansel's stadium with no match held 56% and 65% of 48 answers, and Halvern's small squares 84% and 85% of 306. Those were not traced.
+**Cause.** A cell that the outline cuts has its people spread evenly, though all are on the inner side. The cells' errors were taken to be independent. Around a venue they all err the same way.
 
-**Likely cause.** A cell that the outline cuts has its people spread evenly, though all are on the inner side. `TileEstimator` allows for a wall in each packed cell, but takes the cells' errors to be independent. Around a stadium they all err the same way.
+**Fix.** `Leans` fits a density for each side of the outline to a cut region and its eight neighbours in the tile. The region's *lean* is how many more are inside by that fit.
+Leans are added with their signs, so they mostly cancel along a random outline. The range holds the value plus twice their sum. Epochs of estimator 0 keep their answers, and so the fault.
 
-**A fix that was not tried.** Where a cut cell's outer neighbours are blank and its inner ones are packed, the range could hold all its people being inside, added up over the cells and not in quadrature.
+## Options
 
-**Tests.** `AreaEstimateTest.aCrowdMayEndAtTheOutline` is expected to fail.
+They were compared in a model of the estimator, on seeds 1, 2 and 401. Cells are the share in range / the median width.
+
+| Range | Stadium | Filled venue | Stands | Around a venue | Quiet squares | 250 and 500 m, 4 million |
+|---|---|---|---|---|---|---|
+| As it was | 0 / 17% | 8 / 29% | 2 / 30% | 18 / 86% | 96 / 52% | 90 / 32% |
+| Packed cells' errors added up, without signs | 12 / 33% | 11 / 40% | 5 / 42% | 25 / 105% | | 93 / 36% |
+| Twice the lean, in quadrature, fitted to the three sibling regions | 100 / 40% | 99 / 66% | 79 / 63% | 82 / 156% | | 94 / 42% |
+| The same, fitted to the eight neighbours | 100 / 42% | 100 / 69% | 98 / 69% | 88 / 165% | | 93 / 38% |
+| The range only has to hold twice the lean | 100 / 42% | 100 / 67% | 96 / 68% | 85 / 155% | 96 / 69% | 92 / 35% |
+| The same, with 45 people in every blank neighbour | 100 / 40% | 97 / 62% | 89 / 63% | 81 / 147% | | 91 / 36% |
+| **Holding twice the lean of regions up to two cells wide** | 100 / 42% | 99 / 66% | 96 / 68% | 95 / 172% | 96 / 52% | 92 / 35% |
+| Of single cells | 100 / 42% | 90 / 62% | 89 / 66% | 91 / 171% | 96 / 52% | 91 / 34% |
+
+One lean is right for an even crowd, and stands need more. Leaning at every level was a wrong guess. A wide, sparse region leaned towards a crowd next door, which widened quiet squares and cancelled true leans.
+An outline that is too long to follow to the cells still leans where the sharing stops. That widens squares of 20 km from about 4% to 5%.
+
+**Moving the value** was tried too, with leans at every level. Cells are median errors.
+
+| Value | Stadium | Filled venue | Stands | A square that cuts a venue | 250 and 500 m, 4 million |
+|---|---|---|---|---|---|
+| **Spread evenly** | 21.5% | 30.8% | 41.1% | 3.7% | 6.3% |
+| Plus the lean | 1.2% | 2.0% | 8.0% | 10.1% | 8.2% |
+| Plus a lean that is over about three deviations | 4.9% | 7.7% | 16.3% | 4.1% | 6.5% |
+
+The last is tempting. It was left out because values would no longer add up: each of ten small areas in one packed cell would get most of its crowd.
+
+## Result
+
+On seeds 601 and 602 at 400,000 phones, which no choice had seen, in both cities:
+
+| Outline | Answers | In range before | After |
+|---|---|---|---|
+| The full stadium | 24 | 0% | 100% |
+| A filled venue | 226 | 5% | 97% |
+| Stands | 254 | 1% | 97% |
+| Around a venue | 181 | 13% | 94% |
+| A square that cuts a venue | 426 | 95% | 99% |
+
+A thin crowd is the weakest case. At 50,000 phones, Halvern's stadium held 2 of 6 answers, and Port Ansel's all 6.
+
+**Cost.** Storage's answers have one more column. A question about 40 epochs of a 1 km square took 48 to 64 µs in the index, against 33 to 53, on a busy machine.
+
+**Tests.** `AreaEstimateTest.aCrowdMayEndAtTheOutlineOrStraddleIt`, `theGroundAroundACrowdMayBeEmpty` and `epochsOfTheFirstEstimatorKeepTheirRange`, and `TrialsTest.mostRangesHoldACrowdThatEndsAtTheOutline`.

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Bounds;
 import throng.model.Box;
 import throng.model.CloakedObjects;
@@ -249,12 +248,49 @@ class AreaEstimateTest {
     assertHolds(together, stops.size() * (160 + LEFT_OVER));
   }
 
-  /** The crowd fills a circle of 110 m evenly, and nobody is outside it. */
   @Test
-  @ExpectedToFail(
-      value = "est-46: the cells that an outline cuts are taken to err independently",
-      withExceptions = AssertionError.class)
-  void aCrowdMayEndAtTheOutline() {
+  void aCrowdMayEndAtTheOutlineOrStraddleIt() {
+    cluster.publisher.state(new VaguePhones(5080 + LEFT_OVER, 0, 0));
+
+    JsonNode people = ask(circle(roundCrowd(), 110), 0, 1).get("people");
+
+    assertHolds(people, 5080 + LEFT_OVER);
+    assertHolds(people, people.get("count").asInt());
+  }
+
+  @Test
+  void theGroundAroundACrowdMayBeEmpty() {
+    cluster.publisher.state(new VaguePhones(5080 + LEFT_OVER, 0, 0));
+    Box middle = grid.box(roundCrowd());
+
+    String around =
+        "{'type':'Polygon','coordinates':[%s,%s]}".formatted(ring(middle, 4), ring(middle, 0.6));
+
+    assertHolds(ask(around, 0, 1).get("people"), 0);
+  }
+
+  @Test
+  void epochsOfTheFirstEstimatorKeepTheirRange() {
+    assertThat(ask(circle(roundCrowd(), 110), 0, 1).at("/people/estimate/high").asInt())
+        .isEqualTo(3756);
+  }
+
+  /** A GeoJSON ring that is so many cells outside a box. */
+  private List<List<Double>> ring(Box box, double cells) {
+    double west = grid.longitude(box.west() - cells * grid.cellWidth(tile));
+    double east = grid.longitude(box.east() + cells * grid.cellWidth(tile));
+    double south = grid.latitude(box.south() - cells * grid.cellHeight());
+    double north = grid.latitude(box.north() + cells * grid.cellHeight());
+    return List.of(
+        List.of(west, south),
+        List.of(east, south),
+        List.of(east, north),
+        List.of(west, north),
+        List.of(west, south));
+  }
+
+  /** Gives the middle of a crowd that fills a circle of 110 m evenly. Nobody is outside it. */
+  private long roundCrowd() {
     int[] byDistance = {1480, 780, 120};
     for (int column = -1; column <= 1; column++) {
       for (int row = -1; row <= 1; row++) {
@@ -264,8 +300,7 @@ class AreaEstimateTest {
       }
     }
     publish(0, 1);
-
-    assertHolds(ask(circle(grid.regionAt(0, 86, 86), 110), 0, 1).get("people"), 5080 + LEFT_OVER);
+    return grid.regionAt(0, 86, 86);
   }
 
   /** A stream of walkers at 1.4 m/s renews a 300 m circle three times in 20 minutes. */

@@ -28,7 +28,7 @@ public final class CountProtocol {
   /** For each slice, the sums of each epoch. */
   public static final RpcMethod<AnchoredRead<Question>, List<SliceResult<Counts>>> COUNTS =
       new RpcMethod<>(
-          43,
+          54,
           "counts",
           AnchoredRead.wire(QUESTION),
           SliceResult.wire(new VarintCodec<>(Counts::write, Counts::read)),

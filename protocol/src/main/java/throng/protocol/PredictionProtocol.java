@@ -31,7 +31,7 @@ public final class PredictionProtocol {
   /** For each slice, what its objects add. It is made through {@link ReplicaReader}. */
   public static final RpcMethod<AnchoredRead<Question>, List<SliceResult<Prediction>>> PREDICT =
       new RpcMethod<>(
-          56,
+          57,
           "predict",
           AnchoredRead.wire(QUESTION),
           SliceResult.wire(new VarintCodec<>(Prediction::write, Prediction::read)),

@@ -272,6 +272,7 @@ public final class Area {
         counts.fixedCount(epoch),
         counts.shift(epoch),
         counts.variance(epoch),
+        counts.lean(epoch),
         cover().tileShares(),
         counts.releasingShare(epoch));
   }

@@ -25,6 +25,7 @@ public final class Counts {
   private final long[] driftRate;
   private final long[] shift;
   private final long[] variance;
+  private final long[] lean;
 
   /** All zero. */
   public Counts(long first, int length) {
@@ -49,6 +50,7 @@ public final class Counts {
     driftRate = new long[length];
     shift = new long[length];
     variance = new long[length];
+    lean = new long[length];
   }
 
   public long first() {
@@ -99,6 +101,11 @@ public final class Counts {
   /** The variance that goes with {@link #shift}. */
   public long variance(long epoch) {
     return variance[at(epoch)];
+  }
+
+  /** The lean that goes with {@link #shift}. */
+  public long lean(long epoch) {
+    return lean[at(epoch)];
   }
 
   /** Adds a part whose epochs all lie within these. */
@@ -188,9 +195,10 @@ public final class Counts {
     driftRate[at(epoch)] += fixedRate;
   }
 
-  public void addShift(long epoch, long itsShift, long itsVariance) {
+  public void addShift(long epoch, long itsShift, long itsVariance, long itsLean) {
     shift[at(epoch)] += itsShift;
     variance[at(epoch)] += itsVariance;
+    lean[at(epoch)] += itsLean;
   }
 
   private int at(long epoch) {
@@ -199,7 +207,7 @@ public final class Counts {
 
   private long[][] columns() {
     return new long[][] {
-      count, min, max, inflow, drift, blankTiles, releasing, driftRate, shift, variance
+      count, min, max, inflow, drift, blankTiles, releasing, driftRate, shift, variance, lean
     };
   }
 }

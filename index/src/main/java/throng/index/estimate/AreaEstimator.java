@@ -32,6 +32,9 @@ public final class AreaEstimator {
   /** An area holds more than its share more often than less, so the range reaches further up. */
   private static final double GATHERING = 1.2;
 
+  /** The range holds so many times the lean, since a crowd may be densest along its edge. */
+  private static final double LEAN_REACH = 2;
+
   /** An area may hold so many times its share of the phones with no position. */
   public static final double CROWDED = 2;
 
@@ -42,18 +45,22 @@ public final class AreaEstimator {
    * What an epoch's objects say about an area.
    *
    * @param users its count without the rest object, plus the shift
+   * @param lean how many more are inside if the density changes at the outline; may be negative
    * @param tiles the sum of its shares of all tiles
    * @param releasing the same, of those that hold an object
    */
-  public record Evidence(double users, double variance, double tiles, double releasing) {
+  public record Evidence(
+      double users, double variance, double lean, double tiles, double releasing) {
     /**
      * From a count and shares in units of {@link Share#WHOLE}, and {@link TileEstimator}'s sums.
      */
-    public static Evidence of(long count, long shift, long variance, long tiles, long releasing) {
+    public static Evidence of(
+        long count, long shift, long variance, long lean, long tiles, long releasing) {
       double whole = (double) Share.WHOLE;
       return new Evidence(
           count / whole + shift / TileEstimator.PARTS,
           variance / TileEstimator.PARTS,
+          lean / TileEstimator.PARTS,
           tiles / whole,
           releasing / whole);
     }
@@ -77,6 +84,9 @@ public final class AreaEstimator {
 
   private final double admitted;
 
+  /** 0 for estimator 0, whose closed answers must stay as they are. */
+  private final double leanReach;
+
   private final VaguePhones vague;
 
   private final @Nullable UnstatedPositions unstated;
@@ -98,6 +108,7 @@ public final class AreaEstimator {
     surplus = excludes ? beyond - inBlank : 0;
     inReleasing = rest - inBlank - surplus;
     admitted = admitted(totals);
+    leanReach = totals.estimator() == 0 ? 0 : LEAN_REACH;
     unstated = totals.estimator() == 0 ? new UnstatedPositions(totals, inBlank) : null;
   }
 
@@ -155,6 +166,8 @@ public final class AreaEstimator {
     if (unstated != null) {
       counted = unstated.widen(counted, area, inItsBlank, ofReleasing);
     }
+    // Nothing stored tells whether a crowd ends at the outline or straddles it.
+    counted = counted.holding(users + leanReach * area.lean);
     counted = counted.holding(Math.max(counted.high(), hidden * figure.pieces()));
     // The bounds are of the phones that have a position.
     counted = counted.within((double) min, (double) max);

@@ -70,6 +70,15 @@ public final class CutRegion {
     return inside > 0 && inside < 1;
   }
 
+  /** Whether it overlaps another of the tile's regions, or shares a side or a corner with it. */
+  boolean touches(CutRegion other) {
+    return reaches(other) && other.reaches(this);
+  }
+
+  private boolean reaches(CutRegion other) {
+    return column + (1 << level) >= other.column && row + (1 << level) >= other.row;
+  }
+
   /** The first of the four nodes under this one, which is not a finest cell. */
   int firstChildNode() {
     return tile.grid.node(level - 1, 4 * index);

@@ -6,11 +6,10 @@ import throng.index.geometry.ReferenceFrame;
 /**
  * Corrects the count of the tiles that an outline cuts, in each of some epochs.
  *
- * <p>A count spreads each object evenly over its region. But a region's <em>pool</em>, its own
- * objects and what it passed up, came from its four quarters, and their objects tell how: one that
- * released something passed up about a holdback, and a blank one passed up all it had. So from the
- * tile down each pool is shared among the quarters, as far as any of them released. The result is
- * the <em>shift</em> against spreading evenly, and the variance of its error.
+ * <p>A count spreads each object evenly over its region. {@link RegionUsers} shares it among the
+ * quarters, which is followed down as far as any of them released. The result is the <em>shift</em>
+ * against spreading evenly, the variance of its error, and the {@linkplain Leans lean} of the
+ * regions where it stops.
  *
  * <p>An epoch's numbers depend on that epoch and tile alone, and are rounded to integers, so they
  * add up alike in any order. Closed answers rest on the constants; journal/area-estimates.md has
@@ -19,15 +18,6 @@ import throng.index.geometry.ReferenceFrame;
 public final class TileEstimator {
   /** Shifts and variances are in these parts of one. */
   public static final double PARTS = 256;
-
-  /** A quarter that released gets so much of the usual leftover, if the pool has it. */
-  private static final double LEFT_OVER_SHARE = 0.82;
-
-  /** It also claims this much of the remainder, where a blank quarter claims 1... */
-  private static final double CLAIM = 0.15;
-
-  /** ...and this much more by the root of its weight in leftovers, for its movers. */
-  private static final double CLAIM_BY_WEIGHT = 0.5;
 
   /** The error of a quarter's part of the pool, if the quarter is blank and if not. */
   private static final ErrorModel BLANK = new ErrorModel(5, 0.2);
@@ -45,6 +35,9 @@ public final class TileEstimator {
   /** The deviation that this adds, as a share of the cell's users. */
   private static final double WALLED = 0.6;
 
+  /** From this level up, a region with blank quarters has no crowd that could lean. */
+  private static final int SPARSE_LEVEL = 2;
+
   /** A variance for each user, and a deviation that is a share of them all. */
   private record ErrorModel(double each, double share) {
     double variance(double users) {
@@ -54,30 +47,29 @@ public final class TileEstimator {
 
   private final int k;
   private final double leftOver;
-  private final double claimByGroups;
-  private final int top;
+  private final Leans leaning;
 
-  /** By level and quarter, then epoch: the weight in and under it, and its part of the pool. */
-  private final int[][][] weights;
-
-  private final double[][][] parts;
+  /** By epoch: the users who are left spread over the region at hand. */
+  private final double[] spread;
 
   private final double[] shift;
   private final double[] variance;
+  private final double[] lean;
   private final long[] shifts;
   private final long[] variances;
+  private final long[] leans;
 
   public TileEstimator(ReferenceFrame frame, int epochs) {
     k = frame.k();
     leftOver = AreaEstimator.leftOver(frame.rules());
-    claimByGroups = CLAIM_BY_WEIGHT * Math.sqrt(k / leftOver);
-    top = frame.grid().topLevel();
-    weights = new int[top + 1][4][epochs];
-    parts = new double[top + 1][4][epochs];
+    leaning = new Leans(epochs);
+    spread = new double[epochs];
     shift = new double[epochs];
     variance = new double[epochs];
+    lean = new double[epochs];
     shifts = new long[epochs];
     variances = new long[epochs];
+    leans = new long[epochs];
   }
 
   /** Adds a tile. */
@@ -85,18 +77,17 @@ public final class TileEstimator {
     if (!tile.isCut() || !source.has(tile.node)) {
       return;
     }
-    int[] weight = weights[top][0];
-    double[] part = parts[top][0];
-    source.read(tile.node, weight);
-    for (int i = 0; i < part.length; i++) {
-      part[i] = weight[i] > 0 ? leftOver : 0;
-    }
-    descend(tile, weight, part, source);
-    for (int i = 0; i < part.length; i++) {
+    RegionUsers whole = RegionUsers.ofTile(tile, source, k, leftOver, shift.length);
+    boolean[] reached = new boolean[shift.length];
+    Arrays.fill(reached, true);
+    descend(whole, whole, reached, source);
+    for (int i = 0; i < shift.length; i++) {
       shifts[i] += Math.round(shift[i] * PARTS);
       variances[i] += Math.round(variance[i] * PARTS);
+      leans[i] += Math.round(lean[i] * PARTS);
       shift[i] = 0;
       variance[i] = 0;
+      lean[i] = 0;
     }
   }
 
@@ -110,31 +101,42 @@ public final class TileEstimator {
     return variances[epoch];
   }
 
+  /** As {@link #shift}. */
+  public long lean(int epoch) {
+    return leans[epoch];
+  }
+
   /** Forgets the tiles added. */
   public void clear() {
     Arrays.fill(shifts, 0);
     Arrays.fill(variances, 0);
+    Arrays.fill(leans, 0);
   }
 
-  private void descend(CutRegion region, int[] weight, double[] part, SubtreeWeights source) {
-    if (!region.isSplit() || !anyChild(region, source)) {
-      for (int i = 0; i < part.length; i++) {
-        spread(region, i, (double) k * weight[i] + part[i]);
+  /** Adds a region in the epochs in which the sharing has reached it. */
+  private void descend(
+      RegionUsers tile, RegionUsers region, boolean[] reached, SubtreeWeights source) {
+    boolean splits = region.cut.isSplit() && anyChild(region.cut, source);
+    boolean[] shared = new boolean[reached.length];
+    boolean anySpread = false;
+    for (int i = 0; i < reached.length; i++) {
+      shared[i] = splits && addShares(region, i);
+      spread[i] = reached[i] && !shared[i] ? region.users(i) : 0;
+      anySpread |= spread[i] != 0;
+    }
+    if (anySpread) {
+      for (int i = 0; i < spread.length; i++) {
+        spread(region.cut, i, spread[i]);
       }
-      return;
+      if (region.cut.level < SPARSE_LEVEL || !region.cut.isSplit()) {
+        leaning.add(region.cut, tile.around(region.cut), spread, lean);
+      }
     }
-    CutRegion[] children = region.children();
-    int[][] under = weights[region.level - 1];
-    double[][] down = parts[region.level - 1];
-    for (int child = 0; child < children.length; child++) {
-      source.read(children[child].node, under[child]);
-    }
-    for (int i = 0; i < part.length; i++) {
-      share(region, children, i, (double) k * weight[i] + part[i], under, down);
-    }
-    for (int child = 0; child < children.length; child++) {
-      if (children[child].isCut()) {
-        descend(children[child], under[child], down[child], source);
+    if (splits) {
+      for (RegionUsers quarter : region.quarters()) {
+        if (quarter.cut.isCut()) {
+          descend(tile, quarter, shared, source);
+        }
       }
     }
   }
@@ -147,43 +149,27 @@ public final class TileEstimator {
         || source.has(first + 3);
   }
 
-  /** Shares one epoch's pool among the quarters. {@code users} are all in and under the region. */
-  private void share(
-      CutRegion region, CutRegion[] children, int i, double users, int[][] under, double[][] down) {
+  /**
+   * Adds the effect of sharing one epoch's pool. False if no quarter released, so none is known.
+   */
+  private boolean addShares(RegionUsers region, int i) {
+    RegionUsers[] quarters = region.quarters();
     int groups = 0;
-    int releasing = 0;
-    for (int child = 0; child < children.length; child++) {
-      groups += under[child][i];
-      releasing += under[child][i] > 0 ? 1 : 0;
-      down[child][i] = 0;
-    }
-    if (releasing == 0) {
-      spread(region, i, users);
-      return;
-    }
-    double claims = 0;
-    for (int child = 0; child < children.length; child++) {
-      int weight = under[child][i];
-      down[child][i] =
-          weight > 0
-              ? CLAIM + claimByGroups * Math.sqrt(weight)
-              : 4 * children[child].size / region.size;
-      claims += down[child][i];
-    }
-    double pool = users - (double) k * groups;
-    double certain = Math.min(LEFT_OVER_SHARE * leftOver, pool / releasing);
-    double byClaim = (pool - certain * releasing) / claims;
     double inside = 0;
-    for (int child = 0; child < children.length; child++) {
-      down[child][i] = down[child][i] * byClaim + (under[child][i] > 0 ? certain : 0);
-      inside += down[child][i] * children[child].inside;
+    for (RegionUsers quarter : quarters) {
+      groups += quarter.weight[i];
+      inside += quarter.part[i] * quarter.cut.inside;
     }
-    shift[i] += inside - pool * region.inside;
-    for (int child = 0; child < children.length; child++) {
-      double effect = children[child].inside - region.inside;
+    if (groups == 0) {
+      return false;
+    }
+    shift[i] += inside - (region.users(i) - (double) k * groups) * region.cut.inside;
+    for (RegionUsers quarter : quarters) {
+      double effect = quarter.cut.inside - region.cut.inside;
       variance[i] +=
-          effect * effect * (under[child][i] > 0 ? RELEASED : BLANK).variance(down[child][i]);
+          effect * effect * (quarter.weight[i] > 0 ? RELEASED : BLANK).variance(quarter.part[i]);
     }
+    return true;
   }
 
   /** Leaves users spread evenly over a region, for lack of evidence. */

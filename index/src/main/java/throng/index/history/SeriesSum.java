@@ -163,7 +163,8 @@ final class SeriesSum {
         into.addReleasingShare(epoch, released);
         into.addDriftRate(epoch, rate);
         if (estimator != null) {
-          into.addShift(epoch, estimator.shift(found), estimator.variance(found));
+          into.addShift(
+              epoch, estimator.shift(found), estimator.variance(found), estimator.lean(found));
         }
         found++;
       }

@@ -152,7 +152,7 @@ public final class DualSpaceIndex {
         }
       }
     }
-    into.addShift(epoch, estimator.shift(0), estimator.variance(0));
+    into.addShift(epoch, estimator.shift(0), estimator.variance(0), estimator.lean(0));
   }
 
   private void addTiles(Area area, Counts into) {

@@ -34,6 +34,7 @@ public final class HeatMap {
 
   private final long[] shift;
   private final long[] variance;
+  private final long[] lean;
 
   /** All zero: every tile is blank. */
   public HeatMap(Raster raster) {
@@ -47,6 +48,7 @@ public final class HeatMap {
     fromRest = new long[count.length];
     shift = new long[count.length];
     variance = new long[count.length];
+    lean = new long[count.length];
   }
 
   public Raster raster() {
@@ -81,6 +83,7 @@ public final class HeatMap {
         count[at] - fromRest[at],
         shift[at],
         variance[at],
+        lean[at],
         raster.tileShares(column, row),
         releasingShare[at]);
   }
@@ -95,6 +98,7 @@ public final class HeatMap {
       releasingShare[at] += other.releasingShare[at];
       shift[at] += other.shift[at];
       variance[at] += other.variance[at];
+      lean[at] += other.lean[at];
     }
   }
 
@@ -167,6 +171,7 @@ public final class HeatMap {
               weights.get());
           shift[at(column, row)] += sums.shift(0);
           variance[at(column, row)] += sums.variance(0);
+          lean[at(column, row)] += sums.lean(0);
         }
       }
     }

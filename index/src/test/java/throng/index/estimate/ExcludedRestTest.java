@@ -29,16 +29,17 @@ class ExcludedRestTest {
   void theyAreInNoEstimateButTheWholeServiceAreas() {
     AreaEstimator town = new AreaEstimator(TOTALS, 6);
 
-    assertThat(town.estimate(new Evidence(3820, 0, 2, 2), FIGURE, 3820, 4178).value())
+    assertThat(town.estimate(new Evidence(3820, 0, 0, 2, 2), FIGURE, 3820, 4178).value())
         .isCloseTo(4000, within(5.0));
-    assertThat(town.estimate(new Evidence(11_460, 0, 6, 6), FIGURE, 11_460, 16_000).value())
+    assertThat(town.estimate(new Evidence(11_460, 0, 0, 6, 6), FIGURE, 11_460, 16_000).value())
         .isCloseTo(16_000, within(0.1));
   }
 
   @Test
   void theRangeAllowsForBlankTilesBeingEmpty() {
     Approximation outskirts =
-        new AreaEstimator(TOTALS, 100).estimate(new Evidence(1910, 0, 41, 1), FIGURE, 1910, 6450);
+        new AreaEstimator(TOTALS, 100)
+            .estimate(new Evidence(1910, 0, 0, 41, 1), FIGURE, 1910, 6450);
 
     assertThat(2000.0).isBetween(outskirts.low(), outskirts.high());
   }

@@ -40,6 +40,15 @@ public final class AccuracyStudy {
           "In range",
           "Width",
           "Error of their `count`");
+  private final MarkdownTable outlines =
+      new MarkdownTable(
+          "Outlines along a crowd's edge",
+          "City, phones",
+          "Outline",
+          "Answers",
+          "Error",
+          "In range",
+          "Width");
   private final MarkdownTable movers =
       new MarkdownTable("Movers and bytes", "City, phones", "Measure", "Result");
   private final MarkdownTable future =
@@ -67,14 +76,16 @@ public final class AccuracyStudy {
           .forEach(
               population -> {
                 new PastTrial(population, WINDOW_MINUTES, samples).run();
+                new OutlineTrial(population, samples).run();
                 new MoversTrial(population, samples).run();
                 new FutureTrial(population, samples).run();
               });
       System.err.println("accuracy: done with " + cohort);
       study.addPast(cohort, samples);
+      study.addOutlines(cohort, samples);
       study.addFuture(cohort, samples);
     }
-    List.of(study.past, study.movers, study.future).forEach(System.out::println);
+    List.of(study.past, study.outlines, study.movers, study.future).forEach(System.out::println);
   }
 
   private void addPast(Cohort cohort, Samples<AccuracyMeasure> samples) {
@@ -102,6 +113,21 @@ public final class AccuracyStudy {
       movers.add(cohort, measure, percent(100 * ratio(samples, measure)));
     }
     movers.add(cohort, PastTrial.BYTES, Math.round(ratio(samples, PastTrial.BYTES)));
+  }
+
+  private void addOutlines(Cohort cohort, Samples<AccuracyMeasure> samples) {
+    for (OutlineTrial.Outline outline : OutlineTrial.Outline.values()) {
+      String group = outline.label;
+      if (samples.count(group, ERROR) > 0) {
+        outlines.add(
+            cohort,
+            group,
+            samples.count(group, ERROR),
+            spread(samples, group, ERROR),
+            percent(inRange(samples, group)),
+            percent(samples.median(group, WIDTH)));
+      }
+    }
   }
 
   private void addFuture(Cohort cohort, Samples<AccuracyMeasure> samples) {

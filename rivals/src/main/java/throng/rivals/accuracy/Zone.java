@@ -2,8 +2,10 @@ package throng.rivals.accuracy;
 
 import java.util.Random;
 import java.util.function.Function;
+import org.locationtech.jts.algorithm.locate.SimplePointInAreaLocator;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.Polygon;
 import throng.city.Fix;
@@ -23,9 +25,17 @@ import throng.model.Wgs84;
  */
 record Zone(int across, Envelope envelope, TruthArea truth, Function<ReferenceFrame, Area> asked) {
   static Zone of(Landmark landmark) {
-    Envelope envelope = landmark.outline().getEnvelopeInternal();
+    return of(landmark.outline());
+  }
+
+  static Zone of(Geometry outline) {
+    Envelope envelope = outline.getEnvelopeInternal();
     int across = (int) (envelope.getHeight() * Wgs84.metresPerDegreeOfLatitude(envelope.getMinY()));
-    return new Zone(across, envelope, landmark, f -> Area.of(f, landmark.outline(), "area"));
+    return new Zone(
+        across,
+        envelope,
+        (x, y) -> SimplePointInAreaLocator.isContained(new Coordinate(x, y), outline),
+        frame -> Area.of(frame, outline, "area"));
   }
 
   static Zone circle(double longitude, double latitude, int across) {

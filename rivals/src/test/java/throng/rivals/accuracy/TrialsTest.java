@@ -12,6 +12,7 @@ import throng.city.RoughPhones;
 import throng.city.Scenario;
 import throng.city.Simulation;
 import throng.city.Truth;
+import throng.rivals.accuracy.OutlineTrial.Outline;
 
 /** The study is only as good as its truth. */
 class TrialsTest {
@@ -74,6 +75,20 @@ class TrialsTest {
     assertThat(samples.count(present, AccuracyMeasure.ERROR)).isGreaterThan(300);
     assertThat(samples.size(present, AccuracyMeasure.ERROR, 50)).isLessThan(5);
     assertThat(AccuracyMeasure.inRange(samples, present)).isBetween(85.0, 97.0);
+  }
+
+  @Test
+  void mostRangesHoldACrowdThatEndsAtTheOutline() {
+    Samples<AccuracyMeasure> samples = new Samples<>();
+
+    new OutlineTrial(population, samples).run();
+
+    for (Outline outline :
+        List.of(Outline.STADIUM, Outline.FILLED, Outline.STANDS, Outline.ACROSS)) {
+      assertThat(AccuracyMeasure.inRange(samples, outline.label))
+          .as(outline.label)
+          .isGreaterThan(85);
+    }
   }
 
   @Test
