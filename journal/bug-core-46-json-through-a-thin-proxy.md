@@ -23,3 +23,9 @@ Answering after any second without a receipt was the first idea. It would turn a
 **Tests.** Three in `JsonFaultsTest`, and one in `HttpIdleTest`.
 
 **Cost.** After such a 503 the first copy may still count, and the second is then `duplicate`, as after a broken connection.
+
+## The first rule was taken out again
+
+That cost was a broken promise: a request that is turned away must have added nothing. `FreshnessIT` found an epoch with three phones that had only been refused, and first copies that were `duplicate` of refused ones.
+So a request whose reports have been taken gets their verdicts, however late, and the limit of 300 ms is back. The rule for a body that is still arriving stays, since nothing has been taken then.
+**The bug is open** for a body that arrives in time and can't be passed on. Its marked test asks only that the reports count in time.

@@ -180,7 +180,7 @@ class JsonFeed(Feed):
             if status == 200:
                 self.read(ids, json.loads(reply)["verdicts"])
                 return
-            if status in ("broken", "timeout") or "second copy" in problem:
+            if status in ("broken", "timeout"):
                 self.run.hidden.extend(ids)
             if (attempt + 1) % len(proxies) == 0:
                 time.sleep(1)

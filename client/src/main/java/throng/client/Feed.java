@@ -312,11 +312,6 @@ public final class Feed implements AutoCloseable {
     return !session.accumulator.full();
   }
 
-  /** Whether some reports are still on their way to two proxies. Only the feed's loop may ask. */
-  public boolean awaitsReceipts() {
-    return session.awaitsReceipts();
-  }
-
   /** Sends a report without waiting. The caller obeys back-pressure by asking {@link #hasRoom}. */
   public void offer(long tag, Report report) {
     offer(tag, phone(report.phone()), report);

@@ -138,10 +138,6 @@ final class FeedSession {
     return finished;
   }
 
-  boolean awaitsReceipts() {
-    return sender.oldestUnreceipted() != Long.MAX_VALUE;
-  }
-
   /** The cluster's current epoch, or {@link Epochs#NONE}. Any thread may ask. */
   long clockEpoch() {
     long now = proxies.nowMillis();

@@ -86,14 +86,6 @@ public final class MemoryBudget {
       return true;
     }
 
-    /** Moves these bytes to a new reservation, for work that outlives this one. */
-    public Reservation transfer() {
-      Reservation heir = new Reservation(client);
-      heir.bytes = bytes;
-      bytes = 0;
-      return heir;
-    }
-
     public void release() {
       resize(0);
     }

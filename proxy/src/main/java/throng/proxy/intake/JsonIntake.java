@@ -30,7 +30,6 @@ import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Role;
 import throng.model.SourceNames;
-import throng.net.MemoryBudget.Reservation;
 import throng.net.http.Admission;
 import throng.net.http.Request;
 import throng.net.http.Response;
@@ -240,25 +239,16 @@ public final class JsonIntake implements Admission {
     feed.optOut(optedOut);
     // Once the feed knows the time, it refuses a stray one itself, at no cost to any proxy.
     CompletableFuture<Void> waited = feed.connected();
-    CompletableFuture<String> stuck =
-        whenStuck(feed::awaitsReceipts, "these reports are slow to get their second copy");
     context.loop().timeout(TRY_MILLIS, () -> waited.complete(null));
-    return waited
-        .thenCompose(
-            over -> {
-              if (!feed.connected().isDone() || feed.clockEpoch() == Epochs.NONE) {
-                return feed.finish().thenApply(done -> later(request, 503, NO_TIME));
-              }
-              feed.noteSkipped(received == null ? 0 : received - rows.size());
-              offer(feed, rows, answers);
-              CompletableFuture<Void> finished = feed.finish();
-              return finished
-                  .thenApply(done -> Response.json(200, new Answers(answers)))
-                  .applyToEither(
-                      stuck.thenApply(why -> sendElsewhere(request, why, finished)),
-                      first -> first);
-            })
-        .whenComplete((response, failure) -> stuck.cancel(false));
+    return waited.thenCompose(
+        over -> {
+          if (!feed.connected().isDone() || feed.clockEpoch() == Epochs.NONE) {
+            return feed.finish().thenApply(done -> later(request, 503, NO_TIME));
+          }
+          feed.noteSkipped(received == null ? 0 : received - rows.size());
+          offer(feed, rows, answers);
+          return feed.finish().thenApply(done -> Response.json(200, new Answers(answers)));
+        });
   }
 
   /**
@@ -282,13 +272,6 @@ public final class JsonIntake implements Admission {
                 });
     context.loop().when(stuck, given -> {}, cancelled -> timer.cancel());
     return stuck;
-  }
-
-  /** The reports go on, in a race with the client's next try, and keep their memory meanwhile. */
-  private Response sendElsewhere(Request request, String why, CompletableFuture<Void> finished) {
-    Reservation memory = request.memory().transfer();
-    context.loop().when(finished, done -> memory.release(), failure -> memory.release());
-    return later(request, 503, why);
   }
 
   private static void offer(Feed feed, List<Row> rows, List<Answer> answers) {

@@ -127,7 +127,7 @@ public final class PeerClient {
 
   /** Whether reports that are sent on from here can get their second copy in time. */
   public boolean passesReportsOn() {
-    return !apart().isEmpty() && !links.lastinglyLags();
+    return !apart().isEmpty() && !links.slowToPassOn();
   }
 
   /**

@@ -3,6 +3,7 @@ package throng.proxy.peers;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import throng.model.ClockSource;
 import throng.model.Node;
@@ -29,6 +30,9 @@ public final class SlowLinks {
   /** After the leader's loss, an election and those round trips would be too slow. */
   private static final long SLOW_TO_STAND_IN_MILLIS = 200;
 
+  /** A JSON request makes several in a row before its epoch closes. */
+  private static final long SLOW_TO_PASS_ON_MILLIS = 300;
+
   /** When all are slow the cause is load or distance, and no other proxy would do better. */
   private static final int TIMES_SLOWER = 3;
 
@@ -53,9 +57,12 @@ public final class SlowLinks {
         && millis / TIMES_SLOWER > lagMillis();
   }
 
-  /** Whether this proxy has long been much slower than another. */
-  boolean lastinglyLags() {
-    return laggingTicks > LASTING_TICKS;
+  /**
+   * Whether reports that are sent on from here would be late, unlike those from another. A lag that
+   * only the others measure comes of this process's stalls, and is over with them unless it lasts.
+   */
+  boolean slowToPassOn() {
+    return laggingTicks > LASTING_TICKS || isSlow(median(this::meanMillis), SLOW_TO_PASS_ON_MILLIS);
   }
 
   /** Whether work that is late here would fare better on another proxy. */
@@ -78,8 +85,11 @@ public final class SlowLinks {
   }
 
   long lagMillis() {
-    long[] sorted =
-        peers.recentWords().map(Heartbeat::proxy).mapToLong(this::linkMillis).sorted().toArray();
+    return median(this::linkMillis);
+  }
+
+  private long median(ToLongFunction<String> millis) {
+    long[] sorted = peers.recentWords().map(Heartbeat::proxy).mapToLong(millis).sorted().toArray();
     return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
   }
 
