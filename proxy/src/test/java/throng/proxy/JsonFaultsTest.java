@@ -76,13 +76,18 @@ class JsonFaultsTest {
   }
 
   /** Its round trips are quick until a body fills its links, and that one must not be late. */
-  @ParameterizedTest
-  @ValueSource(ints = {1000, 6000, 8500, 9800})
+  @Test
   @ExpectedToFail(
       value = "core-46: a proxy takes a body that it cannot pass on",
       withExceptions = AssertionError.class)
-  void aLargeBodyThatAThinProxyCannotPassOnIsCountedInTimeThroughTheNext(int phase) {
+  void aLargeBodyThatAThinProxyCannotPassOnIsCountedInTimeThroughTheNext() {
     world.throttle("proxy-" + follower, 5000);
+    for (int phase : new int[] {1000, 6000, 8500, 9800}) {
+      assertLargeBodyCounts(phase);
+    }
+  }
+
+  private void assertLargeBodyCounts(int phase) {
     world.runFor(20_000 - world.nowMillis() % 10_000 + phase);
     long sentAt = world.nowMillis();
     Request body = LateReportsTest.request("x", "a", 5000, sentAt);
