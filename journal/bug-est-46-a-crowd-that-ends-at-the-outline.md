@@ -50,8 +50,19 @@ On seeds 601 and 602 at 400,000 phones, which no choice had seen, in both cities
 | Around a venue | 181 | 13% | 94% |
 | A square that cuts a venue | 426 | 95% | 99% |
 
-A thin crowd is the weakest case. At 50,000 phones, Halvern's stadium held 2 of 6 answers, and Port Ansel's all 6.
+A thin crowd is the weakest case. On the tuning seeds, 87% of 67 venues with 500 to 800 people held. At 50,000 phones, Halvern's stadium held 2 of 6 answers, and Port Ansel's all 6.
 
-**Cost.** Storage's answers have one more column. A question about 40 epochs of a 1 km square took 48 to 64 µs in the index, against 33 to 53, on a busy machine.
+**Cost.** Random squares of 250 m have ranges 4 to 6 points wider, those of 500 m 1 to 2, and those of 1 and 2 km about 1 or less. Values are the same.
+Storage's answers have one more column. A question about 40 epochs of a 1 km square took 48 to 64 µs in the index, against 33 to 53, on a busy machine.
+
+**Two forecast rows that it does not change.** On seed 401 they were thought to have this cause. Each is one area whose present estimate is high, asked about 48 times.
+
+| Row | Holds at 5 / 15 minutes | The area |
+|---|---|---|
+| Around Port Ansel's stadium, with no match | 56% / 65% | The row's only circle reads 1,186 for 1,067. It lies in a quiet district, and its wide regions reach busier ground. |
+| Halvern's small squares | 84% / 85% | One of eight reads 1,153 for 1,000, and holds 13 times in 48 at five minutes. The others hold 95%. |
+
+An area's error does not average away, so ranges that hold for nine areas in ten leave some like these. Holding the wide regions' lean as well mended the circle in the model.
+But it widened quiet squares from 52% to 59%, and their errors did not follow that lean (a correlation of -0.10), so it was left out.
 
 **Tests.** `AreaEstimateTest.aCrowdMayEndAtTheOutlineOrStraddleIt`, `theGroundAroundACrowdMayBeEmpty` and `epochsOfTheFirstEstimatorKeepTheirRange`, and `TrialsTest.mostRangesHoldACrowdThatEndsAtTheOutline`.
