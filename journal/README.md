@@ -187,6 +187,9 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [feed-26: whether a thin last epoch is a loss depends on the rows' order](bug-feed-26-a-thin-ending-depends-on-the-order.md)
 - [feed-27: a part of the input that could not be read gave exit 0](bug-feed-27-an-unreadable-part-exits-0.md)
 - [feed-28: a unit inside a chosen column's name was ignored](bug-feed-28-a-unit-inside-a-name.md)
+- [feed-29: an unset coordinate in proto3 gives a short count that reads complete](bug-feed-29-an-unset-coordinate-in-proto3.md)
+- [feed-30: a partition that an open transaction blocks looks healthy](bug-feed-30-an-open-transaction-looks-healthy.md)
+- [feed-31: tombstones make a whole source incomplete](bug-feed-31-tombstones-make-a-source-incomplete.md)
 
 ### The operator's tools
 
@@ -298,6 +301,10 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-5: under shedding, a named place's phones were scaled up though none had been taken off](bug-est-5-shed-phones-scaled-twice.md)
 - [est-6: narrow ranges for what was not seen](bug-est-6-narrow-ranges-for-what-was-not-seen.md)
 - [est-47: light traffic at a place's edge is not in the range](bug-est-47-light-traffic-at-the-edge.md)
+- [est-48: the example alert calls excluded ground calm](bug-est-48-the-example-calls-excluded-ground-calm.md)
+- [est-49: no alert when only the range passes the threshold](bug-est-49-no-alert-when-the-range-passes.md)
+- [est-50: an excluded crowd raises estimates far away](bug-est-50-an-excluded-crowd-raises-distant-estimates.md)
+- [est-51: a heat map's estimate is not rounded as a count's is](bug-est-51-a-cells-estimate-is-not-rounded.md)
 - [est-7: the 90% range missed far more often in many rows of the studies](bug-est-7-ranges-that-miss.md)
 - [est-8: CAMARA said "no data" for a period that ends at the caller's clock](bug-est-8-camara-has-no-data-until-now.md)
 - [est-9: the map showed withheld counts as numbers, and misnamed others](bug-est-9-the-map-misnames-its-numbers.md)
