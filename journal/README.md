@@ -336,6 +336,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-40: after a fault, a range holds those who can't be due yet](bug-est-40-in-range-before-they-are-due.md)
 - [est-45: the forecast of a first match got worse at a named stadium](bug-est-45-a-named-stadiums-first-match.md)
 - [est-46: a crowd that ends at a drawn outline read low, out of range](bug-est-46-a-crowd-that-ends-at-the-outline.md)
+- [est-52: a predicted cell can disagree with the place around it](bug-est-52-a-cell-in-an-emptying-stadium.md)
+- [est-53: excluded ground is not always named as the cause](bug-est-53-excluded-ground-that-is-not-named.md)
 
 ### Tests and the release
 
