@@ -106,3 +106,8 @@ Rehearsing in turn, one proxy an epoch, came first. The two epochs in which a co
 | The successor stays | 15.7; 17.4 | 15.5, 17.0; 15.2, 13.9 |
 
 The quickest kills came after two rehearsals on each proxy, so one may be too few. With no fault, the slowest epoch was mostly the fourth, as the busy loops start. Whether these changes made it slower needs a quiet machine.
+
+## After the take-over and the rehearsal
+
+Two runs on 90749f93, on five cores of their own while fault runs used the others: 16.2 s before any fault, then 14.4 and 17.1 s after the kills; and 13.5 s, then 19.2 and 13.9 s. Nothing was lost. A third was stopped before it gave figures.
+1e79a74b had taken 14.4 to 15.2 s. So those changes may have made it worse; the two commits have not been run in turn.

@@ -66,3 +66,10 @@ The older rows for a cut CSV and a phone with two names were not reviewed. Their
 | `NoVelocityPatches` | A tile or more, with k phones before and after the holdback. The checker does not look at that. |
 | Lapsed phones, and those with no fix | They pass `Patches.hold`, as the counted ones do. What does not show is shared out by numbers that do. |
 | A tile's spread | One rounded number, from held-back counts. The privacy bound left it and the lapsed phones out, and now names both. |
+
+## Runs after the review
+
+On 90749f93, `chaos --full-size` passed with seed 9301, and the clients' record (seed 77, 355,288 reports) broke no promise.
+
+`bench --rough --warmup 40s --duration 80s`, in turn on 32 cores, took 1.96, 1.75 and 1.71 cores at b26f4d97, and 2.21, 1.74 and 1.76 after all these changes. Count p99 went from 13.4, 8.9 and 8.5 ms to 23.9, 10.0 and 9.7.
+The first new run failed that gate, on a contended host. The changes were not timed one by one.
