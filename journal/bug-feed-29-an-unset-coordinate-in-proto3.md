@@ -5,7 +5,11 @@ The count fell from 1,975 to 1,381, and was `complete: true` in every epoch. `fe
 
 **Cause.** `ProtobufDecoder` reads an absent proto3 number as 0. The report is then `outside`, which breaks no rule. A JSON record with no `lon` is `invalid`, which does.
 
-**A fix to try.** The bytes are those of a true 0, but a phone that is outside the service area at exactly 0 degrees is far less likely than an unset field.
-Declare such a record in `FeedSink`, as one with swapped coordinates is.
+**Fix.** A record that holds one coordinate and not the other is `invalid`, as in JSON. With neither it is still 0,0, which means no fix.
+A 0 that is written, such as an Avro default, is declared as a bad record if it is outside the service area, as swapped coordinates are.
 
-It has no test yet.
+**Option that lost.** Declaring only the records that are outside. In London, phones with no longitude would then be counted on the meridian.
+
+**Cost.** A phone at exactly 0 degrees is refused unless the field is `optional`. The message says so.
+
+**Test.** `RecordParserTest.inProto3ACoordinateThatIsLeftOutIsMissing` failed without the fix.

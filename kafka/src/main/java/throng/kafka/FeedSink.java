@@ -73,8 +73,12 @@ final class FeedSink implements Sink {
       return NO_TIME;
     }
     Report report = valid.report();
-    if (!feed.serves(report.lat(), report.lon()) && feed.serves(report.lon(), report.lat())) {
-      declare(record, "is outside the service area; ", "are lat and lon swapped?");
+    if (!feed.serves(report.lat(), report.lon())) {
+      if (feed.serves(report.lon(), report.lat())) {
+        declare(record, "is outside the service area; ", "are lat and lon swapped?");
+      } else if ((report.lat() == 0) != (report.lon() == 0)) {
+        declare(record, "is outside the service area; ", "is its coordinate of 0 an unset one?");
+      }
     }
     feed.offer(row, valid.phoneId(), report);
     return report.timeMillis();

@@ -71,6 +71,7 @@ final class ProtobufDecoder implements Decoder {
     } catch (IOException | ArithmeticException | DateTimeException e) {
       values.fail("it is not a Protocol Buffers message of the type " + schema.message().getType());
     }
+    values.refuseHalfAPosition();
     values.finish(mapping);
   }
 

@@ -30,6 +30,9 @@ final class Values implements RowParser.Fields {
     private @Nullable String text;
     private double number = Double.NaN;
 
+    /** Whether the number is a 0 that the record does not hold. */
+    private boolean implied;
+
     private Slot(ReportField field) {
       textual = field == ReportField.PHONE || field == ReportField.TIME;
     }
@@ -37,11 +40,13 @@ final class Values implements RowParser.Fields {
     void clear() {
       text = null;
       number = Double.NaN;
+      implied = false;
     }
 
     void set(String value) {
       text = value;
       number = Double.NaN;
+      implied = false;
     }
 
     void set(long value) {
@@ -70,6 +75,7 @@ final class Values implements RowParser.Fields {
       } else {
         text = null;
         number = value;
+        implied = false;
       }
     }
 
@@ -80,6 +86,7 @@ final class Values implements RowParser.Fields {
     void zeroIfUnset() {
       if (text == null && Double.isNaN(number)) {
         number = 0;
+        implied = true;
       }
     }
   }
@@ -107,6 +114,19 @@ final class Values implements RowParser.Fields {
   void finish(Mapping mapping) {
     layout = mapping.layout;
     problem = problem == null ? mapping.problem : problem;
+  }
+
+  /**
+   * Proto3 writes an unset number as it does a 0. Hardly any phone is at exactly 0 degrees, so
+   * taking such a coordinate for 0 would move a faulty producer's phones out of their areas.
+   */
+  void refuseHalfAPosition() {
+    boolean noLat = slot(ReportField.LAT).implied;
+    if (problem == null && noLat != slot(ReportField.LON).implied) {
+      fail(
+          (noLat ? ReportField.LAT : ReportField.LON)
+              + " is missing; to send a true 0, make it 'optional' in the producer's schema");
+    }
   }
 
   void fail(String cause) {

@@ -215,6 +215,24 @@ class RecordParserTest {
   }
 
   @Test
+  void inProto3ACoordinateThatIsLeftOutIsMissing() throws IOException {
+    RecordParser parser = parser(Kind.PROTOBUF, PROTO, NESTED);
+
+    assertThat(read(parser, protobuf(Map.of("fix", Map.of("lat", 45.5)))))
+        .asString()
+        .contains("lon is missing", "optional");
+    assertThat(read(parser, protobuf(Map.of("fix", Map.of("lon", 10.25)))))
+        .asString()
+        .contains("lat is missing");
+    assertThat(read(parser, protobuf(Map.of("fix", Map.of()))))
+        .as("0,0 is how devices say that they have no fix")
+        .isEqualTo(new Report("15550100", TIME, 0, 0, NONE, 0, NONE));
+    assertThat(read(parser, protobuf(Map.of("fix", Map.of("lat", 51.5, "lon", 0.0)))))
+        .as("a 0 that is written")
+        .isEqualTo(new Report("15550100", TIME, 51.5, 0, NONE, 0, NONE));
+  }
+
+  @Test
   void aSchemaThatCanReadNoReportIsRefusedAtOnce() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> parser(Kind.AVRO, AVRO, ""))
@@ -309,7 +327,7 @@ class RecordParserTest {
     Map<String, Object> event = new TreeMap<>(motion);
     event.put("phone", 15550100L);
     event.put("time", Instant.ofEpochMilli(TIME));
-    event.put("fix", new TreeMap<>(Map.of("lat", 45.5, "lon", 10.25)));
+    event.putIfAbsent("fix", new TreeMap<>(Map.of("lat", 45.5, "lon", 10.25)));
     event.put("cells", List.of(1, 2));
     event.put("previous", Map.of("phone", 9L, "heading", 9));
     return ProtoSchema.load(folder.resolve("event.proto"), "Event")
