@@ -46,7 +46,7 @@
         <configuration>
           <!-- These tests run in virtual time, so sharing the machine can't change their results. -->
           <forkCount>0.25C</forkCount>
-          <argLine>-Xmx6g</argLine>
+          <argLine>-Xmx6g -XX:+UseParallelGC</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -115,8 +115,7 @@ final class LogSegments {
     }
   }
 
-  private static int read(LogSegmentPath segment, Consumer<LogEntryProto> entries)
-      throws IOException {
+  static int read(LogSegmentPath segment, Consumer<LogEntryProto> entries) throws IOException {
     return LogSegment.readSegmentFile(
         segment.getPath().toFile(),
         segment.getStartEnd(),

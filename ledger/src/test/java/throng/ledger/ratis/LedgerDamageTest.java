@@ -5,16 +5,24 @@ import static throng.ledger.LedgerCluster.eventually;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.ledger.LedgerCluster;
 import throng.ledger.Proxy;
 
@@ -79,13 +87,32 @@ class LedgerDamageTest {
     }
   }
 
-  @Test
-  void aTornLastWriteOnEveryMemberLosesNothingCommitted(@TempDir Path home) throws Exception {
+  @ParameterizedTest(name = "as a segment is rolled: {0}")
+  @ValueSource(booleans = {false, true})
+  void aTornLastWriteOnEveryMemberLosesNothingCommitted(boolean rolling, @TempDir Path home)
+      throws Exception {
     try (LedgerCluster cluster = LedgerCluster.running(home, 3, 0)) {
       cluster.all().forEach(Proxy::stop);
       for (Proxy proxy : cluster.all()) {
+        if (rolling) {
+          closeLastSegment(proxy);
+        }
         byte[] lengthThenZeros = Arrays.copyOf(new byte[] {100, 8, 1}, 4096);
-        Files.write(proxy.files(OPEN_SEGMENT).get(0), lengthThenZeros, StandardOpenOption.APPEND);
+        Files.write(segmentOfNextWrite(proxy), lengthThenZeros, StandardOpenOption.APPEND);
+      }
+      cluster.start(cluster.all());
+      cluster.commit("after");
+      cluster.awaitAgreement();
+    }
+  }
+
+  @Test
+  void membersThatAllStopBetweenTwoSegmentsLoseNothing(@TempDir Path home) throws Exception {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 0)) {
+      cluster.all().forEach(Proxy::stop);
+      for (Proxy proxy : cluster.all()) {
+        closeLastSegment(proxy);
+        assertThat(proxy.files(OPEN_SEGMENT)).isEmpty();
       }
       cluster.start(cluster.all());
       cluster.commit("after");
@@ -136,15 +163,18 @@ class LedgerDamageTest {
       cluster.all().forEach(Proxy::stop);
       Path away = Files.createDirectory(home.resolve("away"));
       Path back = home.resolve("back");
+      Map<Proxy, String> unreadable = new HashMap<>();
       for (Proxy proxy : cluster.all()) {
         // Not even root can open a link that leads nowhere.
-        Path segment = proxy.files(OPEN_SEGMENT).get(0);
+        Path segment = lastSegment(proxy).getPath();
+        unreadable.put(proxy, segment.getFileName().toString());
         Files.move(segment, away.resolve(proxy.name()));
         Files.createSymbolicLink(segment, back.resolve(proxy.name()));
       }
       cluster.start(cluster.all());
       for (Proxy proxy : cluster.all()) {
-        eventually(() -> assertThat(proxy.problems()).contains("has stopped", "log_inprogress_"));
+        eventually(
+            () -> assertThat(proxy.problems()).contains("has stopped", unreadable.get(proxy)));
       }
 
       Files.move(away, back);
@@ -159,5 +189,42 @@ class LedgerDamageTest {
       assertThat(cluster.leader().files(OPEN_SEGMENT)).isNotEmpty();
       assertThat(home.resolve("halvern")).doesNotExist();
     }
+  }
+
+  /** It is not open if the member stopped just as a new leader's first entry rolled its log. */
+  private static LogSegmentPath lastSegment(Proxy stopped) {
+    return stopped.files("log_.*").stream()
+        .map(LogSegmentPath::matchLogSegment)
+        .max(Comparator.comparing(LogSegmentPath::getStartEnd))
+        .orElseThrow();
+  }
+
+  private static Path segmentOfNextWrite(Proxy stopped) throws IOException {
+    LogSegmentPath last = lastSegment(stopped);
+    if (last.getPath().getFileName().toString().matches(OPEN_SEGMENT)) {
+      return last.getPath();
+    }
+    byte[] header =
+        Arrays.copyOf(Files.readAllBytes(last.getPath()), SegmentedRaftLogFormat.getHeaderLength());
+    long next = indices(last).getMax() + 1;
+    return Files.write(last.getPath().resolveSibling("log_inprogress_" + next), header);
+  }
+
+  /** Does the first half of a roll, as Ratis does it. */
+  private static void closeLastSegment(Proxy stopped) throws IOException {
+    LogSegmentPath last = lastSegment(stopped);
+    LongSummaryStatistics held = indices(last);
+    Path file = last.getPath();
+    if (held.getCount() == 0) {
+      Files.delete(file);
+    } else {
+      Files.move(file, file.resolveSibling("log_" + held.getMin() + "-" + held.getMax()));
+    }
+  }
+
+  private static LongSummaryStatistics indices(LogSegmentPath segment) throws IOException {
+    LongSummaryStatistics indices = new LongSummaryStatistics();
+    LogSegments.read(segment, entry -> indices.accept(entry.getIndex()));
+    return indices;
   }
 }
