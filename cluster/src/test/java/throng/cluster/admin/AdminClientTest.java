@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeAdmin;
 import throng.cluster.NodeMain;
@@ -27,6 +29,7 @@ import throng.net.Settings;
 import throng.protocol.AdminProtocol;
 
 /** An operator's commands on nodes, certificates and the cluster's status. */
+@Execution(ExecutionMode.CONCURRENT)
 class AdminClientTest extends StubbedCluster {
   @Test
   void statusSaysWhatProxiesWaitForThoughTheyWithholdTheirNewerCatalog() throws IOException {
