@@ -38,6 +38,7 @@ So the numbers are `null`, as in a gap. `excluded` is a share, since nearly ever
 
 The first real cluster showed a wrong answer. With 400 of 8,900 phones excluded, an area elsewhere read 2,862 (2,765 to 2,978), where it had read 2,658: the estimate handed the rest object back to the tiles.
 Stating the excluded phones would mend that, and publish the crowd. So a manifest says only that some ground is excluded. A tile then gets no more than its usual leftover, and the range allows for blank tiles being empty.
+That still filled the blank tiles with the crowd, until [manifests stated their phones](bug-est-50-an-excluded-crowd-raises-distant-estimates.md).
 
 ## Cost
 

@@ -6,10 +6,11 @@ import throng.model.CloakedObjects;
 import throng.model.Grid;
 
 /**
- * One partition of a cloaked epoch. {@code phones} and {@code denseTiles} are exact, and must not
- * leave the trusted side.
+ * One partition of a cloaked epoch. {@code phones}, {@code inBlankTiles} and {@code denseTiles} are
+ * exact, and must not leave the trusted side.
  *
  * @param phones the users in its tallies
+ * @param inBlankTiles those of them whose tiles released nothing
  * @param weight the sum of its objects' weights
  * @param denseTiles the tiles with k or more users, rising
  * @param releasedTiles how many tiles hold an object
@@ -17,11 +18,16 @@ import throng.model.Grid;
 public record CloakedPartition(
     CloakedObjects objects,
     long phones,
+    int inBlankTiles,
     long weight,
     ImmutableIntArray denseTiles,
     int releasedTiles) {
   static CloakedPartition of(
-      Grid grid, CloakedObjects objects, long phones, ImmutableIntArray denseTiles) {
+      Grid grid,
+      CloakedObjects objects,
+      long phones,
+      int inBlankTiles,
+      ImmutableIntArray denseTiles) {
     long weight = 0;
     int tiles = 0;
     int last = -1;
@@ -31,7 +37,7 @@ public record CloakedPartition(
       tiles += tile == last ? 0 : 1;
       last = tile;
     }
-    return new CloakedPartition(objects, phones, weight, denseTiles, tiles);
+    return new CloakedPartition(objects, phones, inBlankTiles, weight, denseTiles, tiles);
   }
 
   /** Gives one group to the {@link RestObject}, from the first of the widest objects. */
@@ -50,6 +56,6 @@ public record CloakedPartition(
         left.add(objects.keys().get(i), kept);
       }
     }
-    return of(grid, left.build(), phones, denseTiles);
+    return of(grid, left.build(), phones, inBlankTiles, denseTiles);
   }
 }

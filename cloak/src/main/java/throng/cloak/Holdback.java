@@ -21,7 +21,8 @@ public final class Holdback {
     SOURCE_COUNTS,
     COVERAGE_INNER,
     PLACE_NOTES,
-    VAGUE_PHONES
+    VAGUE_PHONES,
+    BLANK_TILES
   }
 
   /** Holds nobody back. */

@@ -33,6 +33,7 @@ public final class PartitionCloak {
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     ImmutableIntArray.Builder denseTiles = ImmutableIntArray.builder();
     long phones = 0;
+    int inBlankTiles = 0;
     for (long key = lowestKey(cursors); key != CellTally.Cursor.END; key = lowestKey(cursors)) {
       int tile = CellTally.tile(grid, key);
       Preconditions.checkArgument(
@@ -42,12 +43,13 @@ public final class PartitionCloak {
       phones += users;
       if (users >= rules.k()) {
         denseTiles.add(tile);
-        cloak.release(tile, objects);
+        inBlankTiles += cloak.release(tile, objects) ? 0 : users;
       } else {
         cloak.skip();
+        inBlankTiles += users;
       }
     }
-    return CloakedPartition.of(grid, objects.build(), phones, denseTiles.build());
+    return CloakedPartition.of(grid, objects.build(), phones, inBlankTiles, denseTiles.build());
   }
 
   private static long lowestKey(CellTally.Cursor[] cursors) {

@@ -63,8 +63,11 @@ final class TileCloak {
     join(cell, grid.topLevel() == 0 ? inTile(motion) : motion, users);
   }
 
-  /** Adds the objects of the users given since the last call, in canonical order. */
-  void release(int tile, CloakedObjects.Builder objects) {
+  /**
+   * Adds the objects of the users given since the last call, in canonical order, and says whether
+   * there are any.
+   */
+  boolean release(int tile, CloakedObjects.Builder objects) {
     globalTile = grid.globalTile(tile);
     for (int level = 0; level <= grid.topLevel(); level++) {
       releaseMoving(level);
@@ -72,11 +75,13 @@ final class TileCloak {
     for (int level = 0; level <= grid.topLevel(); level++) {
       releaseStill(level);
     }
+    boolean any = false;
     for (int level = 0; level <= grid.topLevel(); level++) {
       for (int index = 0; index < grid.regionsPerTile(level); index++) {
-        drain(tile, level, index, objects);
+        any |= drain(tile, level, index, objects);
       }
     }
+    return any;
   }
 
   /** As {@link #release}, for a tile that is too sparse to release anything. */
@@ -147,19 +152,22 @@ final class TileCloak {
     return shown >= k;
   }
 
-  private void drain(int tile, int level, int index, CloakedObjects.Builder objects) {
+  private boolean drain(int tile, int level, int index, CloakedObjects.Builder objects) {
+    boolean any = false;
     int node = grid.node(level, index);
     for (long left = classesAt[node]; left != 0; left &= left - 1) {
       int motion = Long.numberOfTrailingZeros(left);
       int slot = slot(node, motion);
       if (weights[slot] > 0) {
         objects.add(CloakedObjects.key(grid.region(tile, level, index), motion), weights[slot]);
+        any = true;
       }
       pools[slot] = 0;
       weights[slot] = 0;
     }
     classesAt[node] = 0;
     releasing[node] = 0;
+    return any;
   }
 
   /** The class that a user has in the pools as wide as the tile. */

@@ -29,6 +29,14 @@ public final class VagueCloak {
             new VaguePhones(exact.phones(), withoutPosition, withoutVelocity));
   }
 
+  /** Adds {@link ManifestPart#IN_BLANK_TILES}, from the exact number. */
+  public static EpochTotals.V2 stateBlankTiles(
+      EpochTotals.V2 totals, int exact, Holdback holdback, long epoch) {
+    SmoothNoise noise = holdback.noise(Holdback.Stream.BLANK_TILES, VaguePhones.HOLDBACK, epoch);
+    return totals.with(
+        ManifestPart.IN_BLANK_TILES, shown(exact - noise.draw(0), totals.rules().k(), noise));
+  }
+
   /**
    * Adds the {@link NoVelocityPatches} to totals that {@link #state} gave. One phone changes a
    * patch's number by one at most, and by far less if it has a velocity and most others do.

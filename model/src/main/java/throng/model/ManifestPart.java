@@ -39,17 +39,16 @@ public record ManifestPart<T>(
           NoVelocityPatches::write,
           NoVelocityPatches::read);
 
-  /** There if any ground is excluded, so that the rest object may hold phones of no tile. */
-  public static final ManifestPart<Boolean> EXCLUDES_GROUND =
+  /**
+   * The phones in the tiles that hold no object, held back like {@link VaguePhones}. It is there if
+   * any ground is excluded, since the rest object then holds phones of no tile, and can't tell.
+   */
+  public static final ManifestPart<Integer> IN_BLANK_TILES =
       new ManifestPart<>(
-          5,
-          "excludes ground",
-          Boolean.class,
-          (yes, out) -> out.unsigned(yes ? 1 : 0),
-          in -> in.upTo(1) == 1);
+          5, "in blank tiles", Integer.class, (phones, out) -> out.unsigned(phones), Input::count);
 
   private static final List<ManifestPart<?>> ALL =
-      List.of(CATALOG, ESTIMATOR, COMPLETENESS, VAGUE_PHONES, EXCLUDES_GROUND, NO_VELOCITY_PATCHES);
+      List.of(CATALOG, ESTIMATOR, COMPLETENESS, VAGUE_PHONES, IN_BLANK_TILES, NO_VELOCITY_PATCHES);
 
   /** A part that is unknown may change what the epoch means, so it is never skipped. */
   static ManifestPart<?> tagged(int tag) {

@@ -2,6 +2,7 @@ package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -9,9 +10,9 @@ import org.junit.jupiter.api.Test;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
+import throng.model.Bounds;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
-import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Exclusion;
 import throng.model.Manifest;
@@ -34,7 +35,7 @@ class ExcludedGroundTest {
   private static final double ON_IT = 10.002;
   private static final double EAST_OF_IT = 10.005;
 
-  private final ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
+  private final ProxyCluster cluster = ProxyCluster.within(1, new Bounds(10, 45, 10.4, 45.04));
   private final Epochs epochs = cluster.parameters.epochs();
   private final Network operator = cluster.world.client("operator", Role.OPERATOR).network();
   private final Node proxy = cluster.proxies.get(0).node();
@@ -62,10 +63,26 @@ class ExcludedGroundTest {
     assertThat(before).allMatch(sent -> sent.verdict == Verdict.COUNTED);
     assertThat(after).allMatch(sent -> sent.verdict == Verdict.EXCLUDED);
     assertThat(List.of(manifest(first - 1), manifest(first)))
-        .map(each -> each.totals().parts().get(ManifestPart.EXCLUDES_GROUND).isPresent())
+        .map(each -> each.totals().parts().get(ManifestPart.IN_BLANK_TILES).isPresent())
         .containsExactly(false, true);
     assertThat(stored(first - 1)).isEqualTo(new Stored(CROWD, true, true));
     assertThat(IntStream.range(0, 4).mapToObj(i -> stored(first + i))).containsOnly(Stored.HIDDEN);
+  }
+
+  @Test
+  void theBlankTilesPhonesAreStatedWithoutTheCrowd() {
+    long first = runUntilEpochsBefore(square.fromSlot(), 0);
+    int inATile = cluster.parameters.k() - 1;
+    for (int i = 0; i < 13 * inATile; i++) {
+      cluster.send(
+          feed,
+          new Report("far" + i, cluster.world.nowMillis(), 45.03, 10.01 + i % 13 * 0.03, 0, 0));
+    }
+    epochWith(ON_IT, 0, 5);
+    cluster.world.runFor(10_000);
+
+    assertThat(manifest(first).totals().parts().get(ManifestPart.IN_BLANK_TILES).orElseThrow())
+        .isCloseTo(13 * inATile, within(8));
   }
 
   @Test

@@ -6,14 +6,18 @@ import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import throng.checker.scan.ScanArea.Overlap;
 import throng.model.Box;
 import throng.model.EpochTotals;
 import throng.model.Grid;
+import throng.model.ManifestPart;
+import throng.model.ManifestParts;
 import throng.model.Parameters;
 import throng.model.Rules;
+import throng.model.VaguePhones;
 import throng.model.legacy.EpochCoverage;
 
 /** The tiles that an area overlaps, and the numbers that follow from tiles alone. */
@@ -74,27 +78,40 @@ final class AreaTiles {
   }
 
   /** What version 2's adds, which is shared among the tiles that released something. */
-  Numbers sharedRest(int weight, BitSet releasing) {
+  Numbers sharedRest(int weight, BitSet releasing, ManifestParts stated) {
     if (weight == 0 && releasing.isEmpty()) {
       return new Numbers(0, 0, k - 1);
     }
-    double most = ofServiceArea.all() ? weight : most(weight, shares.size());
+    double most = ofServiceArea.all() ? weight : most(weight, shares.size(), releasing, stated);
     double sum = 0;
     for (Map.Entry<Integer, Double> tile : shares.entrySet()) {
       sum += releasing.get(tile.getKey()) ? tile.getValue() : 0;
     }
     double share = releasing.isEmpty() ? ofServiceArea.share() : sum / releasing.cardinality();
+    double shared = weight;
+    Optional<Integer> inBlank = stated.get(ManifestPart.IN_BLANK_TILES);
+    if (inBlank.isPresent() && !ofServiceArea.all()) {
+      double usual = MOST_HELD_BACK / 2.0 * frame.rules().holdback() + (k - 1) / 2.0;
+      int unplaced =
+          stated.get(ManifestPart.VAGUE_PHONES).map(VaguePhones::withoutPosition).orElse(0);
+      shared =
+          inBlank.get() + Math.floor(usual * releasing.cardinality()) + Math.min(weight, unplaced);
+    }
     return new Numbers(
-        Math.min(weight * Math.floor(share * SHARE_STEPS) / SHARE_STEPS, most), 0, most);
+        Math.min(shared * Math.floor(share * SHARE_STEPS) / SHARE_STEPS, most), 0, most);
   }
 
   /** The most people that the blank tiles may hide. */
-  int withheldAtMost(int restWeight, BitSet releasing) {
+  int withheldAtMost(int restWeight, BitSet releasing, ManifestParts stated) {
     int blank = (int) shares.keySet().stream().filter(tile -> !releasing.get(tile)).count();
     if (frame.rules().version() == 1 || blank == 0) {
       return (k - 1) * blank;
     }
-    return restWeight == 0 && releasing.isEmpty() ? k - 1 : (int) most(restWeight, blank);
+    if (restWeight == 0 && releasing.isEmpty()) {
+      return k - 1;
+    }
+    int most = (int) most(restWeight, blank, releasing, stated);
+    return ofServiceArea.all() ? Math.min(restWeight, most) : most;
   }
 
   ScanCoverage coverage(EpochTotals totals) {
@@ -203,6 +220,14 @@ final class AreaTiles {
               ? Math.max(1, Math.floor(overlap.share() * SHARE_STEPS)) / SHARE_STEPS
               : 0;
         });
+  }
+
+  private double most(int restWeight, int tiles, BitSet releasing, ManifestParts stated) {
+    return stated
+        .get(ManifestPart.IN_BLANK_TILES)
+        .map(inBlank -> inBlank + leftOver * (releasing.cardinality() + 2))
+        .map(all -> (double) (k + Math.min(all, leftOver * tiles)))
+        .orElseGet(() -> most(restWeight, tiles));
   }
 
   private double most(int restWeight, int tiles) {

@@ -9,6 +9,7 @@ import throng.checker.scan.ScanArea.Overlap;
 import throng.checker.scan.StoredObjects.Group;
 import throng.checker.scan.StoredObjects.Placed;
 import throng.model.Bounds;
+import throng.model.ManifestParts;
 import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Rules;
@@ -115,7 +116,9 @@ public final class Scan {
       return null;
     }
     Cut cut = cuts.computeIfAbsent(objects.frame().rules(), rules -> cut(objects.frame()));
-    return cut.tiles.isEmpty() ? null : sums.computeIfAbsent(epoch, unused -> sum(cut, objects));
+    return cut.tiles.isEmpty()
+        ? null
+        : sums.computeIfAbsent(epoch, unused -> sum(cut, objects, history.manifest(epoch)));
   }
 
   private Cut cut(Frame frame) {
@@ -124,7 +127,8 @@ public final class Scan {
         frame, area, new AreaTiles(parameters, frame, area), new PredictionScan(history, area));
   }
 
-  private Sums sum(Cut cut, StoredObjects.Objects objects) {
+  private Sums sum(Cut cut, StoredObjects.Objects objects, @Nullable EpochSummary manifest) {
+    ManifestParts stated = manifest == null ? ManifestParts.NONE : manifest.totals().parts();
     Numbers rest = Numbers.ZERO;
     NumbersSum still = new NumbersSum();
     NumbersSum moving = new NumbersSum();
@@ -148,9 +152,9 @@ public final class Scan {
       }
     }
     if (cut.frame.rules().version() > 1) {
-      rest = cut.tiles.sharedRest(objects.restWeight(), objects.tiles());
+      rest = cut.tiles.sharedRest(objects.restWeight(), objects.tiles(), stated);
     }
-    int withheld = cut.tiles.withheldAtMost(objects.restWeight(), objects.tiles());
+    int withheld = cut.tiles.withheldAtMost(objects.restWeight(), objects.tiles(), stated);
     return new Sums(
         cut, still.numbers().plus(rest), moving.numbers(), inflow, drift, swept, withheld);
   }

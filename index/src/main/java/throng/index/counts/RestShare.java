@@ -1,5 +1,7 @@
 package throng.index.counts;
 
+import static throng.index.counts.OpenGroundRest.leftBy;
+
 import java.util.function.ToLongFunction;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.Share;
@@ -34,7 +36,7 @@ public record RestShare(long fixedCount, int min, int max, long withheldAtMost) 
       return new RestShare(0, 0, 0, withheld);
     }
     long share = shareOf.applyAsLong(rest.box());
-    int most = leftBy(frame, rest.weight(), tiles.overlapped);
+    int most = leftBy(frame, totals, tiles.overlapped);
     return new RestShare(
         // A tile that is cut short leaves as many over as a whole one, in less of the region.
         Math.min(rest.weight() * Share.count(share), most * Share.WHOLE),
@@ -46,26 +48,20 @@ public record RestShare(long fixedCount, int min, int max, long withheldAtMost) 
   /** Any of its phones may have no position, so it adds nothing to {@code min}. */
   private static RestShare of(
       ReferenceFrame frame, EpochTotals.V2 totals, long ofServiceArea, Tiles tiles) {
-    int weight = totals.restWeight();
     int releasing = totals.releasingTiles();
-    if (weight == 0 && releasing == 0) {
+    if (totals.restWeight() == 0 && releasing == 0) {
       // Too few for a single object.
       return new RestShare(0, 0, frame.k() - 1, frame.k() - 1);
     }
-    int most = ofServiceArea == Share.WHOLE ? weight : leftBy(frame, weight, tiles.overlapped);
+    boolean everywhere = ofServiceArea == Share.WHOLE;
+    int weight = everywhere ? totals.restWeight() : OpenGroundRest.weight(totals);
+    int most = everywhere ? weight : leftBy(frame, totals, tiles.overlapped);
     long share = releasing == 0 ? Share.count(ofServiceArea) : tiles.releasingShare / releasing;
     return new RestShare(
         Math.min(weight * share, most * Share.WHOLE),
         0,
         most,
-        tiles.blank == 0 ? 0 : leftBy(frame, weight, tiles.blank));
-  }
-
-  /** The most that some tiles left to a rest. A light one may have taken a whole group back. */
-  private static int leftBy(ReferenceFrame frame, int weight, int tiles) {
-    return weight < 2L * frame.k()
-        ? weight
-        : (int) Math.min(weight, (long) frame.mostLeftOver() * tiles);
+        tiles.blank == 0 ? 0 : Math.min(most, leftBy(frame, totals, tiles.blank)));
   }
 
   public Total total() {

@@ -2,6 +2,7 @@ package throng.index.estimate;
 
 import org.jspecify.annotations.Nullable;
 import throng.index.counts.Approximation;
+import throng.index.counts.OpenGroundRest;
 import throng.index.geometry.Figure;
 import throng.index.geometry.Share;
 import throng.model.Completeness;
@@ -79,7 +80,7 @@ public final class AreaEstimator {
   /** Whether the rest object also holds the phones on excluded ground, whose number is secret. */
   private final boolean excludes;
 
-  /** The part of it that no tile can have left, and so must be of those. */
+  /** What it holds beyond the tiles' part, which only the whole service area gets. */
   private final double surplus;
 
   private final double admitted;
@@ -94,19 +95,20 @@ public final class AreaEstimator {
   /** Takes the number of tiles in the epoch's service area. */
   public AreaEstimator(EpochTotals.V2 totals, int tiles) {
     Rules rules = totals.rules();
-    leftOver = leftOver(rules);
+    leftOver = OpenGroundRest.leftOver(rules);
     double sd = HoldbackSpec.STILL.scaled(rules.holdback()).sd();
     leftOverVariance = sd * sd + (double) rules.k() * rules.k() / 12;
     hidden = hidden(rules);
     releasingTiles = totals.releasingTiles();
     blankTiles = tiles - releasingTiles;
     vague = VaguePhones.of(totals);
-    int rest = totals.restWeight() - vague.withoutPosition();
+    int shared = OpenGroundRest.weight(totals);
+    int rest = shared - vague.withoutPosition();
     double beyond = Math.max(0, rest - leftOver * releasingTiles);
     inBlank = Math.min(beyond, leftOver * blankTiles);
-    excludes = totals.parts().get(ManifestPart.EXCLUDES_GROUND).orElse(false);
-    surplus = excludes ? beyond - inBlank : 0;
-    inReleasing = rest - inBlank - surplus;
+    excludes = totals.parts().get(ManifestPart.IN_BLANK_TILES).isPresent();
+    surplus = totals.restWeight() - shared;
+    inReleasing = rest - inBlank;
     admitted = admitted(totals);
     leanReach = totals.estimator() == 0 ? 0 : LEAN_REACH;
     unstated = totals.estimator() == 0 ? new UnstatedPositions(totals, inBlank) : null;
@@ -123,11 +125,6 @@ public final class AreaEstimator {
   public static double hidden(Rules rules) {
     HoldbackSpec spec = HoldbackSpec.STILL.scaled(rules.holdback());
     return spec.mean() + rules.k() + spec.sd();
-  }
-
-  /** The mean of what a still pool that releases passes up. */
-  static double leftOver(Rules rules) {
-    return HoldbackSpec.STILL.scaled(rules.holdback()).mean() + (rules.k() - 1) / 2.0;
   }
 
   /** Whether an area lies in blank tiles alone, and is not all that the rest object stands for. */
@@ -160,9 +157,6 @@ public final class AreaEstimator {
     // Areas are drawn where people gather, so many of them err alike, and each may hide a crowd.
     double reach = Approximation.REACH * Math.sqrt(Math.max(0, variance) * figure.pieces());
     Approximation counted = new Approximation(users, reach, GATHERING * reach);
-    if (mixed) {
-      counted = counted.plus(new Approximation(0, inItsBlank, 0));
-    }
     if (unstated != null) {
       counted = unstated.widen(counted, area, inItsBlank, ofReleasing);
     }

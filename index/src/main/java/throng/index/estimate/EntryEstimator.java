@@ -3,6 +3,7 @@ package throng.index.estimate;
 import throng.index.area.Area;
 import throng.index.counts.Approximation;
 import throng.index.counts.Counts;
+import throng.index.counts.OpenGroundRest;
 import throng.index.counts.Total;
 import throng.index.geometry.Figure;
 import throng.index.geometry.ReferenceFrame;
@@ -89,7 +90,7 @@ public final class EntryEstimator {
       slot = frame.epochs().slot(epoch);
     }
     Total total = counts.total(epoch);
-    double idle = IDLE_LEFTOVERS * AreaEstimator.leftOver(frame.rules()) * counts.driftRate(epoch);
+    double idle = IDLE_LEFTOVERS * OpenGroundRest.leftOver(frame.rules()) * counts.driftRate(epoch);
     double admitted = AreaEstimator.admitted(totals);
     inflow = total.inflow() / admitted;
     drift = (total.drift() - idle) / admitted;

@@ -1,6 +1,7 @@
 package throng.index.estimate;
 
 import java.util.Arrays;
+import throng.index.counts.OpenGroundRest;
 import throng.index.geometry.ReferenceFrame;
 
 /**
@@ -61,7 +62,7 @@ public final class TileEstimator {
 
   public TileEstimator(ReferenceFrame frame, int epochs) {
     k = frame.k();
-    leftOver = AreaEstimator.leftOver(frame.rules());
+    leftOver = OpenGroundRest.leftOver(frame.rules());
     leaning = new Leans(epochs);
     spread = new double[epochs];
     shift = new double[epochs];

@@ -1,6 +1,7 @@
 package throng.index.estimate;
 
 import throng.index.counts.Approximation;
+import throng.index.counts.OpenGroundRest;
 import throng.index.estimate.AreaEstimator.Evidence;
 import throng.model.EpochTotals;
 
@@ -34,7 +35,7 @@ record UnstatedPositions(EpochTotals.V2 totals, double inBlank) {
    * area may have most of the people, and of a rest that is too large for the edge of a town.
    */
   double beyondBounds(Evidence area, double inItsBlank, double ofReleasing) {
-    double leftOver = AreaEstimator.leftOver(totals.rules());
+    double leftOver = OpenGroundRest.leftOver(totals.rules());
     double leftOvers = leftOver * totals.releasingTiles();
     double unexplained = totals.restWeight() - 2 * leftOvers;
     if (unexplained <= 0 || area.users() <= 0) {

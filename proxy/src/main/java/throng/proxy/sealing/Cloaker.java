@@ -153,7 +153,7 @@ public final class Cloaker {
                     geography.places(),
                     places)
                 .encode();
-        blocks.add(new CloakedBlock(partition, block, 0, 0, new int[0]));
+        blocks.add(new CloakedBlock(partition, block, 0, 0, 0, new int[0]));
         continue;
       }
       List<CellTally> cells = tallies.get(partition).stream().map(CellTally::new).toList();
@@ -171,6 +171,7 @@ public final class Cloaker {
               block,
               cloaked.weight(),
               cloaked.releasedTiles(),
+              cloaked.inBlankTiles(),
               cloaked.denseTiles().toArray()));
       for (CellTally tally : cells) {
         tally.forEach(

@@ -122,17 +122,19 @@ record EpochDraft(
     return new Release(Decision.gap(manifest, before, memory), List.of());
   }
 
+  boolean excludesGround() {
+    long slot = parameters.epochs().slot(epoch);
+    return catalog.get(CatalogPart.EXCLUSIONS).stream().anyMatch(ground -> ground.holdsIn(slot));
+  }
+
   Manifest manifest(Map<Integer, Digest> blocks, EpochTotals.V2 totals) {
     Manifest last = before.last();
     ManifestId parent = last == null ? new ManifestId(Epochs.NONE, Digest.NONE) : last.id();
-    long slot = parameters.epochs().slot(epoch);
-    boolean excludes =
-        catalog.get(CatalogPart.EXCLUSIONS).stream().anyMatch(ground -> ground.holdsIn(slot));
     return Manifest.of(
         epoch,
         parent,
         blocks,
-        (excludes ? totals.with(ManifestPart.EXCLUDES_GROUND, true) : totals)
+        totals
             .with(ManifestPart.CATALOG, CatalogStamp.of(catalog, parameters.epochs(), epoch))
             .with(ManifestPart.ESTIMATOR, EpochTotals.CURRENT_ESTIMATOR),
         new ExpiryMark(parameters, catalog).at(epoch, last));

@@ -160,17 +160,14 @@ final class ReleaseBuilder {
     Map<Integer, Digest> digests = new TreeMap<>();
     blocks.forEach((partition, block) -> digests.put(partition, Digest.of(block.bytes())));
     int releasingTiles = blocks.values().stream().mapToInt(CloakedBlock::releasingTiles).sum();
-    Manifest manifest =
-        draft.manifest(
-            digests,
-            withVaguePhones(
-                EpochTotals.V2.of(
-                    draft.rules(),
-                    HoldbackSecret.VERSION,
-                    restWeight,
-                    releasingTiles,
-                    completeness),
-                cloaked));
+    EpochTotals.V2 totals =
+        EpochTotals.V2.of(
+            draft.rules(), HoldbackSecret.VERSION, restWeight, releasingTiles, completeness);
+    if (draft.excludesGround()) {
+      int inBlankTiles = blocks.values().stream().mapToInt(CloakedBlock::inBlankTiles).sum();
+      totals = VagueCloak.stateBlankTiles(totals, inBlankTiles, holdback, draft.epoch());
+    }
+    Manifest manifest = draft.manifest(digests, withVaguePhones(totals, cloaked));
     ImmutableIntArray dense =
         ImmutableIntArray.copyOf(
             blocks.values().stream()

@@ -198,7 +198,12 @@ public final class ProxyProtocol {
       Terms terms, List<Integer> partitions, Map<String, List<Long>> tallies, boolean takeBack) {}
 
   public record CloakedBlock(
-      int partition, byte[] bytes, long weight, int releasingTiles, int[] denseTiles) {}
+      int partition,
+      byte[] bytes,
+      long weight,
+      int releasingTiles,
+      int inBlankTiles,
+      int[] denseTiles) {}
 
   public record Cloaked(List<CloakedBlock> blocks, PlotCounts present) {}
 

@@ -2,6 +2,7 @@ package throng.rivals.privacy;
 
 import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMaps;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import throng.city.Fix;
 import throng.cloak.CellTally;
 import throng.index.area.ExcludedCells;
 import throng.index.area.ExcludedGround;
+import throng.index.counts.OpenGroundRest;
 import throng.index.geometry.Polygons;
 import throng.model.Exclusion;
 import throng.model.Motions;
@@ -43,8 +45,13 @@ final class ExclusionObserver {
     }
   }
 
-  /** How much a weight was higher in the middle hour than in those before and after. */
-  record Rise(double tile, double rest) {}
+  /**
+   * How much a weight was higher in the middle hour than in those before and after.
+   *
+   * @param unexplained the rest object, less what the manifest says that the tiles left to it
+   * @param lostByRegions the fall in all regions' weight, which every way of excluding shows
+   */
+  record Rise(double tile, double rest, double unexplained, double lostByRegions) {}
 
   private final Phones phones;
   private final long[] homes;
@@ -104,6 +111,8 @@ final class ExclusionObserver {
     Proxies proxies = new Proxies(phones, 1, secret);
     double inTile = 0;
     double inRest = 0;
+    double unexplained = 0;
+    double inRegions = 0;
     for (int look = 0; look < looks.size(); look++) {
       int step = look * STEPS_A_LOOK;
       boolean gathered = step / HOUR == 1;
@@ -114,10 +123,23 @@ final class ExclusionObserver {
       Release release = proxies.release(step, Crowd.of(phones.grid, without(ground, keys)));
       long total = Arrays.stream(keys).filter(key -> key != Phones.SILENT).count();
       double weight = (gathered ? 3 : -1.5) / looks.size();
-      inTile += weight * release.sums().get(tile);
-      inRest += weight * (total - release.weights().values().intStream().sum());
+      Long2IntMap sums = release.sums();
+      int released = release.weights().values().intStream().sum();
+      inTile += weight * sums.get(tile);
+      inRest += weight * (total - released);
+      inRegions += weight * released;
+      int top = phones.grid.topLevel();
+      long inBlank =
+          Arrays.stream(without(ground, keys))
+              .filter(key -> key >= 0 && sums.get(phones.region(key, top)) == 0)
+              .count();
+      long releasing =
+          sums.keySet().longStream().filter(region -> phones.grid.level(region) == top).count();
+      double leftOvers = OpenGroundRest.leftOver(release.rules()) * releasing;
+      unexplained +=
+          weight * (total - released - leftOvers - proxies.stated((int) inBlank, release.epoch()));
     }
-    return new Rise(inTile, inRest);
+    return new Rise(inTile, inRest, unexplained, -inRegions);
   }
 
   /** A phone's key at its own seat in the building, with the error that its fix has in a step. */

@@ -33,17 +33,20 @@ public final class ExclusionStudy {
                 phones));
     System.out.println(
         "| Ground | Sure of one visitor, with no holdback | With it | A crowd adds to its tile (noticed)"
-            + " | To the rest object (noticed) |\n|---|---|---|---|---|");
+            + " | To the rest object (noticed) | To its unexplained part | Takes from all regions |"
+            + "\n|---|---|---|---|---|---|---|");
     for (Drawing drawing : Drawing.values()) {
       List<Rise> without = rises(observer, drawing, 0, trials);
       List<Rise> with = rises(observer, drawing, ExclusionObserver.CROWD, trials);
       System.out.printf(
-          "| %s | %.1f%% | %.1f%% | %s | %s |%n",
+          "| %s | %.1f%% | %.1f%% | %s | %s | %s | %s |%n",
           drawing,
           sure(observer, drawing, 0, trials),
           sure(observer, drawing, 1, trials),
           noticed(with, without, Rise::tile),
-          noticed(with, without, Rise::rest));
+          noticed(with, without, Rise::rest),
+          noticed(with, without, Rise::unexplained),
+          noticed(with, without, Rise::lostByRegions));
     }
   }
 

@@ -10,9 +10,12 @@ import java.util.SplittableRandom;
 import throng.cloak.CellTally;
 import throng.cloak.Holdback;
 import throng.cloak.PartitionCloak;
+import throng.cloak.VagueCloak;
 import throng.model.Block;
 import throng.model.CloakedObjects;
+import throng.model.EpochTotals;
 import throng.model.Grid;
+import throng.model.ManifestPart;
 import throng.model.Parameters;
 import throng.model.PlaceBlock;
 import throng.model.Rules;
@@ -59,6 +62,14 @@ final class Proxies {
       }
     }
     return new Release(grid, rules, epoch, weights);
+  }
+
+  /** What a manifest says of so many phones in blank tiles. */
+  int stated(int inBlankTiles, long epoch) {
+    return VagueCloak.stateBlankTiles(EpochTotals.V2.ofGap(rules), inBlankTiles, holdback, epoch)
+        .parts()
+        .get(ManifestPart.IN_BLANK_TILES)
+        .orElseThrow();
   }
 
   /** The block of the first thousand places. */
