@@ -9,10 +9,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import throng.index.geometry.ReferenceFrames;
 import throng.model.Placement;
-import throng.model.Signed;
 import throng.net.node.NodeContext;
 import throng.net.rpc.ParameterCheck;
 import throng.protocol.ReadProtocol;
@@ -52,9 +50,8 @@ public record LocalStore(
     syncLogs(folder, files, device);
     catalogs.recover();
     catalogs.recoverGivenUp(new Quarantine(folder, disk), context.publisherKey());
-    chain.recover(files);
-    requireOurs(context, chain.head());
-    requireOurs(context, catalogs.after(-1));
+    chain.recover(
+        files, ManifestLogs.read(disk, files, damage, context.publisherKey(), catalogs.after(-1)));
     VersionOneGrid.check(chain, frames, ParameterCheck.isRecorded(context.data()));
     blockStore.recover(files);
     return new LocalStore(disk, catalogs, new NoticeStore(folder, disk, damage), chain, blockStore);
@@ -122,12 +119,6 @@ public record LocalStore(
           device.sync(path, channel);
         }
       }
-    }
-  }
-
-  private static void requireOurs(NodeContext context, @Nullable Signed signed) {
-    if (signed != null && !signed.verify(context.publisherKey())) {
-      throw new IllegalArgumentException(context.data() + " holds the data of another cluster");
     }
   }
 }

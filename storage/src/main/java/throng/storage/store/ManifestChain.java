@@ -75,8 +75,8 @@ public final class ManifestChain {
   }
 
   /** Goes from the newest back, so that of two files that don't fit, the earlier is left out. */
-  void recover(List<StorageFiles.Entry> entries) {
-    List<ChainedManifest> inLogs = files.recover(entries);
+  void recover(List<StorageFiles.Entry> entries, List<ChainedManifest> inLogs) {
+    files.recover(entries);
     inLogs.forEach(this::rejectFileCutShortOf);
     inLogs.stream()
         .map(each -> spans.span(each.epoch()))

@@ -5,7 +5,6 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.Sets;
-import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -100,24 +99,11 @@ public final class ManifestFiles {
     return (int) Math.min(bytes, MAX_CACHED_BYTES / FEWEST_CACHED);
   }
 
-  /** Notes the sealed spans, and returns what the logs hold, for the caller to {@link #add}. */
-  List<ChainedManifest> recover(List<StorageFiles.Entry> files) {
+  /** Notes the sealed spans. */
+  void recover(List<StorageFiles.Entry> files) {
     files.stream()
         .filter(file -> file.path().equals(folder.manifests(file.span())))
         .forEach(file -> recoverSealed(file.span()));
-    List<ChainedManifest> logged = new ArrayList<>();
-    for (StorageFiles.Entry file : files) {
-      if (!file.path().equals(folder.manifestLog(file.span()))) {
-        continue;
-      }
-      try {
-        LogRecords.scan(
-            file.path(), (content, at) -> logged.add(ChainedManifest.fromRecord(content)));
-      } catch (IOException | FormatException e) {
-        damage.found(file.path(), e);
-      }
-    }
-    return logged;
   }
 
   void deleteLog(long span) {
@@ -349,12 +335,7 @@ public final class ManifestFiles {
       forget(span);
       kept.forEach(this::add);
       disk.delete(folder.manifests(span));
-      if (kept.isEmpty()) {
-        disk.delete(folder.manifestLog(span));
-      } else {
-        byte[][] records = kept.stream().map(ChainedManifest::toRecord).toArray(byte[][]::new);
-        disk.replace(folder.manifestLog(span), Bytes.concat(records));
-      }
+      ManifestLogs.rewrite(disk, folder.manifestLog(span), kept);
     }
     return abandoned;
   }

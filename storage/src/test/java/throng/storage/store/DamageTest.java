@@ -13,7 +13,6 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.security.GeneralSecurityException;
 import java.security.KeyPairGenerator;
-import java.security.PrivateKey;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Format;
+import throng.model.Output;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.rpc.Network;
@@ -33,6 +33,7 @@ import throng.protocol.Slice;
 import throng.storage.FaultyDevice;
 import throng.storage.StorageCluster;
 import throng.storage.StorageService;
+import throng.storage.disk.StorageFiles;
 import throng.testkit.SimMachine;
 
 class DamageTest {
@@ -239,16 +240,63 @@ class DamageTest {
     cluster.checkNoProblems();
   }
 
-  @Test
-  void theDataOfAnotherClusterIsRefused() throws IOException, GeneralSecurityException {
-    PrivateKey other =
-        KeyPairGenerator.getInstance(Signed.ALGORITHM).generateKeyPair().getPrivate();
-    byte[] manifest = cluster.releases.draft(cluster.nextEpoch(), true).manifest().encode();
-    Path log = StorageCluster.files(server, ".manifest-log").get(0);
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void theDataOfAnotherClusterIsRefused(boolean hasCatalog)
+      throws IOException, GeneralSecurityException {
+    Path catalog = StorageCluster.files(server, "catalog").get(0);
     server.crash();
-    Files.write(log, ChainedManifest.of(Signed.sign(manifest, other)).toRecord());
+    Path log = replaceNewestLog();
+    byte[] foreign = Files.readAllBytes(log);
+    Files.delete(catalog);
+    if (hasCatalog) {
+      Output signed = new Output();
+      signedByAnother(cluster.world.catalog().encode()).write(signed);
+      Files.write(catalog, new Format("signed catalog", "THSC", 1).wrap(signed.toByteArray()));
+    }
 
     assertThatThrownBy(server::start).hasMessageContaining("data of another cluster");
+    assertThat(log).hasBinaryContent(foreign);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void anotherClustersNewestLogIsSetAsideInAFolderThatIsOurs(boolean withAllItsSpans)
+      throws IOException, GeneralSecurityException {
+    server.crash();
+    if (withAllItsSpans) {
+      StorageCluster other = new StorageCluster(4, 4);
+      other.publish(SPAN + 3);
+      other.world.runFor(5000);
+      for (StorageFiles.Entry file : new StorageFiles(other.server(1).disk().folder()).list()) {
+        Files.write(
+            server.disk().folder().resolve(file.path().getFileName().toString()),
+            Files.readAllBytes(file.path()));
+      }
+    }
+    Path log = replaceNewestLog();
+    byte[] foreign = Files.readAllBytes(log);
+
+    server.start();
+    cluster.checkReads();
+    cluster.world.runFor(60_000);
+
+    cluster.checkNoProblems();
+    cluster.checkCopies();
+    assertThat(log.resolveSibling("quarantine/1").resolve(log.getFileName()))
+        .hasBinaryContent(foreign);
+  }
+
+  private Path replaceNewestLog() throws IOException, GeneralSecurityException {
+    byte[] manifest = cluster.releases.draft(cluster.nextEpoch(), true).manifest().encode();
+    return Files.write(
+        StorageCluster.files(server, ".manifest-log").get(0),
+        ChainedManifest.of(signedByAnother(manifest)).toRecord());
+  }
+
+  private static Signed signedByAnother(byte[] content) throws GeneralSecurityException {
+    return Signed.sign(
+        content, KeyPairGenerator.getInstance(Signed.ALGORITHM).generateKeyPair().getPrivate());
   }
 
   @Test
