@@ -125,7 +125,7 @@ So a part of a square that is losing a leaving crowd falls at least at the squar
 
 ## What is left
 
-Three minutes after a first whistle, the named stadium was forecast at 508 for a true 513, while its fullest cell kept 1,145 (0 to 1,452) for a true 62. That run came before the last rule, which can't act until a square's walkers have doubled.
+A cell lagged behind the stadium around it for the first minutes after a whistle: [est-52](bug-est-52-a-cell-in-an-emptying-stadium.md).
 The studies were not run again at 4 million phones.
 
 ## The first forecast, up to release 0.4.0

@@ -6,6 +6,7 @@ import static throng.gateway.GatewayCluster.START;
 import static throng.gateway.StationCrowds.assertHolds;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.primitives.ImmutableIntArray;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,6 +20,8 @@ import throng.model.CloakedObjects;
 import throng.model.ClockSource;
 import throng.model.Grid;
 import throng.model.Motions;
+import throng.model.Place;
+import throng.model.PlaceBlock;
 import throng.model.Rest;
 
 /** A stadium in one square of 400 m, in a cluster that is a quarter of an hour old. */
@@ -130,11 +133,71 @@ class LeavingCrowdTest {
   void noCellKeepsItsPeopleInAStadiumThatIsForecastToEmpty() {
     publish(epoch -> 6000 - 40 * Math.max(0, epoch + 60), epoch -> 40 * Math.max(0, epoch + 20));
 
-    JsonNode cells =
-        cluster.post("/v1/grid", "{'cell':100,'time':'+15m'}").json().at("/cells/estimate/value");
-
     assertThat(nextQuarter(stadium).at("/series/14/estimate/value").asInt()).isLessThan(400);
-    assertThat(cells.at("/73/73").asDouble(-1)).as("a sixteenth").isBetween(0.0, 400 / 16.0);
+    assertThat(cellInAQuarter()).as("a sixteenth").isBetween(0.0, 400 / 16.0);
+  }
+
+  /** Three minutes after the whistle, half of those who have got up are still in the square. */
+  @Test
+  void aCellEmptiesAtThePaceAtWhichItsSquareGetsUp() {
+    IntUnaryOperator out = epoch -> 40 * (Math.max(0, epoch + 18) * 2 / 3);
+    publish(epoch -> 6000 - out.applyAsInt(epoch), out);
+
+    assertThat(cellInAQuarter()).as("of 345 now").isLessThan(60);
+  }
+
+  /** Their number no longer doubles, since as many walk out as get up. */
+  @Test
+  void aCellGoesOnEmptyingOnceTheWalkersAreSteady() {
+    publish(epoch -> 3000 - 40 * epoch, epoch -> 600);
+
+    assertThat(cellInAQuarter()).as("of 187 now").isLessThan(20);
+  }
+
+  /** No walker keeps a vector yet, so only the place's own count tells. */
+  @Test
+  void aCellEmptiesWithTheNamedPlaceAroundIt() {
+    IntUnaryOperator inside = epoch -> 6000 - 60 * Math.max(0, epoch + 9);
+    cluster.publisher.change(
+        List.of(
+            new Place(
+                1, "Stadium", GatewayCluster.wkt(bounds(stadium)), Place.ALWAYS, Place.FOREVER)),
+        cluster.world.catalog().keys());
+    cluster.publisher.placeBlocks =
+        epoch ->
+            List.of(
+                new PlaceBlock(
+                    epoch,
+                    PlaceBlock.FIRST_PARTITION,
+                    START - 90,
+                    List.of(
+                        new PlaceBlock.Entry(
+                            1,
+                            1,
+                            inside.applyAsInt((int) (epoch - START)),
+                            6000,
+                            ImmutableIntArray.of()))));
+    publish(inside, epoch -> 0);
+
+    double whole =
+        cluster
+            .count("{'place':'Stadium','from':'+15m'}")
+            .json()
+            .at("/mean/estimate/value")
+            .asDouble(-1);
+
+    assertThat(whole).isBetween(0.0, 1000.0);
+    assertThat(cellInAQuarter()).as("a sixteenth").isCloseTo(whole / 16, within(10.0));
+  }
+
+  private double cellInAQuarter() {
+    JsonNode cell =
+        cluster
+            .post("/v1/grid", "{'cell':100,'time':'+15m'}")
+            .json()
+            .at("/cells/estimate/value/73/73");
+    assertThat(cell.isNumber()).isTrue();
+    return cell.asDouble();
   }
 
   private JsonNode nextQuarter(long region) {
@@ -144,13 +207,16 @@ class LeavingCrowdTest {
   }
 
   private String polygon(long region) {
+    return GatewayCluster.polygon(bounds(region));
+  }
+
+  private Bounds bounds(long region) {
     Box box = grid.box(region);
-    return GatewayCluster.polygon(
-        new Bounds(
-            grid.longitude(box.west()),
-            grid.latitude(box.south()),
-            grid.longitude(box.east()),
-            grid.latitude(box.north())));
+    return new Bounds(
+        grid.longitude(box.west()),
+        grid.latitude(box.south()),
+        grid.longitude(box.east()),
+        grid.latitude(box.north()));
   }
 
   /** Takes all who are in the stadium by epoch, and those of them who walk. */

@@ -6,8 +6,10 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import throng.gateway.answer.Lessons;
 import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.StorageReaders;
@@ -18,20 +20,21 @@ import throng.index.forecast.LeavingCrowds.Crowd;
 import throng.index.forecast.Walkers;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.DualSpaceIndex;
+import throng.model.Partitions;
 import throng.net.loop.Loop;
 import throng.protocol.EpochSummary;
 
-/** Finds the crowds that have lately set out on foot, once for each partition of an epoch. */
+/** Finds the crowds that are leaving, once for each partition of an epoch. */
 final class CrowdReader {
-  /** Every partition of a country, in two epochs. */
-  private static final int MAX_KEPT = 512;
+  /** Every partition of a country, in four epochs. */
+  private static final int MAX_KEPT = 1024;
 
   private record Key(int history, long epoch, int partition) {}
 
   private final Loop loop;
   private final StorageReaders readers;
   private final Cache<Key, CompletableFuture<Walkers>> earlier = newCache();
-  private final Cache<Key, CompletableFuture<List<Crowd>>> crowds = newCache();
+  private final Cache<List<Key>, CompletableFuture<List<Crowd>>> crowds = newCache();
 
   CrowdReader(Loop loop, StorageReaders readers) {
     this.loop = loop;
@@ -42,49 +45,79 @@ final class CrowdReader {
   CompletableFuture<List<Crowd>> near(Area area, EpochSnapshot newest) {
     ReferenceFrame frame = newest.frame();
     long epoch = newest.summary().epoch();
-    long before =
-        Math.max(readers.follower().range().oldest(), Walkers.comparedWith(frame.epochs(), epoch));
+    CompletableFuture<Optional<EpochSummary>> lately =
+        comparable(area, newest, Walkers.pacedFrom(frame.epochs(), epoch));
+    return comparable(area, newest, Walkers.comparedWith(frame.epochs(), epoch))
+        .thenCompose(
+            found ->
+                found
+                    .map(
+                        then ->
+                            lately.thenCompose(late -> near(area, newest, then, late.orElse(then))))
+                    .orElse(completedFuture(List.of())));
+  }
+
+  private CompletableFuture<List<Crowd>> near(
+      Area area, EpochSnapshot newest, EpochSummary then, EpochSummary lately) {
+    ReferenceFrame frame = newest.frame();
+    Stream<Integer> cells =
+        DualSpaceIndex.reach(frame, LeavingCrowds.ground(frame.grid(), area.shape().envelope()), 0)
+            .stream();
+    Stream<Integer> places =
+        newest.summary().partitions().stream().filter(Partitions::holdsPlaces).filter(lately::has);
+    return joined(
+        Stream.concat(cells, places)
+            .map(
+                partition ->
+                    cached(
+                        crowds,
+                        List.of(key(newest.summary(), partition), key(lately, partition)),
+                        () ->
+                            Partitions.holdsPlaces(partition)
+                                ? new EmptyingPlaces(loop, readers, newest).since(lately, partition)
+                                : inSquares(newest, then, lately, partition))));
+  }
+
+  /** Several lists as one, in order. */
+  static <T> CompletableFuture<List<T>> joined(Stream<CompletableFuture<List<T>>> lists) {
+    return lists.reduce(
+        completedFuture(List.of()),
+        (some, more) ->
+            some.thenCombine(
+                more, (a, b) -> ImmutableList.<T>builder().addAll(a).addAll(b).build()));
+  }
+
+  /** An earlier epoch, unless it has other rules or lacks some of the area's people. */
+  private CompletableFuture<Optional<EpochSummary>> comparable(
+      Area area, EpochSnapshot newest, long epoch) {
+    long kept = Math.max(readers.follower().range().oldest(), epoch);
     return readers
         .past()
-        .summaries(before, before + 1)
-        .thenCompose(
+        .summaries(kept, kept + 1)
+        .thenApply(
             found ->
                 found.stream()
                     .filter(
                         then -> !then.gap() && then.totals().hasRulesOf(newest.summary().totals()))
                     .filter(then -> !Double.isNaN(Lessons.reached(area, then)))
-                    .findAny()
-                    .map(then -> near(area, newest, then))
-                    .orElse(completedFuture(List.of())));
+                    .findAny());
   }
 
-  private CompletableFuture<List<Crowd>> near(Area area, EpochSnapshot newest, EpochSummary then) {
-    ReferenceFrame frame = newest.frame();
-    return DualSpaceIndex.reach(
-            frame, LeavingCrowds.ground(frame.grid(), area.shape().envelope()), 0)
-        .stream()
-        .map(partition -> crowds(newest, then, partition))
-        .reduce(
-            completedFuture(List.of()),
-            (some, more) ->
-                some.thenCombine(
-                    more, (a, b) -> ImmutableList.<Crowd>builder().addAll(a).addAll(b).build()));
+  private CompletableFuture<List<Crowd>> inSquares(
+      EpochSnapshot newest, EpochSummary then, EpochSummary lately, int partition) {
+
+    CompletableFuture<Walkers> now = walkers(readers.snapshots().read(newest, List.of(partition)));
+    CompletableFuture<Walkers> first = earlier(then, partition);
+    CompletableFuture<Walkers> second = earlier(lately, partition);
+    return CompletableFuture.allOf(now, first, second)
+        .thenApply(done -> now.join().since(first.join(), second.join()));
   }
 
-  private CompletableFuture<List<Crowd>> crowds(
-      EpochSnapshot newest, EpochSummary then, int partition) {
-    List<Integer> only = List.of(partition);
+  private CompletableFuture<Walkers> earlier(EpochSummary then, int partition) {
     return cached(
-        crowds,
-        key(newest.summary(), partition),
-        () ->
-            walkers(readers.snapshots().read(newest, only))
-                .thenCombine(
-                    cached(
-                        earlier,
-                        key(then, partition),
-                        () -> walkers(readers.snapshots().readOnce(then, only))),
-                    Walkers::since));
+        earlier,
+        key(then, partition),
+        () -> walkers(readers.snapshots().readOnce(then, List.of(partition))));
   }
 
   private CompletableFuture<Walkers> walkers(CompletableFuture<EpochSnapshot> onePartition) {
@@ -94,7 +127,7 @@ final class CrowdReader {
                 () ->
                     new Walkers(
                         read.frame(),
-                        read.blocks().get(0).objects(),
+                        read.blocks().get(0),
                         AreaEstimator.admitted(read.summary().totals()))));
   }
 
@@ -102,8 +135,8 @@ final class CrowdReader {
     return new Key(readers.follower().history(), summary.epoch(), partition);
   }
 
-  private static <T> CompletableFuture<T> cached(
-      Cache<Key, CompletableFuture<T>> cache, Key key, Supplier<CompletableFuture<T>> read) {
+  private static <K, T> CompletableFuture<T> cached(
+      Cache<K, CompletableFuture<T>> cache, K key, Supplier<CompletableFuture<T>> read) {
     CompletableFuture<T> known = cache.getIfPresent(key);
     if (known == null || known.isCompletedExceptionally()) {
       known = read.get();
@@ -112,7 +145,7 @@ final class CrowdReader {
     return known;
   }
 
-  private static <T> Cache<Key, T> newCache() {
+  private static <K, T> Cache<K, T> newCache() {
     return CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_KEPT).build();
   }
 }

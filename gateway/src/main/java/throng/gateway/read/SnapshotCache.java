@@ -152,6 +152,17 @@ public final class SnapshotCache {
     return indexed.asMap().values().stream().mapToLong(Indexed::heapBytes).sum();
   }
 
+  /** A partition's encoded block in one published epoch, if it has one. */
+  public CompletableFuture<List<byte[]>> block(long epoch, int partition) {
+    return blocks(epoch, List.of(partition));
+  }
+
+  private CompletableFuture<List<byte[]>> blocks(long epoch, List<Integer> partitions) {
+    List<Slice> slices =
+        Slice.covering(follower.replicas().placement(), partitions, epoch, epoch + 1);
+    return follower.propagation().read(epoch, () -> blocks(slices, TIMEOUTS));
+  }
+
   /** The encoded blocks of some slices, in no order. */
   CompletableFuture<List<byte[]>> blocks(List<Slice> slices, ReplicaReader.Timeouts timeouts) {
     List<byte[]> encoded = new ArrayList<>();
@@ -192,16 +203,8 @@ public final class SnapshotCache {
   }
 
   private CompletableFuture<List<Indexed>> fetch(EpochSummary summary, List<Integer> batch) {
-    long epoch = summary.epoch();
     Grid grid = follower.frames().of(summary.totals()).grid();
-    return follower
-        .propagation()
-        .read(
-            epoch,
-            () ->
-                blocks(
-                    Slice.covering(follower.replicas().placement(), batch, epoch, epoch + 1),
-                    TIMEOUTS))
+    return blocks(summary.epoch(), batch)
         .thenCompose(encoded -> context.loop().offload(() -> index(grid, batch, encoded)));
   }
 

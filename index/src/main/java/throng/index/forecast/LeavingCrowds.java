@@ -1,8 +1,12 @@
 package throng.index.forecast;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import throng.index.counts.Approximation;
 import throng.index.geometry.Rectangle;
 import throng.index.geometry.Shape;
@@ -17,7 +21,7 @@ import throng.model.Grid;
  * those inside leave, and that those within a walk all come.
  */
 public final class LeavingCrowds {
-  public static final LeavingCrowds NONE = new LeavingCrowds(List.of());
+  public static final LeavingCrowds NONE = new LeavingCrowds(List.of(), List.of());
 
   /** At 1.4 m/s. */
   private static final double METRES_A_SLOT = 1.4 * Epochs.SLOT_MILLIS / 1000;
@@ -28,31 +32,59 @@ public final class LeavingCrowds {
   /** For each who is seen to set out, so many more may within that time. */
   private static final double FOLLOWERS = 9;
 
+  /** People who are leaving together. */
+  public sealed interface Crowd {}
+
+  /**
+   * Those of a small named place.
+   *
+   * @param trend their change in five minutes at the present pace
+   */
+  public record InPlace(Shape outline, double people, double trend) implements Crowd {
+    /** From the place's own counts. */
+    public static InPlace of(Shape outline, Today today) {
+      return new InPlace(outline, today.present().value(), today.trend());
+    }
+  }
+
   /**
    * A square in which many have set out on foot.
    *
+   * @param setOut how many did so lately; 0 if they have long been doing so
    * @param people all who are in it
    * @param grown by how many those have risen meanwhile
+   * @param trend their change in five minutes at the pace at which they get up, if they are
+   *     leaving; otherwise 0
    */
-  public record Crowd(long region, double setOut, double people, double grown) {}
+  public record InSquare(long region, double setOut, double people, double grown, double trend)
+      implements Crowd {}
 
-  /** Some squares' people, and their change in five minutes. */
+  /** A crowd's people, and their change in five minutes. */
   record Draining(double people, double trend) {}
 
   /** One of them, by the share of its square that is in the area, and how far away it is. */
-  private record Near(Crowd crowd, double inside, double metres) {}
+  private record Near(InSquare crowd, double inside, double metres) {}
 
+  /** Those that have just set out. */
   private final List<Near> near;
 
-  private LeavingCrowds(List<Near> near) {
-    this.near = near;
+  /** Those in the area that are leaving, whenever they began to. */
+  private final List<Near> draining;
+
+  /** The named places that are emptying, and cover over a quarter of the area. */
+  private final List<Draining> places;
+
+  private LeavingCrowds(List<Near> near, List<Draining> places) {
+    this.places = places;
+    this.near = near.stream().filter(each -> each.crowd.setOut > 0).toList();
+    draining = near.stream().filter(each -> each.inside > 0 && each.crowd.trend < 0).toList();
   }
 
   /** Those of some crowds that are within a walk of an area. */
   public static LeavingCrowds around(Grid grid, Shape area, List<Crowd> crowds) {
     Rectangle around = area.envelope();
     List<Near> near = new ArrayList<>();
-    for (Crowd crowd : crowds) {
+    for (InSquare crowd : Iterables.filter(crowds, InSquare.class)) {
       Box box = grid.servedBox(crowd.region);
       int tile = grid.tile(crowd.region);
       double east = Doubles.max(0, box.west() - around.east(), around.west() - box.east());
@@ -64,7 +96,13 @@ public final class LeavingCrowds {
         near.add(new Near(crowd, (double) Share.count(area.share(box)) / Share.WHOLE, metres));
       }
     }
-    return new LeavingCrowds(near);
+    List<Draining> places = new ArrayList<>();
+    for (InPlace place : Iterables.filter(crowds, InPlace.class)) {
+      if (place.trend < 0 && place.outline.share(around.outerBox()) > Share.WHOLE / 4) {
+        places.add(new Draining(place.people, place.trend));
+      }
+    }
+    return new LeavingCrowds(near, places);
   }
 
   /** The ground on which a crowd can be within a walk of a rectangle, and a little more. */
@@ -81,7 +119,11 @@ public final class LeavingCrowds {
 
   /** Whether their squares hold over a quarter of the area's people. */
   boolean areMuchOf(Vectors area) {
-    double inside = near.stream().mapToDouble(each -> each.inside * each.crowd.people).sum();
+    return areMuchOf(near, area);
+  }
+
+  private static boolean areMuchOf(List<Near> some, Vectors area) {
+    double inside = some.stream().mapToDouble(each -> each.inside * each.crowd.people).sum();
     return area.ofAll(inside) > area.now() / 4;
   }
 
@@ -95,18 +137,19 @@ public final class LeavingCrowds {
             > Walkers.FEW;
   }
 
-  /** All the people of its squares that have lost some, if those are much of an area. */
-  Draining drainingFrom(Vectors area) {
+  /**
+   * The larger crowd that an area's people are a part of, if it is leaving; the fastest of several.
+   */
+  Optional<Draining> drainingFrom(Vectors area) {
     double people = 0;
-    double change = 0;
-    for (Near each : areMuchOf(area) ? near : List.<Near>of()) {
-      if (each.inside > 0 && each.crowd.grown < 0) {
-        people += each.crowd.people;
-        change += each.crowd.grown;
-      }
+    double trend = 0;
+    for (Near each : areMuchOf(draining, area) ? draining : List.<Near>of()) {
+      people += each.crowd.people;
+      trend += each.crowd.trend;
     }
-    long since = area.newest() - Walkers.comparedWith(area.epochs(), area.newest());
-    return new Draining(people, change * area.epochs().perSlot() / since);
+    return Stream.concat(Stream.of(new Draining(people, trend)), places.stream())
+        .filter(whole -> whole.people > area.now())
+        .min(Comparator.comparingDouble(whole -> whole.trend / whole.people));
   }
 
   /** Widens a forecast of so many slots ahead. */

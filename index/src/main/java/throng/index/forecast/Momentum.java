@@ -78,9 +78,9 @@ final class Momentum {
     // Beside a crowd that is leaving, a rise is its passing, and no gathering.
     double trend = leaving.arePassing() ? Math.min(0, today.trend()) : today.trend();
     // A small part of a crowd can't show a fall beyond chance, but the whole can, and it goes too.
-    LeavingCrowds.Draining whole = leaving.drainingFrom(vectors);
+    LeavingCrowds.Draining whole = leaving.drainingFrom(vectors).orElse(null);
     double part = 1;
-    if (whole.people() > now) {
+    if (whole != null) {
       part = Math.max(1, now) / whole.people();
       trend = Math.min(trend, part * whole.trend());
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import throng.index.geometry.ReferenceFrame;
+import throng.model.Block;
 import throng.model.CloakedObjects;
 import throng.model.Epochs;
 import throng.model.Grid;
@@ -36,8 +37,13 @@ public final class Walkers {
 
   private final Long2DoubleOpenHashMap people = new Long2DoubleOpenHashMap();
 
+  /** The epoch's time, in slots. */
+  private final double slots;
+
   /** Takes the share of phones that were not shed. */
-  public Walkers(ReferenceFrame frame, CloakedObjects objects, double admitted) {
+  public Walkers(ReferenceFrame frame, Block block, double admitted) {
+    slots = (double) block.epoch() / frame.epochs().perSlot();
+    CloakedObjects objects = block.objects();
     Grid grid = frame.grid();
     int level = Math.min(LEVEL, grid.topLevel());
     Motions motions = frame.motions();
@@ -71,24 +77,56 @@ public final class Walkers {
     return (epochs.slot(newest) - 1) * epochs.perSlot();
   }
 
-  /** The squares where many more are on foot than in an earlier epoch on the same grid. */
-  public List<LeavingCrowds.Crowd> since(Walkers earlier) {
+  /**
+   * The epoch that a crowd's present pace is measured from, one to two minutes before the newest.
+   */
+  public static long pacedFrom(Epochs epochs, long newest) {
+    long minute = Math.max(1, epochs.perSlot() / 5);
+    return (Math.floorDiv(newest, minute) - 1) * minute;
+  }
+
+  /**
+   * The squares where many more are on foot than before, or whose crowd goes on walking away.
+   *
+   * @param earlier those of {@link #comparedWith}, on the same grid
+   * @param lately those of {@link #pacedFrom}, or {@code earlier} again if they are not known
+   */
+  public List<LeavingCrowds.Crowd> since(Walkers earlier, Walkers lately) {
     List<LeavingCrowds.Crowd> crowds = new ArrayList<>();
     squares.forEach(
         (region, square) -> {
-          double before = earlier.squares.getOrDefault(region, new Square(0, 0)).walking;
+          double before = earlier.walking(region);
           double more = square.walking - before;
-          double chance = USUAL_SHARE * before + FEW;
-          if (more > chance) {
-            double inAll = people.get(region.longValue());
+          boolean setOut = more > USUAL_SHARE * before + FEW;
+          double inAll = people.get(region.longValue());
+          double grown = inAll - earlier.people.get(region.longValue());
+          // New walkers show that a fall has just begun. Any other must have lasted throughout.
+          double pace =
+              setOut
+                  ? Math.min(pace(region, lately), pace(region, earlier))
+                  : Math.max(pace(region, lately), lately.pace(region, earlier));
+          double trend = grown < 0 && square.walking > FEW ? Math.min(0, pace) : 0;
+          if (setOut || trend < -FEW) {
             crowds.add(
-                new LeavingCrowds.Crowd(
-                    region,
-                    more + square.heldBack,
-                    inAll,
-                    inAll - earlier.people.get(region.longValue())));
+                new LeavingCrowds.InSquare(
+                    region, setOut ? more + square.heldBack : 0, inAll, grown, trend));
           }
         });
     return crowds;
+  }
+
+  /**
+   * The change in five minutes of a square's people who are not on foot. They get up minutes before
+   * they are out of the square, so this shows the pace long before its count does.
+   */
+  private double pace(long region, Walkers before) {
+    double change =
+        people.get(region) - walking(region) - (before.people.get(region) - before.walking(region));
+    return slots > before.slots ? change / (slots - before.slots) : 0;
+  }
+
+  private double walking(long region) {
+    Square square = squares.get(region);
+    return square == null ? 0 : square.walking;
   }
 }

@@ -162,9 +162,7 @@ final class FutureTrial {
       EpochSnapshot snapshot = pipeline.release(pipeline.census(simulation, epoch));
       List<SpanCounts> stored = StoredSpan.counts(snapshot, areas);
       List<Walkers> walkers =
-          snapshot.blocks().stream()
-              .map(block -> new Walkers(pipeline.frame, block.objects(), 1))
-              .toList();
+          snapshot.blocks().stream().map(block -> new Walkers(pipeline.frame, block, 1)).toList();
       moments.put(
           epoch, new Moment(snapshot, stored, walkers, Entries.present(simulation, zones, epoch)));
     }
@@ -183,11 +181,12 @@ final class FutureTrial {
       return;
     }
     long present = requireNonNull(Pipeline.people(newest.stored.get(zone)).estimate()).value();
+    List<Walkers> earlier = like.apply(Walkers.comparedWith(Population.EPOCHS, now)).walkers;
+    List<Walkers> lately = like.apply(Walkers.pacedFrom(Population.EPOCHS, now)).walkers;
     List<Crowd> crowds =
-        Streams.zip(
+        Streams.mapWithIndex(
                 newest.walkers.stream(),
-                like.apply(Walkers.comparedWith(Population.EPOCHS, now)).walkers.stream(),
-                Walkers::since)
+                (each, i) -> each.since(earlier.get((int) i), lately.get((int) i)))
             .flatMap(List::stream)
             .toList();
     for (int minutes : MINUTES_AHEAD) {
