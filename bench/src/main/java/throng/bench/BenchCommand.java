@@ -30,6 +30,7 @@ import throng.bench.servers.ProcessGauge;
 import throng.bench.servers.ScratchCluster;
 import throng.checker.scan.StoredObjects;
 import throng.client.FeedSource;
+import throng.cluster.LaunchOptions;
 import throng.cluster.LocalCluster;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.ProgressThrottle;
@@ -57,6 +58,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private BenchOptions options;
   @Mixin private PhoneOptions phones;
+  private @Nullable Pinning pinning;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -81,14 +83,15 @@ public final class BenchCommand implements Callable<Integer> {
             .withBasePort(options.basePort);
     // Only to refuse bad lengths before any node starts.
     options.timetable(nodes.parameters());
-    Pinning pinning = options.serverCpus == null ? null : new Pinning(options.serverCpus);
+    pinning = options.serverCpus == null ? null : new Pinning(options.serverCpus);
     try (ScratchCluster scratch = new ScratchCluster(nodes, this::say)) {
       LocalCluster cluster = scratch.cluster();
       boolean correct = false;
       try {
         say("Starting %d nodes in %s".formatted(cluster.nodes().size(), scratch.dir()));
         if (pinning != null) {
-          cluster.launch(node -> pinning.launch());
+          LaunchOptions launch = pinning.launch();
+          cluster.launch(node -> launch);
         }
         cluster.start(ProgressThrottle.throttled(this::say));
         List<ProcessGauge> servers = ProcessGauge.of(cluster.nodes());
@@ -228,7 +231,8 @@ public final class BenchCommand implements Callable<Integer> {
             "processes",
             options.questionsOnly ? 0 : phones.processes(phones.everyone(options.phones)))
         .put("fault", options.fault().toString())
-        .put("server_cpus", options.serverCpus);
+        .put("server_cpus", options.serverCpus)
+        .put("cores_given", pinning == null ? null : pinning.count());
   }
 
   private void say(String line) {

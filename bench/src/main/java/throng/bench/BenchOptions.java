@@ -89,7 +89,8 @@ final class BenchOptions {
   @Option(
       names = "--server-cpus",
       paramLabel = "LIST",
-      description = "Keep all servers on these CPUs, such as 0-3 (Linux).")
+      description =
+          "Keep all servers on these CPUs, such as 0-3, and the load on the others (Linux).")
   @Nullable String serverCpus;
 
   @Option(

@@ -24,7 +24,11 @@ record EpochSchedule(Parameters parameters, long first, long measured, long end)
 
   /** The worst moment for a fault: while the epoch just before the middle is being sealed. */
   long faultMillis() {
-    return closingMillis(measured + (end - measured) / 2 - 1) + INTO_SEALING_MILLIS;
+    return closingMillis(faultEpoch()) + INTO_SEALING_MILLIS;
+  }
+
+  long faultEpoch() {
+    return measured + (end - measured) / 2 - 1;
   }
 
   /** The seconds from one epoch's start to another's. */

@@ -1,11 +1,14 @@
 package throng.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Multiset;
 import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
+import java.util.TreeMap;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
@@ -13,6 +16,7 @@ import throng.bench.phones.FeedOutcome;
 import throng.bench.questions.AnswerAudit;
 import throng.bench.questions.Answers;
 import throng.bench.questions.PeakSearch;
+import throng.bench.servers.InjectedFault;
 import throng.checker.scan.StoredObjects;
 import throng.client.Verdict;
 import throng.model.Json;
@@ -43,6 +47,8 @@ final class Result {
     json.set("options", options);
     addServers(run, options.path("phones").asDouble());
     addReports(run);
+    addProxyCosts(run, options);
+    addEpochDelays(run, !options.path("fault").asText().equals(InjectedFault.NONE.toString()));
     addCounts(answers);
     json.set("warmup_count_ms", run.coldAnswers().latencies().get("all"));
     json.put("warmup_counts_failed", run.coldAnswers().failures().size());
@@ -74,6 +80,7 @@ final class Result {
   /** Prints the figures for a person. */
   void describe(PrintWriter out) {
     line(out, "Phones per core", "%s, on %s cores", "/phones_per_core", "/server_cores");
+    line(out, "Cores given", "%s", "/options/cores_given");
     for (var role : json.path("roles").properties()) {
       String at = "/roles/" + role.getKey();
       line(
@@ -85,6 +92,12 @@ final class Result {
           at + "/largest_mb",
           at + "/total_mb");
     }
+    line(
+        out,
+        "Proxies' cost",
+        "%s ns a report, %s resident bytes a phone",
+        "/proxy_ns_per_report",
+        "/proxy_bytes_per_phone");
     line(out, "Share of reports counted", "%s of %s", "/counted_share", "/reports/offered");
     line(out, "Share of reports served", "%s", "/served_share");
     line(
@@ -93,6 +106,13 @@ final class Result {
         "mean %s, worst epoch %s",
         "/phones_counted_share/mean",
         "/phones_counted_share/worst");
+    line(
+        out,
+        "Epoch's end to countable, s",
+        "p50 %s, worst %s; with the fault %s",
+        "/end_to_countable_s/p50",
+        "/end_to_countable_s/worst",
+        "/end_to_countable_s/fault");
     spread(out, "Send to countable, s", "/send_to_countable_s");
     spread(out, "Send to acknowledged, s", "/send_to_acknowledged_s");
     line(
@@ -158,6 +178,37 @@ final class Result {
     json.set("send_to_acknowledged_s", Figures.spread(total.acknowledged()));
     json.set("mover_lag_s", Figures.spread(total.lag()));
     json.put("mover_late_share", Figures.round(total.sentLate() / offered, 6));
+  }
+
+  private void addProxyCosts(MeasuredRun run, JsonNode options) {
+    JsonNode proxies =
+        run.meter().unread().isEmpty() ? json.at("/roles/proxy") : MissingNode.getInstance();
+    double nanos =
+        1e9 * proxies.path("cores").asDouble(Double.NaN) * options.path("duration_s").asDouble();
+    double bytes = 1e6 * proxies.path("at_once_mb").asDouble(Double.NaN);
+    json.put(
+        "proxy_ns_per_report", Figures.round(nanos / json.at("/reports/offered").asDouble(), 0));
+    json.put("proxy_bytes_per_phone", Figures.round(bytes / options.path("phones").asDouble(), 0));
+  }
+
+  /** The spread leaves out the epoch that was being sealed as the fault struck. */
+  private void addEpochDelays(MeasuredRun run, boolean struck) {
+    EpochSchedule schedule = run.schedule();
+    Histogram usual = Figures.histogram();
+    ArrayNode each = Json.MAPPER.createArrayNode();
+    double withFault = Double.NaN;
+    for (var countable : new TreeMap<>(run.countableMillis()).entrySet()) {
+      long millis = countable.getValue() - schedule.millis(countable.getKey() + 1);
+      each.add(Figures.round(millis / 1e3, 2));
+      if (struck && countable.getKey() == schedule.faultEpoch()) {
+        withFault = millis / 1e3;
+      } else {
+        usual.recordValue(millis);
+      }
+    }
+    json.set(
+        "end_to_countable_s",
+        Figures.spread(usual).put("fault", Figures.round(withFault, 2)).set("epochs", each));
   }
 
   /** Each epoch's stored total, as a share of the phones that were switched on in its middle. */

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -26,6 +28,7 @@ public final class Meter {
     final Gauge gauge;
     double lastCpuSeconds = Double.NaN;
     double cpuSeconds;
+    double mb;
     double peakMb;
     boolean failed;
     boolean missedFirst;
@@ -37,6 +40,7 @@ public final class Meter {
 
     void sample() {
       Optional<Gauge.Usage> usage = gauge.read();
+      mb = usage.map(Gauge.Usage::residentBytes).orElse(0.0) / 1e6;
       usage.ifPresent(this::add);
       missedFirst |= Double.isNaN(lastCpuSeconds);
       missedLast = usage.isEmpty() && !failed && !gauge.ended();
@@ -48,11 +52,12 @@ public final class Meter {
         cpuSeconds += usage.cpuSeconds() - (restarted ? 0 : lastCpuSeconds);
       }
       lastCpuSeconds = usage.cpuSeconds();
-      peakMb = Math.max(peakMb, usage.residentBytes() / 1e6);
+      peakMb = Math.max(peakMb, mb);
     }
   }
 
   private final List<Reading> readings;
+  private final Map<Role, Double> peakMbAtOnce = new EnumMap<>(Role.class);
   private long startNanos;
   private double seconds;
 
@@ -81,6 +86,9 @@ public final class Meter {
   public void sample() {
     seconds = (System.nanoTime() - startNanos) / 1e9;
     readings.parallelStream().forEach(Reading::sample);
+    for (Role role : ROLES) {
+      peakMbAtOnce.merge(role, of(role).mapToDouble(each -> each.mb).sum(), Math::max);
+    }
   }
 
   /**
@@ -139,7 +147,8 @@ public final class Meter {
             .put("cores", Figures.round(cpuSeconds / seconds, 3))
             .put("busiest_to_mean", Figures.round(survivors.getMax() / survivors.getAverage(), 2))
             .put("largest_mb", Figures.round(memory.getMax(), 0))
-            .put("total_mb", Figures.round(memory.getSum(), 0));
+            .put("total_mb", Figures.round(memory.getSum(), 0))
+            .put("at_once_mb", Figures.round(peakMbAtOnce.getOrDefault(role, Double.NaN), 0));
       }
     }
     return roles;

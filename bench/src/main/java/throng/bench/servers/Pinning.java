@@ -1,7 +1,13 @@
 package throng.bench.servers;
 
+import com.google.common.base.Joiner;
+import com.google.common.collect.Sets;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import throng.cluster.LaunchOptions;
 
 /** Keeps servers on some CPUs, with Linux's {@code taskset}. */
@@ -24,11 +30,37 @@ public final class Pinning {
     return new LaunchOptions(List.of("-XX:ActiveProcessorCount=" + count), List.of());
   }
 
-  /** Pins every thread of running nodes; later threads inherit it. */
+  public int count() {
+    return count;
+  }
+
+  /**
+   * Pins every thread of running nodes. This process moves to its other CPUs, if it has any, and so
+   * do the load generators that it starts from now on.
+   */
   public void pin(List<ProcessGauge> servers) throws IOException, InterruptedException {
     for (ProcessGauge server : servers) {
-      SystemCommand.run(
-          "taskset", "-a", "-p", "-c", "--", cpus, Long.toString(server.process().pid()));
+      pin(server.process(), cpus);
     }
+    Set<Integer> others =
+        Sets.difference(allowed(ProcessHandle.current()), allowed(servers.get(0).process()));
+    if (!others.isEmpty()) {
+      pin(ProcessHandle.current(), Joiner.on(',').join(others));
+    }
+  }
+
+  private static void pin(ProcessHandle process, String list)
+      throws IOException, InterruptedException {
+    SystemCommand.run("taskset", "-a", "-p", "-c", "--", list, Long.toString(process.pid()));
+  }
+
+  private static Set<Integer> allowed(ProcessHandle process)
+      throws IOException, InterruptedException {
+    String said = SystemCommand.run("taskset", "-p", Long.toString(process.pid()));
+    BigInteger mask = new BigInteger(said.substring(said.lastIndexOf(' ') + 1), 16);
+    return IntStream.range(0, mask.bitLength())
+        .filter(mask::testBit)
+        .boxed()
+        .collect(Collectors.toSet());
   }
 }
