@@ -39,6 +39,10 @@ import throng.testkit.World;
 public final class ProxyCluster {
   public static final int K = 4;
   public static final int STORAGE = 5;
+
+  /** Three proxies start with a limit of about 1,000 phones. */
+  private static final int UNPROVED_REPORTS = 700;
+
   static final Bounds BOUNDS = new Bounds(10, 45, 10.02, 45.01);
   public static final Place SQUARE =
       new Place(
@@ -204,7 +208,7 @@ public final class ProxyCluster {
                     new ProxyService(
                         context,
                         world.signingKey(),
-                        new Capacity(maxHeldBytes, maxReports, fewReports),
+                        new Capacity(maxHeldBytes, maxReports, fewReports, UNPROVED_REPORTS),
                         noteOf(context.data()),
                         replica -> ledger.join(node.name(), replica))));
       }

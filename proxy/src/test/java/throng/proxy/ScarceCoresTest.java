@@ -87,15 +87,31 @@ class ScarceCoresTest {
     assertWhole(FALL + 3, END);
   }
 
+  /** Taken whole, its first tally would last two epochs. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, RISE})
+  void oneThatComesColdOrAfterAHandfulOfPhonesIsShedFromItsFirstEpoch(int first) {
+    start("abc");
+    run(epoch -> epoch < first ? 9 : epoch < FALL ? 10 * BEST : 300);
+
+    assertEveryEpochIsSealedFromItsTables();
+    assertThat(IntStream.range(first, FALL).mapToObj(this::counted))
+        .allMatch(phones -> phones >= BEST * 8 / 10 && phones <= BEST * 5 / 4);
+    assertInTime(0, END);
+    assertWhole(FALL + 3, END);
+  }
+
   /** Its first tally takes two epochs, and the next few share the core with its second scans. */
   @Test
-  void oneThatComesBeforeAnyTallyIsShedWhileItsFirstEpochIsInHand() {
+  void onCoresFarSlowerThanWasRiskedItIsShedWhileItsFirstEpochIsInHand() {
     start("abc");
-    run(epoch -> epoch < FALL ? 10 * BEST : 300);
+    slowdown = 10;
+    int best = BEST / slowdown;
+    run(epoch -> epoch < FALL ? 10 * best : best * 3 / 10);
 
     assertEveryEpochIsSealedFromItsTables();
     assertThat(IntStream.range(1, FALL).mapToObj(this::counted))
-        .allMatch(phones -> phones >= BEST * 8 / 10 && phones <= 2 * BEST);
+        .allMatch(phones -> phones >= best * 8 / 10 && phones <= 2 * best);
     assertInTime(FALL - 2, END);
     assertWhole(FALL + 3, END);
   }

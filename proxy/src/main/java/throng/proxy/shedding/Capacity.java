@@ -13,20 +13,40 @@ public final class Capacity {
   /** A tally of so few is not slow because of its size, and shedding would not speed it up. */
   private static final long FEW_REPORTS = 100_000;
 
+  /**
+   * What a core tallies in time on cold code and fresh memory. An epoch in hand is never cut, so
+   * one that comes in unlimited can take minutes to work off.
+   */
+  private static final long UNPROVED_REPORTS_PER_CORE = 1_000_000;
+
+  /** A city is never shed before its tallies have proved slow. */
+  private static final long LEAST_UNPROVED_REPORTS = 4_000_000;
+
   /** A restarted proxy must be able to copy a shard within one epoch. */
   private static final long SHARD_VISITOR_BYTES = 256 << 20;
 
   private final long maxBytes;
   private final long maxReports;
   private final long fewReports;
+  private final long unprovedReports;
 
   /** {@code maxReports} is the operator's limit, as for a network that is slower than the rest. */
   public Capacity(long maxBytes, long maxReports) {
-    this(maxBytes, maxReports, FEW_REPORTS);
+    this(
+        maxBytes,
+        maxReports,
+        FEW_REPORTS,
+        Math.max(
+            LEAST_UNPROVED_REPORTS,
+            UNPROVED_REPORTS_PER_CORE * Runtime.getRuntime().availableProcessors()));
   }
 
-  /** However slow its tallies are, it takes {@code fewReports}. */
-  public Capacity(long maxBytes, long maxReports, long fewReports) {
+  /**
+   * However slow its tallies are, it takes {@code fewReports}. It starts with a limit of {@code
+   * unprovedReports}.
+   */
+  public Capacity(long maxBytes, long maxReports, long fewReports, long unprovedReports) {
+    this.unprovedReports = unprovedReports;
     this.fewReports = fewReports;
     this.maxBytes = maxBytes;
     this.maxReports = Math.max(1, Math.min(maxReports, maxBytes / BYTES_PER_REPORT));
@@ -56,6 +76,10 @@ public final class Capacity {
 
   long reports() {
     return maxReports;
+  }
+
+  long unprovedReports() {
+    return unprovedReports;
   }
 
   long fewReports() {

@@ -64,7 +64,7 @@ public final class LoadShedder {
   public LoadShedder(
       Epochs epochs, Capacity capacity, boolean enabled, LongSupplier elapsedMillis) {
     this.elapsedMillis = elapsedMillis;
-    pace = new Pace(capacity.fewReports(), epochs.lengthMillis());
+    pace = new Pace(capacity.fewReports(), capacity.unprovedReports(), epochs.lengthMillis());
     this.epochs = epochs;
     this.capacity = capacity;
     this.enabled = enabled;
@@ -140,6 +140,7 @@ public final class LoadShedder {
   /** Takes another proxy's {@link #shares} and {@link #pace}. */
   public void heard(String proxy, Map<Long, Integer> shares, long itsPace) {
     paces.put(proxy, itsPace);
+    pace.assume(itsPace);
     shares.forEach(
         (epoch, share) -> {
           EpochLoad load = load(epoch);

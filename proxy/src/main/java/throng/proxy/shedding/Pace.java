@@ -37,6 +37,9 @@ final class Pace {
 
   private long lastReports;
 
+  /** What it risks while its tallies are too few or too small to show more. */
+  private long unprovedReports;
+
   /**
    * An epoch's reports on this proxy, and for how long it was busy tallying them.
    *
@@ -47,11 +50,19 @@ final class Pace {
   }
 
   /** A tally of {@code fewReports} is not slow because of its size, so the pace is never less. */
-  Pace(long fewReports, long epochMillis) {
+  Pace(long fewReports, long unprovedReports, long epochMillis) {
+    this.unprovedReports = unprovedReports;
     this.fewReports = fewReports;
     overrunMillis = epochMillis / 2;
     inTimeMillis = Math.min(IN_TIME_MILLIS, overrunMillis / 2);
     last.add(Tally.NONE);
+  }
+
+  /** A proxy that joins a running cluster takes itself to be as fast, until it has tallied. */
+  void assume(long anothersPace) {
+    if (lastReports == 0) {
+      unprovedReports = Math.max(unprovedReports, anothersPace);
+    }
   }
 
   /** Takes a decided epoch's tally. One in a backlog counts only for what it shows either way. */
@@ -100,12 +111,12 @@ final class Pace {
 
   /**
    * An easy tally has more overhead and fewer threads than a full one, so it understates the pace.
-   * It still keeps out a leap that would take many epochs to work off. A small one says nothing.
+   * It still keeps out a leap that would take many epochs to work off.
    */
   private long reportsOnTrust(Tally easy, double trust) {
-    return easy.reports / TELLING_TIMES_FEW < fewReports
-        ? UNLIMITED
-        : (long) (trust * Math.max(proved, easy.reports * inTimeMillis / easy.millis));
+    long shown = Math.max(proved, easy.reports * inTimeMillis / Math.max(1, easy.millis));
+    boolean small = easy.reports / TELLING_TIMES_FEW < fewReports;
+    return Math.max(small ? unprovedReports : 0, (long) (trust * shown));
   }
 
   /** More reports also take longer to come in, so past twice as many it rises with care. */

@@ -9,27 +9,43 @@ import throng.proxy.shedding.Pace.Tally;
 /** A first tally is all of new phones, so it counts by half its time. */
 class PaceTest {
   private static final long RESTED = 8000;
+  private static final long UNPROVED = 120_000;
 
-  private final Pace pace = new Pace(1000, 10_000);
+  private final Pace pace = new Pace(1000, UNPROVED, 10_000);
 
   @Test
   void onlyThreeSlowTalliesInARowSetALimitAndOneEasyOneRaisesIt() {
     whole(40_000, 2 * 4500);
     whole(40_000, 4000);
-    assertThat(pace.reports(Tally.NONE)).isEqualTo(Pace.UNLIMITED);
+    assertThat(pace.reports(Tally.NONE)).isEqualTo(UNPROVED);
     whole(40_000, 4900);
     assertThat(pace.reports(Tally.NONE)).isEqualTo(20_000);
-    whole(20_000, 500);
-    assertThat(pace.reports(Tally.NONE)).isEqualTo(120_000);
+    whole(20_000, 400);
+    assertThat(pace.reports(Tally.NONE)).isEqualTo(150_000);
   }
 
   @Test
-  void smallTalliesSetNoLimitAndALullDoesNotLowerIt() {
+  void aLullDoesNotLowerIt() {
     whole(100_000, 1500);
     IntStream.range(0, 3).forEach(epoch -> whole(10_000, 900));
     assertThat(pace.reports(Tally.NONE)).isEqualTo(150_000);
-    whole(9000, 900);
-    assertThat(pace.reports(Tally.NONE)).isEqualTo(Pace.UNLIMITED);
+  }
+
+  @Test
+  void smallTalliesLeaveItWhereItBegan() {
+    IntStream.range(0, 4).forEach(epoch -> whole(2000, 900));
+    assertThat(pace.reports(Tally.NONE)).isEqualTo(UNPROVED);
+  }
+
+  @Test
+  void aRestartedProxyStartsFromTheBestPaceOfTheOthers() {
+    pace.assume(500_000);
+    pace.assume(UNPROVED);
+    assertThat(pace.reports(Tally.NONE)).isEqualTo(500_000);
+
+    whole(100_000, 4000);
+    pace.assume(900_000);
+    assertThat(pace.reports(Tally.NONE)).isEqualTo(500_000);
   }
 
   @Test
@@ -53,7 +69,7 @@ class PaceTest {
   @Test
   void anOverrunCountsWhileItLastsAndFallsBackOnWhatWasDoneBefore() {
     whole(4000, 250);
-    assertThat(pace.reports(new Tally(100_000, 9799, false, RESTED))).isEqualTo(Pace.UNLIMITED);
+    assertThat(pace.reports(new Tally(100_000, 9799, false, RESTED))).isEqualTo(UNPROVED);
     assertThat(pace.reports(new Tally(100_000, 9800, false, RESTED))).isEqualTo(40_000);
     assertThat(pace.reports(new Tally(100_000, 98_000, false, RESTED))).isEqualTo(16_000);
   }
@@ -67,7 +83,7 @@ class PaceTest {
   @Test
   void inABacklogItTakesTwiceAsLongToOverrun() {
     whole(10_000, 250);
-    assertThat(pace.reports(new Tally(10_000, 9000, false, 0))).isEqualTo(Pace.UNLIMITED);
+    assertThat(pace.reports(new Tally(10_000, 9000, false, 0))).isEqualTo(UNPROVED);
     assertThat(pace.reports(new Tally(10_000, 10_000, false, 0))).isEqualTo(4000);
   }
 
