@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Bounds;
 import throng.model.Place;
 import throng.model.VaguePhones;
@@ -238,18 +237,27 @@ class PlaceVisitorsTest {
   }
 
   /** The cars are on a road just outside. */
-  @Test
-  @ExpectedToFail(
-      value = "est-47: a blank count of phones at the edge adds nothing to the range",
-      withExceptions = AssertionError.class)
-  void theRangeOfThosePresentAllowsForTrafficThatIsTooLightToBeStated() {
+  @ParameterizedTest
+  @ValueSource(ints = {15, 40, 60, 85})
+  void theRangeOfThosePresentAllowsForLightTraffic(int cars) {
     StationCrowds station = new StationCrowds(1, 0).stay("staff", 200, 0, ALWAYS);
     for (int epoch = 0; epoch < 30; epoch++) {
-      station.stay(StationCrowds.AT_EDGE + epoch, 60, epoch, epoch + 1);
+      station.stay(StationCrowds.AT_EDGE + epoch, cars, epoch, epoch + 1);
     }
     station.publish(0, 30);
 
     assertHolds(station.ask(0, 30).get("mean"), 200);
+    assertHolds(station.ask(0, 30).get("peak"), 200);
+  }
+
+  /** They are so few that their second visits are not stated. */
+  @Test
+  void carsThatStrayedInEarlierMayBeStraysAgain() {
+    StationCrowds station = new StationCrowds(1, 0).stay("staff", 200, 0, ALWAYS);
+    station.stay(StationCrowds.AT_EDGE, 110, 5, 6).stay(StationCrowds.AT_EDGE, 110, 70, 71);
+    station.publish(0, 90);
+
+    assertHolds(station.ask(60, 90).get("people"), 200);
   }
 
   /** None of the crowd has a visit left, so it is in no count. */

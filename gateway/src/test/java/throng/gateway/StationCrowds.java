@@ -37,6 +37,9 @@ final class StationCrowds {
   /** A crowd whose name starts so is only seen moving at the edge. */
   static final String AT_EDGE = "at the edge";
 
+  /** The least that a note adds to a stored number. */
+  private static final int FLOOR = 19;
+
   private record Stay(String crowd, int phones, long first, long end, boolean isVisit) {}
 
   final GatewayCluster cluster;
@@ -209,13 +212,17 @@ final class StationCrowds {
       }
     }
     int ended = atEdge(stay -> stay.end <= epoch);
+    int skirted = different(stay -> stay.end <= epoch && stay.crowd.startsWith(AT_EDGE));
+    int base = Math.max(present, visits);
     return new PlaceNotes(
         settled,
-        added(Math.max(present, visits), refused + (settled ? 0 : overdue), PlaceHoldback.NOTES),
+        settled
+            ? added(base, refused, PlaceHoldback.NOTES)
+            : added(base + Math.max(FLOOR, refused), overdue, PlaceHoldback.NOTES),
         note(refused + spent),
         ImmutableIntArray.copyOf(Arrays.stream(returns).map(this::note)),
-        note(atEdge(during(epoch, epoch))),
-        added(visits, ended, PlaceHoldback.VISITS));
+        present > 0 ? added(base, atEdge(during(epoch, epoch)), PlaceHoldback.NOTES) : 0,
+        visits > 0 ? added(visits, skirted < 119 ? skirted : ended, PlaceHoldback.VISITS) : 0);
   }
 
   private int atEdge(Predicate<Stay> when) {
@@ -231,7 +238,9 @@ final class StationCrowds {
 
   /** With no more the holdback is its mean, and takes no draw. */
   private int added(int stored, int more, PlaceHoldback kind) {
-    return more == 0 ? orBlank(stored - kind.spec(1).at(0)) : less(stored + more, kind);
+    return more == 0
+        ? orBlank(stored + FLOOR - kind.spec(1).at(0))
+        : less(stored + Math.max(FLOOR, more), kind);
   }
 
   private int note(int count) {
@@ -250,8 +259,12 @@ final class StationCrowds {
   }
 
   private int visitors(long first, long last) {
+    return different(during(first, last));
+  }
+
+  private int different(Predicate<Stay> which) {
     return stays.stream()
-        .filter(during(first, last))
+        .filter(which)
         .map(stay -> new Stay(stay.crowd, stay.phones, 0, 0, true))
         .distinct()
         .mapToInt(Stay::phones)

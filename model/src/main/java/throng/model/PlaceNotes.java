@@ -9,31 +9,40 @@ import java.util.Arrays;
  * What the proxies state about a named place's counts in one epoch, since a reader could only guess
  * it. Each number is less its {@link PlaceHoldback}, and zero is a blank.
  *
+ * <p>A blank can hide far more than k phones, which would widen every range. So the counts that
+ * every range needs are added to a number that is stored anyway. Storage can take that off again,
+ * so each is first raised to k - 1: fewer than k phones are stored just as none are.
+ *
  * @param settled false if the place has a {@code min_stay}, and a fault or its own start is too
  *     recent for all who are there to have proved theirs
  * @param withUncounted the higher of the stored {@code present} and {@code visits}, plus the phones
  *     that those may lack: the ones that stopped inside without a visit and still have none left,
- *     and those whose stay a fault may have kept from being proved. A few of them alone would be
- *     blank, and so could not be told from none.
+ *     and those whose stay a fault may have kept from being proved. The latter are added only while
+ *     it is not settled.
  * @param spent all the phones with no visit left there. One that wakes there is present, but makes
  *     no visit.
  * @param returns this slot's visits so far by phones that had been there before, for each of the
  *     {@link #RETURN_AGES}
- * @param atEdge the phones present that have yet to stop, or be seen well inside, in this visit.
- *     GPS error may have put them on the wrong side of it, and others like them outside.
- * @param withEdgeVisits the stored {@code visits}, plus those since midnight that ended so
+ * @param withAtEdge that same stored number, plus the phones present that have yet to stop, or be
+ *     seen well inside, in this visit. GPS error may have put them on the wrong side of it, and
+ *     others like them outside.
+ * @param withEdgeVisits the stored {@code visits}, plus those since midnight that ended so. While
+ *     their phones are too few for a count of visits, each adds only one.
  */
 public record PlaceNotes(
     boolean settled,
     int withUncounted,
     int spent,
     ImmutableIntArray returns,
-    int atEdge,
+    int withAtEdge,
     int withEdgeVisits) {
   /** A return is in the first band that reaches back to its phone's last slot there. In slots. */
   public static final ImmutableIntArray RETURN_AGES =
       ImmutableIntArray.of(
           0, 1, 3, VisitorLadder.HOUR, 5 * VisitorLadder.HOUR, VisitorLadder.REACH);
+
+  /** One phone's ration allows it so many returns in a slot. */
+  public static final int MOST_RETURNS = 6;
 
   /** Those of a quiet place. */
   public static final PlaceNotes USUAL =
@@ -84,7 +93,7 @@ public record PlaceNotes(
 
   private int[] numbers() {
     return Ints.concat(
-        new int[] {settled ? 0 : 1, withUncounted, spent, atEdge, withEdgeVisits},
+        new int[] {settled ? 0 : 1, withUncounted, spent, withAtEdge, withEdgeVisits},
         returns.toArray());
   }
 }

@@ -17,6 +17,7 @@ import throng.checker.scan.StoredObjects;
 import throng.model.Epochs;
 import throng.model.HoldbackSpec;
 import throng.model.Place;
+import throng.model.PlaceBlock;
 import throng.model.PlaceNotes;
 import throng.model.Wgs84;
 
@@ -119,16 +120,32 @@ public final class PlaceCheck {
     }
   }
 
-  /** Each is of phones that have made a visit, or of their visits. */
+  /**
+   * Each is of phones that have made a visit, or of their visits. What is added to a stored number
+   * is at least k - 1, even if it is of nobody.
+   */
   private void checkNotes(PlaceSample sample) {
-    PlaceNotes notes = sample.entry().notes();
-    if (notes != null) {
-      int most = visits.getOrDefault(sample.epoch(), 0);
-      IntStream.concat(IntStream.of(notes.withUncounted(), notes.spent()), notes.returns().stream())
-          .forEach(stored -> check(sample, Kind.NOTES, stored, 0, most));
-      check(sample, Kind.NOTES, notes.atEdge(), 0, present(sample.epoch()).perhaps().cardinality());
-      check(sample, Kind.VISITS, notes.withEdgeVisits(), 0, sample.entry().visits() + most);
+    PlaceBlock.Entry entry = sample.entry();
+    PlaceNotes notes = entry.notes();
+    if (notes == null) {
+      return;
     }
+    int most = visits.getOrDefault(sample.epoch(), 0);
+    IntStream.concat(IntStream.of(notes.spent()), notes.returns().stream())
+        .forEach(stored -> check(sample, Kind.NOTES, stored, 0, most));
+    int floor = sample.rules().k() - 1;
+    int base = Math.max(entry.present(), entry.visits());
+    int floors = notes.settled() ? floor : 2 * floor;
+    check(sample, Kind.NOTES, notes.withUncounted(), base + floors, most + floors);
+    int here = present(sample.epoch()).perhaps().cardinality();
+    checkSum(sample, Kind.NOTES, notes.withAtEdge(), entry.present() > 0 ? base : 0, here);
+    checkSum(sample, Kind.VISITS, notes.withEdgeVisits(), entry.visits(), most);
+  }
+
+  /** With no stored number to add to, it must be blank. */
+  private void checkSum(PlaceSample sample, Kind kind, int stored, int base, int mostAdded) {
+    int least = base == 0 ? 0 : base + sample.rules().k() - 1;
+    check(sample, kind, stored, least, base == 0 ? 0 : Math.max(least, base + mostAdded));
   }
 
   private void checkVisitors(PlaceSample sample, long start, int stored) {

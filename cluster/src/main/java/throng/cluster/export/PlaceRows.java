@@ -48,7 +48,7 @@ record PlaceRows(CsvWriter csv, Epochs epochs, IntFunction<String> names, int co
         "settled",
         "with_uncounted",
         "spent",
-        "at_edge",
+        "with_at_edge",
         "with_edge_visits",
         "returns_0m",
         "returns_5m",
@@ -100,7 +100,7 @@ record PlaceRows(CsvWriter csv, Epochs epochs, IntFunction<String> names, int co
                     notes.settled(),
                     notes.withUncounted(),
                     notes.spent(),
-                    notes.atEdge(),
+                    notes.withAtEdge(),
                     notes.withEdgeVisits()),
                 notes.returns().asList().stream())
             .map(Object::toString)

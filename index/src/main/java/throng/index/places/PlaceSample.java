@@ -46,7 +46,7 @@ public record PlaceSample(
 
   /** The most phones that can have been there, with those that it states to be uncounted. */
   public long most() {
-    return present().most() + (noted() ? withUncounted().most() - withoutUncounted() : 0);
+    return present().most() + (noted() ? withUncounted().most() - base() : 0);
   }
 
   /** Whether the proxies stated their {@link PlaceNotes}, as releases up to 0.4.0 did not. */
@@ -58,7 +58,8 @@ public record PlaceSample(
     return count(notes().withUncounted(), PlaceHoldback.NOTES);
   }
 
-  private int withoutUncounted() {
+  /** The stored number that the uncounted, and those at the edge, are added to. */
+  private int base() {
     return Math.max(entry.present(), entry.visits());
   }
 
@@ -70,23 +71,27 @@ public record PlaceSample(
   Uncounted uncounted() {
     Approximation withUncounted = noted() ? withUncounted().estimate() : Approximation.NOBODY;
     return new Uncounted(
-        Math.max(0, withUncounted.low() - withoutUncounted()),
-        Math.max(0, withUncounted.high() - withoutUncounted()));
+        Math.max(0, withUncounted.low() - base()), Math.max(0, withUncounted.high() - base()));
   }
 
-  /** Whether those would be enough for a count of their own. */
+  /** Whether those are more than is stated of nobody. */
   boolean mayLackCrowd() {
-    return notes().withUncounted() - withoutUncounted() >= k;
+    int floors = notes().settled() ? 1 : 2;
+    return notes().withUncounted() - base() > floors * (k - 1);
   }
 
-  /**
-   * The phones present that are moving at the edge. A blank is left to the error of any outline.
-   */
-  double atEdge() {
-    return notes().atEdge() == 0 ? 0 : count(notes().atEdge(), PlaceHoldback.NOTES).expected();
+  /** The phones present that are moving at the edge, or k - 1 if they are fewer. */
+  Approximation atEdge() {
+    // The range of a blank already reaches down to nobody.
+    return !noted() || present().blank()
+        ? Approximation.NOBODY
+        : count(notes().withAtEdge(), PlaceHoldback.NOTES)
+            .estimate()
+            .plus(new Approximation(-base(), 0, 0))
+            .max(Approximation.NOBODY);
   }
 
-  /** The day's visits that ended at the edge. */
+  /** The day's visits that ended at the edge; or their phones, if few; and at least k - 1. */
   double edgeVisits() {
     return Math.max(
         0, count(notes().withEdgeVisits(), PlaceHoldback.VISITS).expected() - entry.visits());
@@ -96,6 +101,11 @@ public record PlaceSample(
   long returns(int band) {
     int stored = notes().returns().get(band);
     return stored == 0 ? 0 : Math.round(count(stored, PlaceHoldback.NOTES).expected());
+  }
+
+  /** About the most returns that go unstated, since fewer than k phones could have made them. */
+  double hiddenReturns() {
+    return PlaceNotes.MOST_RETURNS * (k - 1) + 1 + spent().spec().mean();
   }
 
   private PlaceNotes notes() {

@@ -46,7 +46,7 @@ public final class PresenceSum {
     one.mostUncounted = Math.round(sample.uncounted().high() * PARTS);
     one.lacking = sample.mayLackCrowd() ? 1 : 0;
     one.noted = sample.noted() ? 1 : 0;
-    one.atEdge = Math.round(sample.atEdge() * PARTS);
+    one.atEdge = Math.round(sample.atEdge().high() * PARTS);
     one.expected = Math.round(present.expected() * PARTS);
     one.leastKept = Math.round(sample.kept().low() * Completeness.WHOLE);
     one.kept = Math.round(sample.kept().value() * Completeness.WHOLE);

@@ -73,7 +73,7 @@ final class Returns {
           band == 0 || inside || returns == 0 ? returns : returns * shareInside(band, slots, had);
       surely += stated && inside ? returns : 0;
     }
-    double most = stated ? stored(from) + last.withUncounted().threshold() : arrivals;
+    double most = stated ? stored(from) + last.hiddenReturns() : arrivals;
     return Approximation.between(surely, likely, most).within(0, Math.max(0, arrivals));
   }
 

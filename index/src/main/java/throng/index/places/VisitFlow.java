@@ -46,7 +46,8 @@ record VisitFlow(Epochs epochs, PlaceHistory history) {
     if (!from.noted() || !through.noted()) {
       return OptionalDouble.empty();
     }
-    double edge = through.atEdge();
+    // Both counts of the edge have a floor, and the sum allows for one.
+    double edge = Math.max(0, through.atEdge().value() - (through.k() - 1));
     double visits = from.present().expected();
     PlaceSample end = through;
     for (; crossesMidnight(from, end); end = last(from, midnight(end))) {
@@ -58,7 +59,12 @@ record VisitFlow(Epochs epochs, PlaceHistory history) {
     double usual = came * end.edgeVisits() / end.visits().expected();
     double grown = end.edgeVisits() - from.edgeVisits();
     double noise = NOISE * from.visits().spec().sd();
-    edge += Math.max(grown - noise, Math.min(grown + noise, usual));
+    // While the phones are few each is stated only once a day, so any may have come again.
+    boolean few = end.edgeVisits() < end.visits().threshold() + noise;
+    edge +=
+        few
+            ? Math.min(came, end.edgeVisits())
+            : Math.max(grown - noise, Math.min(grown + noise, usual));
     return OptionalDouble.of(Math.max(0, Math.min(1, edge / (visits + came))));
   }
 

@@ -78,7 +78,7 @@ public final class GeographyCache {
                           rules,
                           grid,
                           parameters.motions(),
-                          new PlaceIndex(parameters.epochs(), places),
+                          new PlaceIndex(parameters.epochs(), parameters.minCell(), places),
                           new ExcludedGround(grid, exclusions))));
     }
     return newest.geography;

@@ -75,41 +75,68 @@ public final class PlaceCloak {
     // The same noise at two sizes could be solved for, so each depth has its own.
     int key = depth << PlaceLocator.ID_BITS | place;
     int here = released(tally.present(place), present.get(depth - 1), key, 0);
-    // A few phones can make k visits. So those stay blank until the day's different phones pass a
-    // secret threshold of k or more. It moves like every holdback, since a fixed one would mark the
-    // phone that crosses it. Each day has noise of its own.
+    // Each day has noise of its own.
     long daily = day << Integer.SIZE | key;
-    boolean crowd = released(tally.visitorsToday(place), threshold.get(depth - 1), daily, 1) > 0;
+    boolean crowd = isCrowd(tally.visitorsToday(place), depth, daily, 1);
     int came = crowd ? released(tally.visits(place), visits.get(depth - 1), daily, 0) : 0;
-    int atEdge =
-        crowd ? released(came + tally.edgeVisits(place), visits.get(depth - 1), daily, 2) : 0;
+    int withEdgeVisits =
+        came > 0
+            ? released(came + edgeVisits(place, depth, daily), visits.get(depth - 1), daily, 2)
+            : 0;
     return new PlaceBlock.Entry(
         place,
         depth,
         here,
         came,
         visitors(place, depth, key),
-        notes(named, depth, key, Math.max(here, came), atEdge));
+        notes(named, depth, key, here, came, withEdgeVisits));
   }
 
-  private PlaceNotes notes(Place place, int depth, long key, int stored, int withEdgeVisits) {
+  /**
+   * A few phones can make k visits. So visits are stated only once their different phones pass a
+   * secret threshold of k or more. It moves like every holdback, since a fixed one would mark the
+   * phone that crosses it.
+   */
+  private boolean isCrowd(int phones, int depth, long daily, int part) {
+    return released(phones, threshold.get(depth - 1), daily, part) > 0;
+  }
+
+  private int edgeVisits(int place, int depth, long daily) {
+    int phones = tally.edgeVisitors(place);
+    return isCrowd(phones, depth, daily, 3) ? tally.edgeVisits(place) : bottomCoded(phones);
+  }
+
+  private PlaceNotes notes(
+      Place place, int depth, long key, int here, int came, int withEdgeVisits) {
+    int id = place.id();
     SmoothNoise noise = notes.get(depth - 1);
     long settling = Place.settlingEpochs(epochs, place.minStayMillis());
     long afresh = Math.max(tally.lastFault(), place.fromSlot() * epochs.perSlot());
     boolean settled = epoch - afresh >= settling;
-    // It starts from the stored number, so that it is no second reading of the phones in it.
-    int withUncounted = stored + tally.refused(place.id()) + tally.overdue(place.id());
+    // Sums start from a stored number, so that they are no second reading of the phones in it.
+    int stored = Math.max(here, came);
+    // One phone can be both refused and overdue, so each count has its own floor.
+    int uncounted = bottomCoded(tally.refused(id)) + (settled ? 0 : bottomCoded(tally.overdue(id)));
     // Returns start from none in each slot, which would show noise that went on from the last.
     long inSlot = (epochs.slot(epoch) + 1) << Integer.SIZE | key;
     int[] returns = new int[PlaceNotes.RETURN_AGES.length()];
-    Arrays.setAll(returns, band -> released(tally.returns(place.id(), band), noise, inSlot, band));
+    Arrays.setAll(returns, band -> released(tally.returns(id, band), noise, inSlot, band));
+    // The first band can have one phone many times. While under k could make it, each counts once.
+    if (returns[0] <= PlaceNotes.MOST_RETURNS * (k - 1)) {
+      returns[0] = released(tally.back(id), noise, inSlot, 0);
+    }
     return new PlaceNotes(
         settled,
-        released(withUncounted, noise, key, 0),
-        released(tally.spent(place.id()), noise, key, 1),
+        released(stored + uncounted, noise, key, 0),
+        released(tally.spent(id), noise, key, 1),
         ImmutableIntArray.copyOf(returns),
-        released(tally.atEdge(place.id()), noise, key, returns.length),
+        here > 0 ? released(stored + bottomCoded(tally.atEdge(id)), noise, key, returns.length) : 0,
         withEdgeVisits);
+  }
+
+  /** The same for all counts under k. If that were 0, the k-th phone would move it by k. */
+  private int bottomCoded(int phones) {
+    return Math.max(k - 1, phones);
   }
 
   private ImmutableIntArray visitors(int place, int depth, int key) {

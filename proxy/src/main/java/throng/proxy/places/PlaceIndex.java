@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.locationtech.jts.geom.Envelope;
 import throng.model.Epochs;
+import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.PlaceBlock;
 import throng.model.Wgs84;
@@ -34,14 +35,25 @@ public final class PlaceIndex {
 
   private record Depth(int places, Range<Long> slots) {}
 
-  /** Takes a moment for thousands of places, so keep it for as long as they are the same. */
+  /** Under the default minimum area. */
   public PlaceIndex(Epochs epochs, List<Place> places) {
+    this(epochs, Parameters.DEFAULT_MIN_CELL, places);
+  }
+
+  /**
+   * Takes a moment for thousands of places, so keep it for as long as they are the same.
+   *
+   * @param minCell the side of the minimum area, which a place's edge must cover too
+   */
+  public PlaceIndex(Epochs epochs, int minCell, List<Place> places) {
     this.epochs = epochs;
     PlaceShapes shapes = new PlaceShapes(places);
     locator = new PlaceLocator(shapes.all());
     cores =
         new PlaceLocator(
-            shapes.all().stream().flatMap(shape -> shape.inset(EDGE_METRES).stream()).toList());
+            shapes.all().stream()
+                .flatMap(shape -> shape.core(EDGE_METRES, (double) minCell * minCell).stream())
+                .toList());
     watched = new SquareSet(shapes.all().stream().map(PlaceIndex::surroundings).toList());
 
     minStayMillis = new long[places.stream().mapToInt(Place::id).max().orElse(0) + 1];
@@ -96,7 +108,9 @@ public final class PlaceIndex {
     return fromSlots[place] * epochs.perSlot();
   }
 
-  /** Whether a position is too far inside a place's outline for the usual GPS error to explain. */
+  /**
+   * Whether a position is past a place's rim, and so too far in for the usual GPS error to explain.
+   */
   boolean isWellInside(int place, int longitudeE7, int latitudeE7, long slot) {
     long ids = cores.at(longitudeE7, latitudeE7, slot);
     while (ids != 0 && (ids & Place.MAX_ID) != place) {

@@ -34,18 +34,39 @@ public final class PlaceShapes {
       return locator.locate(point) == Location.INTERIOR;
     }
 
-    /** The ground that is over so many metres inside the outline, if any is. */
-    Optional<Shape> inset(double metres) {
+    /**
+     * The ground inside its rim, if any is. The rim is so many metres wide, and wider in each
+     * separate part where it would otherwise cover less than an area, in square metres.
+     */
+    Optional<Shape> core(double metres, double leastArea) {
       double latitude = outline.getEnvelopeInternal().centre().y;
       double east = Wgs84.metresPerDegreeOfLongitude(latitude);
       double north = Wgs84.metresPerDegreeOfLatitude(latitude);
       Geometry ground = AffineTransformation.scaleInstance(east, north).transform(outline);
+      List<Geometry> cores = new ArrayList<>();
+      for (int part = 0; part < ground.getNumGeometries(); part++) {
+        PolygonExtracter.getPolygons(inset(ground.getGeometryN(part), metres, leastArea), cores);
+      }
+      cores.removeIf(Geometry::isEmpty);
+      if (cores.isEmpty()) {
+        return Optional.empty();
+      }
       Geometry core =
           AffineTransformation.scaleInstance(1 / east, 1 / north)
-              .transform(ground.buffer(-metres, 1));
-      return core.isEmpty()
-          ? Optional.empty()
-          : Optional.of(new Shape(place, core, new IndexedPointInAreaLocator(core)));
+              .transform(ground.getFactory().buildGeometry(cores));
+      return Optional.of(new Shape(place, core, new IndexedPointInAreaLocator(core)));
+    }
+
+    private static Geometry inset(Geometry part, double metres, double leastArea) {
+      double width = metres;
+      while (true) {
+        Geometry core = part.buffer(-width, 1);
+        double lacking = leastArea - (part.getArea() - core.getArea());
+        if (lacking <= 0 || core.isEmpty()) {
+          return core;
+        }
+        width += Math.ceil(lacking / part.getLength());
+      }
     }
   }
 

@@ -17,12 +17,14 @@ public final class PlaceTally {
   static final int VISITORS = 2;
   static final int AT_EDGE = 3;
   static final int EDGE_VISITS = 4;
-  static final int COLUMNS = 5;
+  static final int EDGE_VISITORS = 5;
+  static final int COLUMNS = 6;
 
   // The columns of the slot's counts. The returns have one for each band.
   static final int SPENT = 0;
   static final int REFUSED = 1;
-  static final int RETURNS = 2;
+  static final int BACK = 2;
+  static final int RETURNS = 3;
   static final int SLOT_COLUMNS = RETURNS + PlaceNotes.RETURN_AGES.length();
 
   private final long since;
@@ -84,6 +86,11 @@ public final class PlaceTally {
     return counters.today().get(place, EDGE_VISITS);
   }
 
+  /** The different phones that made those visits. */
+  public int edgeVisitors(int place) {
+    return counters.today().get(place, EDGE_VISITORS);
+  }
+
   /** The phones that have had no visit left in this slot, wherever they are. */
   public int spent(int place) {
     return counters.inSlot().get(place, SPENT);
@@ -97,6 +104,11 @@ public final class PlaceTally {
   /** This slot's visits by phones that were last there in one of {@link PlaceNotes#RETURN_AGES}. */
   public int returns(int place, int band) {
     return counters.inSlot().get(place, RETURNS + band);
+  }
+
+  /** The different phones that made the first band's returns. */
+  public int back(int place) {
+    return counters.inSlot().get(place, BACK);
   }
 
   public int present(int place) {

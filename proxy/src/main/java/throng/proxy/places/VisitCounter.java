@@ -11,7 +11,7 @@ import throng.model.VisitorLadder;
  */
 final class VisitCounter {
   /** A phone may enter a place this often at once. */
-  private static final int BURST = 6;
+  private static final int BURST = PlaceNotes.MOST_RETURNS;
 
   /** It gets one more entry in every so many slots. */
   private static final int REFILL_SLOTS = 4 * VisitorLadder.HOUR;
@@ -53,10 +53,18 @@ final class VisitCounter {
       return Entry.REFUSED;
     }
     long full = fullSlot(record) + (visits && !free ? REFILL_SLOTS : 0);
-    long entered = VisitorRecord.of(place, true, slot, full);
+    long entered = following(record, VisitorRecord.of(place, true, slot, full));
+    if (known && visits && VisitorRecord.slot(record) == slot && !VisitorRecord.isBack(entered)) {
+      entered = VisitorRecord.back(entered);
+      inSlot.row(place)[PlaceTally.BACK]++;
+    }
     change(phone, entered);
     if (hasEntry(record) && !hasEntry(entered)) {
       inSlot.row(place)[PlaceTally.SPENT]++;
+    }
+    if (!hasEntry(record) && VisitorRecord.isRefused(record)) {
+      // It may be refused again in this slot, and must not then count as two phones.
+      inSlot.row(place)[PlaceTally.REFUSED]--;
     }
     if (known && visits) {
       countReturn(place, slot - VisitorRecord.lastSlot(record, slot));
@@ -77,11 +85,19 @@ final class VisitCounter {
     added.row(place)[PlaceTally.AT_EDGE]++;
   }
 
-  /** Notes that such a phone is now {@code surely} inside, or else that its visit has ended. */
+  /**
+   * Notes that such a phone is now {@code surely} inside, or else that its visit is the one that
+   * was just ended.
+   */
   void leaveEdge(int place, boolean surely) {
     int[] counts = added.row(place);
     counts[PlaceTally.AT_EDGE]--;
-    counts[PlaceTally.EDGE_VISITS] += surely ? 0 : 1;
+    if (!surely) {
+      long ended = changed.popLong();
+      changed.add(VisitorRecord.skirted(ended));
+      counts[PlaceTally.EDGE_VISITS]++;
+      counts[PlaceTally.EDGE_VISITORS] += VisitorRecord.hasSkirted(ended) ? 0 : 1;
+    }
   }
 
   /**
@@ -139,8 +155,22 @@ final class VisitCounter {
   /** Takes a phone off those present, and gives its new record. */
   private long ended(long phone, int place, int refund) {
     added.row(place)[PlaceTally.PRESENT]--;
-    long full = VisitorRecord.fullSlot(log.find(phone, place)) - refund;
-    return VisitorRecord.of(place, false, previousSlot, full);
+    long record = log.find(phone, place);
+    long full = VisitorRecord.fullSlot(record) - refund;
+    long ended = following(record, VisitorRecord.of(place, false, previousSlot, full));
+    if (!hasEntry(record) && hasEntry(ended)) {
+      // It may spend its refund in this slot, and must not then count as two phones.
+      inSlot.row(place)[PlaceTally.SPENT]--;
+    }
+    return ended;
+  }
+
+  /** A new record, with what the old one says of the same slot or day. */
+  private static long following(long old, long record) {
+    boolean sameDay = day(VisitorRecord.slot(old)) == day(VisitorRecord.slot(record));
+    boolean sameSlot = VisitorRecord.slot(old) == VisitorRecord.slot(record);
+    long next = sameSlot && VisitorRecord.isBack(old) ? VisitorRecord.back(record) : record;
+    return sameDay && VisitorRecord.hasSkirted(old) ? VisitorRecord.skirted(next) : next;
   }
 
   private boolean hasEntry(long record) {

@@ -14,10 +14,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.cloak.Holdback;
 import throng.model.Epochs;
+import throng.model.Place;
 import throng.model.PlaceBlock;
 import throng.model.PlaceNotes;
 
@@ -106,7 +107,7 @@ class PlaceCloakTest {
 
       if (epoch % 30 < 13) {
         assertThat(notes.settled()).isFalse();
-        assertThat(notes.withUncounted()).isBetween(500 - 132, 499);
+        assertThat(notes.withUncounted()).isBetween(K - 1 + 500 - 132, K - 1 + 499);
       } else {
         assertThat(notes).isEqualTo(PlaceNotes.USUAL);
       }
@@ -125,7 +126,8 @@ class PlaceCloakTest {
       if (epoch >= 120) {
         PlaceBlock.Entry entry = release(index, epoch, visits.tally(), 1, 0).entries().get(0);
         assertThat(entry.present()).isEqualTo(500);
-        assertThat(entry.notes().withUncounted()).isEqualTo(before + (epoch < 130 ? 0 : 2500));
+        assertThat(entry.notes().withUncounted())
+            .isEqualTo(500 + K - 1 + Math.max(K - 1, cameInEpoch90 + (epoch < 130 ? 0 : 2500)));
       }
     }
   }
@@ -136,23 +138,85 @@ class PlaceCloakTest {
     Visits passing = passing(index, 30);
     PlaceTally after = crowd(passing, index, MORNING + 1, 0).tally();
 
-    assertThat(release(index, MORNING, passing.tally(), 1, 0).entries().get(0).notes().atEdge())
-        .isEqualTo(30);
+    assertThat(release(index, MORNING, passing.tally(), 1, 0).entries().get(0).notes().withAtEdge())
+        .isEqualTo(530);
     assertThat(release(index, MORNING + 1, after, 1, 0).entries().get(0).notes().withEdgeVisits())
         .isEqualTo(530);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "leak-22: a note that is added to a stored number has no floor of k",
-      withExceptions = AssertionError.class)
-  void withNoHoldbackOneVisitAtTheEdgeLooksLikeNone() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, K - 1, K})
+  void withNoHoldbackFewerThanKAtTheEdgeLookLikeNone(int phones) {
     PlaceIndex index = nested(1);
-    PlaceTally none = crowd(passing(index, 0), index, MORNING + 1, 0).tally();
-    PlaceTally one = crowd(passing(index, 1), index, MORNING + 1, 0).tally();
+    Visits passing = passing(index, phones);
+    int stated = 500 + (phones < K ? K - 1 : K);
 
-    assertThat(release(index, MORNING + 1, one, 1, 0).entries().get(0).notes())
-        .isEqualTo(release(index, MORNING + 1, none, 1, 0).entries().get(0).notes());
+    assertThat(bare(index, MORNING, passing).notes().withAtEdge()).isEqualTo(stated);
+    Visits after = crowd(passing, index, MORNING + 1, 0);
+    assertThat(bare(index, MORNING + 1, after).notes().withEdgeVisits()).isEqualTo(stated);
+  }
+
+  /** Each walks in at the edge seven times, and then stops inside with no visit left. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, K - 1, K})
+  void withNoHoldbackManyVisitsOfFewerThanKPhonesLookLikeNone(int phones) {
+    PlaceIndex index = nested(1);
+    Visits visits = Visits.NONE;
+    for (int age = 0; age <= 20; age++) {
+      Visits.Step step = visits.step(MORNING + age, index, 0);
+      for (int phone = 0; phone < 500; phone++) {
+        boolean walks = phone < phones;
+        int metres = !walks ? 100 : age < 14 && age % 2 == 1 ? -5 : 5;
+        step.see(phone, units(metres), 0, walks && age <= 14, true);
+      }
+      visits = step.finish();
+    }
+    PlaceBlock.Entry entry = bare(index, MORNING + 20, visits);
+
+    assertThat(visits.tally().refused(1)).isEqualTo(phones);
+    assertThat(visits.tally().back(1)).isEqualTo(phones);
+    assertThat(entry.notes().withEdgeVisits() - entry.visits())
+        .isEqualTo(phones < K ? K - 1 : 7 * K);
+    assertThat(entry.notes().withUncounted() - entry.visits()).isEqualTo(phones < K ? K - 1 : K);
+    assertThat(entry.notes().returns().get(0)).isEqualTo(phones < K ? 0 : 6 * K);
+  }
+
+  @Test
+  void aPhoneThatSkirtsAPlaceIsCountedOnceOnEachDay() {
+    PlaceIndex index = nested(1);
+    Visits visits = Visits.NONE;
+    for (long epoch : new long[] {MORNING, AFTERNOON, MORNING + 24 * 360, AFTERNOON + 24 * 360}) {
+      Visits.Step step = visits.step(epoch, index, 0);
+      step.see(0, units(5), 0, true, true);
+      visits = crowd(step.finish(), index, epoch + 1, 0);
+
+      assertThat(visits.tally().edgeVisitors(1)).isEqualTo(1);
+    }
+    assertThat(visits.tally().edgeVisits(1)).isEqualTo(2);
+  }
+
+  /** A moving phone stands on every 4 square metres of a place's smaller part. */
+  @ParameterizedTest
+  @CsvSource({"102, 100", "150, 100", "300, 200"})
+  void theEdgeOfEachPartCoversTheMinimumArea(int side, int minCell) {
+    String shape =
+        "MULTIPOLYGON (((0 0, %1$s 0, %1$s %1$s, 0 %1$s, 0 0)), ((1 0, 1.1 0, 1 0.1, 1 0)))"
+            .formatted(units(side) / 1e7);
+    PlaceIndex index =
+        new PlaceIndex(
+            EPOCHS, minCell, List.of(new Place(1, "Yard", shape, Place.ALWAYS, Place.FOREVER)));
+    Visits.Step step = Visits.NONE.step(MORNING, index, 0);
+    for (int east = 1; east < side; east += 2) {
+      for (int north = 1; north < side; north += 2) {
+        step.see((long) east * side + north, units(east), units(north), true, true);
+      }
+    }
+
+    assertThat(4.0 * step.finish().tally().atEdge(1) / minCell / minCell).isBetween(0.97, 1.1);
+  }
+
+  private static PlaceBlock.Entry bare(PlaceIndex index, long epoch, Visits visits) {
+    return release(index, epoch, visits.tally(), 1, 0).entries().get(0);
   }
 
   /** 500 moving phones, of which some are 5 m inside. */
@@ -189,7 +253,7 @@ class PlaceCloakTest {
           Math.max(entry.present(), entry.visits()) - entry.notes().withUncounted());
     }
 
-    assertThat(held.yStats().mean()).isCloseTo(66, within(2.0));
+    assertThat(held.yStats().mean()).isCloseTo(66 - (K - 1), within(2.0));
     assertThat(held.yStats().sampleStandardDeviation()).isCloseTo(12, within(1.0));
     assertThat(held.pearsonsCorrelationCoefficient()).isCloseTo(0, within(0.12));
   }

@@ -33,10 +33,10 @@ public final class NotesStudy {
   private static final int OWN_PHONES = 600;
   private static final double SURE = Math.log(20);
 
-  /** The returns' bands come first, and then the refused, the spent, and the two of the edge. */
+  /** The returns' bands come first, and then the refused, the spent, and the three of the edge. */
   private static final int BANDS = PlaceNotes.RETURN_AGES.length();
 
-  private static final int NUMBERS = BANDS + 4;
+  private static final int NUMBERS = BANDS + 5;
   private static final int EDGE_VISITS = NUMBERS - 1;
 
   private final Phones phones;
@@ -141,6 +141,8 @@ public final class NotesStudy {
           case 0 -> tally.refused(place);
           case 1 -> tally.spent(place);
           case 2 -> tally.atEdge(place);
+          // Storage gets less than this: only whether it passes a threshold with more noise.
+          case 3 -> tally.edgeVisitors(place);
           default -> tally.edgeVisits(place);
         };
   }
