@@ -78,14 +78,19 @@ def verdict(answer):
         return f"CROWD: about {now['estimate']['value']:,} people are there"
     if ahead["state"] == "above":
         return f"CROWD: about {ahead['estimate']['value']:,} people are expected"
-    states = {now["state"], ahead["state"]}
-    if "unknown" in states:
-        return "UNKNOWN: there is no estimate"
+    for level, verb in (now, "be there"), (ahead, "come"):
+        if level["state"] == "possible":
+            return f"UNKNOWN: up to {level['estimate']['high']:,} people may {verb}"
+    states = {now["state"], ahead["state"]} - {"below"}
+    if not states:
+        return verdict(None)
+    if states == {"withheld"}:
+        return f"WITHHELD: too few to count, at most {answer['peak']['max']:,}"
+    if "excluded" in states:
+        return "UNKNOWN: nobody is counted on excluded ground"
     if "incomplete" in states:
         return "UNKNOWN: phones may be missing from the count"
-    if "withheld" in states:
-        return f"WITHHELD: too few to count, at most {answer['peak']['max']:,}"
-    return verdict(None)
+    return "UNKNOWN: there is no estimate"
 
 
 def watch(urls, key, question):

@@ -58,8 +58,13 @@ final class BatchText {
 
   private static String level(JsonNode alert, String which) {
     String state = alert.path(which).path("state").asText();
-    return state
-        + (List.of("above", "below").contains(state) ? " " + alert.get("above") : "")
+    String words =
+        switch (state) {
+          case "above", "below" -> state + " " + alert.get("above");
+          case "possible" -> "possibly above " + alert.get("above");
+          default -> state;
+        };
+    return words
         + AnswerText.estimate(alert.path(which).path("estimate"))
             .map(known -> ": about " + known)
             .orElse("");

@@ -143,6 +143,8 @@ class PartnerIT {
 
       assertThat(alert(key, "10.2004", 200).out())
           .contains(Crowd.epoch(now - 1) + "  CROWD: about %s people".formatted(value(present)));
+      assertThat(alert(key, "10.2004", present.at("/estimate/high").asInt() - 1).out())
+          .contains("UNKNOWN: up to ");
       assertThat(alert(key, "10.2004", 10_000).out()).contains("CALM");
       assertThat(alert(key, "9.7", 5).out()).contains("WITHHELD");
       assertThat(alert(key, "10.379", 1000).out())
@@ -224,6 +226,20 @@ class PartnerIT {
       Result python = alert("wrong", "10.2004", 30);
       assertThat(python.code()).isNotZero();
       assertThat(python.out()).startsWith("HTTP 401: ").doesNotContain("Traceback");
+    }
+
+    @Test
+    void pythonIsCalmOnlyIfBothStatesAreBelow() throws Exception {
+      String program =
+          """
+          from crowd_alert import verdict
+          for now, ahead in ("excluded", "below"), ("below", "excluded"), ("below", "below"):
+              alert = {"present": {"state": now}, "forecast": {"state": ahead}}
+              print(verdict({"alert": alert}).partition(":")[0])
+          """;
+
+      assertThat(run(key, "python3", "-B", "-c", program).out().lines())
+          .containsExactly("UNKNOWN", "UNKNOWN", "CALM");
     }
 
     private Result alert(String key, String longitude, int over) throws Exception {

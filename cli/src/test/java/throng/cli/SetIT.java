@@ -64,6 +64,7 @@ class SetIT {
 
     Path ground =
         Files.writeString(home.resolve("ground.csv"), "name,lon,lat\nFar,11.2004,45.1004\n");
+    throng.ok("place", "add", ground, "--radius=500", "--dir", DIR);
     assertThat(throng.ok("exclusion", "add", ground, "--radius=4000", "--dir", DIR).out())
         .contains(Crowd.epoch(HOUR + 30).toString());
 
@@ -81,6 +82,9 @@ class SetIT {
     assertThat(feedBothCrowds(HOUR + 30).at("/reasons/excluded").asInt()).isEqualTo(Crowd.SIZE);
     throng.ok("exclusion", "remove", "Far", "--dir", DIR);
     assertThat(throng.ok("count", "--dir", DIR, FAR, from(HOUR + 30)).out()).startsWith("Excluded");
+    assertThat(throng.ok("dump", "--place=Far", "--dir", DIR, from(HOUR + 30)).out().lines())
+        .map(row -> row.substring(row.lastIndexOf(',') + 1))
+        .containsExactly("excluded", "1");
   }
 
   private JsonNode feedBothCrowds(int epoch) throws Exception {

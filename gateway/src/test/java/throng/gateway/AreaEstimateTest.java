@@ -198,6 +198,7 @@ class AreaEstimateTest {
   @ParameterizedTest
   @ValueSource(strings = {"-10s", "+15m"})
   void aSuburbsSmallestCellsAddUpToItsPeople(String when) {
+    cluster.publisher.state(VaguePhones.NONE);
     weights.put(CloakedObjects.key(grid.region(tile, grid.topLevel(), 0), Motions.STILL), 20);
     publish(0, 1);
 

@@ -197,9 +197,7 @@ class BatchTest {
         assertThat(grid.at("/cells/" + number + at)).isEqualTo(mean.get(number));
       }
       JsonNode estimate = grid.at("/cells/estimate/value" + at);
-      assertThat(Math.round(estimate.asDouble()))
-          .isPositive()
-          .isEqualTo(mean.at("/estimate/value").asLong());
+      assertThat(estimate.asDouble()).isPositive().isEqualTo(mean.at("/estimate/value").asDouble());
       assertThat(features.get(i).at("/properties/estimate")).isEqualTo(estimate);
       assertThat(rows.get(i)).contains("Z," + estimate + ",");
     }

@@ -1,7 +1,6 @@
 package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 import static throng.gateway.GatewayCluster.START;
 import static throng.gateway.GatewayCluster.time;
 
@@ -62,7 +61,7 @@ class EstimateAnswerTest {
         for (String part : new String[] {"value", "low", "high"}) {
           assertThat(map.at("/cells/estimate/%s/%d/%d".formatted(part, row, column)).asDouble(-1))
               .as("%s of %s in row %d, column %d", part, estimate, row, column)
-              .isCloseTo(estimate.path(part).asDouble(-1), within(0.5));
+              .isEqualTo(estimate.path(part).asDouble(-1));
         }
         known += estimate.isObject() ? 1 : 0;
       }

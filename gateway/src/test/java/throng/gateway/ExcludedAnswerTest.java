@@ -90,6 +90,20 @@ class ExcludedAnswerTest {
   }
 
   @Test
+  void aWatchIsNotCalmWhereAnyGroundIsExcluded() {
+    for (Bounds area : List.of(STATION, AROUND)) {
+      String body =
+          question(area, FROM, FROM + 1, ",'above':1000000000")
+              .replace(time(FROM), "-10s")
+              .replace(time(FROM + 1), "now");
+
+      assertThat(new WatchClient(cluster, 0, GatewayCluster.KEY, body, "").events)
+          .map(event -> event.data().at("/alert/present/state").asText())
+          .containsExactly("excluded");
+    }
+  }
+
+  @Test
   void nothingIsForecastFromAnEpochInWhichItWasExcluded() {
     JsonNode answer = cluster.count(question(STATION, UNTIL, UNTIL + 6, ",'forecast':true")).json();
 

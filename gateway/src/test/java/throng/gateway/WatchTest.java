@@ -10,11 +10,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.ClockSource;
+import throng.model.Completeness;
 import throng.model.PartnerKey;
 import throng.testkit.SimMachine;
 
@@ -27,6 +29,11 @@ class WatchTest {
 
   private final StationCrowds station = new StationCrowds(1, 0).stay("staff", 500, -ALWAYS, 60);
   private final GatewayCluster cluster = station.cluster;
+
+  @BeforeEach
+  void sourcesDeclareTheirRows() {
+    cluster.publisher.completeness = Completeness.COMPLETE;
+  }
 
   @Test
   void eachEpochsEventIsTheAnswerThatTheQuestionThenGot() {
@@ -54,6 +61,7 @@ class WatchTest {
     cluster.publisher.publish(START - 70, START - 35);
     WatchClient whole = watch(0, question, "");
     for (int epoch = -35; epoch < 10; epoch++) {
+      cluster.publisher.completeness = epoch == 8 ? null : Completeness.COMPLETE;
       cluster.publisher.wholeShards = epoch == 8 ? 4 : FakePublisher.SHARDS;
       cluster.publisher.publish(START + epoch);
       cluster.world.runFor(500);
@@ -78,8 +86,10 @@ class WatchTest {
     publish(1, 30);
     cluster.publisher.publishGap(START + 30);
     publish(31, 40);
+    cluster.publisher.completeness = null;
     cluster.publisher.wholeShards = 4;
     publish(40, 42);
+    cluster.publisher.completeness = Completeness.COMPLETE;
     cluster.publisher.wholeShards = FakePublisher.SHARDS;
     publish(42, 65);
 
@@ -97,6 +107,32 @@ class WatchTest {
   }
 
   @Test
+  void aThresholdInsideTheRangeIsNotCalm() {
+    publish(0, 1);
+    JsonNode estimate = cluster.count("{'place':'Quay Station'}").json().at("/peak/estimate");
+    int value = estimate.get("value").asInt();
+    int high = estimate.get("high").asInt();
+
+    assertThat(List.of(value - 1, value, high - 1, high))
+        .map(this::firstStates)
+        .containsExactly(List.of("above"), List.of("possible"), List.of("possible"), List.of());
+  }
+
+  @Test
+  void aCountThatIsNotKnownToBeCompleteIsNotCalm() {
+    cluster.publisher.completeness = null;
+    publish(0, 1);
+
+    assertThat(firstStates(1500)).containsExactly("incomplete");
+  }
+
+  private List<String> firstStates(int above) {
+    return watch(0, "{'place':'Quay Station','above':%d}".formatted(above), "").events.stream()
+        .map(event -> event.data().at("/alert/present/state").asText())
+        .toList();
+  }
+
+  @Test
   void theForecastWarnsBeforeTheCrowdIsThereByEachPlacesOwnThreshold() {
     for (int epoch = 0; epoch < 50; epoch++) {
       station.stay("fans " + epoch, 25, epoch, ALWAYS);
@@ -107,9 +143,9 @@ class WatchTest {
 
     publish(0, 50);
 
-    JsonNode first = client.events.get(0).data().at("/answers/0/alert");
-    assertThat(first.at("/present/state").asText()).isEqualTo("below");
-    assertThat(first.at("/forecast/state").asText()).isEqualTo("above");
+    assertThat(client.events)
+        .map(event -> String.join(" ", event.data().findValuesAsText("state")))
+        .containsSubsequence("below possible", "below above", "possible above");
     assertThat(
             Iterables.getLast(client.events).data().at("/answers/0/alert/present/state").asText())
         .isEqualTo("above");

@@ -236,6 +236,7 @@ public final class CsvDump {
             csv,
             epochs,
             id -> names.getOrDefault(id, name.isEmpty() ? "#" + id : ""),
+            new ExcludedPlaces(frames, stored.catalog())::share,
             widths.stream().max(Integer::compare).orElse(PlaceRows.ALL_COLUMNS));
     rows.writeHeader();
     stored.read(

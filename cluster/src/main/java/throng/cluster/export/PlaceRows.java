@@ -4,6 +4,7 @@ import com.google.common.collect.ObjectArrays;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,17 +15,24 @@ import throng.model.PlaceCount;
 import throng.model.PlaceNotes;
 import throng.model.VisitorLadder;
 import throng.protocol.BlockReader.StoredEpoch;
+import throng.protocol.EpochSummary;
 
 /**
  * The rows of {@code dump --places}. Each version of the counts has added columns.
  *
  * @param names by a place's id; empty for one that is not wanted
+ * @param excluded by a place's id, the share of it that was excluded in an epoch; empty for none
  * @param columns how many are written: those that the newest version among the rows fills
  */
-record PlaceRows(CsvWriter csv, Epochs epochs, IntFunction<String> names, int columns) {
+record PlaceRows(
+    CsvWriter csv,
+    Epochs epochs,
+    IntFunction<String> names,
+    BiFunction<Integer, EpochSummary, String> excluded,
+    int columns) {
   private static final int VERSION_ONE_COLUMNS = 4;
   private static final int UNNOTED_COLUMNS = 10;
-  static final int ALL_COLUMNS = 21;
+  static final int ALL_COLUMNS = 22;
 
   static int columnsOf(EpochTotals totals) {
     if (totals instanceof EpochTotals.V2) {
@@ -55,7 +63,8 @@ record PlaceRows(CsvWriter csv, Epochs epochs, IntFunction<String> names, int co
         "returns_15m",
         "returns_1h",
         "returns_5h",
-        "returns_25h");
+        "returns_25h",
+        "excluded");
   }
 
   void write(StoredEpoch stored) {
@@ -67,10 +76,11 @@ record PlaceRows(CsvWriter csv, Epochs epochs, IntFunction<String> names, int co
         row(start(slot), name, start(slot - back), visitors);
       }
     }
-    stored.placeBlocks().forEach(block -> write(slot, block));
+    stored.placeBlocks().forEach(block -> write(stored.summary(), block));
   }
 
-  private void write(long slot, PlaceBlock block) {
+  private void write(EpochSummary summary, PlaceBlock block) {
+    long slot = epochs.slot(summary.epoch());
     String inSlot = start(slot);
     String epoch = epochs.start(block.epoch()).toString();
     String memory = epochs.start(block.since()).toString();
@@ -84,10 +94,12 @@ record PlaceRows(CsvWriter csv, Epochs epochs, IntFunction<String> names, int co
       String present = Integer.toString(entry.present());
       String visits = Integer.toString(entry.visits());
       String[] counts = {inSlot, name, "", "", epoch, present, visits, "", depth, memory};
-      row(ObjectArrays.concat(counts, notes(entry.notes()), String.class));
+      String share = excluded.apply(entry.place(), summary);
+      markedRow(share, ObjectArrays.concat(counts, notes(entry.notes()), String.class));
       for (int rung = 0; rung < entry.visitors().length(); rung++) {
         String visitors = Integer.toString(entry.visitors().get(rung));
-        row(inSlot, name, start(starts[rung]), "", epoch, "", "", visitors, depth, memory);
+        markedRow(
+            share, inSlot, name, start(starts[rung]), "", epoch, "", "", visitors, depth, memory);
       }
     }
   }
@@ -105,6 +117,10 @@ record PlaceRows(CsvWriter csv, Epochs epochs, IntFunction<String> names, int co
                 notes.returns().asList().stream())
             .map(Object::toString)
             .toArray(String[]::new);
+  }
+
+  private void markedRow(String share, String... fields) {
+    row(ObjectArrays.concat(Arrays.copyOf(fields, ALL_COLUMNS - 1), share));
   }
 
   /** The columns after the fields are empty. */

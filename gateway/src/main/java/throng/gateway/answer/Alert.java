@@ -22,12 +22,15 @@ public record Alert(
   /** Only {@link #BELOW} is calm. */
   public enum State {
     ABOVE,
+    /** The estimate is not above the threshold, but its range reaches over it. */
+    POSSIBLE,
+    /** Everyone is known to be counted, and all of the range is at or under the threshold. */
     BELOW,
     /** Too few are there for an estimate. */
     WITHHELD,
     /** The estimate is not above the threshold, but phones may be missing from it. */
     INCOMPLETE,
-    /** All of the ground is excluded, so nobody is counted there. */
+    /** Some or all of the ground is excluded, and any number may be on it. */
     EXCLUDED,
     /** There is no data, or nothing can be said from it. */
     UNKNOWN;
@@ -50,19 +53,26 @@ public record Alert(
     }
 
     private static State state(Answer answer, Estimate peak, BigDecimal threshold) {
-      if (peak.known() && peak.value() > threshold.doubleValue()) {
+      if (passes(peak.statedValue(), threshold)) {
         return State.ABOVE;
       }
-      if (answer.allExcluded()) {
+      if (passes(peak.statedHigh(), threshold)) {
+        return State.POSSIBLE;
+      }
+      if (answer.excluded() != null) {
         return State.EXCLUDED;
       }
-      if (peak.equals(Estimate.UNKNOWN)) {
+      if (peak.equals(Estimate.UNKNOWN) || answer.lacksForecast()) {
         return State.UNKNOWN;
       }
-      if (answer.mayBeShort() || answer.clipped()) {
+      if (!Boolean.TRUE.equals(answer.complete()) || answer.clipped()) {
         return State.INCOMPLETE;
       }
       return peak.known() ? State.BELOW : State.WITHHELD;
+    }
+
+    private static boolean passes(@Nullable BigDecimal people, BigDecimal threshold) {
+      return people != null && people.compareTo(threshold) > 0;
     }
   }
 

@@ -5,24 +5,28 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import java.io.IOException;
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The number to use. Nine times in ten the true one is from {@code low} to {@code high}. A count
- * gives it in whole phones. A heat map keeps the fractions, since its cells are added up. An answer
+ * The number to use. Nine times in ten the true one is from {@code low} to {@code high}. An answer
  * about nothing but version 1's epochs has no such field.
+ *
+ * @param fractional whether partners get it to three decimal places, and not in whole phones
  */
 @JsonSerialize(using = Estimate.Writer.class)
-public record Estimate(double exactValue, double exactLow, double exactHigh) {
+public record Estimate(double exactValue, double exactLow, double exactHigh, boolean fractional) {
   /** Too little is known to say. Partners get it as null. */
-  public static final Estimate UNKNOWN = new Estimate(-1, -1, -1);
+  public static final Estimate UNKNOWN = new Estimate(-1, -1, -1, false);
 
   /** Too few were released to say. Partners get it as null too, but CAMARA tells the two apart. */
-  public static final Estimate TOO_FEW = new Estimate(-2, -2, -2);
+  public static final Estimate TOO_FEW = new Estimate(-2, -2, -2, false);
 
   /** The same value and lower end, with no upper limit. */
   Estimate unlimited() {
-    return known() ? new Estimate(exactValue, exactLow, Double.POSITIVE_INFINITY) : this;
+    return known()
+        ? new Estimate(exactValue, exactLow, Double.POSITIVE_INFINITY, fractional)
+        : this;
   }
 
   public boolean known() {
@@ -41,9 +45,25 @@ public record Estimate(double exactValue, double exactLow, double exactHigh) {
     return Math.round(exactHigh);
   }
 
-  /** Null if there is no upper limit, since any number of phones may be missing. */
-  public @Nullable Long statedHigh() {
-    return Double.isFinite(exactHigh) ? high() : null;
+  /** As partners get it, in a count and in a heat map; null if it is not known. */
+  public @Nullable BigDecimal statedValue() {
+    return stated(exactValue);
+  }
+
+  public @Nullable BigDecimal statedLow() {
+    return stated(exactLow);
+  }
+
+  /** Also null if there is no upper limit, since any number of phones may be missing. */
+  public @Nullable BigDecimal statedHigh() {
+    return stated(exactHigh);
+  }
+
+  private @Nullable BigDecimal stated(double number) {
+    if (!known() || !Double.isFinite(number)) {
+      return null;
+    }
+    return fractional ? Decimals.of(number) : BigDecimal.valueOf(Math.round(number));
   }
 
   static final class Writer extends JsonSerializer<Estimate> {
@@ -52,9 +72,9 @@ public record Estimate(double exactValue, double exactLow, double exactHigh) {
         throws IOException {
       if (estimate.known()) {
         json.writeStartObject();
-        json.writeNumberField("value", estimate.value());
-        json.writeNumberField("low", estimate.low());
-        others.defaultSerializeField("high", estimate.statedHigh(), json);
+        json.writeNumberField("value", estimate.statedValue());
+        json.writeNumberField("low", estimate.statedLow());
+        json.writeNumberField("high", estimate.statedHigh());
         json.writeEndObject();
       } else {
         json.writeNull();

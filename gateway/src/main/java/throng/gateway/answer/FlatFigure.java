@@ -35,7 +35,8 @@ record FlatFigure(
       @Nullable BigDecimal min,
       @Nullable BigDecimal max) {
     return estimate != null && estimate.known()
-        ? new FlatFigure(estimate.value(), estimate.low(), estimate.statedHigh(), count, min, max)
+        ? new FlatFigure(
+            estimate.statedValue(), estimate.statedLow(), estimate.statedHigh(), count, min, max)
         : new FlatFigure(null, null, null, count, min, max);
   }
 

@@ -2,11 +2,10 @@ package throng.gateway.answer;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.index.prediction.HeatMap;
 import throng.index.prediction.Raster;
@@ -47,22 +46,14 @@ public record GridEstimate(
 
   static GridEstimate of(List<Estimate> cells, Raster raster) {
     return new GridEstimate(
-        rows(cells, raster, Estimate::exactValue),
-        rows(cells, raster, Estimate::exactLow),
-        rows(cells, raster, Estimate::exactHigh));
+        rows(cells, raster, Estimate::statedValue),
+        rows(cells, raster, Estimate::statedLow),
+        rows(cells, raster, Estimate::statedHigh));
   }
 
   private static List<List<@Nullable BigDecimal>> rows(
-      List<Estimate> cells, Raster raster, ToDoubleFunction<Estimate> part) {
-    List<List<@Nullable BigDecimal>> rows = new ArrayList<>();
-    for (List<Estimate> row : Lists.partition(cells, raster.columns())) {
-      List<@Nullable BigDecimal> numbers = new ArrayList<>(row.size());
-      for (Estimate cell : row) {
-        double number = part.applyAsDouble(cell);
-        numbers.add(cell.known() && Double.isFinite(number) ? Decimals.of(number) : null);
-      }
-      rows.add(numbers);
-    }
-    return rows;
+      List<Estimate> cells, Raster raster, Function<Estimate, @Nullable BigDecimal> part) {
+    return GridAnswer.rows(
+        raster, (column, row) -> part.apply(cells.get(row * raster.columns() + column)));
   }
 }

@@ -14,9 +14,14 @@ import throng.model.VaguePhones;
  * @param admitted the lowest share of phones that were not shed
  * @param placed the lowest share of the others that had a position
  * @param predicted whether any epoch is, so that the bounds are of moved objects and not of people
+ * @param fractional whether any epoch is newer than release 0.4.0, whose estimates are all whole
  */
-public record Grounds(Basis basis, int k, double admitted, double placed, boolean predicted) {
-  static final Grounds NONE = new Grounds(Basis.COUNT, Integer.MAX_VALUE, 1, 1, false);
+public record Grounds(
+    Basis basis, int k, double admitted, double placed, boolean predicted, boolean fractional) {
+  static final Grounds NONE = new Grounds(Basis.COUNT, Integer.MAX_VALUE, 1, 1, false, false);
+
+  /** A smaller estimate keeps its fractions, or a suburb's small cells would all read 0. */
+  private static final double LEAST_WHOLE = 10;
 
   /** Several epochs together have the last in this order that any of them has. */
   public enum Basis {
@@ -34,16 +39,21 @@ public record Grounds(Basis basis, int k, double admitted, double placed, boolea
   /** Of one stored epoch. */
   static Grounds of(Basis basis, int k, EpochTotals totals) {
     return new Grounds(
-        basis, k, AreaEstimator.admitted(totals), VaguePhones.of(totals).placedShare(), false);
+        basis,
+        k,
+        AreaEstimator.admitted(totals),
+        VaguePhones.of(totals).placedShare(),
+        false,
+        totals.estimator() > 0);
   }
 
   /** Of an epoch that is predicted from this one. */
   Grounds predicting(Basis itsBasis) {
-    return new Grounds(itsBasis, k, admitted, placed, true);
+    return new Grounds(itsBasis, k, admitted, placed, true, fractional);
   }
 
   Grounds with(Basis other) {
-    return new Grounds(other, k, admitted, placed, predicted);
+    return new Grounds(other, k, admitted, placed, predicted, fractional);
   }
 
   Grounds or(Basis other) {
@@ -56,7 +66,8 @@ public record Grounds(Basis basis, int k, double admitted, double placed, boolea
             Math.min(k, other.k),
             Math.min(admitted, other.admitted),
             Math.min(placed, other.placed),
-            predicted || other.predicted)
+            predicted || other.predicted,
+            fractional || other.fractional)
         .or(other.basis);
   }
 
@@ -78,6 +89,7 @@ public record Grounds(Basis basis, int k, double admitted, double placed, boolea
       value = Math.max(min, Math.min(max / admitted / placed, value));
     }
     Approximation stated = number.at(value);
-    return new Estimate(value, Math.max(0, stated.low()), stated.high());
+    return new Estimate(
+        value, Math.max(0, stated.low()), stated.high(), fractional && value < LEAST_WHOLE);
   }
 }

@@ -32,7 +32,7 @@ public final class ExcludedShares {
   private final List<Exclusion> exclusions;
   private final Map<Rules, ExcludedGround> grounds = new ConcurrentHashMap<>();
 
-  private ExcludedShares(List<Exclusion> exclusions) {
+  public ExcludedShares(List<Exclusion> exclusions) {
     this.exclusions = exclusions;
   }
 

@@ -48,6 +48,7 @@ export function inPlaceOf({ estimate, count, min }, about, k) {
   if (about.excluded === 1) return EXCLUDED;
   if (count === null || isUnknown(about)) return "No data";
   if (estimate === null) {
+    if (about.excluded) return EXCLUDED;
     const few = min < k && count < k + about.withheld_at_most;
     return few && about.coverage > 0 && about.complete !== false ? WITHHELD : "No estimate";
   }
