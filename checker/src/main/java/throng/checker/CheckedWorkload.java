@@ -324,8 +324,7 @@ final class CheckedWorkload implements Closeable, LoadControl {
         });
     return (phone, epoch) -> {
       for (Map.Entry<Long, Integer> then : admitted.entrySet()) {
-        if (then.getKey() <= epoch
-            && !Shedding.admits(hashes[phone], then.getKey(), then.getValue())) {
+        if (then.getKey() <= epoch && !Shedding.admits(hashes[phone], then.getValue())) {
           return then.getKey();
         }
       }

@@ -301,7 +301,7 @@ final class ReportAccumulator {
       lastAdmitted = open.admitted(epoch);
       lastEpoch = epoch;
     }
-    return lastAdmitted == Shedding.ALL || Shedding.admits(phone, epoch, lastAdmitted);
+    return lastAdmitted == Shedding.ALL || Shedding.admits(phone, lastAdmitted);
   }
 
   /** One with room, of the epoch that was last turned to. Urgent rows have their own. */

@@ -187,7 +187,7 @@ final class StationCrowds {
 
   private PlaceNotes notes(long epoch, int present, int visits) {
     FakePublisher publisher = cluster.publisher;
-    long settling = Place.settlingEpochs(new Epochs(10_000), named.minStayMillis());
+    long settling = Place.settlingEpochs(new Epochs(10_000), named.minStayMillis(), 30_000);
     if (epoch - 4 > lastEpoch
         || publisher.admitted < Completeness.WHOLE
         || publisher.wholeShards < FakePublisher.SHARDS

@@ -40,7 +40,7 @@ public record Parameters(
   public static final long DEFAULT_GRACE_MILLIS = 1_000;
   public static final long DEFAULT_RETENTION_MILLIS = Duration.ofDays(92).toMillis();
   public static final long DEFAULT_CARRY_MILLIS = 30_000;
-  public static final long MAX_CARRY_MILLIS = 300_000;
+  public static final long MAX_CARRY_MILLIS = 3_600_000;
   public static final double DEFAULT_HOLDBACK = 1;
 
   static final int MAX_K = 100_000;
@@ -85,7 +85,7 @@ public record Parameters(
       problems.add("retention must be at least one epoch");
     }
     if (carryMillis < 0 || carryMillis > MAX_CARRY_MILLIS) {
-      problems.add("carry must be from 0s to 5m");
+      problems.add("carry must be from 0s to 1h");
     }
     if (!(holdback >= 0 && holdback <= MAX_HOLDBACK)) {
       problems.add("holdback must be from 0 to " + MAX_HOLDBACK + ", not " + holdback);
@@ -152,6 +152,11 @@ public record Parameters(
 
   public Parameters withHoldback(double holdback) {
     return with(RuleChange.initial(this), margin, holdback);
+  }
+
+  /** Whether a carry is for phones that are silent for minutes, and not just for lost reports. */
+  public static boolean isLongCarry(long carryMillis) {
+    return carryMillis > DEFAULT_CARRY_MILLIS;
   }
 
   public Parameters withCarry(long carryMillis) {

@@ -29,8 +29,11 @@ public record Place(
 
   public static final long MAX_MIN_STAY_MILLIS = 24 * 3_600_000;
 
-  /** A phone's next report may be so long in coming. */
+  /** Unless the carry is long, a phone's next report may be so long in coming. */
   public static final long REPORT_MILLIS = 60_000;
+
+  /** A place waits for a silent phone for so long past the carry. */
+  private static final long SILENT_MILLIS = 90_000;
 
   /** A soft hyphen, a zero-width space and a byte order mark, as pasted text has them. */
   private static final CharMatcher INVISIBLE = CharMatcher.anyOf("\u00ad\u200b\ufeff");
@@ -76,9 +79,18 @@ public record Place(
     return new Place(id, name, shape, fromSlot, slot, minStayMillis, code);
   }
 
+  /**
+   * For how long a phone at rest stays in its places after its report has run out. A very short
+   * carry asks that phones be forgotten soon, so it shortens this too.
+   */
+  public static long silentMillis(long carryMillis) {
+    return Math.min(SILENT_MILLIS, 4 * carryMillis);
+  }
+
   /** How long it takes until all who are there have proved a {@code min_stay} that began afresh. */
-  public static long settlingEpochs(Epochs epochs, long minStayMillis) {
-    return minStayMillis == 0 ? 0 : 1 + (minStayMillis + REPORT_MILLIS) / epochs.lengthMillis();
+  public static long settlingEpochs(Epochs epochs, long minStayMillis, long carryMillis) {
+    long report = Parameters.isLongCarry(carryMillis) ? carryMillis + SILENT_MILLIS : REPORT_MILLIS;
+    return minStayMillis == 0 ? 0 : 1 + (minStayMillis + report) / epochs.lengthMillis();
   }
 
   public boolean countedIn(long slot) {

@@ -50,9 +50,7 @@ class OverloadTest {
       assertThat(manifest.totals().overall().complete()).isFalse();
       assertThat(verdicts(cluster, epoch, Verdict.OVERLOADED))
           .as("only the shed are refused")
-          .noneMatch(
-              each ->
-                  Shedding.admits(ProxyCluster.phone(each.report.phone()), each.epoch, admitted));
+          .noneMatch(each -> Shedding.admits(ProxyCluster.phone(each.report.phone()), admitted));
     }
     assertThat(verdicts(cluster, 5, Verdict.OVERLOADED))
         .as("those that the feeds refused themselves")

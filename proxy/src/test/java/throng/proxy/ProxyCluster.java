@@ -139,11 +139,19 @@ public final class ProxyCluster {
         seed, "   ", Parameters.defaults(bounds, ClockSource.WALL), 1 << 26, maxReports);
   }
 
-  /** Three proxies with the longest carry, and so many epochs in it. */
+  /** Three proxies with a carry of five minutes, and so many epochs in it. */
   public static ProxyCluster withLongCarry(int epochs, long maxReports) {
-    long carry = Parameters.MAX_CARRY_MILLIS;
+    long carry = 300_000;
     Parameters parameters = small(carry / epochs, ClockSource.WALL).withCarry(carry);
     return new ProxyCluster(1, "   ", parameters.withHoldback(0.05), 1 << 26, maxReports);
+  }
+
+  /** As {@link #inRacks}, with the longest carry. */
+  public static ProxyCluster withAnHoursCarry(
+      String racks, long epochMillis, long maxReports, long maxBytes) {
+    Parameters parameters =
+        small(epochMillis, ClockSource.WALL).withCarry(Parameters.MAX_CARRY_MILLIS);
+    return new ProxyCluster(1, racks, parameters.withHoldback(0.05), maxBytes, maxReports);
   }
 
   private static ProxyCluster ofThree(long seed, Bounds bounds, long graceMillis) {

@@ -95,9 +95,7 @@ class ReadmittedPhonesTest {
   private boolean shed(Sent sent, int index) {
     Manifest manifest = manifest(index);
     return !Shedding.admits(
-        ProxyCluster.phone(sent.report.phone()),
-        manifest.epoch(),
-        ProxyCluster.coverage(manifest).admitted());
+        ProxyCluster.phone(sent.report.phone()), ProxyCluster.coverage(manifest).admitted());
   }
 
   private Manifest manifest(int index) {

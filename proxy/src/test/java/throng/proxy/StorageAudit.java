@@ -94,7 +94,7 @@ public final class StorageAudit {
     newest.values().removeIf(report -> report.timeMillis() < oldest);
     unknown.removeIf(report -> report.timeMillis() < oldest);
     int admitted = ProxyCluster.coverage(manifest).admitted();
-    newest.keySet().removeIf(phone -> !Shedding.admits(ProxyCluster.phone(phone), epoch, admitted));
+    newest.keySet().removeIf(phone -> !Shedding.admits(ProxyCluster.phone(phone), admitted));
     assertThat(winners)
         .as("no shed phone wins")
         .allMatch(winner -> newest.containsKey(winner.phone()));

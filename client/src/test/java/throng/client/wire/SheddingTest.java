@@ -8,7 +8,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class SheddingTest {
-  private static final long EPOCH = 179_916_840;
 
   private final long[] phones = new Random(1).longs(400_000).toArray();
 
@@ -18,7 +17,7 @@ class SheddingTest {
     int[] kept = new int[Shards.COUNT];
     for (long phone : phones) {
       all[Shards.of(phone)]++;
-      kept[Shards.of(phone)] += Shedding.admits(phone, EPOCH, 3000) ? 1 : 0;
+      kept[Shards.of(phone)] += Shedding.admits(phone, 3000) ? 1 : 0;
     }
     for (int shard = 0; shard < Shards.COUNT; shard++) {
       assertThat((double) kept[shard] / all[shard]).isCloseTo(0.3, within(0.04));
@@ -28,24 +27,9 @@ class SheddingTest {
 
   @Test
   void aSmallerShareIsPartOfALargerOne() {
-    assertThat(Arrays.stream(phones).filter(phone -> Shedding.admits(phone, EPOCH, 4000)))
+    assertThat(Arrays.stream(phones).filter(phone -> Shedding.admits(phone, 4000)))
         .isNotEmpty()
-        .allMatch(phone -> Shedding.admits(phone, EPOCH, 4001));
-    assertThat(Arrays.stream(phones))
-        .allMatch(phone -> Shedding.admits(phone, EPOCH, Shedding.ALL));
-  }
-
-  @Test
-  void fewPhonesChangeFromOneEpochToTheNextAndAllWithinHalfATurn() {
-    assertThat(changed(1)).isBetween(1L, phones.length / 1000L);
-    assertThat(changed(2048)).isEqualTo(phones.length);
-  }
-
-  private long changed(int epochs) {
-    return Arrays.stream(phones)
-        .filter(
-            each ->
-                Shedding.admits(each, EPOCH, 5000) != Shedding.admits(each, EPOCH + epochs, 5000))
-        .count();
+        .allMatch(phone -> Shedding.admits(phone, 4001));
+    assertThat(Arrays.stream(phones)).allMatch(phone -> Shedding.admits(phone, Shedding.ALL));
   }
 }

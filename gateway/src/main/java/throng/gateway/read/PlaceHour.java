@@ -12,6 +12,7 @@ import throng.index.history.PlaceColumn;
 import throng.index.places.PlaceSample;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
+import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.PlaceBlock;
 import throng.model.PlaceNotes;
@@ -107,7 +108,10 @@ record PlaceHour(
     if (notes == null) {
       // Nothing is stated, so it goes by the faults that its own hour shows.
       long carry = rules.carryMillis() / epochs.lengthMillis();
-      long from = epoch - Place.settlingEpochs(epochs, place.minStayMillis());
+      long from =
+          epoch
+              - Place.settlingEpochs(
+                  epochs, place.minStayMillis(), Parameters.DEFAULT_CARRY_MILLIS);
       double least = between(from, epoch).mapToDouble(Conditions::heard).min().orElseThrow();
       settled =
           from == epoch

@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import throng.index.counts.Approximation;
 import throng.model.Epochs;
+import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.VisitorLadder;
 
@@ -45,7 +46,9 @@ public record PlaceAnswers(Epochs epochs, PlaceHistory history, PlaceErrors erro
    * min_stay} has passed, or in the last epoch before {@code to} if that is sooner.
    */
   public PlaceAnswer presentOnceSettled(PlaceSample first, long to) {
-    long settled = first.epoch() + Place.settlingEpochs(epochs, errors.minStayMillis());
+    long settled =
+        first.epoch()
+            + Place.settlingEpochs(epochs, errors.minStayMillis(), Parameters.DEFAULT_CARRY_MILLIS);
     PlaceSample sample = history.last(first.epoch(), Math.min(to, settled + 1));
     return present(Objects.requireNonNullElse(sample, first));
   }

@@ -50,6 +50,7 @@ public final class GeographyCache {
         terms.admitted(),
         terms.failing(),
         terms.forgetsVisitors(),
+        terms.keepsShed(),
         terms.leastAdmitted(),
         terms.census());
   }
@@ -78,7 +79,11 @@ public final class GeographyCache {
                           rules,
                           grid,
                           parameters.motions(),
-                          new PlaceIndex(parameters.epochs(), parameters.minCell(), places),
+                          new PlaceIndex(
+                              parameters.epochs(),
+                              parameters.minCell(),
+                              rules.carryMillis(),
+                              places),
                           new ExcludedGround(grid, exclusions))));
     }
     return newest.geography;

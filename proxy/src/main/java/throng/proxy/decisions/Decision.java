@@ -20,6 +20,7 @@ import throng.proxy.sources.SourceMemory;
  * @param failing the sources that had a fault, rising
  * @param denseTiles the tiles with k or more phones, rising
  * @param forgotVisitors whether named places count their visitors afresh from this epoch
+ * @param keptShed whether the tables kept the phones that were shed
  * @param memory null but in the newest decision, and if an earlier release made that
  */
 public record Decision(
@@ -30,6 +31,7 @@ public record Decision(
     ImmutableIntArray failing,
     ImmutableIntArray denseTiles,
     boolean forgotVisitors,
+    boolean keptShed,
     @Nullable SourceMemory memory) {
   /** The digest of no parcels, and the name of no table. */
   public static final long NONE = 0;
@@ -62,6 +64,7 @@ public record Decision(
         memory.failing(),
         ImmutableIntArray.of(),
         false,
+        false,
         memory);
   }
 
@@ -73,7 +76,15 @@ public record Decision(
   /** With its shards' standbys named, which may be found while the epoch is being cloaked. */
   public Decision withShards(List<Shard> named) {
     return new Decision(
-        manifest, named, catalog, failedBefore, failing, denseTiles, forgotVisitors, memory);
+        manifest,
+        named,
+        catalog,
+        failedBefore,
+        failing,
+        denseTiles,
+        forgotVisitors,
+        keptShed,
+        memory);
   }
 
   Decision withClosed(Set<Integer> sources) {
@@ -87,7 +98,15 @@ public record Decision(
 
   private Decision withMemory(@Nullable SourceMemory other) {
     return new Decision(
-        manifest, shards, catalog, failedBefore, failing, denseTiles, forgotVisitors, other);
+        manifest,
+        shards,
+        catalog,
+        failedBefore,
+        failing,
+        denseTiles,
+        forgotVisitors,
+        keptShed,
+        other);
   }
 
   /** The share of phones that the epoch took, of {@link Shedding#ALL}. */
@@ -95,6 +114,11 @@ public record Decision(
     return manifest.totals() instanceof EpochTotals.V2 totals && !manifest.gap()
         ? totals.coverage().admitted()
         : Shedding.ALL;
+  }
+
+  /** The share of phones that its tables kept. */
+  public int kept() {
+    return keptShed ? Shedding.ALL : admitted();
   }
 
   /** Whether the epoch had reports of its own, and not just those that it carried. */

@@ -71,7 +71,7 @@ public final class ReportHolder {
   private long frozenThrough = Epochs.NONE;
   private final StallDetector stalls;
 
-  /** What the newest tables' epoch admitted, until the shedder has been told their size. */
+  /** The share that the newest tables kept, until the shedder has been told their size. */
   private OptionalInt unmeasuredShare = OptionalInt.empty();
 
   /** It refuses reports while they fill the room that the shedder gives them. */
@@ -221,7 +221,7 @@ public final class ReportHolder {
     activity.onDecided();
     if (!decision.manifest().gap()
         && decision.manifest().totals() instanceof EpochTotals.V2 totals) {
-      unmeasuredShare = OptionalInt.of(totals.coverage().admitted());
+      unmeasuredShare = OptionalInt.of(decision.kept());
       Tallier tallier = open(decision.epoch());
       make(tallier, decision, totals.rules(), ALL_SHARDS);
       fetcher.follow(decision);
@@ -336,6 +336,7 @@ public final class ReportHolder {
         now - startedAt,
         reports != null && reports.missed(),
         !shedder.hasRoomForVisitors(tables.visitorBytes()),
+        shedder.tablesFull(),
         shedder.shares(),
         sources.news());
   }

@@ -56,7 +56,8 @@ final class ScanRunner {
             terms.catalog(),
             terms.admitted(),
             Arrays.hashCode(terms.failing()),
-            terms.forgetsVisitors() ? 1 : 0
+            terms.forgetsVisitors() ? 1 : 0,
+            terms.keepsShed() ? 1 : 0
           }) {
         name = HashCommon.murmurHash3(name + part + 1);
       }
@@ -74,7 +75,7 @@ final class ScanRunner {
 
   /** Takes every decision that this proxy hears of, in any order. */
   void onDecided(Decision decision) {
-    past = past.with(decision.epoch(), decision.admitted(), epochs);
+    past = past.with(decision.epoch(), decision.kept(), epochs);
   }
 
   /**

@@ -136,6 +136,7 @@ final class Tallier {
             decision.admitted(),
             decision.failedBefore().toArray(),
             decision.forgotVisitors(),
+            decision.keptShed(),
             decision.admitted(),
             false);
     int largest =

@@ -1,43 +1,52 @@
 package throng.proxy.phones;
 
 import com.google.common.collect.ImmutableSortedMap;
+import java.util.Arrays;
 import java.util.TreeMap;
 import throng.client.wire.Shedding;
 import throng.model.Epochs;
 import throng.model.Parameters;
 
 /**
- * The shares of the decided epochs that shed, for as far back as a report can stand. A phone that
- * is shed leaves its table, which then can't tell whether a late report is the phone's newest.
+ * The shares of the decided epochs that dropped their shed phones, for as far back as a report can
+ * stand. A table that has dropped a phone can't tell whether a late report is the phone's newest.
  */
-public record PastShares(ImmutableSortedMap<Long, Integer> byEpoch) {
+public final class PastShares {
   public static final PastShares NONE = new PastShares(ImmutableSortedMap.of());
 
-  /** With one more decided epoch. */
-  public PastShares with(long epoch, int admitted, Epochs epochs) {
-    if (admitted == Shedding.ALL || byEpoch.containsKey(epoch)) {
+  private final ImmutableSortedMap<Long, Integer> byEpoch;
+  private final long first;
+
+  /** The same shares from the first on, since every late row looks some up. */
+  private final int[] shares;
+
+  private PastShares(ImmutableSortedMap<Long, Integer> byEpoch) {
+    this.byEpoch = byEpoch;
+    first = byEpoch.isEmpty() ? 0 : byEpoch.firstKey();
+    shares = new int[byEpoch.isEmpty() ? 0 : (int) (byEpoch.lastKey() - first + 1)];
+    Arrays.setAll(shares, at -> byEpoch.getOrDefault(first + at, Shedding.ALL));
+  }
+
+  /** With one more decided epoch, and the share of phones that its tables kept. */
+  public PastShares with(long epoch, int kept, Epochs epochs) {
+    if (kept == Shedding.ALL || byEpoch.containsKey(epoch)) {
       return this;
     }
-    TreeMap<Long, Integer> shares = new TreeMap<>(byEpoch);
-    shares.put(epoch, admitted);
-    long oldest = epochs.at(epochs.startMillis(shares.lastKey()) - Parameters.MAX_CARRY_MILLIS);
-    return new PastShares(ImmutableSortedMap.copyOfSorted(shares.tailMap(oldest - 1, true)));
+    TreeMap<Long, Integer> all = new TreeMap<>(byEpoch);
+    all.put(epoch, kept);
+    long oldest = epochs.at(epochs.startMillis(all.lastKey()) - Parameters.MAX_CARRY_MILLIS);
+    return new PastShares(ImmutableSortedMap.copyOfSorted(all.tailMap(oldest - 1, true)));
   }
 
   /** Whether a phone left its table in some epoch from one on, and before another. */
   boolean dropped(long rank, long from, long before) {
-    if (byEpoch.isEmpty() || byEpoch.lastKey() < from) {
-      return false;
-    }
-    for (long epoch = from; epoch < before; epoch++) {
-      if (shed(rank, epoch) && !shed(rank, epoch - 1)) {
+    int level = Shedding.level(rank);
+    long end = Math.min(before - first, shares.length);
+    for (long at = Math.max(0, from - first); at < end; at++) {
+      if (level >= shares[(int) at] && (at == 0 || level < shares[(int) at - 1])) {
         return true;
       }
     }
     return false;
-  }
-
-  private boolean shed(long rank, long epoch) {
-    return !Shedding.admitsMixed(rank, epoch, byEpoch.getOrDefault(epoch, Shedding.ALL));
   }
 }

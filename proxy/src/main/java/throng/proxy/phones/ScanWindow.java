@@ -32,7 +32,7 @@ record ScanWindow(
   }
 
   boolean sheds(long rank) {
-    return admitted < Shedding.ALL && !Shedding.admitsMixed(rank, epoch, admitted);
+    return admitted < Shedding.ALL && Shedding.level(rank) >= admitted;
   }
 
   /**
@@ -45,7 +45,7 @@ record ScanWindow(
 
   /** Whether no epoch of the last carry has shed a phone. */
   boolean neverShed(long rank) {
-    return leastAdmitted == admitted || Shedding.admitsMixed(rank, epoch, leastAdmitted);
+    return leastAdmitted == admitted || Shedding.level(rank) < leastAdmitted;
   }
 
   /** How many epochs before this one hold some time, or a later one. */

@@ -28,6 +28,7 @@ import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.VaguePhones;
 import throng.proxy.places.Visits;
+import throng.proxy.wire.CarrySteps;
 import throng.proxy.wire.PlotCounts;
 
 /**
@@ -108,7 +109,7 @@ final class ShardScan {
         base == null
             ? Long.MAX_VALUE
             : context.epochs().startMillis(context.epoch() - base.epoch());
-    if (base == null || age > MISSING_MILLIS) {
+    if (base == null || age > MISSING_MILLIS - window.oldest()) {
       merge(new PhoneTable.Cursor(List.of()), 0, reports.words);
     } else {
       merge(base.cursor(), (int) age, reports.words);
@@ -128,7 +129,11 @@ final class ShardScan {
     for (long rank;
         (rank = Math.min(table[old.at + RANK], reports[at + RANK])) != PhoneTable.Cursor.END; ) {
       if (window.sheds(rank)) {
-        // Its new reports were not sorted, so this is the table's entry. Dropping it frees memory.
+        // Its new reports were not sorted, so this is the table's entry.
+        if (context.terms().keepsShed()) {
+          phone.load(table, old.at, ageMillis, ageSeconds);
+          keepShed(rank, phone);
+        }
         old.advance();
         continue;
       }
@@ -141,6 +146,14 @@ final class ShardScan {
         at = takeAll(rank, phone, reports, at);
       }
       settle(rank, phone);
+    }
+  }
+
+  /** Keeps a shed phone for as long as its report stands. It is in no count meanwhile. */
+  private void keepShed(long rank, ScannedPhone phone) {
+    if (phone.stood && phone.heardTime >= window.oldest()) {
+      next.add(
+          rank, phone.position, pack(phone.source, phone.velocity), phone.times(phone.fixTime));
     }
   }
 
@@ -194,7 +207,8 @@ final class ShardScan {
       SourceCounts.Counts counts = sources.of(phone.source);
       long weight = phone.fixTime == SAMPLED ? SAMPLE : 1;
       counts.returned += weight;
-      counts.absentEpochs += weight * window.epochsOut(phone.heardTime);
+      counts.absentEpochs[CarrySteps.covering(-phone.heardTime - window.length())] +=
+          weight * window.epochsOut(phone.heardTime);
       // Its source's outage says nothing of how often a phone reports.
       if (phone.expectedSeconds > 0 || !awaited(phone)) {
         phone.expectedSeconds =

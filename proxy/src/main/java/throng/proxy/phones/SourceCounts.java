@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import throng.client.wire.Rows;
+import throng.proxy.wire.CarrySteps;
 import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.SourceCount;
 import throng.proxy.wire.TileCounts;
@@ -36,7 +37,7 @@ final class SourceCounts {
     long gone;
     long moved;
     long returned;
-    long absentEpochs;
+    final long[] absentEpochs = new long[CarrySteps.COUNT];
 
     void addVelocity(int velocity, int tile) {
       if (velocity == Rows.NO_VELOCITY) {

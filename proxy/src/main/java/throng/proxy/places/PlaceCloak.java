@@ -23,6 +23,7 @@ import throng.model.VisitorLadder;
 public final class PlaceCloak {
   private final int k;
   private final double scale;
+  private final PlaceIndex index;
   private final Epochs epochs;
   private final long epoch;
   private final PlaceTally tally;
@@ -36,9 +37,10 @@ public final class PlaceCloak {
   private final List<SmoothNoise> threshold;
   private final List<SmoothNoise> notes;
 
-  private PlaceCloak(int k, Holdback holdback, Epochs epochs, long epoch, PlaceTally tally) {
+  private PlaceCloak(int k, Holdback holdback, PlaceIndex index, long epoch, PlaceTally tally) {
     this.k = k;
-    this.epochs = epochs;
+    this.index = index;
+    epochs = index.epochs();
     this.epoch = epoch;
     this.tally = tally;
     scale = holdback.scale();
@@ -61,7 +63,7 @@ public final class PlaceCloak {
       PlaceIndex index,
       List<PlaceTally> tallies) {
     PlaceTally tally = PlaceTally.sum(tallies);
-    PlaceCloak cloak = new PlaceCloak(k, holdback, index.epochs(), epoch, tally);
+    PlaceCloak cloak = new PlaceCloak(k, holdback, index, epoch, tally);
     long slot = index.epochs().slot(epoch);
     List<PlaceBlock.Entry> entries = new ArrayList<>();
     for (Place place : index.inForce(partition, slot)) {
@@ -110,7 +112,7 @@ public final class PlaceCloak {
       Place place, int depth, long key, int here, int came, int withEdgeVisits) {
     int id = place.id();
     SmoothNoise noise = notes.get(depth - 1);
-    long settling = Place.settlingEpochs(epochs, place.minStayMillis());
+    long settling = index.settlingEpochs(place.id());
     long afresh = Math.max(tally.lastFault(), place.fromSlot() * epochs.perSlot());
     boolean settled = epoch - afresh >= settling;
     // Sums start from a stored number, so that they are no second reading of the phones in it.

@@ -24,6 +24,7 @@ public final class PlaceIndex {
   private static final double EDGE_METRES = 12;
 
   private final Epochs epochs;
+  private final long carryMillis;
   private final PlaceLocator locator;
   private final PlaceLocator cores;
   private final SquareSet watched;
@@ -35,9 +36,9 @@ public final class PlaceIndex {
 
   private record Depth(int places, Range<Long> slots) {}
 
-  /** Under the default minimum area. */
+  /** Under the default minimum area and carry. */
   public PlaceIndex(Epochs epochs, List<Place> places) {
-    this(epochs, Parameters.DEFAULT_MIN_CELL, places);
+    this(epochs, Parameters.DEFAULT_MIN_CELL, Parameters.DEFAULT_CARRY_MILLIS, places);
   }
 
   /**
@@ -45,8 +46,9 @@ public final class PlaceIndex {
    *
    * @param minCell the side of the minimum area, which a place's edge must cover too
    */
-  public PlaceIndex(Epochs epochs, int minCell, List<Place> places) {
+  public PlaceIndex(Epochs epochs, int minCell, long carryMillis, List<Place> places) {
     this.epochs = epochs;
+    this.carryMillis = carryMillis;
     PlaceShapes shapes = new PlaceShapes(places);
     locator = new PlaceLocator(shapes.all());
     cores =
@@ -102,6 +104,10 @@ public final class PlaceIndex {
 
   long minStayMillis(int place) {
     return minStayMillis[place];
+  }
+
+  long settlingEpochs(int place) {
+    return Place.settlingEpochs(epochs, minStayMillis[place], carryMillis);
   }
 
   long firstEpoch(int place) {

@@ -3,7 +3,6 @@ package throng.proxy.places;
 import throng.model.Epochs;
 import throng.model.Input;
 import throng.model.Output;
-import throng.model.Place;
 
 /**
  * One shard's phones that have yet to prove a {@code min_stay}, and the latest run of epochs in
@@ -50,7 +49,7 @@ record UnprovedStays(
         .forEach(
             place -> {
               long minStay = index.minStayMillis(place);
-              long settling = Place.settlingEpochs(epochs, minStay);
+              long settling = index.settlingEpochs(place);
               int most = waiting.get(place, 0);
               if (epoch - index.firstEpoch(place) >= settling) {
                 long doubted = Math.max(previousFault, index.firstEpoch(place));

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import throng.model.Epochs;
 import throng.model.Input;
 import throng.model.Output;
+import throng.model.Place;
 import throng.model.VisitorLadder;
 
 /**
@@ -33,9 +34,6 @@ public final class Visits {
           new long[0],
           VisitorLog.EMPTY,
           PlaceCounters.EMPTY);
-
-  /** A phone at rest stays in its places for so many times the carry after it has no position. */
-  private static final int SILENT_CARRIES = 4;
 
   /** A quarter of a megabyte, like a chunk of a phone table. */
   private static final int PART_LONGS = 1 << 15;
@@ -238,7 +236,7 @@ public final class Visits {
               slot,
               slot != epochs.slot(previous),
               (epoch - previous) * epochs.lengthMillis() / 1000,
-              SILENT_CARRIES * carryMillis / 1000);
+              Place.silentMillis(carryMillis) / 1000);
       watched = new LongArrayList(before.watched.length + before.watched.length / 16);
       reach(0);
     }

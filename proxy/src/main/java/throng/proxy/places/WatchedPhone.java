@@ -63,7 +63,9 @@ final class WatchedPhone {
   private enum Sign {
     /** A new report or a vector puts it there now. */
     SHOWN,
-    /** Nothing new. Silence proves no stay. */
+    /** An earlier report stands. That proves no stay, but resumes one that shedding cut short. */
+    CARRIED,
+    /** No report stands. */
     NONE,
     /** Overload keeps it out of this epoch's counts. */
     SHED,
@@ -185,7 +187,7 @@ final class WatchedPhone {
     }
     moveTo(
         moved || newSlot ? index.at(longitude, latitude, slot) : places,
-        fresh || moving ? Sign.SHOWN : Sign.NONE);
+        fresh || moving ? Sign.SHOWN : Sign.CARRIED);
   }
 
   /**
@@ -289,7 +291,7 @@ final class WatchedPhone {
     long needed = index.minStayMillis(place);
     // With no min_stay, a stay is waiting only if its phone was shed or awaited. It may have left
     // since.
-    boolean waits = needed > 0 || stay >= 0;
+    boolean waits = (needed > 0 || stay >= 0) && !(sign == Sign.CARRIED && stay == LONG_ENOUGH);
     if (sign == Sign.SHED || (waits && (sign != Sign.SHOWN || seconds * 1000L < needed))) {
       if (sign != Sign.SHED && needed > 0) {
         counter.await(place);

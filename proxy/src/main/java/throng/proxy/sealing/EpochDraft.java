@@ -3,6 +3,7 @@ package throng.proxy.sealing;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import throng.client.wire.Shedding;
 import throng.cloak.Holdback;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
@@ -39,9 +40,10 @@ record EpochDraft(
     Parameters parameters,
     Catalog catalog,
     LedgerState before,
-    boolean forgetsVisitors) {
+    boolean forgetsVisitors,
+    boolean keepsShed) {
   EpochDraft(long epoch, int admitted, Parameters parameters, Catalog catalog, LedgerState before) {
-    this(epoch, admitted, parameters, catalog, before, false);
+    this(epoch, admitted, parameters, catalog, before, false, false);
   }
 
   /**
@@ -52,7 +54,12 @@ record EpochDraft(
     boolean forgets =
         inventories.stream().anyMatch(Inventory::visitorsFull)
             && !before.lastDecision().map(Decision::forgotVisitors).orElse(false);
-    return new EpochDraft(epoch, admitted, parameters, catalog, before, forgets);
+    // Under a long carry, a phone that is dropped may not report again for a long time.
+    boolean keeps =
+        admitted < Shedding.ALL
+            && Parameters.isLongCarry(rules().carryMillis())
+            && inventories.stream().noneMatch(Inventory::tablesFull);
+    return new EpochDraft(epoch, admitted, parameters, catalog, before, forgets, keeps);
   }
 
   /** An hour has one set of rules, even if a change for it is decided only after it has begun. */
@@ -74,8 +81,10 @@ record EpochDraft(
         admitted,
         before.failing().toArray(),
         forgetsVisitors,
+        keepsShed,
         leastAdmitted(),
-        before.sources().wantsCensus(epoch, parameters.epochMillis()));
+        leastAdmitted() == admitted
+            && before.sources().wantsCensus(epoch, parameters.epochMillis()));
   }
 
   /** Whether all that was reported in the last epoch with reports still stands in some epoch. */

@@ -182,6 +182,7 @@ final class ReleaseBuilder {
             memory.failing(),
             dense,
             draft.forgetsVisitors(),
+            draft.keepsShed(),
             memory);
     return new Release(decision, blocks.values().stream().map(CloakedBlock::bytes).toList());
   }

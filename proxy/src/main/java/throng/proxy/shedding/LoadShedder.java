@@ -87,10 +87,15 @@ public final class LoadShedder {
     return capacity.fitsVisitors(shardBytes);
   }
 
-  /** Notes how many phones this proxy's tables hold, as of an epoch that admitted some share. */
-  public void tablesMade(long phones, int admitted) {
-    tables.observe(phones, admitted);
+  /** Notes how many phones this proxy's tables hold, as of an epoch that kept some share. */
+  public void tablesMade(long phones, int kept) {
+    tables.observe(phones, kept);
     loads.values().forEach(load -> lower(load, tables.share()));
+  }
+
+  /** Whether it sheds for want of room in its tables, so that shed phones must leave them. */
+  public boolean tablesFull() {
+    return tables.share() < Shedding.ALL;
   }
 
   /** An undecided epoch's share, of {@link Shedding#ALL}. */
@@ -157,7 +162,7 @@ public final class LoadShedder {
     if (load.share < Shedding.ALL) {
       // Its feed may not have heard of the share yet, so only the rows within it are a fair sample.
       for (int row = 0; row < rows.size(); row++) {
-        admitted -= Shedding.admits(rows.phone(row), epoch, load.share) ? 0 : 1;
+        admitted -= Shedding.admits(rows.phone(row), load.share) ? 0 : 1;
       }
     }
     load.offered += (double) admitted * Shedding.ALL / load.share;

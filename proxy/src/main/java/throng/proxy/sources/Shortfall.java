@@ -29,8 +29,8 @@ public final class Shortfall {
 
   private static final Set<PatchId> EVERYWHERE = Set.of(Patches.WHOLE);
 
-  /** Two such deviations are the 0.02 by which a coverage may be off. */
-  private static final double MOST_SD = 0.01;
+  /** Three such deviations are the 0.02 by which a coverage may be off. */
+  private static final double MOST_SD = 0.02 / 3;
 
   private final EpochFacts facts;
   private final Patches patches;

@@ -87,6 +87,7 @@ public final class ProxyProtocol {
    * @param ageMillis the time since it got the first
    * @param missed it had no room for some of the epoch, or stood still as the epoch ended
    * @param visitorsFull the named places' visitors take more of its memory than they may
+   * @param tablesFull it sheds phones to make room in its tables
    * @param admitted as in its {@link Heartbeat}
    * @param sources what feeds have told it
    */
@@ -103,6 +104,7 @@ public final class ProxyProtocol {
       long uptimeMillis,
       boolean missed,
       boolean visitorsFull,
+      boolean tablesFull,
       Map<Long, Integer> admitted,
       SourceNews sources) {}
 
@@ -119,6 +121,7 @@ public final class ProxyProtocol {
    * @param admitted the share of phones that is not shed
    * @param failing the sources that had a fault in the epoch before, rising
    * @param forgetsVisitors named places count their visitors afresh from this epoch, to free memory
+   * @param keepsShed the tables keep shed phones, which then count again with no new report
    * @param leastAdmitted the least share of the last carry. It changes no table.
    * @param census count each source's phones by tile. It changes no table.
    */
@@ -129,11 +132,12 @@ public final class ProxyProtocol {
       int admitted,
       int[] failing,
       boolean forgetsVisitors,
+      boolean keepsShed,
       int leastAdmitted,
       boolean census) {
     /** Terms that forget nobody. */
     public Terms(long epoch, Rules rules, long catalog, int admitted, int[] failing) {
-      this(epoch, rules, catalog, admitted, failing, false, admitted, false);
+      this(epoch, rules, catalog, admitted, failing, false, false, admitted, false);
     }
   }
 

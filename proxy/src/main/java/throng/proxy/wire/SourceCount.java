@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * What a scan found of one source. A phone is of the source that brought its newest report.
@@ -19,7 +21,8 @@ import java.util.function.ToLongFunction;
  * @param gone those that have run out in the last hour and not come back, partly by a sample
  * @param moved those that it has passed to other sources, less those that it has taken from them
  * @param returned the phones that have come back after running out, partly by a sample
- * @param absentEpochs for how many epochs those were out, in all
+ * @param absentByStep for how many epochs those were out in all, by the {@linkplain CarrySteps
+ *     carry} that would have kept them in
  * @param census where the counted phones are, at least roughly, if the sealer asked for that
  * @param absent where phones were that have run out, just now or while the source had a fault
  * @param carriedUnshed while shedding eases, where the counted phones are that have no new report
@@ -31,6 +34,7 @@ import java.util.function.ToLongFunction;
  * @param unplaced roughly where the counted phones are that have no position
  * @param withoutVelocity where those are that have a position but no velocity
  */
+@SuppressWarnings("ArrayRecordComponent")
 public record SourceCount(
     int source,
     Map<Long, Run> runs,
@@ -44,7 +48,7 @@ public record SourceCount(
     long gone,
     long moved,
     long returned,
-    long absentEpochs,
+    long[] absentByStep,
     PlotCounts census,
     PlotCounts absent,
     PlotCounts carriedUnshed,
@@ -59,6 +63,10 @@ public record SourceCount(
     public Run plus(Run other) {
       return new Run(rows + other.rows, Math.max(newestMillis, other.newestMillis));
     }
+  }
+
+  public long absentEpochs() {
+    return LongStream.of(absentByStep).sum();
   }
 
   public static SourceCount sum(int source, List<SourceCount> some) {
@@ -77,7 +85,9 @@ public record SourceCount(
         sum(some, SourceCount::gone),
         sum(some, SourceCount::moved),
         sum(some, SourceCount::returned),
-        sum(some, SourceCount::absentEpochs),
+        IntStream.range(0, CarrySteps.COUNT)
+            .mapToLong(step -> sum(some, each -> each.absentByStep[step]))
+            .toArray(),
         PlotCounts.sum(some.stream().map(SourceCount::census).toList()),
         PlotCounts.sum(some.stream().map(SourceCount::absent).toList()),
         PlotCounts.sum(some.stream().map(SourceCount::carriedUnshed).toList()),

@@ -204,7 +204,10 @@ class PlaceCloakTest {
             .formatted(units(side) / 1e7);
     PlaceIndex index =
         new PlaceIndex(
-            EPOCHS, minCell, List.of(new Place(1, "Yard", shape, Place.ALWAYS, Place.FOREVER)));
+            EPOCHS,
+            minCell,
+            30_000,
+            List.of(new Place(1, "Yard", shape, Place.ALWAYS, Place.FOREVER)));
     Visits.Step step = Visits.NONE.step(MORNING, index, 0);
     for (int east = 1; east < side; east += 2) {
       for (int north = 1; north < side; north += 2) {

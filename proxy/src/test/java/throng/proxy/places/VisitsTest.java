@@ -53,7 +53,7 @@ class VisitsTest {
     for (int i = 0; i < 2880; i++) {
       boolean bad = i % 32 == 31;
       PlaceTally tally =
-          i % 100 >= 90 ? silence() : report(random.nextGaussian() * (bad ? 30 : 4), bad);
+          i % 100 >= 91 ? silence() : report(random.nextGaussian() * (bad ? 30 : 4), bad);
       assertThat(tally.present(1)).as("epoch %d", i).isOne();
     }
   }
@@ -70,11 +70,11 @@ class VisitsTest {
   }
 
   @Test
-  void aPhoneThatIsHeardElsewhereLeavesAtOnceAndASilentOneAfterFourCarries() {
+  void aPhoneThatIsHeardElsewhereLeavesAtOnceAndASilentOneNinetySecondsPastTheCarry() {
     report(100, false);
     assertThat(report(5000, false).present(1)).isZero();
     report(100, false);
-    for (int i = 0; i < 12; i++) {
+    for (int i = 0; i < 9; i++) {
       assertThat(silence().present(1)).isOne();
     }
     assertThat(silence().present(1)).isZero();
@@ -136,7 +136,7 @@ class VisitsTest {
       report(5000, false);
       report(100, false);
     }
-    epoch += 11;
+    epoch += 8;
 
     assertThat(silence().present(1)).isOne();
     assertThat(silence().present(1)).isZero();
@@ -199,9 +199,9 @@ class VisitsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"12, 1", "13, 0", "1440, 0"})
+  @CsvSource({"9, 1", "10, 0", "1440, 0"})
   void aGapIsPartOfAStayOnlyIfSilenceWouldBe(int gap, int present) {
-    index = new PlaceIndex(EPOCHS, List.of(place(1, 0, 300, 120_000)));
+    index = new PlaceIndex(EPOCHS, List.of(place(1, 0, 300, 90_000)));
     report(100, false);
     epoch += gap;
 
@@ -250,6 +250,15 @@ class VisitsTest {
     assertThat(eased.present(1)).isZero();
     assertThat(eased.visits(1)).isOne();
     assertThat(report(100, false).present(1)).isOne();
+  }
+
+  @Test
+  void anHoursCarryDoesNotKeepAPhoneThatHasRunOutAnyLonger() {
+    report(100, false);
+    for (int i = 1; i <= 10; i++) {
+      visits = visits.step(++epoch, index, 3_600_000).finish();
+      assertThat(visits.tally().present(1)).isEqualTo(i < 10 ? 1 : 0);
+    }
   }
 
   /** The same fixes come from a road 6 m outside, and from one 2 m inside. */

@@ -67,6 +67,7 @@ class TallyPlanTest {
             0,
             false,
             false,
+            false,
             Map.of(),
             new SourceNews(List.of(), List.of(), List.of()));
     Parameters parameters = Parameters.defaults(new Bounds(10, 45, 11, 46), ClockSource.WALL);

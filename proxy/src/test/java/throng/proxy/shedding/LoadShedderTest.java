@@ -78,7 +78,7 @@ class LoadShedderTest {
         long[] phones =
             random
                 .longs((long) (load * CAPACITY / (endStep - firstStep)))
-                .filter(phone -> Shedding.admits(phone, epoch, share))
+                .filter(phone -> Shedding.admits(phone, share))
                 .toArray();
         Rows rows = new Rows(new byte[phones.length * Rows.BYTES]);
         for (int row = 0; row < phones.length; row++) {

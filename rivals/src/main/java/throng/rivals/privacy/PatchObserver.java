@@ -25,6 +25,7 @@ import throng.proxy.sources.Patches;
 import throng.proxy.sources.Shortfall;
 import throng.proxy.sources.SourceMemory;
 import throng.proxy.sources.SourceNoise;
+import throng.proxy.wire.CarrySteps;
 import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.SourceCount;
 import throng.proxy.wire.TileCounts;
@@ -145,7 +146,7 @@ final class PatchObserver {
             0,
             0,
             0,
-            0,
+            new long[CarrySteps.COUNT],
             PlotCounts.NONE,
             PlotCounts.NONE,
             PlotCounts.NONE,

@@ -131,7 +131,15 @@ public final class LegacyLedger {
       skipCoverageMemory(in);
     }
     return new Decision(
-        manifest, List.copyOf(shards), catalog, failedBefore, failing, denseTiles, forgot, null);
+        manifest,
+        List.copyOf(shards),
+        catalog,
+        failedBefore,
+        failing,
+        denseTiles,
+        forgot,
+        false,
+        null);
   }
 
   /** Its sources were numbered by run, so nothing in it says anything of a named one. */
@@ -162,7 +170,7 @@ public final class LegacyLedger {
       shards.add(new Shard(in.signed(), NONE, NONE, 0, List.of()));
     }
     ImmutableIntArray none = ImmutableIntArray.of();
-    return new Decision(manifest, List.copyOf(shards), 0, none, none, tiles, false, null);
+    return new Decision(manifest, List.copyOf(shards), 0, none, none, tiles, false, false, null);
   }
 
   private static ImmutableIntArray readRising(Input in) {
