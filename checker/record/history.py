@@ -76,7 +76,7 @@ class History:
         reports = self.reports = self.record["reports"]
         self.phone, self.time = reports[:, PHONE].astype(int), reports[:, TIME]
         self.outside = reports[:, LON] > AREAS["all"][2]
-        self.positioned = (reports[:, ACCURACY] <= 200) | self.outside  # far outside, any fix does
+        self.positioned = (reports[:, ACCURACY] <= 25_000) | self.outside  # far out, any fix does
         self.sent = self.record["sent"]
         self.verdict = np.where(np.isnan(self.sent), UNSENT, NONE)
         self.epoch, self.answered = np.zeros(len(reports), int), np.full(len(reports), np.nan)

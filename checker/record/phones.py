@@ -72,7 +72,7 @@ class Phones:
         delay = np.where(self.some(0.02), random.uniform(15, 40, n), random.uniform(1, 7, n))
         due = at + np.where(self.rough, delay, 0)
         feed = np.where(self.roams, random.choice(self.feeds, n), self.feed)
-        accuracy = np.where(self.rough & self.some(0.03), 500, 10)
+        accuracy = np.where(self.rough & self.some(0.03), 30_000, 10)
         phone = np.arange(n)
         stamp = np.floor(at + options.ahead * (phone % 100 == 0)) * 1000
         heading = ((np.degrees(angle) + 90) % 360).round(2)

@@ -78,7 +78,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   private Result onOwnCluster() throws IOException, InterruptedException {
     ClusterSpec nodes =
-        ScratchCluster.specFor(phones.city, ClockSource.WALL)
+        ScratchCluster.specFor(phones.city, ClockSource.WALL, phones.carryMillis())
             .withNodes(options.proxies, options.storage, options.gateways)
             .withBasePort(options.basePort);
     // Only to refuse bad lengths before any node starts.

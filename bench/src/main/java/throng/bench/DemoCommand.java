@@ -95,7 +95,8 @@ public final class DemoCommand implements Callable<Integer> {
             phones,
             at(START).toEpochMilli(),
             START.toSecondOfDay(),
-            !clean);
+            !clean,
+            null);
     Simulation simulation = city.simulation();
     Truth truth = new Truth(simulation, epochs, !clean);
     TruthArea near = TruthArea.circle(stadium.longitude(), stadium.latitude(), NEAR_METRES);

@@ -7,9 +7,11 @@ import picocli.CommandLine.Option;
 import throng.bench.phones.PhoneSlice;
 import throng.bench.phones.SimulationSpec;
 import throng.city.City;
+import throng.city.NetworkPlan;
 import throng.city.Scenario;
 import throng.model.Bounds;
 import throng.model.Epochs;
+import throng.model.Parameters;
 
 /** The options that {@code simulate} and {@code bench} share. */
 final class PhoneOptions {
@@ -37,6 +39,15 @@ final class PhoneOptions {
   boolean rough;
 
   @Option(
+      names = "--network",
+      arity = "0..1",
+      fallbackValue = "usual",
+      paramLabel = "PLAN",
+      description =
+          "A mobile network's events: minutes apart, late and coarse. ${COMPLETION-CANDIDATES} (default: usual).")
+  @Nullable NetworkPlan network;
+
+  @Option(
       names = "--seed",
       paramLabel = "S",
       description = "Decides the towns, the people and the noise (default: ${DEFAULT-VALUE}).")
@@ -60,6 +71,9 @@ final class PhoneOptions {
       throw new IllegalArgumentException(
           "--phones must be from 1 to " + MAX_PHONES + ", not " + phones);
     }
+    if (rough && network != null) {
+      throw new IllegalArgumentException("--rough and --network are two kinds of feed; give one");
+    }
     return PhoneSlice.all(seed, phones);
   }
 
@@ -68,13 +82,17 @@ final class PhoneOptions {
     return processes == null ? 1 + slice.phones() / slice.stride() / PHONES_A_PROCESS : processes;
   }
 
+  long carryMillis() {
+    return network == null ? Parameters.DEFAULT_CARRY_MILLIS : Parameters.MAX_CARRY_MILLIS;
+  }
+
   LocalTime timeOfDay() {
     return timeOfDay == null ? scenario.opening() : timeOfDay;
   }
 
   SimulationSpec story(int phones, long startMillis) {
     return new SimulationSpec(
-        city, scenario, seed, phones, startMillis, timeOfDay().toSecondOfDay(), rough);
+        city, scenario, seed, phones, startMillis, timeOfDay().toSecondOfDay(), rough, network);
   }
 
   /** Refuses a cluster that would refuse every report. */

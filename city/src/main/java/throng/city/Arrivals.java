@@ -4,19 +4,17 @@ import java.util.Arrays;
 import throng.model.Epochs;
 
 /**
- * The reports of some rough phones, in the order in which they arrive, to within {@value
- * #STEP_MILLIS} ms. It is a timing wheel, which holds only the reports that are on their way: about
- * 8 bytes a phone. For one thread.
+ * The reports of some phones, in the order in which they arrive, to within {@value #STEP_MILLIS}
+ * ms. It is a timing wheel, which holds only the reports that are on their way: about 8 bytes a
+ * phone. For one thread.
  */
 public final class Arrivals {
   /** Time advances by multiples of this. */
   public static final int STEP_MILLIS = 5;
 
-  /** A report arrives at most this long after its timer was due. */
+  /** A rough phone's report arrives at most this long after its timer was due. */
   public static final int MAX_TRANSIT_MILLIS =
       RoughPhones.MAX_JITTER_MILLIS + RoughPhones.MAX_DELAY_MILLIS;
-
-  private static final int BUCKETS = 2048;
 
   /** Hears of a report. Its phone is {@code first + index * stride}. */
   @FunctionalInterface
@@ -24,22 +22,22 @@ public final class Arrivals {
     void arrived(int index, long tick);
   }
 
-  private final RoughPhones phones;
+  private final Reports phones;
   private final int first;
   private final int stride;
   private final int size;
 
   /** A report's tick, from the first, in the high half and its index in the low. */
-  private final long[][] buckets = new long[BUCKETS][0];
+  private final long[][] buckets;
 
-  private final int[] sizes = new int[BUCKETS];
+  private final int[] sizes;
   private final long firstTick;
   private long step;
   private long tick;
   private int index;
 
   /** For every {@code stride}th phone from {@code first}, the arrivals from an instant on. */
-  public Arrivals(RoughPhones phones, int first, int stride, long fromMillis) {
+  public Arrivals(Reports phones, int first, int stride, long fromMillis) {
     this.phones = phones;
     this.first = first;
     this.stride = stride;
@@ -47,8 +45,10 @@ public final class Arrivals {
     if (size < 1) {
       throw new IllegalArgumentException("there is no phone " + first);
     }
+    sizes = new int[2 * Integer.highestOneBit(phones.maxTransitMillis() / STEP_MILLIS + 1)];
+    buckets = new long[sizes.length][0];
     step = Math.floorDiv(fromMillis, STEP_MILLIS);
-    firstTick = phones.epochs().at(fromMillis - MAX_TRANSIT_MILLIS);
+    firstTick = phones.epochs().at(fromMillis - phones.maxTransitMillis());
     tick = firstTick;
     fireTimers();
   }
@@ -57,7 +57,7 @@ public final class Arrivals {
   public void advanceTo(long untilMillis, Receiver receiver) {
     for (; (step + 1) * STEP_MILLIS <= untilMillis; step++) {
       fireTimers();
-      int bucket = Math.floorMod(step, BUCKETS);
+      int bucket = (int) step & (sizes.length - 1);
       for (int i = 0; i < sizes[bucket]; i++) {
         long report = buckets[bucket][i];
         receiver.arrived((int) report, firstTick + (report >>> 32));
@@ -72,8 +72,8 @@ public final class Arrivals {
     long now = step * STEP_MILLIS;
     while (phones.simulation().dueMillis(phone(), epochs, tick) < now + STEP_MILLIS) {
       long arrival = phones.arrivalMillis(phone(), tick);
-      if (arrival != RoughPhones.NEVER && arrival >= now) {
-        add(Math.floorMod(Math.floorDiv(arrival, STEP_MILLIS), BUCKETS));
+      if (arrival != Reports.NEVER && arrival >= now) {
+        add((int) Math.floorDiv(arrival, STEP_MILLIS) & (sizes.length - 1));
       }
       if (++index == size) {
         index = 0;

@@ -10,10 +10,7 @@ import throng.model.Epochs;
  * <em>tick</em>, though it may be taken or arrive in another. Like the simulation, this has no
  * state and may be shared by threads. {@link Simulation#locate} says where a phone really is.
  */
-public record RoughPhones(Simulation simulation, Epochs epochs) {
-  /** The arrival of a report that is lost, or was never taken. */
-  public static final long NEVER = Long.MAX_VALUE;
-
+public record RoughPhones(Simulation simulation, Epochs epochs) implements Reports {
   /** A timer fires up to this long before or after it is due. */
   public static final int MAX_JITTER_MILLIS = 1000;
 
@@ -68,7 +65,12 @@ public record RoughPhones(Simulation simulation, Epochs epochs) {
     return taken(phone, tick, luck(phone, tick));
   }
 
-  /** When a report reaches its feed, which is not before its timer is due; or {@link #NEVER}. */
+  @Override
+  public int maxTransitMillis() {
+    return Arrivals.MAX_TRANSIT_MILLIS;
+  }
+
+  @Override
   public long arrivalMillis(int phone, long tick) {
     long luck = luck(phone, tick);
     long taken = taken(phone, tick, luck);
@@ -85,7 +87,7 @@ public record RoughPhones(Simulation simulation, Epochs epochs) {
     return StatelessRandom.below(luck(phone, tick), 3, POOR_ONE_IN) == 0;
   }
 
-  /** Fills in what a report says, whether or not it arrives. */
+  @Override
   public void report(int phone, long tick, Fix fix) {
     long luck = luck(phone, tick);
     double poorError =

@@ -86,6 +86,11 @@ public final class Simulation {
     measure(phone, epoch, Math.max(fired, epochs.startMillis(epoch)), 0, fix);
   }
 
+  /** When it is some time of day in the city, on the first day. */
+  long millisAt(LocalTime time) {
+    return midnightMillis + time.toSecondOfDay() * 1000L;
+  }
+
   long person(int phone) {
     return StatelessRandom.roll(people, phone);
   }

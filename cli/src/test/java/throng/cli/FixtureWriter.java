@@ -118,7 +118,7 @@ class FixtureWriter {
     for (int phone = 0; phone < FAIR; phone++) {
       feed.send(
           phone,
-          new Report("fair" + phone, time, 45.1022, 10.2004, 0, 0, phone % 4 == 0 ? 5e3 : 5));
+          new Report("fair" + phone, time, 45.1022, 10.2004, 0, 0, phone % 4 == 0 ? 3e4 : 5));
     }
     feed.advanceTo(PARAMETERS.epochs().at(time) + 1);
     answered.await();

@@ -94,7 +94,7 @@ class SimulatedPhonesIT {
       assertThat(result.get("correct").asBoolean()).isTrue();
       assertThat(result.get("served_share").asDouble()).isGreaterThan(0.995);
       assertThat(result.at("/reports/duplicate").asLong()).isPositive();
-      assertThat(result.at("/reports/reasons/inaccurate").asLong()).isPositive();
+      assertThat(result.at("/reports/reasons/inaccurate").asLong()).isZero();
       assertThat(result.at("/phones_counted_share/worst").asDouble()).isBetween(0.99, 1.005);
     } finally {
       throng.ok("down", "--dir", "rough");

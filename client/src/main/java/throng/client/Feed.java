@@ -174,7 +174,7 @@ public final class Feed implements AutoCloseable {
     return filter.serves(lat, lon, epoch);
   }
 
-  /** Sets the worst accuracy to take, in metres. It starts as twice the minimum area's side. */
+  /** Sets the worst accuracy to take, in metres. It starts as 25,000. */
   public void setMaxError(double metres) {
     Preconditions.checkArgument(metres > 0, "the maximum error must be more than 0 metres");
     filter.maxError = metres;

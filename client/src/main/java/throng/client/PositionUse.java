@@ -4,9 +4,12 @@ import throng.model.Bounds;
 
 /** What a feed does with a report's position. The rule is the same for every way in. */
 public enum PositionUse {
-  /** It is good, or shows that the phone is outside the service area however far off it is. */
+  /**
+   * It is within the limit, or shows that the phone is outside the service area however far off it
+   * is.
+   */
   SENT,
-  /** It is too poor for a cell, but in the service area. The phone is in that area's total. */
+  /** It is over the limit, but in the service area. The phone is in that area's total. */
   WITHHELD,
   /** There is none. The phone is not counted, but the proxies hear of it, and so miss it. */
   NO_FIX,

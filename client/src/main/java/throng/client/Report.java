@@ -43,8 +43,12 @@ public record Report(
     return Math.abs(heading) > 360;
   }
 
-  /** On the wire, for a report whose motion is not known. A phone at rest often has no heading. */
-  static int headingOfStill(double speed) {
+  /** The speed and heading of its row. A phone at rest often has no heading. */
+  static int velocityWord(double speed, double heading) {
+    if (knownMotion(speed, heading)) {
+      return (int) (speed * 100 + 0.5) << Short.SIZE
+          | Math.floorMod(Math.round(heading * 100), 36_000);
+    }
     return speed >= 0 && speed * 100 < Motions.STILL_BELOW_CM ? 0 : Rows.NO_VELOCITY;
   }
 

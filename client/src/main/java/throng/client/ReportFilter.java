@@ -3,6 +3,7 @@ package throng.client;
 import static throng.client.Feed.NO_PHONE;
 
 import java.util.function.LongPredicate;
+import throng.client.wire.CoarseFix;
 import throng.client.wire.Rows;
 import throng.model.Epochs;
 import throng.model.Parameters;
@@ -12,14 +13,12 @@ import throng.net.loop.Loop;
  * Decides what is sent of each report, whichever way it came in, and refuses the others at once.
  */
 final class ReportFilter {
-  /** By default, a position may be off by this many sides of the minimum area. */
-  private static final int MAX_ERROR_CELLS = 2;
-
+  private final int minCell;
   private final Epochs epochs;
   private final Loop loop;
   private final GuardedListener listener;
   private final FeedSession session;
-  volatile double maxError;
+  volatile double maxError = CoarseFix.MAX_METRES;
   volatile LongPredicate optedOut = phone -> false;
 
   ReportFilter(Parameters parameters, Loop loop, GuardedListener listener, FeedSession session) {
@@ -27,7 +26,7 @@ final class ReportFilter {
     this.listener = listener;
     this.session = session;
     epochs = parameters.epochs();
-    maxError = (double) MAX_ERROR_CELLS * parameters.minCell();
+    minCell = parameters.minCell();
   }
 
   boolean serves(double lat, double lon, long epoch) {
@@ -110,7 +109,11 @@ final class ReportFilter {
       return;
     }
     boolean inside = serves(lat, lon, epoch);
-    boolean moving = Report.knownMotion(speed, heading);
+    // A fix that is over the limit only says that its phone has left.
+    int word =
+        accuracy > minCell && accuracy <= maxError
+            ? CoarseFix.word(accuracy)
+            : Report.velocityWord(speed, heading);
     Verdict refusal =
         session.accumulator.add(
             tag,
@@ -118,10 +121,8 @@ final class ReportFilter {
             timeMillis,
             Rows.units(lat),
             Rows.units(lon),
-            moving ? (int) (speed * 100 + 0.5) : 0,
-            moving
-                ? Math.floorMod(Math.round(heading * 100), 36_000)
-                : Report.headingOfStill(speed),
+            word >>> Short.SIZE,
+            (char) word,
             session.future(epoch),
             inside);
     if (refusal != null) {

@@ -60,6 +60,12 @@ final class TileCloak {
   void add(int inTile, int users) {
     int motion = inTile % Long.SIZE;
     int cell = inTile >>> Motions.BITS;
+    if (motion >= Doubt.FIRST_CLASS) {
+      int level =
+          Math.min(grid.topLevel(), 1 + Math.max(motion - Doubt.FIRST_CLASS, cell % Doubt.AGES));
+      join(grid.node(level, cell >> (2 * level)), STILL, users);
+      return;
+    }
     join(cell, grid.topLevel() == 0 ? inTile(motion) : motion, users);
   }
 

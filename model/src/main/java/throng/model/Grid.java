@@ -34,6 +34,7 @@ public final class Grid {
   private static final double STRIP_DEGREES = 0.5;
 
   private final int version;
+  private final int minCell;
   private final double middleLatitude;
   private final GridLayout layout;
   private final Axis eastward;
@@ -44,7 +45,8 @@ public final class Grid {
   private final Band[] bandOfRow;
   private final int[] firstNode;
 
-  private Grid(int version, Bounds bounds, GridLayout layout) {
+  private Grid(int version, Bounds bounds, int minCell, GridLayout layout) {
+    this.minCell = minCell;
     this.version = version;
     middleLatitude = (bounds.south() + bounds.north()) / 2;
     this.layout = layout;
@@ -68,6 +70,7 @@ public final class Grid {
     return new Grid(
         version,
         bounds,
+        minCell,
         version == 1
             ? GridLayout.fitted(bounds, minCell, maxCell)
             : GridLayout.banded(bounds, minCell, maxCell, version > 2));
@@ -118,6 +121,11 @@ public final class Grid {
   /** As {@link #unitsPerMetreEast}. */
   public double unitsPerMetreNorth(int tile) {
     return UNITS_PER_DEGREE / Wgs84.metresPerDegreeOfLatitude(scaleLatitude(tileRow(tile)));
+  }
+
+  /** The least side of a cell, in metres. */
+  public int minCell() {
+    return minCell;
   }
 
   public int cellHeight() {
@@ -248,12 +256,12 @@ public final class Grid {
 
   /** The column of a region's south-west cell, within its tile. */
   public int columnInTile(long region) {
-    return compact(index(region)) << level(region);
+    return ZOrder.compact(index(region)) << level(region);
   }
 
   /** The row of a region's south-west cell, within its tile. */
   public int rowInTile(long region) {
-    return compact(index(region) >> 1) << level(region);
+    return ZOrder.compact(index(region) >> 1) << level(region);
   }
 
   /** A region as it was released, with any cut cells that were joined to it. */
@@ -420,7 +428,9 @@ public final class Grid {
   private long number(Band band, int column, int row) {
     int inTile = (1 << topLevel) - 1;
     long tile = band.tile(row >> topLevel, column >> topLevel);
-    return tile << (2 * topLevel) | spread(column & inTile) | spread(row & inTile) << 1;
+    return tile << (2 * topLevel)
+        | ZOrder.spread(column & inTile)
+        | ZOrder.spread(row & inTile) << 1;
   }
 
   private Band band(int tile) {
@@ -429,20 +439,5 @@ public final class Grid {
       at--;
     }
     return bands[at];
-  }
-
-  /** Moves bit {@code i} of a byte to bit {@code 2i}. */
-  private static int spread(int value) {
-    int bits = (value | value << 4) & 0x0f0f;
-    bits = (bits | bits << 2) & 0x3333;
-    return (bits | bits << 1) & 0x5555;
-  }
-
-  /** Undoes {@link #spread}, ignoring odd bits. */
-  private static int compact(int value) {
-    int bits = value & 0x5555;
-    bits = (bits | bits >> 1) & 0x3333;
-    bits = (bits | bits >> 2) & 0x0f0f;
-    return (bits | bits >> 4) & 0xff;
   }
 }

@@ -188,7 +188,7 @@ class DeclarationsTest {
     start(ClockSource.WALL);
     Feed feed = cluster.feed("edge");
     runTo(START + 1000);
-    cluster.send(feed, new Report("p", START, 45.007, 10.016, 0, 0, 900));
+    cluster.send(feed, new Report("p", START, 45.007, 10.016, 0, 0, 30_000));
     cluster.finish(feed);
 
     Rows rows = new Rows(parcels.get(0).rows());

@@ -124,7 +124,7 @@ class ExcludedGroundTest {
     long first = runUntilEpochsBefore(square.fromSlot(), 0);
     for (int epoch = 0; epoch < 14; epoch++) {
       // A poor fix is rounded to longitude 10 for its tile, which is not excluded.
-      epochWith(ON_IT, 0, epoch < 7 ? 5 : 900);
+      epochWith(ON_IT, 0, epoch < 7 ? 5 : 30_000);
     }
 
     assertThat(cluster.sources()).extracting(SourceStatus::complete).containsExactly(true);

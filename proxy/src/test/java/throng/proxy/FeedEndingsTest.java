@@ -97,7 +97,7 @@ class FeedEndingsTest {
     Sent outside = cluster.send(feed, new Report("far", cluster.world.nowMillis(), 41, 12, 0, 0));
     Sent poor =
         cluster.send(
-            feed, new Report("poor", cluster.world.nowMillis(), 45.0005, 10.0005, 0, 0, 900));
+            feed, new Report("poor", cluster.world.nowMillis(), 45.0005, 10.0005, 0, 0, 30_000));
     cluster.world.runFor(30_000);
     cluster.world.heal();
     cluster.finish(feed);

@@ -119,7 +119,8 @@ class LateReportsTest {
                 .forEach(parcel -> latitudes.add(new Rows(parcel.rows()).latitude(0))));
     Sent left = cluster.send(feed, new Report("p0", START + 15_000, 46, 10, 0, 0));
     runTo(START + 25_000);
-    Sent poor = cluster.send(feed, new Report("new", START + 25_000, 45.0005, 10.0005, 0, 0, 900));
+    Sent poor =
+        cluster.send(feed, new Report("new", START + 25_000, 45.0005, 10.0005, 0, 0, 30_000));
     cluster.finish(feed);
 
     assertThat(left.verdict).isEqualTo(Verdict.OUTSIDE);

@@ -36,7 +36,7 @@ class OptOutsTest {
     long now = cluster.world.nowMillis();
 
     feed.offer(1, new Report("07400123456", now, 45.002, 10.002, 0, 0));
-    feed.send(2, new Report("447400123456.0", now, 45.002, 10.002, 0, 0, 5000));
+    feed.send(2, new Report("447400123456.0", now, 45.002, 10.002, 0, 0, 30_000));
     feed.sendAt(3, listed, now, 12, 12, 0, 0, 5);
     feed.send(4, listed, feed.clockEpoch(), 45.002, 10.002, 0, 0);
     feed.sendWithoutPosition(5, listed, now);

@@ -70,7 +70,7 @@ class VaguePhonesTest {
       long now = cluster.world.nowMillis();
       for (int phone = 0; phone < 500 + coarse + withoutVelocity; phone++) {
         double speed = phone < withoutVelocity ? Double.NaN : 0;
-        double accuracy = phone < 500 + withoutVelocity ? 5 : 5000;
+        double accuracy = phone < 500 + withoutVelocity ? 5 : 30_000;
         cluster.send(feed, new Report("p" + phone, now, 45.002, 10.002, speed, -1, accuracy));
       }
       cluster.world.runFor(10_000);

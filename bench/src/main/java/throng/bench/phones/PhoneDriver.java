@@ -61,10 +61,7 @@ public final class PhoneDriver implements AutoCloseable {
 
   /** Takes its reports from a simulation, beginning with an epoch. */
   public void start(SimulationSpec spec, long firstEpoch) {
-    traffic =
-        spec.rough()
-            ? Traffic.rough(spec.simulation(), slice, epochs, firstEpoch)
-            : Traffic.clean(spec.simulation(), slice, epochs, firstEpoch);
+    traffic = spec.traffic(slice, epochs, firstEpoch);
     nextEpoch = firstEpoch;
   }
 

@@ -2,7 +2,7 @@ package throng.bench.phones;
 
 import throng.city.Arrivals;
 import throng.city.Fix;
-import throng.city.RoughPhones;
+import throng.city.Reports;
 import throng.city.Simulation;
 import throng.model.Epochs;
 
@@ -40,12 +40,10 @@ interface Traffic {
     };
   }
 
-  /** What arrives from {@link RoughPhones} in the epochs from {@code first} on. */
-  static Traffic rough(Simulation simulation, PhoneSlice slice, Epochs epochs, long first) {
+  /** What arrives of some reports from an instant on. */
+  static Traffic of(Reports phones, PhoneSlice slice, long fromMillis) {
     Fix fix = new Fix();
-    RoughPhones phones = new RoughPhones(simulation, epochs);
-    Arrivals arrivals =
-        new Arrivals(phones, slice.first(), slice.stride(), epochs.startMillis(first));
+    Arrivals arrivals = new Arrivals(phones, slice.first(), slice.stride(), fromMillis);
     return (untilMillis, receiver) ->
         arrivals.advanceTo(
             untilMillis,

@@ -43,7 +43,7 @@ public final class ReportSheet {
   private static final byte LOST_UPSTREAM = 2;
 
   /** In metres. */
-  private static final double POOR_ACCURACY = 10_000;
+  private static final double POOR_ACCURACY = 30_000;
 
   private static final int STEPS = 256;
   private static final double SPEED_STEP = 0.25;

@@ -11,11 +11,12 @@ import java.util.function.LongConsumer;
 /** One epoch's rows in the input's order, packed, so that millions cost the collector nothing. */
 final class EpochBuffer {
   private static final int UNCOUNTED = -1;
+  private static final int VALUES = 5;
 
   final long epoch;
 
   private final LongArrayList ids = new LongArrayList(3);
-  private final DoubleArrayList values = new DoubleArrayList(4);
+  private final DoubleArrayList values = new DoubleArrayList(VALUES);
   private BitSet placed = new BitSet();
   private int phoneCount;
 
@@ -32,6 +33,7 @@ final class EpochBuffer {
     values.add(row.longitude());
     values.add(row.speed());
     values.add(row.heading());
+    values.add(row.accuracy());
     phoneCount = UNCOUNTED;
   }
 
@@ -85,7 +87,7 @@ final class EpochBuffer {
     if (taken > 0) {
       placed = placed.get(taken, size());
       ids.removeElements(0, 3 * taken);
-      values.removeElements(0, 4 * taken);
+      values.removeElements(0, VALUES * taken);
       phoneCount = UNCOUNTED;
     }
     return taken;
@@ -101,9 +103,10 @@ final class EpochBuffer {
         phone(i),
         ids.getLong(3 * i + 2),
         placed.get(i),
-        values.getDouble(4 * i),
-        values.getDouble(4 * i + 1),
-        values.getDouble(4 * i + 2),
-        values.getDouble(4 * i + 3));
+        values.getDouble(VALUES * i),
+        values.getDouble(VALUES * i + 1),
+        values.getDouble(VALUES * i + 2),
+        values.getDouble(VALUES * i + 3),
+        values.getDouble(VALUES * i + 4));
   }
 }

@@ -42,7 +42,7 @@ final class FeedOptions {
   @Option(
       names = "--max-error",
       paramLabel = "METRES",
-      description = "The worst accuracy to take. Default: twice the cluster's --min-cell.")
+      description = "The worst accuracy to take (default: 25000).")
   @Nullable Double maxError;
 
   @Option(

@@ -285,7 +285,8 @@ final class Feeder {
                 report.lat(),
                 report.lon(),
                 report.speed(),
-                report.heading());
+                report.heading(),
+                report.accuracy());
         if (placed) {
           totals.noteMotion(report);
           losses.notePlaced();
@@ -375,7 +376,7 @@ final class Feeder {
             row.longitude(),
             row.speed(),
             row.heading(),
-            Double.NaN);
+            row.accuracy());
       } else {
         feed.sendWithoutPosition(
             row.number(), row.phone(), row.timeMillis(), (int) row.longitude(), (int) row.speed());

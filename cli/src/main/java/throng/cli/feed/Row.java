@@ -10,7 +10,7 @@ import throng.client.wire.Rows;
  * @param placed whether it has a position in the service area
  * @param latitude NaN if it has no usable fix; {@code longitude} is then a {@link Rows#rough}
  *     position, and {@code speed} its {@link Rows#remainder}
- * @param speed NaN if not given, like {@code heading}
+ * @param speed NaN if not given, like {@code heading} and {@code accuracy}
  */
 record Row(
     long number,
@@ -20,7 +20,20 @@ record Row(
     double latitude,
     double longitude,
     double speed,
-    double heading) {
+    double heading,
+    double accuracy) {
+  Row(
+      long number,
+      long phone,
+      long timeMillis,
+      boolean placed,
+      double latitude,
+      double longitude,
+      double speed,
+      double heading) {
+    this(number, phone, timeMillis, placed, latitude, longitude, speed, heading, Double.NaN);
+  }
+
   boolean hasPosition() {
     return !Double.isNaN(latitude);
   }

@@ -17,6 +17,8 @@ import throng.model.Grid;
  * 18  heading    2 bytes  1/100 degree clockwise from north, unsigned; or {@link #NO_VELOCITY}
  * 20  time       4 bytes  ms from the start of the batch's epoch; negative for a late report
  * </pre>
+ *
+ * <p>A coarse fix has its accuracy in place of speed and heading; see {@link CoarseFix}.
  */
 public final class Rows {
   public static final int BYTES = 24;

@@ -53,4 +53,12 @@ public final class DeadReckoning {
         high(position) + (int) (way * NORTH[row] * SINES[(step + HEADINGS / 4) % HEADINGS]),
         (int) position + (int) (way * EAST[row] * SINES[step]));
   }
+
+  /** From a position in the service area to one nearby. */
+  static double metresBetween(long position, long other) {
+    int row = (high(position) + POLE) >> LATITUDE_BITS;
+    double north = ((double) high(other) - high(position)) / NORTH[row];
+    double east = ((double) (int) other - (int) position) / EAST[row];
+    return 1e-5 * Math.sqrt(north * north + east * east);
+  }
 }

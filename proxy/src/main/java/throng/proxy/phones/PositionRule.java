@@ -3,9 +3,13 @@ package throng.proxy.phones;
 import static throng.proxy.phones.SortedReports.high;
 import static throng.proxy.phones.SortedReports.pack;
 
+import throng.client.wire.CoarseFix;
 import throng.client.wire.Rows;
+import throng.cloak.CellTally;
+import throng.cloak.Doubt;
 import throng.index.area.ExcludedCells;
 import throng.model.Grid;
+import throng.model.Motions;
 import throng.proxy.wire.TileCounts;
 
 /**
@@ -31,6 +35,9 @@ record PositionRule(Grid grid, ExcludedCells excluded) {
    */
   static final long EXCLUDED = -2;
 
+  /** Even from a corner of the service area, 99 phones in 100 find a cell in so many draws. */
+  private static final int MOST_DRAWS = 16;
+
   /** The cell, as {@link Grid#cellAt} numbers it, {@link #OUTSIDE} or {@link #EXCLUDED}. */
   long cellOf(long position) {
     if (position == HIDDEN) {
@@ -41,13 +48,48 @@ record PositionRule(Grid grid, ExcludedCells excluded) {
   }
 
   /**
-   * Where a phone that reported from a cell is some time later. Only a report takes it out of the
-   * cells: the total would show the service area's edge, and a guess is no visit to excluded
-   * ground.
+   * Where a fix from a cell puts its phone at some age: spread if it is coarse, and otherwise moved
+   * along its velocity. Only a report takes a phone out of the cells: the total would show the
+   * service area's edge, and a guess is no visit to excluded ground.
    */
-  long move(long position, int speed, int heading, int millis) {
-    long moved = DeadReckoning.move(position, speed, heading, millis);
+  long at(long rank, long position, int word, int ageMillis) {
+    if (CoarseFix.is(word)) {
+      return spread(rank, position, CoarseFix.ofPosition(word));
+    }
+    if (ageMillis == 0 || speed(word) < Motions.STILL_BELOW_CM) {
+      return position;
+    }
+    long moved =
+        DeadReckoning.move(
+            position, speed(word), (char) word, Math.min(ageMillis, Doubt.FRESH_MILLIS));
     return cellOf(moved) < 0 ? position : moved;
+  }
+
+  private long spread(long rank, long point, int accuracyMetres) {
+    for (int draw = 0; draw < MOST_DRAWS; draw++) {
+      long spread = FixSpread.of(rank, point, accuracyMetres, draw);
+      if (cellOf(spread) >= 0) {
+        return spread;
+      }
+    }
+    return point;
+  }
+
+  /** Whether a fix is too old or too coarse for a vector, and for the finest regions. */
+  static boolean inDoubt(int word, int ageMillis) {
+    return ageMillis > Doubt.FRESH_MILLIS || CoarseFix.is(word);
+  }
+
+  /** The tally's key for a fix that puts its phone in a cell. */
+  long key(Motions motions, long cell, int word, int ageMillis) {
+    return inDoubt(word, ageMillis)
+        ? Doubt.key(
+            grid, cell, Doubt.ageStep(ageMillis), Doubt.blurStep(grid, CoarseFix.ofNewestFix(word)))
+        : CellTally.key(cell, motions.classify(speed(word), (char) word));
+  }
+
+  private static int speed(int word) {
+    return (word & ~Renewal.EXTENDED) >>> Short.SIZE;
   }
 
   /** The point of a row with no position, from the words of its longitude and velocity. */

@@ -8,6 +8,9 @@ import static throng.proxy.phones.PhoneTable.TIMES;
 import static throng.proxy.phones.PositionRule.NOWHERE;
 import static throng.proxy.phones.SortedReports.high;
 
+import throng.cloak.Doubt;
+import throng.model.Motions;
+
 /** The phone that a {@link ShardScan} has come to. */
 final class ScannedPhone {
   long position;
@@ -36,6 +39,15 @@ final class ScannedPhone {
 
   int winner;
 
+  /** The time of its newest fix, from which its position stands for a carry. */
+  int standsFrom;
+
+  /** Its newest new coarse fix, whose time is {@link Integer#MIN_VALUE} if it has none. */
+  int coarseTime;
+
+  long coarsePoint;
+  int coarseWord;
+
   /** Where it is counted, or last was; negative if in no cell. */
   long cell;
 
@@ -53,6 +65,8 @@ final class ScannedPhone {
     firstTime = Integer.MAX_VALUE;
     rough = NOWHERE;
     winner = ShardScan.NO_ROW;
+    standsFrom = NO_FIX;
+    coarseTime = Integer.MIN_VALUE;
   }
 
   void load(long[] table, int at, int ageMillis, int ageSeconds) {
@@ -64,8 +78,15 @@ final class ScannedPhone {
     stood = EntryTimes.stands(fixTime);
     fixTime -= fixTime > SILENT ? ageMillis : 0;
     heardTime = EntryTimes.heardTime(oldTimes) - ageMillis;
+    standsFrom = Renewal.standsFrom(velocity, fixTime, heardTime);
     expectedSeconds = Math.max(0, EntryTimes.expectedSeconds(oldTimes) - ageSeconds);
     fixless = EntryTimes.fixless(oldTimes) && expectedSeconds > 0;
+  }
+
+  /** Takes its key in the tally. */
+  void countAs(long key) {
+    cell = key >>> Motions.BITS;
+    still = Doubt.isStill((int) key & ((1 << Motions.BITS) - 1));
   }
 
   long times(int fix) {

@@ -21,9 +21,9 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import throng.client.Verdict;
+import throng.client.wire.CoarseFix;
 import throng.client.wire.Rows;
 import throng.client.wire.Shedding;
-import throng.cloak.CellTally;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.VaguePhones;
@@ -161,6 +161,7 @@ final class ShardScan {
   private int takeAll(long rank, ScannedPhone phone, long[] reports, int first) {
     int from = phone.source;
     boolean followed = phone.stood || phone.fixTime == SILENT;
+    int stoodFrom = phone.standsFrom;
     int at = first;
     for (; reports[at + RANK] == rank; at += WORDS) {
       if (reports[at + POSITION] == WITHOUT_FIX) {
@@ -170,7 +171,10 @@ final class ShardScan {
       if (!phone.reported()) {
         noteReturn(phone);
       }
-      take(phone, reports, at);
+      take(phone, stoodFrom, reports, at);
+    }
+    if (phone.coarseTime > phone.fixTime) {
+      takeCoarse(phone, Math.max(stoodFrom, phone.fixTime) >= window.oldest());
     }
     if (followed && phone.source != from) {
       sources.of(from).moved++;
@@ -217,7 +221,7 @@ final class ShardScan {
     }
   }
 
-  private void take(ScannedPhone phone, long[] reports, int at) {
+  private void take(ScannedPhone phone, int stoodFrom, long[] reports, int at) {
     int time = high(reports[at + TIMES]);
     int row = (int) reports[at + TIMES];
     boolean newest = time > phone.heardTime;
@@ -232,22 +236,63 @@ final class ShardScan {
       outcomes.refuse(row, Verdict.INACCURATE);
       phone.rough =
           newest ? poorFix((int) reports[at + POSITION], (int) reports[at + MOTION]) : phone.rough;
-    } else if (time <= phone.fixTime) {
-      outcomes.refuse(row, Verdict.DUPLICATE);
-    } else {
-      if (phone.winner != NO_ROW) {
-        outcomes.refuse(phone.winner, Verdict.DUPLICATE);
-      }
+      return;
+    }
+    boolean wins = time > phone.standsFrom;
+    int loser = wins ? phone.winner : row;
+    if (loser != NO_ROW) {
+      outcomes.refuse(loser, Verdict.DUPLICATE);
+    }
+    if (wins) {
       phone.winner = row;
-      phone.fixTime = time;
-      phone.position = reports[at + POSITION];
-      phone.velocity = (int) reports[at + MOTION];
+      phone.standsFrom = time;
+    }
+    int word = (int) reports[at + MOTION] & ~Renewal.EXTENDED;
+    if (!CoarseFix.is(word)) {
+      // A fine fix that loses to a coarse one of this epoch is what that one renews.
+      if (time > Math.max(phone.fixTime, stoodFrom)) {
+        phone.fixTime = time;
+        phone.position = reports[at + POSITION];
+        phone.velocity = word;
+      }
+    } else if (wins) {
+      phone.coarseTime = time;
+      phone.coarsePoint = reports[at + POSITION];
+      phone.coarseWord = word;
+    }
+  }
+
+  private void takeCoarse(ScannedPhone phone, boolean positionStands) {
+    int since = phone.coarseTime - phone.fixTime;
+    Renewal renewal =
+        positionStands
+            ? Renewal.of(
+                positions,
+                phone.position,
+                phone.velocity,
+                since,
+                phone.coarsePoint,
+                phone.coarseWord)
+            : Renewal.REPLACES;
+    switch (renewal) {
+      case EXTENDS -> phone.velocity |= Renewal.EXTENDED;
+      case CONFIRMS -> {
+        phone.position =
+            Renewal.confirmedPosition(positions, phone.position, phone.velocity, since);
+        phone.velocity = Renewal.confirmedWord(phone.velocity, phone.coarseWord);
+        phone.fixTime = phone.coarseTime;
+      }
+      case REPLACES -> {
+        phone.position = phone.coarsePoint;
+        phone.velocity = phone.coarseWord;
+        phone.fixTime = phone.coarseTime;
+      }
     }
   }
 
   private void settle(long rank, ScannedPhone phone) {
     long motion = pack(phone.source, phone.velocity);
-    if (phone.fixTime >= window.oldest()) {
+    if (phone.standsFrom >= window.oldest()) {
       next.add(rank, locate(rank, phone), motion, phone.times(phone.fixTime));
     } else if (phone.heardTime >= window.oldest() && (phone.stood || phone.reported())) {
       long rough = roughPosition(phone);
@@ -277,24 +322,22 @@ final class ShardScan {
       }
       return excluded ? exclude(rank, phone) : LEFT;
     }
-    int speed = velocity >>> Short.SIZE;
-    int heading = (char) velocity;
-    int motion = motions.classify(speed, heading);
-    if (phone.fixTime < window.start() && motion != Motions.STILL) {
-      position = positions.move(position, speed, heading, -phone.fixTime);
-      cell = positions.cellOf(position);
-    }
-    phone.cell = cell;
-    phone.still = motion == Motions.STILL;
-    count(rank, phone, position).addVelocity(velocity, grid.tileOfCell(cell));
-    withoutVelocity += velocity == Rows.NO_VELOCITY ? 1 : 0;
+    int age = phone.fixTime < window.start() ? -phone.fixTime : 0;
+    position = positions.at(rank, position, velocity, age);
+    cell = position == phone.position ? cell : positions.cellOf(position);
+    long key = positions.key(motions, cell, velocity, age);
+    phone.countAs(key);
+    int known =
+        PositionRule.inDoubt(velocity, age) ? Rows.NO_VELOCITY : velocity & ~Renewal.EXTENDED;
+    count(rank, phone, position).addVelocity(known, grid.tileOfCell(cell));
+    withoutVelocity += known == Rows.NO_VELOCITY ? 1 : 0;
     if (row != NO_ROW) {
       outcomes.place(row, grid.tileOfCell(cell));
     }
     if (keys != null) {
-      keys.add(CellTally.key(cell, motion));
+      keys.add(key);
     }
-    visits.see(rank, (int) position, high(position), motion != Motions.STILL, row != NO_ROW);
+    visits.see(rank, (int) position, high(position), !phone.still, row != NO_ROW);
     return phone.position;
   }
 
@@ -374,15 +417,22 @@ final class ShardScan {
     }
     if (silent) {
       counts.ranOut += phone.stood ? 1 : 0;
-      phone.cell = grid.cellAt((int) phone.position, high(phone.position));
-      phone.still =
-          motions.classify(phone.velocity >>> Short.SIZE, (char) phone.velocity) == Motions.STILL;
+      placeAsReported(rank, phone);
       addTo(counts.absent, phone, phone.position);
       next.add(rank, phone.position, pack(phone.source, phone.velocity), phone.times(SILENT));
       visits.await(rank);
     } else {
       long times = phone.times(evicted ? SAMPLED : GONE);
       next.add(rank, expected ? phone.position : NOWHERE, pack(phone.source, 0), times);
+    }
+  }
+
+  /** A missing phone is missed where its last fix put it. */
+  private void placeAsReported(long rank, ScannedPhone phone) {
+    phone.cell = positions.cellOf(phone.position);
+    if (phone.cell >= 0) {
+      long cell = positions.cellOf(positions.at(rank, phone.position, phone.velocity, 0));
+      phone.countAs(positions.key(motions, cell, phone.velocity, 0));
     }
   }
 

@@ -14,11 +14,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import throng.cloak.CellTally;
 import throng.cloak.CloakedPartition;
+import throng.cloak.Doubt;
 import throng.cloak.Holdback;
 import throng.cloak.PartitionCloak;
 import throng.model.Block;
 import throng.model.Grid;
-import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Partitions;
 import throng.model.Rules;
@@ -175,7 +175,7 @@ public final class Cloaker {
               cloaked.denseTiles().toArray()));
       for (CellTally tally : cells) {
         tally.forEach(
-            (cell, motion, users) -> present.add(grid, cell, motion == Motions.STILL, users));
+            (cell, motion, users) -> present.add(grid, cell, Doubt.isStill(motion), users));
       }
     }
     return new Cloaked(blocks, present.build());

@@ -45,9 +45,8 @@ class ReportValuesTest {
         List.of("15550100", "15550100.0", "NULL", "1.01E+12").stream()
             .map(name -> cluster.send(feed, new Report(name, now, 45.0005, 10.0005, 0, 0, 200)))
             .toList();
-    Sent poor = cluster.send(feed, new Report("poor", now, 45.0005, 10.0005, 0, 0, 201));
-    feed.setMaxError(3000);
-    Sent allowed = cluster.send(feed, new Report("mast", now, 45.0005, 10.0005, 0, 0, 2200));
+    Sent poor = cluster.send(feed, new Report("poor", now, 45.0005, 10.0005, 0, 0, 25_001));
+    Sent allowed = cluster.send(feed, new Report("mast", now, 45.0005, 10.0005, 0, 0, 300));
     cluster.finish(feed);
 
     assertThat(sent)
@@ -87,6 +86,7 @@ class ReportValuesTest {
     ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
     Feed feed = cluster.feed("a");
     long now = cluster.world.nowMillis();
+    feed.setMaxError(200);
     long epoch = cluster.sendCrowd(feed, 20, now).get(0).epoch;
     for (int phone = 0; phone < 30; phone++) {
       cluster.send(feed, new Report("rough" + phone, now, lat, lon, 0, 0, accuracy));

@@ -28,6 +28,6 @@ enum Flaw implements UnaryOperator<Report> {
         good.lon(),
         0,
         0,
-        this == POOR_FIX ? 5000 : this == NO_FIX ? -1 : Double.NaN);
+        this == POOR_FIX ? 30_000 : this == NO_FIX ? -1 : Double.NaN);
   }
 }
