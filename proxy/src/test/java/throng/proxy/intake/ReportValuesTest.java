@@ -43,10 +43,11 @@ class ReportValuesTest {
     cluster.sendCrowd(feed, ProxyCluster.K, now);
     List<Sent> sent =
         List.of("15550100", "15550100.0", "NULL", "1.01E+12").stream()
-            .map(name -> cluster.send(feed, new Report(name, now, 45.0005, 10.0005, 0, 0, 200)))
+            .map(name -> cluster.send(feed, new Report(name, now, 45.0005, 10.0005, 0, 0, 100)))
             .toList();
     Sent poor = cluster.send(feed, new Report("poor", now, 45.0005, 10.0005, 0, 0, 25_001));
-    Sent allowed = cluster.send(feed, new Report("mast", now, 45.0005, 10.0005, 0, 0, 300));
+    cluster.send(feed, new Report("mast", now - 1, 45.0005, 10.0005, 0, 0));
+    Sent allowed = cluster.send(feed, new Report("mast", now, 45.0005, 10.0005, 0, 0, 25_000));
     cluster.finish(feed);
 
     assertThat(sent)
