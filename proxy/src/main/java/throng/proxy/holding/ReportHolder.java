@@ -16,7 +16,6 @@ import throng.client.wire.Receipt;
 import throng.client.wire.Shards;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
-import throng.model.Rules;
 import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.net.loop.StallDetector;
@@ -101,7 +100,7 @@ public final class ReportHolder {
                         loop.when(
                             loop.offload(Executors.callable(task)), done -> {}, failure -> {})));
     runner = new ScanRunner(context, geography, buffers);
-    fetcher = new TableFetcher(context, peers, tables, buffers);
+    fetcher = new TableFetcher(context, peers, tables, runner, buffers);
     rulingFetcher = new RulingFetcher(context, peers, rulings);
     startedAt = loop.elapsedMillis();
     stalls = new StallDetector(loop, STALL_MILLIS);
@@ -219,12 +218,11 @@ public final class ReportHolder {
     }
     decidedThrough = decision.epoch();
     activity.onDecided();
-    if (!decision.manifest().gap()
-        && decision.manifest().totals() instanceof EpochTotals.V2 totals) {
+    if (!decision.manifest().gap() && decision.manifest().totals() instanceof EpochTotals.V2) {
       unmeasuredShare = OptionalInt.of(decision.kept());
       Tallier tallier = open(decision.epoch());
-      make(tallier, decision, totals.rules(), ALL_SHARDS);
-      fetcher.follow(decision);
+      make(tallier, decision, ALL_SHARDS);
+      fetcher.follow(decision, tallier.reports());
       tallier
           .reports()
           .retaining(
@@ -232,16 +230,16 @@ public final class ReportHolder {
                   fetcher.rebuild(
                       decision,
                       shard -> tallier.stoodByWithParcels(shard, decision.shards().get(shard)),
-                      shard -> make(tallier, decision, totals.rules(), List.of(shard))));
+                      shard -> make(tallier, decision, List.of(shard))));
     } else {
-      fetcher.follow(decision);
+      fetcher.follow(decision, null);
     }
     sources.onDecided(decision);
     forgetThrough(decision.epoch());
   }
 
-  private void make(Tallier tallier, Decision decision, Rules rules, List<Integer> shards) {
-    Map<Integer, CompletableFuture<RowOutcomes>> outcomes = tallier.apply(decision, rules, shards);
+  private void make(Tallier tallier, Decision decision, List<Integer> shards) {
+    Map<Integer, CompletableFuture<RowOutcomes>> outcomes = tallier.apply(decision, shards);
     if (tallier.reports().rows() > 0) {
       rulings.add(decision, tallier.reports().openedAt(), outcomes);
     }
@@ -307,7 +305,7 @@ public final class ReportHolder {
         unused -> {
           HeldEpoch reports = new HeldEpoch(epoch, loop.elapsedMillis(), buffers.arena());
           ParcelFetcher parcels = new ParcelFetcher(reports, peers, stragglers);
-          return new Tallier(self, epoch, reports, parcels, tables, runner);
+          return new Tallier(self, reports, parcels, tables, runner);
         });
   }
 

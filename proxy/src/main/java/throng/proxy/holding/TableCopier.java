@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import throng.net.CallException;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.phones.BufferPool;
 import throng.proxy.phones.PhoneTable;
@@ -32,20 +34,24 @@ record TableCopier(PeerClient peers, BufferPool pool) {
    */
   record Copy(@Nullable PhoneTable table, List<String> unanswered) {}
 
-  /** Asks each source in turn, until one has the table. */
-  CompletableFuture<Copy> copy(TableRequest request, List<String> sources) {
+  /** Asks each source in turn, until one has the table or it is no longer {@code wanted}. */
+  CompletableFuture<Copy> copy(TableRequest request, List<String> sources, BooleanSupplier wanted) {
     CompletableFuture<Copy> result = completedFuture(new Copy(null, List.of()));
     for (String source : sources) {
       result =
           result.thenCompose(
-              sofar -> sofar.table == null ? copy(request, source, sofar) : completedFuture(sofar));
+              sofar ->
+                  sofar.table == null
+                      ? copy(request, source, sofar, wanted)
+                      : completedFuture(sofar));
     }
     return result;
   }
 
-  private CompletableFuture<Copy> copy(TableRequest request, String source, Copy sofar) {
+  private CompletableFuture<Copy> copy(
+      TableRequest request, String source, Copy sofar, BooleanSupplier wanted) {
     BufferPool.Arena arena = pool.arena();
-    return copyParts(source, request, new ArrayList<>(), new Visits.Copy(), arena)
+    return copyParts(source, request, new ArrayList<>(), new Visits.Copy(), arena, wanted)
         .handle(
             (table, failure) -> {
               List<String> unanswered = new ArrayList<>(sofar.unanswered);
@@ -65,7 +71,12 @@ record TableCopier(PeerClient peers, BufferPool pool) {
       TableRequest request,
       List<ByteBuffer> chunks,
       Visits.Copy visits,
-      BufferPool.Arena arena) {
+      BufferPool.Arena arena,
+      BooleanSupplier wanted) {
+    if (!wanted.getAsBoolean()) {
+      return CompletableFuture.failedFuture(
+          new CallException(CallException.Code.UNAVAILABLE, "that table is no longer wanted"));
+    }
     return peers
         .call(source, ProxyProtocol.FETCH_TABLE, request)
         .thenCompose(
@@ -83,7 +94,7 @@ record TableCopier(PeerClient peers, BufferPool pool) {
               int piece = request.firstPiece() + part.chunks().size() + part.visits().size();
               TableRequest next =
                   new TableRequest(request.epoch(), request.shard(), request.table(), piece);
-              return copyParts(source, next, chunks, visits, arena);
+              return copyParts(source, next, chunks, visits, arena, wanted);
             });
   }
 

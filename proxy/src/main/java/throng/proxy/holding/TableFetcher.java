@@ -44,6 +44,8 @@ final class TableFetcher {
   private final PeerClient peers;
   private final TableStore tables;
   private final TableCopier copier;
+  private final TableLoans loans;
+  private final ScanRunner runner;
 
   /** For each shard, a table that every other proxy has said that it lacks. */
   private final long[] lost = new long[Shards.COUNT];
@@ -52,15 +54,23 @@ final class TableFetcher {
   private @Nullable Decision decision;
   private long decidedAt;
   private @Nullable TableRebuild rebuild;
+  private @Nullable CatchUp catchUp;
   private boolean fetching;
   private int turn;
 
-  TableFetcher(NodeContext context, PeerClient peers, TableStore tables, BufferPool pool) {
+  TableFetcher(
+      NodeContext context,
+      PeerClient peers,
+      TableStore tables,
+      ScanRunner runner,
+      BufferPool pool) {
+    this.runner = runner;
     this.peers = peers;
     this.tables = tables;
     copier = new TableCopier(peers, pool);
     self = context.self().name();
     loop = context.loop();
+    loans = new TableLoans(loop, tables);
     context.router().on(ProxyProtocol.FETCH_TABLE, this::serve);
   }
 
@@ -68,7 +78,10 @@ final class TableFetcher {
    * Takes the newest decision, once this proxy has made what it can of it. A table that the
    * decision started from is kept, since its standby may need it.
    */
-  void follow(Decision newest) {
+  void follow(Decision newest, @Nullable HeldEpoch reports) {
+    if (catchUp != null) {
+      catchUp.follow(newest, reports);
+    }
     before = decision;
     decision = newest;
     decidedAt = loop.elapsedMillis();
@@ -109,21 +122,35 @@ final class TableFetcher {
   }
 
   void poll() {
+    loans.endIdle();
     Decision newest = decision;
     Set<Integer> later =
         loop.elapsedMillis() - decidedAt < HEAD_START_MILLIS ? rebuilding() : Set.of();
     for (int tried = 0; tried < Shards.COUNT && !fetching && newest != null; tried++) {
       int shard = turn++ & (Shards.COUNT - 1);
       if (lacks(shard) && !later.contains(shard)) {
-        fetching = true;
-        TableRequest request =
-            new TableRequest(newest.epoch(), shard, newest.shards().get(shard).table(), 0);
-        loop.when(
-            copier.copy(request, sources(newest, shard)),
-            copy -> resume(settle(request, copy) ? 0 : RETRY_MILLIS),
-            failure -> resume(RETRY_MILLIS));
+        fetch(newest, shard);
       }
     }
+  }
+
+  private void fetch(Decision newest, int shard) {
+    TableRequest request =
+        new TableRequest(newest.epoch(), shard, newest.shards().get(shard).table(), 0);
+    CatchUp since = new CatchUp(request, copier.pool());
+    fetching = true;
+    catchUp = since;
+    loop.when(
+        copier
+            .copy(request, sources(newest, shard), () -> since.isPossible() && lacks(shard))
+            .thenCompose(copy -> settle(request, copy, since))
+            .whenComplete(
+                (settled, failure) -> {
+                  catchUp = null;
+                  since.close();
+                }),
+        settled -> resume(settled ? 0 : RETRY_MILLIS),
+        failure -> resume(RETRY_MILLIS));
   }
 
   /** The other proxies, those that a decision names first. */
@@ -135,20 +162,18 @@ final class TableFetcher {
   }
 
   /** Gives whether the table is now here, or known to be nowhere. */
-  private boolean settle(TableRequest request, TableCopier.Copy copy) {
+  private CompletableFuture<Boolean> settle(
+      TableRequest request, TableCopier.Copy copy, CatchUp since) {
     int shard = request.shard();
     PhoneTable table = copy.table();
     if (table == null) {
       boolean nowhere = copy.unanswered().isEmpty() && !rebuilding().contains(shard);
       lost[shard] = nowhere ? request.table() : lost[shard];
-      return nowhere;
+      return completedFuture(nowhere);
     }
-    if (decision != null && decision.shards().get(shard).table() == request.table()) {
-      tables.put(shard, new TableRef(request.table(), completedFuture(table)));
-    } else {
-      table.free();
-    }
-    return true;
+    return since
+        .replay(new TableRef(request.table(), completedFuture(table)), runner, tables)
+        .thenApply(done -> true);
   }
 
   private void resume(long delayMillis) {
@@ -179,19 +204,16 @@ final class TableFetcher {
   }
 
   private CompletableFuture<TablePart> serve(TableRequest request) {
-    TableRef ref = tables.find(request.shard(), request.table()).orElse(null);
-    if (ref == null) {
-      if (decision == null || decision.epoch() < request.epoch()) {
-        throw new CallException(CallException.Code.UNAVAILABLE, "this proxy is behind the ledger");
-      }
-      if (rebuilding().contains(request.shard())) {
-        throw new CallException(CallException.Code.UNAVAILABLE, "that table is yet to be made");
-      }
-      return completedFuture(new TablePart(false, 0, List.of(), List.of(), true));
+    return loans.part(request).orElseGet(() -> completedFuture(missing(request)));
+  }
+
+  private TablePart missing(TableRequest request) {
+    if (decision == null || decision.epoch() < request.epoch()) {
+      throw new CallException(CallException.Code.UNAVAILABLE, "this proxy is behind the ledger");
     }
-    ref.retain();
-    return ref.table
-        .thenCompose(table -> loop.offload(() -> TableCopier.part(table, request.firstPiece())))
-        .whenComplete((part, failure) -> ref.release());
+    if (rebuilding().contains(request.shard())) {
+      throw new CallException(CallException.Code.UNAVAILABLE, "that table is yet to be made");
+    }
+    return new TablePart(false, 0, List.of(), List.of(), true);
   }
 }

@@ -93,7 +93,7 @@ final class TableRebuild {
     long base = decision.shards().get(shard).base();
     TableRequest request = new TableRequest(decision.manifest().previous(), shard, base, 0);
     loop.when(
-        copier.copy(request, keepers.getOrDefault(shard, List.of())),
+        copier.copy(request, keepers.getOrDefault(shard, List.of()), () -> pending.contains(shard)),
         copy -> {
           PhoneTable table = copy.table();
           if (table == null

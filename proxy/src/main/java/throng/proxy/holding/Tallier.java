@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import throng.model.Rules;
+import throng.model.EpochTotals;
 import throng.model.VaguePhones;
 import throng.net.CallException;
 import throng.proxy.decisions.Decision;
@@ -36,7 +36,6 @@ import throng.proxy.wire.ProxyProtocol.Terms;
  */
 final class Tallier {
   private final String self;
-  private final long epoch;
   private final HeldEpoch reports;
   private final ParcelFetcher fetcher;
   private final TableStore tables;
@@ -56,14 +55,8 @@ final class Tallier {
   private record Scan(TableRef table, CompletableFuture<RowOutcomes> outcomes) {}
 
   Tallier(
-      String self,
-      long epoch,
-      HeldEpoch reports,
-      ParcelFetcher fetcher,
-      TableStore tables,
-      ScanRunner runner) {
+      String self, HeldEpoch reports, ParcelFetcher fetcher, TableStore tables, ScanRunner runner) {
     this.self = self;
-    this.epoch = epoch;
     this.reports = reports;
     this.fetcher = fetcher;
     this.tables = tables;
@@ -118,8 +111,7 @@ final class Tallier {
    *
    * @return for those shards, what became of their rows
    */
-  Map<Integer, CompletableFuture<RowOutcomes>> apply(
-      Decision decision, Rules rules, List<Integer> shards) {
+  Map<Integer, CompletableFuture<RowOutcomes>> apply(Decision decision, List<Integer> shards) {
     List<Job> jobs = new ArrayList<>();
     for (int shard : shards) {
       if (!scans.containsKey(decision.shards().get(shard).table())) {
@@ -128,17 +120,7 @@ final class Tallier {
             .ifPresent(jobs::add);
       }
     }
-    Terms terms =
-        new Terms(
-            epoch,
-            rules,
-            decision.catalog(),
-            decision.admitted(),
-            decision.failedBefore().toArray(),
-            decision.forgotVisitors(),
-            decision.keptShed(),
-            decision.admitted(),
-            false);
+    Terms terms = termsOf(decision);
     int largest =
         jobs.stream()
             .mapToInt(job -> decision.shards().get(job.shard()).phones())
@@ -155,6 +137,20 @@ final class Tallier {
       }
     }
     return outcomes;
+  }
+
+  /** Terms that give the tables of a decision that is no gap. */
+  static Terms termsOf(Decision decision) {
+    return new Terms(
+        decision.epoch(),
+        ((EpochTotals.V2) decision.manifest().totals()).rules(),
+        decision.catalog(),
+        decision.admitted(),
+        decision.failedBefore().toArray(),
+        decision.forgotVisitors(),
+        decision.keptShed(),
+        decision.admitted(),
+        false);
   }
 
   /** Whether this proxy stood by for a shard, and has the very parcels that were decided. */

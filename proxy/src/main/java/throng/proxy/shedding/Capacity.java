@@ -22,9 +22,6 @@ public final class Capacity {
   /** A city is never shed before its tallies have proved slow. */
   private static final long LEAST_UNPROVED_REPORTS = 4_000_000;
 
-  /** A restarted proxy must be able to copy a shard within one epoch. */
-  private static final long SHARD_VISITOR_BYTES = 256 << 20;
-
   private final long maxBytes;
   private final long maxReports;
   private final long fewReports;
@@ -70,8 +67,7 @@ public final class Capacity {
    * is two fifths. Once an hour they are all copied, and another proxy's loss brings more.
    */
   boolean fitsVisitors(long[] shardBytes) {
-    return LongStream.of(shardBytes).sum() <= maxBytes / 8 * 5
-        && LongStream.of(shardBytes).allMatch(bytes -> bytes <= SHARD_VISITOR_BYTES);
+    return LongStream.of(shardBytes).sum() <= maxBytes / 8 * 5;
   }
 
   long reports() {
