@@ -115,3 +115,35 @@ It is still a statistical test, with a share and a level of chance. Only always 
 **Still a bug.** A reviewer, a model, moved it back from the limits. A limit's answer must say what it does not know, and here nothing does. And two fifths is where this rule's quarter puts the line, not where every rule must.
 With 320 fast phones beside 400, and a new name for each report, time went 15 minutes too far. `RandomRecordingsTest.norDoFourFastPhonesBesideEveryFiveRightOnes` is expected to fail.
 One way out, not tried: ask for `--to` whenever no k names last long enough to prove the recording's length.
+
+## The phones that stop decide, not those that go on
+
+Every rule so far weighed the phones that stop against those that go on, so enough fast clocks always won. But fast clocks begin late, so the crowd that a recording *begins* with has none of them.
+`Watermark.firstStop` now holds time at the first unproved epoch where a quarter of that crowd stops, and at least k phones. If the recording ends with a smaller crowd, it goes by that one. How many go on has no say.
+A phone has stopped when the recording goes on past its next report's time, by its own pace (`Departures`).
+
+| Option | Why not, or why |
+|---|---|
+| Ask for `--to` unless k phones last throughout | It is the only rule with no assumption. But every file of riders who come and go would stop. |
+| Take the file's order as a second clock | Sorting the file removes that evidence. |
+| Look for more departures than chance gives | Trains empty at once, so true files would stop. And the noise grows with the fast crowd, so a large one wins again. Reasoned, not run. |
+| **A quarter of the first crowd stops at once** | Two-minute trips lose a twelfth an epoch, so they pass. |
+
+`noShareOfFastClocksMovesTimeOrPassesInSilence` makes 40 to 95% of the phones fast, with five habits, sorted or not, as files, long files and streams. In 600 runs, `feed` always asked for `--to`.
+Time stayed within 30 s of the end, except in streams and one long file of phones that report every four minutes. There it went up to one step on, before they were overdue.
+
+The older test for a fall stays. It sees a clock that is fast by less than a step, when no phone is overdue yet.
+
+**Wrong guesses.** The search began at the proved epoch, but a recording that ends inside an epoch splits its stop over that one and the one before: 13 of 60 runs moved time.
+And a phone that reported once was given all phones' mean step, which the fast ones set. It now gets the first crowd's.
+
+**Cost.** A file that renames all its phones at once, or has a new name in each row, needs `--to`. It is, byte for byte, a shorter recording in which half of the phones are fast, so no rule can take the one and stop the other.
+Three tests that took such files for true now expect the question, or keep their names.
+
+### What no rule can see
+
+| The file | Is also |
+|---|---|
+| All but under k phones share a fast clock | A later recording, with a few slow clocks |
+| Most phones are fast by less than their step | A recording that is that much longer |
+| The right crowd has shrunk to under a quarter of its start and of the fast one's end | Riders who come and go. `feed` says that the end is taken from the phones' clocks. |

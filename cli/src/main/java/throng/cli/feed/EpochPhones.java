@@ -80,6 +80,24 @@ final class EpochPhones {
     return phones;
   }
 
+  /** Takes a phone and an epoch that it is in. */
+  interface Visitor {
+    void visit(long phone, long epoch);
+  }
+
+  /** Visits the sampled phones of a stretch, in time order. */
+  void forEach(long after, long last, int level, Visitor visitor) {
+    samples
+        .subMap(after, false, last, true)
+        .forEach(
+            (epoch, sample) ->
+                sample
+                    .phones
+                    .longStream()
+                    .filter(phone -> isSampled(phone, level))
+                    .forEach(phone -> visitor.visit(phone, epoch)));
+  }
+
   /** Counts each of some sampled phones once for each epoch of a stretch that it is in. */
   long reports(long after, long last, int level, LongPredicate counts) {
     return in(after, last).stream()

@@ -171,9 +171,14 @@ final class Feeder {
     target.losses.noteReplayed(replay.crowdedTimes());
     if (target.unreached > 0 && options.to == null) {
       notes.accept(
-          ("time did not follow %s rows, from %s on: they are of too few phones, or too far ahead, so their"
-                  + " clocks may be fast. If their times are true, feed them again with --from and --to, the times at which they start and end")
+          ("time did not follow %1$s rows, from %2$s on: a crowd's names stop before them, or they are of"
+                  + " too few phones or too far ahead, so their clocks may be fast. If their times are"
+                  + " true, feed them again with --from %2$s and --to, the time at which they end")
               .formatted(target.unreached, Instant.ofEpochMilli(target.firstUnreachedMillis)));
+    } else if (replay.isUnproved()) {
+      notes.accept(
+          "no crowd is known to report from the recording's start to its end, so the end is taken"
+              + " from the phones' clocks; --to states it");
     }
     return target.losses;
   }

@@ -153,6 +153,11 @@ final class Replay {
             epochs.startMillis(clock + 2 + carryMillis() / parameters.epochMillis()));
   }
 
+  /** Whether time has moved further than any k phones bear out. */
+  boolean isUnproved() {
+    return advanced && !known.end && !watermark.isProved(clock);
+  }
+
   /** Ends an input that broke off. Any epoch that waits may lack rows, so none goes out. */
   void abandon() {
     take(waiting.values(), Long.MAX_VALUE, row -> refuse(row, Verdict.UNAVAILABLE));

@@ -8,6 +8,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.model.Epochs;
@@ -17,9 +18,10 @@ import throng.model.Parameters;
  * Says how far a recording can move the feed clock before its time is in doubt.
  *
  * <p>At a recording's true end, every phone whose clock is right stops, and only fast ones go on.
- * So time passes no epoch that {@linkplain #mayEndAt may be that end}, unless {@link LongestRuns}
- * proves that the recording lasted longer. It never goes to fewer than k phones, nor to dates that
- * may be {@linkplain #isMisdated misread}.
+ * So time passes no epoch at which {@linkplain #firstStop a crowd stops}, however many go on,
+ * unless {@link LongestRuns} proves that the recording lasted longer. Until a crowd's next reports
+ * are overdue, its stop shows only as {@linkplain #mayEndAt a fall}. Time never goes to fewer than
+ * k phones, nor to dates that may be {@linkplain #isMisdated misread}.
  */
 final class Watermark {
   /** Phones are compared over stretches of up to this long, or of two longer epochs. */
@@ -30,6 +32,12 @@ final class Watermark {
 
   /** The square roots of two Poisson counts differ by this much once in 400 times. */
   private static final double CHANCE = 2;
+
+  /** Fewer phones than this share of a crowd, leaving at once, are its coming and going. */
+  private static final double LEAST_STOP = 0.25;
+
+  /** The step that phones are taken to have, until one has reported twice. */
+  private static final long UNKNOWN_STEP_MILLIS = 60_000;
 
   private static final long DAY_MILLIS = 86_400_000;
 
@@ -44,13 +52,19 @@ final class Watermark {
   private final long retention;
   private final EpochPhones seen;
   private @Nullable LongestRuns runs;
+  private final long unknownStep;
   private boolean begun;
+  private long firstEpoch = Epochs.NONE;
+  private long firstCrowd;
+  private long usualStep;
+  private long proved = Epochs.NONE;
 
   Watermark(Parameters parameters, int k, Replay.Known known, long nowMillis) {
     this.k = k;
     this.known = known;
     latestStart = parameters.epochs().at(nowMillis + MAX_AHEAD_MILLIS);
     near = Math.max(2, NEAR_MILLIS / parameters.epochMillis());
+    unknownStep = Math.max(1, UNKNOWN_STEP_MILLIS / parameters.epochMillis());
     day = DAY_MILLIS / parameters.epochMillis();
     retention = parameters.retentionMillis() / parameters.epochMillis();
     seen = new EpochPhones(k);
@@ -87,7 +101,7 @@ final class Watermark {
     if (waiting.isEmpty()) {
       return Epochs.NONE;
     }
-    long proved = proved(waiting, clock, canWait);
+    proved = proved(waiting, clock, canWait);
     // A fall that was too small to stop time may have gone on since.
     long firstOpen = Math.max(proved, clock == Epochs.NONE ? waiting.firstKey() : clock - near);
     NavigableSet<Long> open = seen.epochs().tailSet(firstOpen, true);
@@ -111,6 +125,11 @@ final class Watermark {
         from = epoch;
       }
     }
+    if (!candidates.isEmpty() && !known.end()) {
+      firstEpoch = begun ? firstEpoch : candidates.getLong(0);
+      long stop = firstStop(firstOpen, clock, candidates.getLong(candidates.size() - 1), waiting);
+      candidates.removeIf((long epoch) -> epoch > stop);
+    }
     Optional<Long> doubt = Optional.empty();
     for (int i = candidates.size() - 1; i >= 0; i--) {
       long epoch = candidates.getLong(i);
@@ -124,6 +143,50 @@ final class Watermark {
       }
     }
     return Epochs.NONE;
+  }
+
+  /**
+   * The first unproved epoch at which a crowd stops. Fast clocks begin late, so the crowd that a
+   * recording begins with has none of them, and their share has no say in what counts as a crowd.
+   */
+  private long firstStop(
+      long firstOpen, long clock, long goal, NavigableMap<Long, EpochBuffer> waiting) {
+    long last = waiting.lastKey();
+    if (!begun || firstEpoch + near > clock) {
+      usualStep = opening(unknownStep).meanStep();
+      Departures first = opening(usualStep);
+      // A recording may begin late in its first epoch.
+      firstCrowd = Math.max(first.crowdAt(firstEpoch), first.crowdAt(firstEpoch + 1));
+    }
+    // A recording that ends inside an epoch splits its stop over two.
+    long from = firstOpen > firstEpoch ? firstOpen - 1 : firstEpoch;
+    Departures phones =
+        new Departures(seen, Math.min(from, last) - 2 * near, last, near, usualStep);
+    // A crowd that has shrunk by the end has fewer phones to stop.
+    long lastCrowd = LongStream.rangeClosed(goal - near, goal).map(phones::crowdAt).max().orElse(0);
+    double crowd = Math.max(k, LEAST_STOP * Math.min(firstCrowd, lastCrowd));
+    for (long epoch : seen.epochs().subSet(Math.min(from, goal), goal)) {
+      if (phones.crossing(epoch) == 0 && !seen.epochs().contains(epoch + 1)) {
+        return Math.max(epoch, proved);
+      }
+      if (phones.stoppingAt(epoch) >= crowd) {
+        long end = phones.endOfStop(epoch);
+        // If most phones come back after a hole, the recording had only paused.
+        if (phones.stoppingAt(end) >= phones.crossing(end) || seen.hasCrowd(end, end + near)) {
+          return Math.max(end, proved);
+        }
+      }
+    }
+    return goal;
+  }
+
+  private Departures opening(long step) {
+    return new Departures(seen, firstEpoch - near, firstEpoch + 2 * near, near, step);
+  }
+
+  /** Whether k phones' runs show that the recording lasted until about this epoch. */
+  boolean isProved(long epoch) {
+    return epoch - near <= Math.max(proved, firstEpoch);
   }
 
   /** An epoch is ruled out as the end by the whole stretch after it, or by any later one. */

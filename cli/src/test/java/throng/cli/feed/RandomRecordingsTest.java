@@ -9,7 +9,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replays random recordings, as files, long files and streams. {@code -Dseeds=N} tries more. */
 class RandomRecordingsTest extends Recordings {
@@ -56,9 +55,6 @@ class RandomRecordingsTest extends Recordings {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "feed-2: a large minority with one fast clock moves time, and nothing says so",
-      withExceptions = AssertionError.class)
   void norDoFourFastPhonesBesideEveryFiveRightOnes() {
     SplittableRandom random = new SplittableRandom(1);
     List<Report> reports = reports(random, Habit.NAMELESS, 400, 900, 0);
@@ -67,8 +63,39 @@ class RandomRecordingsTest extends Recordings {
     assertThat(replay(reports, 2).clock - NOW).isLessThanOrEqualTo(93);
   }
 
+  /** A skew of the recording's own length joins the two clocks' rows with no seam. */
   @ParameterizedTest
   @EnumSource
+  void noShareOfFastClocksMovesTimeOrPassesInSilence(Habit habit) {
+    List<String> wrong = new ArrayList<>();
+    for (int seed = 0; seed < 2 * SEEDS; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      int crowd = pick(random, 100, 300);
+      int fast = crowd * pick(random, 67, 100, 150, 400, 1900) / 100;
+      int seconds = random.nextInt(600, 1200);
+      int skew = pick(random, (int) (2 * habit.step) + 40, 600, seconds, 3600);
+      List<Report> reports = reports(random, habit, crowd, seconds, 0);
+      reports.addAll(
+          reports(random, random.nextBoolean() ? habit : Habit.STEADY, fast, seconds, skew));
+      boolean sorted = random.nextBoolean();
+      if (sorted) {
+        reports.replaceAll(each -> new Report(each.second + each.skew, each.phone, 0));
+      }
+
+      Cluster cluster = replay(reports, seed);
+      long over = cluster.clock - NOW - seconds / 10;
+      // A stream or a long file has moved on before its phones are overdue.
+      if (over > Math.max(3, seed % 3 == 2 ? 0 : habit.step / 10) || !cluster.fails()) {
+        wrong.add(
+            "seed %d: %d beside %d, %d s fast, sorted %b: %d epochs"
+                .formatted(seed, fast, crowd, skew, sorted, over));
+      }
+    }
+    assertThat(wrong).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NAMELESS")
   void aTrueRecordingIsSeldomInDoubt(Habit habit) {
     List<Integer> doubted = new ArrayList<>();
     for (int seed = 0; seed < SEEDS; seed++) {

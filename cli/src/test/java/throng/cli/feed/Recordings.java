@@ -19,6 +19,7 @@ import throng.model.Rules;
 abstract class Recordings {
   static final Parameters PARAMETERS = Parameters.defaults(ClusterSpec.HALVERN, ClockSource.FEED);
   static final long NOW = 179_916_840;
+  static final long MINUTE = 6;
   static final long HOUR = 360;
   static final long DAY = 24 * HOUR;
   static final int ROOMY = 100_000;

@@ -238,7 +238,7 @@ class ReplayEndingTest extends Recordings {
         }
       }
       assertThat(cluster.fails()).isTrue();
-      assertThat(cluster.clock).isEqualTo(NOW + 89);
+      assertThat(cluster.clock).isBetween(stay == 1 ? NOW : NOW + 89, NOW + 89);
     }
   }
 
@@ -256,15 +256,21 @@ class ReplayEndingTest extends Recordings {
     assertThat(cluster.replay(List.of()).clock).isEqualTo(NOW + 119);
   }
 
-  @Test
-  void aFileThatIsLongerThanTheWindowMayRenameItsPhones() {
-    Cluster cluster = new Cluster(NOW, 4000);
+  /** It is also, byte for byte, a shorter recording of several groups with fast clocks. */
+  @ParameterizedTest
+  @CsvSource({"1, 4000", "30, 4000", "1, 100000", "30, 100000"})
+  void aFileThatRenamesAllItsPhonesNeedsTheEndNamed(int every, int capacity) {
+    Cluster doubted = new Cluster(NOW, capacity);
+    Cluster told = new Cluster(NOW, capacity, END_NAMED);
     for (int epoch = 0; epoch < 180; epoch++) {
       for (int phone = 0; phone < 200; phone++) {
-        cluster.add(epoch / 30 * 1000 + phone, NOW + epoch);
+        doubted.add(epoch / every * 1000 + phone, NOW + epoch);
+        told.add(epoch / every * 1000 + phone, NOW + epoch);
       }
     }
-    assertThat(cluster.replay(List.of()).refused).isEmpty();
+    assertThat(doubted.fails()).isTrue();
+    assertThat(doubted.clock).isEqualTo(NOW + Math.max(every - 1, MINUTE));
+    assertThat(told.replay(List.of()).refused).isEmpty();
   }
 
   /** There are more phones than {@link EpochPhones} keeps, and they report at irregular times. */
@@ -311,12 +317,12 @@ class ReplayEndingTest extends Recordings {
 
   @ParameterizedTest
   @CsvSource({"200, 900, 1", "200, 350, 3", "500, 900, 1"})
-  void andOneThatSurgesAndGetsNewNames(int atStart, int most, int surge) {
+  void andOneThatSurges(int atStart, int most, int surge) {
     Cluster cluster = new Cluster(NOW, ROOMY);
     for (int epoch = 0; epoch < 180; epoch++) {
       int phones = epoch < 6 ? atStart : epoch >= 140 - surge && epoch < 140 ? most : 200;
       for (int phone = 0; phone < phones; phone++) {
-        cluster.add(epoch / 30 * 1000 + phone, NOW + epoch);
+        cluster.add(phone, NOW + epoch);
       }
     }
     assertThat(cluster.replay(List.of()).refused).isEmpty();
@@ -329,8 +335,8 @@ class ReplayEndingTest extends Recordings {
     Cluster told = new Cluster(NOW, ROOMY, END_NAMED);
     for (int epoch = 0; epoch < 180; epoch++) {
       for (int phone = 0; phone < (epoch < 150 ? 350 : 200); phone++) {
-        doubted.add(epoch / 30 * 1000 + phone, NOW + epoch);
-        told.add(epoch / 30 * 1000 + phone, NOW + epoch);
+        doubted.add((epoch + phone) / 30 * 1000 + phone, NOW + epoch);
+        told.add((epoch + phone) / 30 * 1000 + phone, NOW + epoch);
       }
     }
     assertThat(doubted.fails()).isTrue();
