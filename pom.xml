@@ -364,6 +364,13 @@
   </build>
   <profiles>
     <profile>
+      <!-- The rival that rivals/flink/run measures. -->
+      <id>flink</id>
+      <modules>
+        <module>rivals/flink</module>
+      </modules>
+    </profile>
+    <profile>
       <!-- Writes the class path that ./study and broker/run run with. -->
       <id>study</id>
       <build>

@@ -16,7 +16,7 @@ import throng.cluster.JvmLauncher;
 import throng.net.ReservedPorts;
 
 /** A real Kafka broker on loopback, in a process that ends with this one. */
-final class Broker implements Closeable {
+public final class Broker implements Closeable {
   private static final int PORTS = 4;
 
   private final Path folder;
@@ -48,7 +48,7 @@ final class Broker implements Closeable {
    * @param plainPort 0 for any
    * @param secure properties for TLS and SASL. If there are any, two more listeners use them.
    */
-  Broker(Path folder, int plainPort, String secure) throws IOException {
+  public Broker(Path folder, int plainPort, String secure) throws IOException {
     this.folder = Files.createDirectories(folder);
     port = plainPort == 0 ? ports.first() : plainPort;
     String listeners =
@@ -82,7 +82,11 @@ final class Broker implements Closeable {
         Admin.create(Map.of("bootstrap.servers", address(), "default.api.timeout.ms", "180000"));
   }
 
-  String address() {
+  public ProcessHandle process() {
+    return process.toHandle();
+  }
+
+  public String address() {
     return address(port);
   }
 
@@ -98,7 +102,7 @@ final class Broker implements Closeable {
     return address(ports.first() + 3);
   }
 
-  Admin admin() {
+  public Admin admin() {
     return admin;
   }
 
