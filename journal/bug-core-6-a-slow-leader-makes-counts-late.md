@@ -111,3 +111,19 @@ The quickest kills came after two rehearsals on each proxy, so one may be too fe
 
 Two runs on 90749f93, on five cores of their own while fault runs used the others: 16.2 s before any fault, then 14.4 and 17.1 s after the kills; and 13.5 s, then 19.2 and 13.9 s. Nothing was lost. A third was stopped before it gave figures.
 1e79a74b had taken 14.4 to 15.2 s. So those changes may have made it worse; the two commits have not been run in turn.
+
+## Old and new in turn
+
+The script ran on five cores of its own. Each figure is the slowest count around one kill, in seconds.
+
+| Code | With no fault | First kill | Second kill |
+|---|---|---|---|
+| 3a118e66 | 15.7 | 18.0 | 17.9 |
+| 1e79a74b | 14.2 | 16.7 | 15.1 |
+| 3a118e66 | 13.3 | 15.0 | 17.1 |
+| The same, with the compilers at nice 10 | 15.5 | 14.1 | 15.0 |
+
+So the old code misses too, and the runs differ by as much as the commits do. The new code may be a second worse.
+
+`perf` showed no wait in the failover, only a lack of CPU. Each proxy had a quarter to a third of a core. Its two compilers took 35 to 40% of that, and the thread that the epoch waited for about a quarter.
+So a proxy's compilers now run at nice 10. They still get all of its share while it is otherwise idle. Without root, the JVM logs a warning about that flag, though lowering a priority needs no permission.

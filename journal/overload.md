@@ -112,4 +112,4 @@ A run on a busy machine seemed to collapse, to 7 million an epoch. Its logs show
 
 ## What is left
 
-A leap from a small load or a cold start comes in whole. The first epoch after the fall is still shed by the old forecast.
+The first epoch after the fall is still shed by the old forecast.

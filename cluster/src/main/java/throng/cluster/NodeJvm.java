@@ -41,6 +41,10 @@ public final class NodeJvm {
           "-XX:MaxRAMPercentage=50",
           // A percentage would turn these off on a large machine, and double every reference.
           "-XX:+UseCompressedOops",
+          // A failover runs cold code, and on busy cores the compilers would take a third of its
+          // CPU.
+          "-XX:ThreadPriorityPolicy=1",
+          "-XX:CompilerThreadPriority=10",
           "-XX:-HeapDumpOnOutOfMemoryError",
           "-XX:-CreateCoredumpOnCrash",
           "-XX:+SuppressFatalErrorMessage",

@@ -91,6 +91,7 @@ public final class ProxyService implements Service {
   private final LoadShedder shedder;
   private final PeerClient peers;
   private final Gossip gossip;
+  private final GeographyCache geographies;
   private final ReportHolder holder;
   private final ReportIntake intake;
   private final LedgerClient ledgerClient;
@@ -171,7 +172,7 @@ public final class ProxyService implements Service {
     sources = new SourceTracker(epochs, clock);
     closings = new ClosingRecorder(context, sources, ledgerClient);
     RulingStore rulings = new RulingStore(context, metrics);
-    GeographyCache geographies = new GeographyCache(context, ledgerClient);
+    geographies = new GeographyCache(context, ledgerClient);
     holder = new ReportHolder(context, clock, peers, sources, rulings, geographies, shedder);
     intake = new ReportIntake(context, clock, peers, holder, metrics);
     reconciler =
@@ -323,6 +324,7 @@ public final class ProxyService implements Service {
     if (clock.tick()) {
       gossip.announce();
     }
+    geographies.prepare();
     holder.tick();
     closings.tick();
     if (clock.nowMillis() != ClusterClock.NO_TIME) {

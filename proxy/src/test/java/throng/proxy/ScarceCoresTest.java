@@ -22,6 +22,7 @@ import throng.client.wire.Shards;
 import throng.client.wire.Shedding;
 import throng.model.Manifest;
 import throng.proxy.ProxyCluster.Sent;
+import throng.proxy.catalog.Geography;
 import throng.proxy.decisions.Decision;
 import throng.proxy.phones.EpochScanner;
 import throng.proxy.wire.ProxyProtocol;
@@ -44,6 +45,7 @@ class ScarceCoresTest {
   private ProxyCluster cluster;
   private int slowdown = 1;
   private int extraForNewPhones;
+  private long indexingMillis;
   private final Set<Long> begunWithoutATable = new TreeSet<>();
 
   @ParameterizedTest
@@ -185,6 +187,26 @@ class ScarceCoresTest {
     assertWhole(0, END);
   }
 
+  @Test
+  void norForIndexingThePlaces() {
+    indexingMillis = 12_000;
+    start("abc");
+    cluster.proxies.forEach(SimMachine::restart);
+    run(epoch -> USUAL);
+
+    assertWhole(0, END);
+  }
+
+  @Test
+  void thePlacesAreIndexedBeforeTheFirstEpochCloses() {
+    indexingMillis = 2000;
+    start("abc");
+    cluster.proxies.forEach(SimMachine::restart);
+    run(epoch -> USUAL);
+
+    assertInTime(0, END);
+  }
+
   private void start(String racks) {
     cluster = ProxyCluster.limitedByCores(1, racks);
     SimCore core = new SimCore(cluster.world, result -> slowdown * cost(result));
@@ -198,6 +220,9 @@ class ScarceCoresTest {
   }
 
   private long cost(Object result) {
+    if (result instanceof Geography) {
+      return indexingMillis;
+    }
     return result instanceof EpochScanner.Output scan
         ? (scan.shards().stream().mapToLong(EpochScanner.Scanned::phones).sum()
                 + extraForNewPhones

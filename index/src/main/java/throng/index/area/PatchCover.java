@@ -101,9 +101,11 @@ public final class PatchCover {
     }
   }
 
+  /** Only those that the area overlaps, since a country has thousands, and its rest is not used. */
   private List<Ground> districts() {
     return IntStream.range(0, grid.districts())
         .mapToObj(id -> ground(id, grid.districtBox(id), () -> squares(id)))
+        .filter(district -> district.share > 0)
         .toList();
   }
 

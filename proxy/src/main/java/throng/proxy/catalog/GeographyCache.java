@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import throng.index.area.ExcludedGround;
+import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.Exclusion;
 import throng.model.Grid;
@@ -23,6 +24,7 @@ public final class GeographyCache {
   private final Parameters parameters;
   private final LedgerClient ledgerClient;
   private @Nullable Entry newest;
+  private long preparedCatalog = Long.MIN_VALUE;
 
   private record Entry(
       Rules rules,
@@ -53,6 +55,21 @@ public final class GeographyCache {
         terms.keepsShed(),
         terms.leastAdmitted(),
         terms.census());
+  }
+
+  /**
+   * Indexes a new catalog's places before an epoch waits for that. Ten thousand take a cold core a
+   * second. To be called several times a second.
+   */
+  public void prepare() {
+    Catalog catalog = ledgerClient.catalog();
+    if (catalog.version() != preparedCatalog
+        && !catalog.places().isEmpty()
+        && (newest == null || newest.geography.isDone())) {
+      preparedCatalog = catalog.version();
+      Rules rules = catalog.rulesAt(parameters, ledgerClient.now().lastEpoch() + 1);
+      loop.when(get(rules, preparedCatalog), made -> {}, failure -> {});
+    }
   }
 
   /** Fails unless this proxy knows the places of that version of the catalog. */

@@ -339,12 +339,18 @@ public final class ReportHolder {
         sources.news());
   }
 
-  /** Only the scan tells this proxy's capacity. Fetching takes as long as the slowest link. */
+  /**
+   * Only the scan tells this proxy's capacity. Fetching goes by the slowest link, and indexing by
+   * the places.
+   */
   private CompletableFuture<Tallied> tally(TallyTask task) {
     long epoch = task.terms().epoch();
     Tallier tallier = frozen(epoch);
     return tallier
         .unite(task)
+        .thenCombine(
+            geography.get(task.terms().rules(), task.terms().catalog()),
+            (unreached, indexed) -> unreached)
         .thenCompose(unreached -> shedder.timing(epoch, () -> tallier.tally(task, unreached)));
   }
 
