@@ -13,6 +13,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
+import throng.bench.history.BusyPlaces;
+import throng.bench.history.HistoryWriter;
 import throng.bench.phones.PhoneDrivers;
 import throng.bench.phones.PhoneSlice;
 import throng.bench.phones.SimulationSpec;
@@ -38,9 +40,11 @@ import throng.cluster.export.StoredEpochs;
 import throng.cluster.folder.Addresses;
 import throng.cluster.folder.ClusterSpec;
 import throng.cluster.folder.FolderResolver;
+import throng.cluster.folder.PlaceDefinition;
 import throng.cluster.partner.GatewayClient;
 import throng.model.Catalog;
 import throng.model.ClockSource;
+import throng.model.Durations;
 import throng.model.Json;
 import throng.model.Node;
 import throng.model.Parameters;
@@ -67,6 +71,12 @@ public final class BenchCommand implements Callable<Integer> {
     if (!options.questionsOnly) {
       PhoneDrivers.check(everyone, phones.processes(everyone));
     }
+    if (options.writeOnly != null) {
+      try (LocalCluster cluster = LocalCluster.create(options.writeOnly, ownNodes())) {
+        writeHistory(cluster);
+      }
+      return 0;
+    }
     Result result = options.dir == null ? onOwnCluster() : onRunningCluster(options.dir);
     PrintWriter out = spec.commandLine().getOut();
     if (!options.json) {
@@ -76,11 +86,27 @@ public final class BenchCommand implements Callable<Integer> {
     return result.correct() ? 0 : 1;
   }
 
-  private Result onOwnCluster() throws IOException, InterruptedException {
+  private ClusterSpec ownNodes() {
     ClusterSpec nodes =
         ScratchCluster.specFor(phones.city, ClockSource.WALL, phones.carryMillis())
             .withNodes(options.proxies, options.storage, options.gateways)
             .withBasePort(options.basePort);
+    return options.places == null
+        ? nodes
+        : nodes.withPlaces(
+            PlaceDefinition.byId(BusyPlaces.of(phones.city, phones.seed, options.places)));
+  }
+
+  private void writeHistory(LocalCluster cluster) throws IOException, InterruptedException {
+    if (!options.history.isZero()) {
+      say("Writing %s of history".formatted(Durations.text(options.history.toMillis())));
+      SimulationSpec story = phones.story(options.phones, System.currentTimeMillis());
+      HistoryWriter.write(cluster, story, options.history, ProgressThrottle.throttled(this::say));
+    }
+  }
+
+  private Result onOwnCluster() throws IOException, InterruptedException {
+    ClusterSpec nodes = ownNodes();
     // Only to refuse bad lengths before any node starts.
     options.timetable(nodes.parameters());
     pinning = options.serverCpus == null ? null : new Pinning(options.serverCpus);
@@ -88,6 +114,7 @@ public final class BenchCommand implements Callable<Integer> {
       LocalCluster cluster = scratch.cluster();
       boolean correct = false;
       try {
+        writeHistory(cluster);
         say("Starting %d nodes in %s".formatted(cluster.nodes().size(), scratch.dir()));
         if (pinning != null) {
           LaunchOptions launch = pinning.launch();
@@ -222,6 +249,8 @@ public final class BenchCommand implements Callable<Integer> {
         .put("scenario", phones.scenario.toString())
         .put("time_of_day", phones.timeOfDay().toString())
         .put("rough", phones.rough)
+        .put("history", Durations.text(options.history.toMillis()))
+        .put("places", catalog.places().size())
         .put("seed", phones.seed)
         .put("warmup_s", schedule.seconds(schedule.first(), schedule.measured()))
         .put("duration_s", schedule.seconds(schedule.measured(), schedule.end()))

@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParseResult;
+import throng.bench.history.HistoryWriter;
 import throng.bench.phones.DriverClock;
 import throng.bench.servers.InjectedFault;
 import throng.cluster.folder.ClusterSpec;
@@ -25,6 +26,9 @@ final class BenchOptions {
           "--base-port",
           "--server-cpus",
           "--fault",
+          "--history",
+          "--places",
+          "--write-only",
           "--keep");
 
   @Option(names = "--phones", paramLabel = "N", description = "Phones in the city" + DEFAULT)
@@ -38,6 +42,24 @@ final class BenchOptions {
 
   @Option(names = "--gateways", paramLabel = "N", description = "Gateways" + DEFAULT)
   int gateways = 1;
+
+  @Option(
+      names = "--history",
+      paramLabel = "T",
+      description = "Start with so much stored history, such as 14d (default: none).")
+  Duration history = Duration.ZERO;
+
+  @Option(
+      names = "--places",
+      paramLabel = "N",
+      description = "Named places (default: the city's landmarks).")
+  @Nullable Integer places;
+
+  @Option(
+      names = "--write-only",
+      paramLabel = "D",
+      description = "Only write the cluster and its history to this new folder, for 'throng up'.")
+  @Nullable Path writeOnly;
 
   @Option(
       names = "--warmup",
@@ -132,6 +154,10 @@ final class BenchOptions {
         !findPeak || (countsPerSecond > 0 && !given.hasMatchedOption("--fault")),
         "--find-peak needs --counts-per-second over 0, and can't be used with --fault");
     require(stadiumShare >= 0 && stadiumShare <= 1, "--stadium-share must be from 0 to 1");
+    require(
+        history.compareTo(HistoryWriter.MAX_LENGTH) <= 0,
+        "--history must be at most %dd".formatted(HistoryWriter.MAX_LENGTH.toDays()));
+    require(history.isZero() || history.toMinutes() > 0, "--history must be at least 1m");
     require(samples >= 1, "--samples must be at least 1");
     require(
         dir != null || (feed == null && !questionsOnly), "--feed and --questions-only need --dir");

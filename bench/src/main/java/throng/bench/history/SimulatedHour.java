@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ import throng.model.Block;
 import throng.model.Completeness;
 import throng.model.EpochTotals;
 import throng.model.Grid;
+import throng.model.ManifestPart;
 import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Partitions;
@@ -40,7 +42,7 @@ public record SimulatedHour(List<Release> releases) {
     return new SimulatedHour(
         LongStream.range(first, first + length)
             .parallel()
-            .mapToObj(epoch -> cloak(city, parameters, epoch))
+            .mapToObj(epoch -> cloak(city, phone -> true, parameters, epoch))
             .toList());
   }
 
@@ -55,11 +57,12 @@ public record SimulatedHour(List<Release> releases) {
         .sum();
   }
 
-  private static Release cloak(Simulation city, Parameters parameters, long epoch) {
+  /** One epoch of the phones that are switched on. */
+  static Release cloak(Simulation city, IntPredicate on, Parameters parameters, long epoch) {
     Rules rules = parameters.initialRules();
     Grid grid = parameters.grid(rules);
     Holdback holdback = new Holdback(SECRET, rules.holdback());
-    SortedMap<Integer, CellTally> tallies = tally(city, parameters, grid, epoch);
+    SortedMap<Integer, CellTally> tallies = tally(city, on, parameters, grid, epoch);
     List<Integer> partitions = Partitions.cells(grid);
     List<CloakedPartition> cloaked = new ArrayList<>();
     for (int partition : partitions) {
@@ -67,7 +70,8 @@ public record SimulatedHour(List<Release> releases) {
       cloaked.add(PartitionCloak.apply(parameters, rules, grid, holdback, epoch, partition, own));
     }
     long released = cloaked.stream().mapToLong(CloakedPartition::weight).sum();
-    RestObject rest = RestObject.of(rules.k(), city.phones(), released);
+    int phones = (int) IntStream.range(0, city.phones()).filter(on).count();
+    RestObject rest = RestObject.of(rules.k(), phones, released);
     if (rest.takeBack()) {
       int first = Iterables.indexOf(cloaked, part -> part.weight() > 0);
       cloaked.set(first, cloaked.get(first).takeBack(grid, rules.k()));
@@ -77,11 +81,13 @@ public record SimulatedHour(List<Release> releases) {
         IntStream.range(0, partitions.size())
             .mapToObj(i -> new Block(epoch, partitions.get(i), cloaked.get(i).objects()))
             .toList(),
-        EpochTotals.V2.of(rules, 0, rest.weight(), tiles, Completeness.COMPLETE));
+        EpochTotals.V2
+            .of(rules, 0, rest.weight(), tiles, Completeness.COMPLETE)
+            .with(ManifestPart.ESTIMATOR, EpochTotals.CURRENT_ESTIMATOR));
   }
 
   private static SortedMap<Integer, CellTally> tally(
-      Simulation city, Parameters parameters, Grid grid, long epoch) {
+      Simulation city, IntPredicate on, Parameters parameters, Grid grid, long epoch) {
     Motions motions = parameters.motions();
     Fix fix = new Fix();
     long[] keys = new long[city.phones()];
@@ -89,7 +95,7 @@ public record SimulatedHour(List<Release> releases) {
     for (int phone = 0; phone < keys.length; phone++) {
       city.report(phone, parameters.epochs(), epoch, fix);
       long cell = grid.cellAt(units(fix.longitude()), units(fix.latitude()));
-      if (cell >= 0) {
+      if (cell >= 0 && on.test(phone)) {
         int motion = motions.classify(hundredths(fix.speed()), hundredths(fix.heading()));
         keys[size++] = CellTally.key(cell, motion);
       }

@@ -76,7 +76,7 @@ public final class ChainedManifest {
     return of(Signed.read(new Input(content)));
   }
 
-  byte[] toRecord() {
+  public byte[] toRecord() {
     Output out = new Output();
     signed.write(out);
     return LogRecords.frame(out.toByteArray());
