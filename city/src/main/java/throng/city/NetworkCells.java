@@ -64,7 +64,8 @@ final class NetworkCells {
     Fix fix = new Fix();
     Map<Cell, List<Point>> sample = new LinkedHashMap<>();
     for (int phone = 0; phone < people / plan.peopleInACell * SAMPLED_IN_A_CELL; phone++) {
-      simulation.locate(phone, simulation.millisAt(LocalTime.of(phone % 2 == 0 ? 3 : 11, 0)), fix);
+      simulation.locate(
+          phone, simulation.millisAt(phone % 2 == 0 ? LocalTime.of(3, 0) : plan.busyHour), fix);
       Point at = onPlan(fix.longitude, fix.latitude);
       sample.computeIfAbsent(cellAt(at.x(), at.y()), unused -> new ArrayList<>()).add(at);
     }

@@ -1,14 +1,18 @@
 package throng.city;
 
+import java.time.LocalTime;
 import java.util.Locale;
 
 /** A mobile network's cells, and how often it hears from a phone. Both are made up. */
 public enum NetworkPlan {
   /** An event every two minutes. The rules and ranges were tuned on it. */
-  USUAL(350, 4000, 0.15, 0.30, 0.07, 0.255),
+  USUAL(LocalTime.of(16, 0), 350, 4000, 0.15, 0.30, 0.07, 0.255),
 
   /** Wider cells, fewer fine fixes, and an event every three minutes. It is only for checking. */
-  SPARSE(450, 6000, 0.05, 0.36, 0.055, 0.175);
+  SPARSE(LocalTime.of(11, 0), 450, 6000, 0.05, 0.36, 0.055, 0.175);
+
+  /** Cells are sized for the night and this hour. If a match is on then, its ground has its own. */
+  final LocalTime busyHour;
 
   /** The side of the smallest cells, in metres. The largest are 16 times as wide. */
   final double smallestCell;
@@ -28,12 +32,14 @@ public enum NetworkPlan {
   final double busyChance;
 
   NetworkPlan(
+      LocalTime busyHour,
       double smallestCell,
       int peopleInACell,
       double fineShare,
       double idleShare,
       double lightChance,
       double busyChance) {
+    this.busyHour = busyHour;
     this.smallestCell = smallestCell;
     this.peopleInACell = peopleInACell;
     this.fineShare = fineShare;

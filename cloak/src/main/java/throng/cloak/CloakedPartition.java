@@ -2,6 +2,7 @@ package throng.cloak;
 
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.ImmutableIntArray;
+import java.util.List;
 import throng.model.CloakedObjects;
 import throng.model.Grid;
 
@@ -21,13 +22,15 @@ public record CloakedPartition(
     int inBlankTiles,
     long weight,
     ImmutableIntArray denseTiles,
-    int releasedTiles) {
+    int releasedTiles,
+    List<DoubtedRegion> doubted) {
   static CloakedPartition of(
       Grid grid,
       CloakedObjects objects,
       long phones,
       int inBlankTiles,
-      ImmutableIntArray denseTiles) {
+      ImmutableIntArray denseTiles,
+      List<DoubtedRegion> doubted) {
     long weight = 0;
     int tiles = 0;
     int last = -1;
@@ -37,7 +40,7 @@ public record CloakedPartition(
       tiles += tile == last ? 0 : 1;
       last = tile;
     }
-    return new CloakedPartition(objects, phones, inBlankTiles, weight, denseTiles, tiles);
+    return new CloakedPartition(objects, phones, inBlankTiles, weight, denseTiles, tiles, doubted);
   }
 
   /** Gives one group to the {@link RestObject}, from the first of the widest objects. */
@@ -56,6 +59,6 @@ public record CloakedPartition(
         left.add(objects.keys().get(i), kept);
       }
     }
-    return of(grid, left.build(), phones, inBlankTiles, denseTiles);
+    return of(grid, left.build(), phones, inBlankTiles, denseTiles, doubted);
   }
 }

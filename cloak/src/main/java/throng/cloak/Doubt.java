@@ -1,58 +1,106 @@
 package throng.cloak;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import throng.model.Grid;
 import throng.model.Motions;
 
 /**
- * How old and how coarse a position is, in a few steps, and the tally's key for one that is either.
+ * The tally's key for a position that is <em>in doubt</em>: too old or too coarse to show by itself
+ * that its phone is in a region. It says from which size of region up the phone is a {@linkplain
+ * Witnesses witness}. journal/coarse-positions.md has how those sizes were chosen.
  *
- * <p>Such a position has no vector, and is in no region of the finest size. So its key has the step
- * of its blur in a class that no motion uses, and the step of its age in its cell's last two bits.
+ * <p>Such a position has no vector, and is in no region of the finest size. So the witness's level
+ * takes a class that no motion uses, and two marks take the last two bits of its cell.
  */
 public final class Doubt {
   /** A position moves along its velocity for so long, and is in doubt after that. */
   public static final int FRESH_MILLIS = 30_000;
 
-  /** The last age of each step but the oldest. */
-  private static final int[] AGE_MILLIS = {FRESH_MILLIS, 120_000, 480_000};
+  private static final int RECENT_MILLIS = 120_000;
+  private static final int OLD_MILLIS = 480_000;
 
-  public static final int AGES = AGE_MILLIS.length + 1;
+  /** The side of the smallest region that a recent fix vouches for. Each later step doubles it. */
+  private static final int RECENT_METRES = 200;
 
-  /** Step n is an accuracy of up to 2<sup>n</sup> cells. The last has all that are worse too. */
-  public static final int BLURS = 7;
+  /** Wider cells are in the country, where all their people may live in one corner. */
+  private static final int TOWN_METRES = 800;
 
-  static final int FIRST_CLASS = (1 << Motions.BITS) - BLURS;
+  /** Of those that need a region of twice the tile's side, one in so many vouches for the tile. */
+  private static final int NEARLY_ONE_IN = 4;
+
+  /** The mark of a fix that is at most two minutes old. */
+  static final int RECENT = 1;
+
+  /** A mark that a share of the phones have: the root of their accuracy over the greatest blur. */
+  static final int BLURRED = 2;
+
+  static final int GREATEST_BLUR_METRES = 6400;
+
+  /** The class of a witness from the lowest level that positions in doubt can have. */
+  static final int FIRST_CLASS = 57;
+
+  static final int NO_WITNESS = (1 << Motions.BITS) - 1;
 
   private Doubt() {}
 
-  public static int ageStep(int ageMillis) {
-    int step = 0;
-    while (step < AGE_MILLIS.length && ageMillis > AGE_MILLIS[step]) {
-      step++;
-    }
-    return step;
-  }
-
-  /** The least age that has a later step, or {@link Integer#MAX_VALUE} if none has. */
+  /** The least age at which a key changes after this one, or {@link Integer#MAX_VALUE}. */
   public static int nextStepMillis(int ageMillis) {
-    int step = ageStep(ageMillis);
-    return step == AGE_MILLIS.length ? Integer.MAX_VALUE : AGE_MILLIS[step] + 1;
+    if (ageMillis <= RECENT_MILLIS) {
+      return (ageMillis <= FRESH_MILLIS ? FRESH_MILLIS : RECENT_MILLIS) + 1;
+    }
+    return ageMillis <= OLD_MILLIS ? OLD_MILLIS + 1 : Integer.MAX_VALUE;
   }
 
-  public static int blurStep(Grid grid, int accuracyMetres) {
-    int cells = Math.max(0, accuracyMetres - 1) / grid.minCell();
-    return Math.min(BLURS - 1, Integer.SIZE - Integer.numberOfLeadingZeros(cells));
-  }
-
-  /** A {@link CellTally#key}. A tile of one cell has no room for the age, which counts as blur. */
-  public static long key(Grid grid, long cell, int ageStep, int blurStep) {
-    return grid.topLevel() == 0
-        ? CellTally.key(cell, FIRST_CLASS + Math.max(blurStep, ageStep - 1))
-        : CellTally.key((cell & -AGES) | ageStep, FIRST_CLASS + blurStep);
+  /**
+   * A {@link CellTally#key}.
+   *
+   * @param phone any keyed hash of it
+   * @param stated the cell of the fix itself
+   * @param cell where the phone counts, once it has been spread or moved
+   * @param accuracyMetres 0 for a fine fix
+   */
+  public static long key(
+      Grid grid, long phone, long stated, long cell, int accuracyMetres, int ageMillis) {
+    long dice = HashCommon.murmurHash3(phone);
+    int level =
+        witnessLevel(grid, stated, cell, accuracyMetres, ageMillis, dice % NEARLY_ONE_IN == 0);
+    int tallyClass = level > grid.topLevel() ? NO_WITNESS : FIRST_CLASS + level - lowestLevel(grid);
+    if (grid.topLevel() == 0) {
+      return CellTally.key(cell, tallyClass);
+    }
+    double lot = (dice >>> Integer.SIZE) * 0x1p-32;
+    int marks =
+        (ageMillis <= RECENT_MILLIS ? RECENT : 0)
+            | (lot * lot * GREATEST_BLUR_METRES < accuracyMetres ? BLURRED : 0);
+    return CellTally.key((cell & ~(RECENT | BLURRED)) | marks, tallyClass);
   }
 
   /** Whether a tally's class has no vector. */
   public static boolean isStill(int tallyClass) {
     return tallyClass == Motions.STILL || tallyClass >= FIRST_CLASS;
+  }
+
+  static int lowestLevel(Grid grid) {
+    return Math.min(1, grid.topLevel());
+  }
+
+  /** A tile of one cell has no room for them, so only being no witness tells of blur. */
+  static int marks(Grid grid, int cell, int tallyClass) {
+    return grid.topLevel() > 0 ? cell & (RECENT | BLURRED) : tallyClass == NO_WITNESS ? BLURRED : 0;
+  }
+
+  private static int witnessLevel(
+      Grid grid, long stated, long cell, int accuracy, int age, boolean chosen) {
+    int byAge = RECENT_METRES << (age <= RECENT_MILLIS ? 0 : age <= OLD_MILLIS ? 1 : 2);
+    int metres = Math.max(byAge, accuracy > TOWN_METRES ? 2 * accuracy : accuracy);
+    int level = bits((metres - 1) / grid.minCell());
+    level -= chosen && level == grid.topLevel() + 1 ? 1 : 0;
+    // A crowd's spread phones must not vouch for the empty ground around it.
+    int shared = (bits(stated ^ cell) + 1) / 2;
+    return Math.max(lowestLevel(grid), Math.max(level, shared));
+  }
+
+  private static int bits(long number) {
+    return Long.SIZE - Long.numberOfLeadingZeros(number);
   }
 }

@@ -22,7 +22,9 @@ public final class Holdback {
     COVERAGE_INNER,
     PLACE_NOTES,
     VAGUE_PHONES,
-    BLANK_TILES
+    BLANK_TILES,
+    WITNESSES,
+    DOUBT_SUMS
   }
 
   /** Holds nobody back. */

@@ -49,7 +49,8 @@ public final class PartitionCloak {
         inBlankTiles += users;
       }
     }
-    return CloakedPartition.of(grid, objects.build(), phones, inBlankTiles, denseTiles.build());
+    return CloakedPartition.of(
+        grid, objects.build(), phones, inBlankTiles, denseTiles.build(), cloak.doubtedRegions);
   }
 
   private static long lowestKey(CellTally.Cursor[] cursors) {

@@ -45,7 +45,12 @@ public final class SmoothNoise {
 
   /** The same, for one of a key's counts; {@code part} is under {@link Knots#PARTS}. */
   public int draw(long key, int part) {
-    return spec.most() == 0 ? 0 : spec.at(knots.blend(key, part, names, weights));
+    return spec.most() == 0 ? 0 : spec.at(deviations(key, part));
+  }
+
+  /** The standard normal number behind a draw. */
+  double deviations(long key, int part) {
+    return knots.blend(key, part, names, weights);
   }
 
   private void set(int knot, long name, double weight) {

@@ -2,6 +2,8 @@ package throng.cloak;
 
 import static throng.model.Motions.STILL;
 
+import java.util.ArrayList;
+import java.util.List;
 import throng.model.CloakedObjects;
 import throng.model.Grid;
 import throng.model.HoldbackSpec;
@@ -21,6 +23,8 @@ import throng.model.Motions;
  *   <li>The slow pass up by class to the fast ones' first level, and then join the still there. But
  *       if their class released nothing in or under that region, they count as still in their own
  *       cells: a walker's place is worth more than a vector that it can't have.
+ *   <li>Positions in doubt join the still in the first region that has {@link Witnesses} for them,
+ *       and then releases.
  * </ul>
  */
 final class TileCloak {
@@ -41,6 +45,9 @@ final class TileCloak {
   /** By node, a bit for each moving class that released in or under it. */
   private final long[] releasing;
 
+  private final Witnesses doubted;
+  private final DoubtSums doubtSums;
+  final List<DoubtedRegion> doubtedRegions = new ArrayList<>();
   private long globalTile;
 
   TileCloak(Grid grid, MotionRule rule, int k, Holdback holdback, long epoch) {
@@ -50,6 +57,8 @@ final class TileCloak {
     Holdback.Stream stream = Holdback.Stream.CELLS;
     stillNoise = holdback.noise(stream, HoldbackSpec.STILL, Spectrum.STAYING, epoch);
     movingNoise = holdback.noise(stream, HoldbackSpec.MOVING, Spectrum.PASSING, epoch);
+    doubted = new Witnesses(grid, k, holdback, epoch);
+    doubtSums = new DoubtSums(grid, k, holdback, epoch);
     classesAt = new long[grid.regionsPerTile()];
     releasing = new long[classesAt.length];
     pools = new int[slot(classesAt.length, 0)];
@@ -61,12 +70,11 @@ final class TileCloak {
     int motion = inTile % Long.SIZE;
     int cell = inTile >>> Motions.BITS;
     if (motion >= Doubt.FIRST_CLASS) {
-      int level =
-          Math.min(grid.topLevel(), 1 + Math.max(motion - Doubt.FIRST_CLASS, cell % Doubt.AGES));
-      join(grid.node(level, cell >> (2 * level)), STILL, users);
-      return;
+      doubted.add(cell, motion, users);
+      doubtSums.add(cell, motion, users);
+    } else {
+      join(cell, grid.topLevel() == 0 ? inTile(motion) : motion, users);
     }
-    join(cell, grid.topLevel() == 0 ? inTile(motion) : motion, users);
   }
 
   /**
@@ -81,22 +89,34 @@ final class TileCloak {
     for (int level = 0; level <= grid.topLevel(); level++) {
       releaseStill(level);
     }
-    boolean any = false;
+    int weight = 0;
     for (int level = 0; level <= grid.topLevel(); level++) {
       for (int index = 0; index < grid.regionsPerTile(level); index++) {
-        any |= drain(tile, level, index, objects);
+        weight += drain(tile, level, index, objects);
       }
     }
-    return any;
+    if (!doubtSums.isEmpty()) {
+      doubtSums.state(tile, doubted.withheld, doubtedRegions);
+    }
+    forgetDoubted();
+    return weight > 0;
   }
 
   /** As {@link #release}, for a tile that is too sparse to release anything. */
   void skip() {
+    forgetDoubted();
     for (int cell = 0; cell < grid.regionsPerTile(0); cell++) {
       for (long left = classesAt[cell]; left != 0; left &= left - 1) {
         pools[slot(cell, Long.numberOfTrailingZeros(left))] = 0;
       }
       classesAt[cell] = 0;
+    }
+  }
+
+  private void forgetDoubted() {
+    if (!doubtSums.isEmpty()) {
+      doubted.clear();
+      doubtSums.clear();
     }
   }
 
@@ -124,18 +144,38 @@ final class TileCloak {
   }
 
   private void releaseStill(int level) {
+    boolean anyInDoubt = !doubtSums.isEmpty();
     for (int index = 0; index < grid.regionsPerTile(level); index++) {
       int node = grid.node(level, index);
-      if (classesAt[node] == 0) {
+      if (classesAt[node] == 0 && (!anyInDoubt || level < Doubt.lowestLevel(grid))) {
         continue;
       }
       for (long left = classesAt[node] & joining(level, index); left != 0; left &= left - 1) {
         join(node, STILL, leftOver(node, Long.numberOfTrailingZeros(left)));
       }
-      releasePool(slot(node, STILL), stillNoise);
+      if (anyInDoubt) {
+        releaseWithDoubted(level, index);
+      } else {
+        releasePool(slot(node, STILL), stillNoise);
+      }
       if (level < grid.topLevel()) {
         join(grid.node(level + 1, index / 4), STILL, leftOver(node, STILL));
       }
+    }
+  }
+
+  /** If the pool releases nothing with them, they wait for the next region. */
+  private void releaseWithDoubted(int level, int index) {
+    int node = grid.node(level, index);
+    int slot = slot(node, STILL);
+    boolean hasVectors = releasing[node] != 0;
+    int admitted = doubted.admitted(globalTile, node, pools[slot], hasVectors);
+    join(node, STILL, admitted);
+    boolean released = releasePool(slot, stillNoise);
+    pools[slot] -= released ? 0 : admitted;
+    if (level < grid.topLevel()) {
+      doubted.passUp(
+          node, grid.node(level + 1, index / 4), released ? admitted : 0, released || hasVectors);
     }
   }
 
@@ -158,22 +198,25 @@ final class TileCloak {
     return shown >= k;
   }
 
-  private boolean drain(int tile, int level, int index, CloakedObjects.Builder objects) {
-    boolean any = false;
+  private int drain(int tile, int level, int index, CloakedObjects.Builder objects) {
+    int weight = 0;
     int node = grid.node(level, index);
     for (long left = classesAt[node]; left != 0; left &= left - 1) {
       int motion = Long.numberOfTrailingZeros(left);
       int slot = slot(node, motion);
       if (weights[slot] > 0) {
         objects.add(CloakedObjects.key(grid.region(tile, level, index), motion), weights[slot]);
-        any = true;
+        weight += weights[slot];
       }
       pools[slot] = 0;
       weights[slot] = 0;
     }
     classesAt[node] = 0;
     releasing[node] = 0;
-    return any;
+    if (weight > 0 && !doubtSums.isEmpty()) {
+      doubtSums.addWeight(level, index, weight);
+    }
+    return weight;
   }
 
   /** The class that a user has in the pools as wide as the tile. */

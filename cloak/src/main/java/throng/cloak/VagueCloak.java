@@ -101,7 +101,7 @@ public final class VagueCloak {
     return shown.stream().skip(room).mapToInt(Map.Entry::getValue).sum();
   }
 
-  private static int shown(int left, int k, SmoothNoise noise) {
+  static int shown(int left, int k, SmoothNoise noise) {
     return left < k ? 0 : left + (int) Math.round(noise.spec().mean());
   }
 }

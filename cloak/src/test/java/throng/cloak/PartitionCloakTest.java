@@ -273,7 +273,9 @@ class PartitionCloakTest {
     assertThat(RestObject.of(20, 25, cloaked.weight())).isEqualTo(new RestObject(25, true));
     assertThat(cloaked.releasedTiles()).isOne();
     assertThat(cloaked.takeBack(setup.grid, 20))
-        .isEqualTo(new CloakedPartition(CloakedObjects.NONE, 25, 0, 0, cloaked.denseTiles(), 0));
+        .isEqualTo(
+            new CloakedPartition(
+                CloakedObjects.NONE, 25, 0, 0, cloaked.denseTiles(), 0, List.of()));
     assertThat(RestObject.of(20, 45, 20)).isEqualTo(new RestObject(25, false));
     assertThat(RestObject.of(20, 40, 40)).isEqualTo(new RestObject(0, false));
     assertThat(RestObject.of(20, 19, 0)).isEqualTo(new RestObject(0, false));

@@ -47,8 +47,20 @@ public record ManifestPart<T>(
       new ManifestPart<>(
           5, "in blank tiles", Integer.class, (phones, out) -> out.unsigned(phones), Input::count);
 
+  /** How old and how coarse the positions were, if enough were either. */
+  public static final ManifestPart<PositionDoubt> POSITION_DOUBT =
+      new ManifestPart<>(
+          12, "position doubt", PositionDoubt.class, PositionDoubt::write, PositionDoubt::read);
+
   private static final List<ManifestPart<?>> ALL =
-      List.of(CATALOG, ESTIMATOR, COMPLETENESS, VAGUE_PHONES, IN_BLANK_TILES, NO_VELOCITY_PATCHES);
+      List.of(
+          CATALOG,
+          ESTIMATOR,
+          COMPLETENESS,
+          VAGUE_PHONES,
+          IN_BLANK_TILES,
+          NO_VELOCITY_PATCHES,
+          POSITION_DOUBT);
 
   /** A part that is unknown may change what the epoch means, so it is never skipped. */
   static ManifestPart<?> tagged(int tag) {

@@ -70,7 +70,7 @@ final class AreaTiles {
 
   /** What version 1's rest object adds, which has a box of its own. */
   Numbers boxedRest(int weight, Overlap overlap) {
-    double most = most(weight, shares.size());
+    double most = most(weight, leftOver * shares.size());
     return new Numbers(
         Math.min(weight * overlap.share(), most),
         overlap.all() ? weight : 0,
@@ -103,7 +103,7 @@ final class AreaTiles {
 
   /** The most people that the blank tiles may hide. */
   int withheldAtMost(int restWeight, BitSet releasing, ManifestParts stated) {
-    int blank = (int) shares.keySet().stream().filter(tile -> !releasing.get(tile)).count();
+    int blank = blank(releasing);
     if (frame.rules().version() == 1 || blank == 0) {
       return (k - 1) * blank;
     }
@@ -222,15 +222,25 @@ final class AreaTiles {
         });
   }
 
+  private int blank(BitSet releasing) {
+    return (int) shares.keySet().stream().filter(tile -> !releasing.get(tile)).count();
+  }
+
   private double most(int restWeight, int tiles, BitSet releasing, ManifestParts stated) {
+    long left =
+        leftOver * tiles
+            + stated
+                .get(ManifestPart.POSITION_DOUBT)
+                .map(doubt -> blank(releasing) * (doubt.mostWithheld() + leftOver))
+                .orElse(0L);
     return stated
         .get(ManifestPart.IN_BLANK_TILES)
         .map(inBlank -> inBlank + leftOver * (releasing.cardinality() + 2))
-        .map(all -> (double) (k + Math.min(all, leftOver * tiles)))
-        .orElseGet(() -> most(restWeight, tiles));
+        .map(all -> (double) (k + Math.min(all, left)))
+        .orElseGet(() -> most(restWeight, left));
   }
 
-  private double most(int restWeight, int tiles) {
-    return (double) (restWeight < 2 * k ? restWeight : Math.min(restWeight, leftOver * tiles));
+  private double most(int restWeight, long left) {
+    return (double) (restWeight < 2 * k ? restWeight : Math.min(restWeight, left));
   }
 }

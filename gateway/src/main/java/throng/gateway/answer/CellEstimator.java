@@ -5,6 +5,7 @@ import throng.index.area.Area;
 import throng.index.counts.Approximation;
 import throng.index.counts.Counts;
 import throng.index.counts.Total;
+import throng.index.estimate.AreaDoubt;
 import throng.index.estimate.AreaEstimator;
 import throng.index.geometry.Figure;
 import throng.index.geometry.ReferenceFrame;
@@ -33,7 +34,8 @@ final class CellEstimator {
         area.evidence(counts, epoch),
         area.figure(),
         total.min(),
-        total.max());
+        total.max(),
+        area.doubtIn(totals));
   }
 
   static EpochEstimate estimate(
@@ -42,10 +44,12 @@ final class CellEstimator {
       AreaEstimator.Evidence evidence,
       Figure figure,
       long min,
-      long max) {
+      long max,
+      AreaDoubt doubt) {
     AreaEstimator estimator = new AreaEstimator(totals, frame.grid().tiles());
+    Basis ifBlank = doubt.withheld().value() > 0 ? Basis.UNCOUNTED : Basis.BLANK;
     return new EpochEstimate(
-        estimator.estimate(evidence, figure, min, max),
-        Grounds.of(estimator.isBlank(evidence) ? Basis.BLANK : Basis.RELEASED, frame.k(), totals));
+        estimator.estimate(evidence, figure, min, max, doubt),
+        Grounds.of(estimator.isBlank(evidence) ? ifBlank : Basis.RELEASED, frame.k(), totals));
   }
 }

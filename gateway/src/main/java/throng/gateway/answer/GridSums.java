@@ -13,11 +13,14 @@ import throng.gateway.question.GridQuestion;
 import throng.gateway.question.QuestionWorker;
 import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.SnapshotCache;
+import throng.index.estimate.AreaDoubt;
 import throng.index.forecast.Vectors;
 import throng.index.geometry.Figure;
+import throng.index.geometry.Rectangle;
 import throng.index.prediction.DualSpaceIndex;
 import throng.index.prediction.HeatMap;
 import throng.model.EpochTotals;
+import throng.model.Grid;
 
 /**
  * Adds up a heat map from a few partitions at a time, so that a country's needs no more memory than
@@ -92,13 +95,16 @@ public final class GridSums {
   /** A cell's estimate in the source itself. */
   EpochEstimate present(int column, int row) {
     HeatMap now = at(source.summary().epoch());
+    Grid grid = source.frame().grid();
+    Rectangle cell = now.cell(column, row);
     return CellEstimator.estimate(
         source.frame(),
         (EpochTotals.V2) source.summary().totals(),
         now.evidence(column, row),
-        Figure.of(source.frame().grid(), now.cell(column, row)),
+        Figure.of(grid, cell),
         now.min(column, row),
-        now.max(column, row));
+        now.max(column, row),
+        AreaDoubt.of(source.summary().totals(), grid, cell, () -> AreaDoubt.squaresOf(grid, cell)));
   }
 
   GridQuestion question() {

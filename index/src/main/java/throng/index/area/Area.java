@@ -16,6 +16,7 @@ import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKTReader;
 import throng.index.counts.Counts;
 import throng.index.counts.RestShare;
+import throng.index.estimate.AreaDoubt;
 import throng.index.estimate.AreaEstimator;
 import throng.index.geometry.BoundaryFlux;
 import throng.index.geometry.Disc;
@@ -76,6 +77,8 @@ public final class Area {
   private final Supplier<OutlineBand[]> bands = Suppliers.memoize(this::findBands);
   private final int keptVertices;
   private final Supplier<Figure> figure = Suppliers.memoize(() -> Figure.of(geometry()));
+  private final Supplier<Map<Integer, Double>> squares =
+      Suppliers.memoize(() -> AreaDoubt.squaresOf(frame().grid(), shape()));
   private final int outlineCells;
   private final int innerCells;
 
@@ -309,6 +312,10 @@ public final class Area {
     }
     // Most epochs list nothing, and then the area need not be measured.
     return stated.listed() == 0 ? stated.overall() : cover().patches().coverage(stated, holdback);
+  }
+
+  public AreaDoubt doubtIn(EpochTotals totals) {
+    return AreaDoubt.of(totals, frame.grid(), shape, squares);
   }
 
   /** Whether any of it is in a tile, or a square of tiles. */

@@ -31,17 +31,25 @@ public final class OpenGroundRest {
     return HoldbackSpec.STILL.scaled(rules.holdback()).mean() + (rules.k() - 1) / 2.0;
   }
 
-  /** The most that some tiles left to it. */
-  static int leftBy(ReferenceFrame frame, EpochTotals totals, int tiles) {
+  /** The most that some tiles left to it, so many of which are blank. */
+  static int leftBy(ReferenceFrame frame, EpochTotals totals, int tiles, int blank) {
     long each = frame.mostLeftOver();
+    // A stated number hides as many as two tiles leave, at most.
+    long withheld =
+        totals
+            .parts()
+            .get(ManifestPart.POSITION_DOUBT)
+            .map(doubt -> doubt.mostWithheld() + each)
+            .orElse(0L);
+    long most = each * tiles + withheld * blank;
     Optional<Integer> inBlank = totals.parts().get(ManifestPart.IN_BLANK_TILES);
     if (inBlank.isPresent() && totals instanceof EpochTotals.V2 stated) {
-      // The stated number hides as many as two tiles at most, and a group may have been taken back.
+      // A group may have been taken back.
       long all = inBlank.get() + each * (stated.releasingTiles() + 2);
-      return Ints.saturatedCast(frame.k() + Math.min(all, each * tiles));
+      return Ints.saturatedCast(frame.k() + Math.min(all, most));
     }
     int weight = totals.restWeight();
     // A light one may have taken a whole group back.
-    return weight < 2L * frame.k() ? weight : (int) Math.min(weight, each * tiles);
+    return weight < 2L * frame.k() ? weight : (int) Math.min(weight, most);
   }
 }

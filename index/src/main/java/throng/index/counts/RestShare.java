@@ -36,7 +36,7 @@ public record RestShare(long fixedCount, int min, int max, long withheldAtMost) 
       return new RestShare(0, 0, 0, withheld);
     }
     long share = shareOf.applyAsLong(rest.box());
-    int most = leftBy(frame, totals, tiles.overlapped);
+    int most = leftBy(frame, totals, tiles.overlapped, tiles.blank);
     return new RestShare(
         // A tile that is cut short leaves as many over as a whole one, in less of the region.
         Math.min(rest.weight() * Share.count(share), most * Share.WHOLE),
@@ -55,13 +55,13 @@ public record RestShare(long fixedCount, int min, int max, long withheldAtMost) 
     }
     boolean everywhere = ofServiceArea == Share.WHOLE;
     int weight = everywhere ? totals.restWeight() : OpenGroundRest.weight(totals);
-    int most = everywhere ? weight : leftBy(frame, totals, tiles.overlapped);
+    int most = everywhere ? weight : leftBy(frame, totals, tiles.overlapped, tiles.blank);
     long share = releasing == 0 ? Share.count(ofServiceArea) : tiles.releasingShare / releasing;
     return new RestShare(
         Math.min(weight * share, most * Share.WHOLE),
         0,
         most,
-        tiles.blank == 0 ? 0 : Math.min(most, leftBy(frame, totals, tiles.blank)));
+        tiles.blank == 0 ? 0 : Math.min(most, leftBy(frame, totals, tiles.blank, tiles.blank)));
   }
 
   public Total total() {

@@ -9,6 +9,7 @@ import throng.model.Completeness;
 import throng.model.EpochTotals;
 import throng.model.HoldbackSpec;
 import throng.model.ManifestPart;
+import throng.model.PositionDoubt;
 import throng.model.Rules;
 import throng.model.VaguePhones;
 
@@ -77,6 +78,9 @@ public final class AreaEstimator {
   private final double inReleasing;
   private final double inBlank;
 
+  /** The positions that are stated to be in no region, for lack of witnesses. */
+  private final int withheld;
+
   /** Whether the rest object also holds the phones on excluded ground, whose number is secret. */
   private final boolean excludes;
 
@@ -103,7 +107,9 @@ public final class AreaEstimator {
     blankTiles = tiles - releasingTiles;
     vague = VaguePhones.of(totals);
     int shared = OpenGroundRest.weight(totals);
-    int rest = shared - vague.withoutPosition();
+    int placed = shared - vague.withoutPosition();
+    withheld = Math.min(placed, PositionDoubt.of(totals).withheld());
+    int rest = placed - withheld;
     double beyond = Math.max(0, rest - leftOver * releasingTiles);
     inBlank = Math.min(beyond, leftOver * blankTiles);
     excludes = totals.parts().get(ManifestPart.IN_BLANK_TILES).isPresent();
@@ -132,8 +138,13 @@ public final class AreaEstimator {
     return area.releasing == 0 && (area.tiles < blankTiles || inBlank == 0);
   }
 
-  /** The estimate, which is kept within the area's bounds before shedding is made up for. */
+  /** With no position in doubt. */
   public Approximation estimate(Evidence area, Figure figure, long min, long max) {
+    return estimate(area, figure, min, max, AreaDoubt.NONE);
+  }
+
+  /** The estimate, which is kept within the area's bounds before shedding is made up for. */
+  public Approximation estimate(Evidence area, Figure figure, long min, long max, AreaDoubt doubt) {
     double blank = Math.max(0, area.tiles - area.releasing);
     double ofReleasing = releasingTiles == 0 ? 0 : area.releasing / releasingTiles;
     double ofBlank = blankTiles == 0 ? 0 : Math.min(1, blank / blankTiles);
@@ -142,7 +153,8 @@ public final class AreaEstimator {
         Math.max(
             inBlank * ofBlank, Math.min(inBlank * ofReleasing, BLANK_NEIGHBOUR * leftOver * blank));
     boolean everywhere = area.tiles >= releasingTiles + blankTiles;
-    double users = area.users + inReleasing * ofReleasing + inItsBlank + (everywhere ? surplus : 0);
+    double users =
+        area.users + inReleasing * ofReleasing + inItsBlank + (everywhere ? surplus + withheld : 0);
     // The tiles' leftovers have a known sum, unless excluded phones are mixed in with them.
     boolean mixed = excludes && !everywhere;
     double variance =
@@ -163,8 +175,12 @@ public final class AreaEstimator {
     // Nothing stored tells whether a crowd ends at the outline or straddles it.
     counted = counted.holding(users + leanReach * area.lean);
     counted = counted.holding(Math.max(counted.high(), hidden * figure.pieces()));
-    // The bounds are of the phones that have a position.
+    if (!everywhere && blank > 0 && withheld > 0) {
+      counted = counted.plus(doubt.withheld());
+    }
+    // The bounds are of the positions that were counted, wherever their phones really were.
     counted = counted.within((double) min, (double) max);
+    counted = everywhere ? counted : doubt.widen(counted, figure);
     Approximation all =
         unstated == null
             ? withUnplaced(counted)

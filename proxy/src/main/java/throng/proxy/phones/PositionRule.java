@@ -80,11 +80,10 @@ record PositionRule(Grid grid, ExcludedCells excluded) {
     return ageMillis > Doubt.FRESH_MILLIS || CoarseFix.is(word);
   }
 
-  /** The tally's key for a fix that puts its phone in a cell. */
-  long key(Motions motions, long cell, int word, int ageMillis) {
+  /** The tally's key for a fix from the {@code stated} cell, whose phone counts in another. */
+  long key(Motions motions, long rank, long stated, long cell, int word, int ageMillis) {
     return inDoubt(word, ageMillis)
-        ? Doubt.key(
-            grid, cell, Doubt.ageStep(ageMillis), Doubt.blurStep(grid, CoarseFix.ofNewestFix(word)))
+        ? Doubt.key(grid, rank, stated, cell, CoarseFix.ofNewestFix(word), ageMillis)
         : CellTally.key(cell, motions.classify(speed(word), (char) word));
   }
 

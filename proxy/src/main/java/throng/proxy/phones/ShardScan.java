@@ -324,8 +324,9 @@ final class ShardScan {
     }
     int age = phone.fixTime < window.start() ? -phone.fixTime : 0;
     position = positions.at(rank, position, velocity, age);
+    long stated = cell;
     cell = position == phone.position ? cell : positions.cellOf(position);
-    long key = positions.key(motions, cell, velocity, age);
+    long key = positions.key(motions, rank, stated, cell, velocity, age);
     phone.countAs(key);
     int known =
         PositionRule.inDoubt(velocity, age) ? Rows.NO_VELOCITY : velocity & ~Renewal.EXTENDED;
@@ -432,7 +433,7 @@ final class ShardScan {
     phone.cell = positions.cellOf(phone.position);
     if (phone.cell >= 0) {
       long cell = positions.cellOf(positions.at(rank, phone.position, phone.velocity, 0));
-      phone.countAs(positions.key(motions, cell, phone.velocity, 0));
+      phone.countAs(positions.key(motions, rank, phone.cell, cell, phone.velocity, 0));
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import throng.cloak.CellTally;
 import throng.cloak.CloakedPartition;
 import throng.cloak.Doubt;
+import throng.cloak.DoubtedRegion;
 import throng.cloak.Holdback;
 import throng.cloak.PartitionCloak;
 import throng.model.Block;
@@ -140,6 +141,7 @@ public final class Cloaker {
     Grid grid = geography.grid();
     Holdback holdback = secret.holdback(rules);
     List<CloakedBlock> blocks = new ArrayList<>();
+    List<DoubtedRegion> doubted = new ArrayList<>();
     PlotCounts.Builder present = new PlotCounts.Builder();
     for (int partition : task.partitions()) {
       if (Partitions.holdsPlaces(partition)) {
@@ -160,6 +162,7 @@ public final class Cloaker {
       CloakedPartition cloaked =
           PartitionCloak.apply(
               parameters, rules, grid, holdback, task.terms().epoch(), partition, cells);
+      doubted.addAll(cloaked.doubted());
       if (task.takeBack()) {
         cloaked = cloaked.takeBack(grid, rules.k());
       }
@@ -178,6 +181,6 @@ public final class Cloaker {
             (cell, motion, users) -> present.add(grid, cell, Doubt.isStill(motion), users));
       }
     }
-    return new Cloaked(blocks, present.build());
+    return new Cloaked(blocks, present.build(), doubted);
   }
 }

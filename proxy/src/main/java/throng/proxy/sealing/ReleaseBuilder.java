@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import throng.cloak.DoubtSummary;
 import throng.cloak.Holdback;
 import throng.cloak.RestObject;
 import throng.cloak.VagueCloak;
@@ -163,6 +164,11 @@ final class ReleaseBuilder {
     EpochTotals.V2 totals =
         EpochTotals.V2.of(
             draft.rules(), HoldbackSecret.VERSION, restWeight, releasingTiles, completeness);
+    totals =
+        DoubtSummary.state(
+            totals,
+            geography.grid(),
+            cloaked.stream().flatMap(some -> some.doubted().stream()).toList());
     if (draft.excludesGround()) {
       int inBlankTiles = blocks.values().stream().mapToInt(CloakedBlock::inBlankTiles).sum();
       totals = VagueCloak.stateBlankTiles(totals, inBlankTiles, holdback, draft.epoch());

@@ -10,6 +10,7 @@ import throng.client.wire.FeedProtocol.Ask;
 import throng.client.wire.FeedProtocol.Ruling;
 import throng.client.wire.FeedProtocol.Rulings;
 import throng.client.wire.Receipt;
+import throng.cloak.DoubtedRegion;
 import throng.model.Role;
 import throng.model.Rules;
 import throng.model.VaguePhones;
@@ -209,7 +210,8 @@ public final class ProxyProtocol {
       int inBlankTiles,
       int[] denseTiles) {}
 
-  public record Cloaked(List<CloakedBlock> blocks, PlotCounts present) {}
+  public record Cloaked(
+      List<CloakedBlock> blocks, PlotCounts present, List<DoubtedRegion> doubted) {}
 
   public static final RpcMethod<CloakTask, Cloaked> CLOAK =
       cbor(124, "cloak", CloakTask.class, Cloaked.class);

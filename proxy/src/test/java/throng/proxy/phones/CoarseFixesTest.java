@@ -106,8 +106,8 @@ class CoarseFixesTest {
     scan(Fix.fine(0, EAST_AT_20_MPS));
 
     assertThat(after(3)).containsExactly(moving(600));
-    assertThat(after(1)).containsExactly(doubtful(600, 1, 0));
-    assertThat(after(20)).containsExactly(doubtful(600, 2, 0));
+    assertThat(after(1)).containsExactly(doubtful(600, 0, 40));
+    assertThat(after(20)).containsExactly(doubtful(600, 0, 240));
   }
 
   @Test
@@ -117,7 +117,7 @@ class CoarseFixesTest {
 
     assertThat(scan(Fix.coarse(-3000, 400))).containsExactly(moving(200));
     assertThat(verdicts).containsOnlyKeys(Verdict.COUNTED);
-    assertThat(after(3)).containsExactly(doubtful(600, 1, 0));
+    assertThat(after(3)).containsExactly(doubtful(600, 0, 40));
     assertThat(scan()).isEmpty();
   }
 
@@ -136,7 +136,7 @@ class CoarseFixesTest {
     scan(Fix.fine(0, 0));
     for (int i = 0; i < 3; i++) {
       after(20);
-      assertThat(scan(Fix.coarse(500, 400))).containsExactly(doubtful(0, 0, 2));
+      assertThat(scan(Fix.coarse(500, 400))).containsExactly(doubtful(0, 400, 0));
     }
   }
 
@@ -168,8 +168,9 @@ class CoarseFixesTest {
     return CellTally.key(cell(east), PARAMETERS.motions().classify(2000, 9000));
   }
 
-  private static long doubtful(int east, int ageStep, int blurStep) {
-    return Doubt.key(GRID, cell(east), ageStep, blurStep);
+  private static long doubtful(int east, int accuracy, int seconds) {
+    return Doubt.key(
+        GRID, SortedReports.rank(PHONES[0]), cell(0), cell(east), accuracy, 1000 * seconds);
   }
 
   private static double east(long key) {

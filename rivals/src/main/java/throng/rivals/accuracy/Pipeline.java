@@ -8,6 +8,8 @@ import java.util.Optional;
 import throng.city.Simulation;
 import throng.cloak.CellTally;
 import throng.cloak.CloakedPartition;
+import throng.cloak.DoubtSummary;
+import throng.cloak.DoubtedRegion;
 import throng.cloak.Holdback;
 import throng.cloak.PartitionCloak;
 import throng.cloak.VagueCloak;
@@ -71,16 +73,18 @@ final class Pipeline {
     List<Block> blocks = new ArrayList<>();
     long rest = keys.length + nowhere;
     int tiles = 0;
+    List<DoubtedRegion> doubted = new ArrayList<>();
     for (int partition : partitions) {
       List<CellTally> its = Optional.ofNullable(tallies.get(partition)).stream().toList();
       CloakedPartition cloaked =
           PartitionCloak.apply(
               parameters, frame.rules(), frame.grid(), holdback, epoch, partition, its);
       blocks.add(new Block(epoch, partition, cloaked.objects()));
+      doubted.addAll(cloaked.doubted());
       rest -= cloaked.weight();
       tiles += cloaked.releasedTiles();
     }
-    EpochTotals totals =
+    EpochTotals.V2 totals =
         VagueCloak.state(
             new EpochTotals.V2(frame.rules(), 0, (int) rest, tiles, EpochCoverage.FULL)
                 .with(ManifestPart.ESTIMATOR, EpochTotals.CURRENT_ESTIMATOR),
@@ -89,7 +93,7 @@ final class Pipeline {
             epoch);
     return new EpochSnapshot(
         frame,
-        new EpochSummary(epoch, partitions, totals),
+        new EpochSummary(epoch, partitions, DoubtSummary.state(totals, frame.grid(), doubted)),
         blocks,
         new DualSpaceIndex(frame, epoch, blocks));
   }

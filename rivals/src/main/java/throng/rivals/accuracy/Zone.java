@@ -55,10 +55,15 @@ record Zone(int across, Envelope envelope, TruthArea truth, Function<ReferenceFr
     Fix fix = new Fix();
     int phone = random.nextInt(simulation.phones());
     simulation.locate(phone, Population.EPOCHS.startMillis(epoch), fix);
-    double east = across / Wgs84.metresPerDegreeOfLongitude(fix.latitude());
-    double north = across / Wgs84.metresPerDegreeOfLatitude(fix.latitude());
-    double x = fix.longitude() + east * random.nextDouble(-0.5, 0.5);
-    double y = fix.latitude() + north * random.nextDouble(-0.5, 0.5);
+    return about(fix.longitude(), fix.latitude(), across, random);
+  }
+
+  /** The same, about a point. */
+  static Zone about(double pointX, double pointY, int across, Random random) {
+    double east = across / Wgs84.metresPerDegreeOfLongitude(pointY);
+    double north = across / Wgs84.metresPerDegreeOfLatitude(pointY);
+    double x = pointX + east * random.nextDouble(-0.5, 0.5);
+    double y = pointY + north * random.nextDouble(-0.5, 0.5);
     double angle = random.nextBoolean() ? 0 : random.nextDouble(Math.PI);
     double cos = StrictMath.cos(angle);
     double sin = StrictMath.sin(angle);

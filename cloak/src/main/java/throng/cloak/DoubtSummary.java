@@ -1,0 +1,140 @@
+package throng.cloak;
+
+import static java.util.Comparator.comparingDouble;
+import static java.util.Comparator.comparingInt;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import throng.model.EpochTotals;
+import throng.model.Grid;
+import throng.model.ManifestPart;
+import throng.model.PositionDoubt;
+import throng.model.PositionDoubt.Crowd;
+import throng.model.PositionDoubt.Square;
+import throng.model.VaguePhones;
+
+/** Makes an epoch's {@link PositionDoubt} from its tiles, whose numbers are held back already. */
+public final class DoubtSummary {
+  /** Under one position in so many is what any GPS feed has in doubt. It changes no range. */
+  private static final int NEGLIGIBLE_ONE_IN = 50;
+
+  /** A tile's recent fixes tell of a change if they are so many deviations off. */
+  private static final double SURE = 2.5;
+
+  /** Networks size their cells by the usual load, so one with so many times that has a crowd. */
+  private static final double CROWDED = 4;
+
+  private DoubtSummary() {}
+
+  /** Nothing is stated if no tile has enough positions in doubt. */
+  public static EpochTotals.V2 state(EpochTotals.V2 totals, Grid grid, List<DoubtedRegion> all) {
+    List<DoubtedRegion> regions =
+        all.stream().filter(each -> each.phones() > each.weight() / NEGLIGIBLE_ONE_IN).toList();
+    List<DoubtedRegion> tiles =
+        regions.stream().filter(each -> grid.level(each.region()) == grid.topLevel()).toList();
+    if (tiles.isEmpty()) {
+      return totals;
+    }
+    Map<Integer, List<DoubtedRegion>> bySquare =
+        tiles.stream()
+            .collect(
+                groupingBy(
+                    tile -> grid.quarterPatch(grid.tile(tile.region())), HashMap::new, toList()));
+    Map<Integer, Square> squares =
+        new HashMap<>(Maps.transformValues(bySquare, DoubtSummary::square));
+    ImmutableSortedMap<Integer, Square> listed =
+        ImmutableSortedMap.copyOf(
+            squares.entrySet().stream()
+                .collect(
+                    Comparators.greatest(
+                        PositionDoubt.MAX_SQUARES,
+                        Map.Entry.<Integer, Square>comparingByValue(comparingInt(Square::phones))
+                            .thenComparing(Map.Entry.comparingByKey()))));
+    bySquare.keySet().removeAll(listed.keySet());
+    return totals.with(
+        ManifestPart.POSITION_DOUBT,
+        new PositionDoubt(
+            listed,
+            square(bySquare.values().stream().flatMap(List::stream).toList()),
+            crowds(grid, tiles, regions, totals.rules().holdback()),
+            tiles.stream()
+                .filter(DoubtedRegion::withheld)
+                .mapToInt(DoubtedRegion::phones)
+                .max()
+                .orElse(0)));
+  }
+
+  private static Square square(List<DoubtedRegion> tiles) {
+    int phones = 0;
+    int blurred = 0;
+    int withheld = 0;
+    double everyone = 0;
+    for (DoubtedRegion tile : tiles) {
+      phones += tile.phones();
+      blurred += tile.blurred();
+      withheld += tile.withheld() ? tile.phones() : 0;
+      everyone += Math.max(tile.phones(), tile.weight());
+    }
+    return new Square(
+        phones,
+        (int) Math.round(100.0 * phones / Math.max(1, everyone)),
+        blurMetres(blurred, phones),
+        withheld);
+  }
+
+  private static int blurMetres(int blurred, int phones) {
+    double share = Math.max(0, Math.min(1, (double) blurred / Math.max(1, phones)));
+    return (int) (share * share * Doubt.GREATEST_BLUR_METRES);
+  }
+
+  private static List<Crowd> crowds(
+      Grid grid, List<DoubtedRegion> tiles, List<DoubtedRegion> regions, double holdback) {
+    long phones = 0;
+    long recent = 0;
+    long logs = 0;
+    for (DoubtedRegion tile : tiles) {
+      phones += tile.phones();
+      recent += tile.recent();
+      logs += Math.round(tile.phones() * StrictMath.log1p(load(grid, crowd(tile, 0))));
+    }
+    double usualLoad = StrictMath.exp((double) logs / phones);
+    double share = Math.min(1, (double) recent / phones);
+    double noise = VaguePhones.HOLDBACK.scaled(holdback).sd();
+    List<Crowd> crowds = new ArrayList<>();
+    for (DoubtedRegion each : regions) {
+      double surplus = each.recent() - share * each.phones();
+      boolean changes =
+          share > 0
+              && surplus * surplus
+                  > SURE * SURE * (each.phones() * share * (1 - share) + noise * noise);
+      // A blank tile may really hold under k, so it is never named.
+      if (each.weight() > 0 && (changes || load(grid, crowd(each, 0)) > CROWDED * usualLoad)) {
+        crowds.add(crowd(each, changes ? (int) (surplus / share) : 0));
+      }
+    }
+    return crowds.stream()
+        .collect(
+            Comparators.greatest(
+                PositionDoubt.MAX_CROWDS,
+                comparingDouble((Crowd crowd) -> Math.abs(crowd.change()) + load(grid, crowd))
+                    .thenComparingLong(Crowd::region)));
+  }
+
+  private static Crowd crowd(DoubtedRegion of, int change) {
+    return new Crowd(of.region(), of.phones(), blurMetres(of.blurred(), of.phones()), change);
+  }
+
+  /** About how many of its phones share a cell. */
+  private static double load(Grid grid, Crowd crowd) {
+    double across =
+        Math.min(1, 2.0 * crowd.blurMetres() / (grid.minCell() << grid.level(crowd.region())));
+    return crowd.phones() * across * across;
+  }
+}

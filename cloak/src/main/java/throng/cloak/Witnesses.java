@@ -1,0 +1,81 @@
+package throng.cloak;
+
+import java.util.Arrays;
+import throng.model.Grid;
+import throng.model.HoldbackSpec;
+import throng.model.VaguePhones;
+
+/**
+ * One tile's positions in {@link Doubt}, on their way up to a region that may hold them.
+ *
+ * <p>Enough such positions can fill a region that really holds nobody. So they count only where
+ * something is released already, or where several times k of them are <em>witnesses</em>: their own
+ * fix is in the region, and is recent and accurate enough for its size. How many it takes is
+ * secret, like a holdback.
+ */
+final class Witnesses {
+  /** It takes so many times k on average, and this share of the noise's mean. */
+  private static final int GROUPS = 3;
+
+  private static final double OF_HOLDBACK = 0.25;
+
+  private final Grid grid;
+  private final int k;
+  private final SmoothNoise noise;
+
+  /** By node: those that are in no pool yet, and the witnesses, which may be. */
+  private final int[] waiting;
+
+  private final int[] witnesses;
+  private final boolean[] releasedUnder;
+
+  /** Whether the last region had too few witnesses for those that wait there. */
+  boolean withheld;
+
+  Witnesses(Grid grid, int k, Holdback holdback, long epoch) {
+    this.grid = grid;
+    this.k = k;
+    noise = holdback.noise(Holdback.Stream.WITNESSES, VaguePhones.HOLDBACK, epoch);
+    waiting = new int[grid.regionsPerTile()];
+    witnesses = new int[waiting.length];
+    releasedUnder = new boolean[waiting.length];
+  }
+
+  void add(int cell, int tallyClass, int users) {
+    int lowest = Doubt.lowestLevel(grid);
+    waiting[nodeOf(cell, lowest)] += users;
+    if (tallyClass != Doubt.NO_WITNESS) {
+      witnesses[nodeOf(cell, lowest + tallyClass - Doubt.FIRST_CLASS)] += users;
+    }
+  }
+
+  /** How many may join so many others in a region's pool: all that wait there, or none. */
+  int admitted(long globalTile, int node, int others, boolean hasVectors) {
+    boolean matters = waiting[node] > 0 && waiting[node] + others >= k;
+    withheld = matters && !hasVectors && !releasedUnder[node] && !vouch(globalTile, node);
+    return matters && !withheld ? waiting[node] : 0;
+  }
+
+  /** Ends a region under the tile, whose pool has kept so many. */
+  void passUp(int node, int parent, int kept, boolean released) {
+    waiting[parent] += waiting[node] - kept;
+    witnesses[parent] += witnesses[node];
+    releasedUnder[parent] |= released || releasedUnder[node];
+  }
+
+  void clear() {
+    Arrays.fill(waiting, 0);
+    Arrays.fill(witnesses, 0);
+    Arrays.fill(releasedUnder, false);
+  }
+
+  private boolean vouch(long globalTile, int node) {
+    HoldbackSpec spec = noise.spec();
+    return witnesses[node]
+        >= GROUPS * k + OF_HOLDBACK * spec.mean() + spec.sd() * noise.deviations(globalTile, node);
+  }
+
+  private int nodeOf(int cell, int level) {
+    return grid.node(level, cell >> (2 * level));
+  }
+}

@@ -1,0 +1,184 @@
+package throng.index.estimate;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import throng.index.counts.Approximation;
+import throng.index.geometry.Figure;
+import throng.index.geometry.Rectangle;
+import throng.index.geometry.Shape;
+import throng.index.geometry.Share;
+import throng.model.Box;
+import throng.model.EpochTotals;
+import throng.model.Grid;
+import throng.model.ManifestPart;
+import throng.model.PositionDoubt;
+import throng.model.PositionDoubt.Crowd;
+import throng.model.PositionDoubt.Square;
+
+/**
+ * What an epoch's old and coarse positions mean for one area. The constants were fitted to a
+ * simulated network; journal/coarse-positions.md has how.
+ *
+ * @param share of the positions in and around it, those that are in doubt
+ * @param most the most such positions that it can have
+ * @param blurMetres their typical accuracy
+ * @param withheld its part of those that are in no region
+ * @param change how many fewer, or more, the recent fixes nearby tell of
+ */
+public record AreaDoubt(
+    double share, double most, double blurMetres, Approximation withheld, Approximation change) {
+  public static final AreaDoubt NONE =
+      new AreaDoubt(0, 0, 0, Approximation.NOBODY, Approximation.NOBODY);
+
+  /** The deviation that age adds, as a share of the phones of an area one kilometre broad. */
+  private static final double AGE_ERROR = 0.03;
+
+  /** The deviation that blur adds, where it is as large as the area's breadth. */
+  private static final double BLUR_ERROR = 0.3;
+
+  /**
+   * A crowd's spread positions are within r of it with a chance of 1 - exp(-this × (r / blur)²).
+   */
+  private static final double GATHERED = 0.5;
+
+  /** Recent fixes lag too, and show only the part of a crowd that is in a listed tile. */
+  private static final double CHANGE_REACH = 2;
+
+  /** About how far a crowd walks before most of its phones have been heard again. */
+  private static final double WALK_METRES = 800;
+
+  /** {@code squares} gives the area's share of each square of tiles that it overlaps, by patch. */
+  public static AreaDoubt of(
+      EpochTotals totals, Grid grid, Shape shape, Supplier<Map<Integer, Double>> squares) {
+    return totals
+        .parts()
+        .get(ManifestPart.POSITION_DOUBT)
+        .map(stated -> inSquares(stated, grid, squares.get()).near(stated.crowds(), grid, shape))
+        .orElse(NONE);
+  }
+
+  /** A shape's share of each square of tiles that it overlaps, by patch. */
+  public static Map<Integer, Double> squaresOf(Grid grid, Shape shape) {
+    Rectangle around = shape.envelope();
+    Map<Integer, Double> shares = new TreeMap<>();
+    for (int row = grid.tileRowAt(around.south()); row <= grid.tileRowAt(around.north()); row++) {
+      int last = grid.tileInRow(row, around.east());
+      for (int tile = grid.tileInRow(row, around.west()); tile <= last; tile++) {
+        shares.computeIfAbsent(
+            grid.quarterPatch(tile),
+            patch -> (double) Share.count(shape.share(grid.patchBox(patch))) / Share.WHOLE);
+      }
+    }
+    shares.values().removeIf(share -> share == 0);
+    return shares;
+  }
+
+  private static AreaDoubt inSquares(PositionDoubt stated, Grid grid, Map<Integer, Double> shares) {
+    Sum sum = new Sum();
+    double unlisted = 0;
+    for (Map.Entry<Integer, Double> overlapped : shares.entrySet()) {
+      Square square = stated.squares().get(overlapped.getKey());
+      if (square == null) {
+        unlisted += overlapped.getValue();
+      } else {
+        sum.add(square, overlapped.getValue());
+      }
+    }
+    if (unlisted > 0) {
+      sum.add(
+          stated.elsewhere(),
+          unlisted / Math.max(unlisted, grid.tiles() / 16.0 - stated.squares().size()));
+    }
+    return sum.phones == 0
+        ? NONE
+        : new AreaDoubt(
+            sum.percent / sum.phones / 100,
+            sum.most,
+            sum.blur / sum.phones,
+            Approximation.between(sum.leastWithheld, sum.withheld, sum.mostWithheld),
+            Approximation.NOBODY);
+  }
+
+  /** Of squares, each by the area's share of it. */
+  private static final class Sum {
+    double phones;
+    double most;
+    double percent;
+    double blur;
+    double leastWithheld;
+    double withheld;
+    double mostWithheld;
+
+    void add(Square square, double share) {
+      phones += share * square.phones();
+      most += square.phones();
+      percent += share * square.phones() * square.percent();
+      blur += share * square.phones() * square.blurMetres();
+      leastWithheld += share * share * square.withheld();
+      withheld += share * square.withheld();
+      mostWithheld += Math.sqrt(share) * square.withheld();
+    }
+  }
+
+  /** Only a crowd near the outline matters: one that is well inside stays inside. */
+  private AreaDoubt near(List<Crowd> crowds, Grid grid, Shape shape) {
+    double blur = 0;
+    double phones = 0;
+    double fewer = 0;
+    double more = 0;
+    for (Crowd crowd : crowds) {
+      if (around(crowd, crowd.blurMetres() / 2.0, grid, shape) != Share.OUTSIDE
+          && around(crowd, Math.max(WALK_METRES, crowd.blurMetres()), grid, shape) != Share.WHOLE) {
+        blur += (double) crowd.phones() * crowd.blurMetres();
+        phones += crowd.phones();
+        fewer = StrictMath.hypot(fewer, Math.min(0, crowd.change()));
+        more = StrictMath.hypot(more, Math.max(0, crowd.change()));
+      }
+    }
+    return new AreaDoubt(
+        share,
+        most,
+        Math.max(blurMetres, blur / Math.max(1, phones)),
+        withheld,
+        new Approximation(0, fewer, more));
+  }
+
+  private static long around(Crowd crowd, double metres, Grid grid, Shape shape) {
+    Box box = grid.servedBox(crowd.region());
+    double cells = metres / grid.minCell();
+    double east = cells * grid.cellWidth(grid.tile(crowd.region()));
+    double north = cells * grid.cellHeight();
+    return shape.share(
+        box.west() - east, box.south() - north, box.east() + east, box.north() + north);
+  }
+
+  /** Whether most of the phones that are counted in an outline may be anywhere around it. */
+  public boolean hides(Figure outline) {
+    return share > 0.5 && outline.breadth() < 2 * blurMetres;
+  }
+
+  /** From the positions that were counted in an area to the phones that were really there. */
+  public Approximation widen(Approximation counted, Figure figure) {
+    if (share == 0) {
+      return counted;
+    }
+    double doubted = Math.min(most, share * counted.value());
+    double blurred = blurMetres / figure.breadth();
+    double factor =
+        StrictMath.exp(
+            Approximation.REACH
+                * StrictMath.hypot(
+                    AGE_ERROR * Math.sqrt(1000 / figure.breadth()),
+                    BLUR_ERROR * Math.min(blurred, 5)));
+    // The same positions come of an even spread, and of one crowd in the area's middle.
+    double ifGathered = -1 / StrictMath.expm1(-GATHERED / (4 * blurred * blurred));
+    double above = Math.min(most, doubted * (Math.max(factor, ifGathered) - 1));
+    Approximation wide =
+        counted
+            .plus(new Approximation(0, doubted * (1 - 1 / factor), above))
+            .plus(change.times(CHANGE_REACH));
+    return wide.within(0, Double.POSITIVE_INFINITY);
+  }
+}

@@ -1,0 +1,185 @@
+package throng.rivals.accuracy;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import throng.city.Fix;
+import throng.city.NetworkEvents;
+import throng.city.NetworkPlan;
+import throng.city.Simulation;
+import throng.client.wire.CoarseFix;
+import throng.client.wire.Rows;
+import throng.client.wire.Shards;
+import throng.client.wire.Shedding;
+import throng.cloak.CellTally;
+import throng.model.Epochs;
+import throng.model.Parameters;
+import throng.model.Partitions;
+import throng.model.Rules;
+import throng.proxy.catalog.Geography;
+import throng.proxy.phones.BufferPool;
+import throng.proxy.phones.EpochScanner;
+import throng.proxy.phones.HeldParcel;
+import throng.proxy.phones.PhoneTable;
+import throng.proxy.phones.ScanContext;
+import throng.proxy.places.PlaceIndex;
+import throng.proxy.wire.ProxyProtocol.Terms;
+
+/**
+ * A network's events, through the proxies' own scan with an hour's carry. It begins an hour before
+ * the simulation does. To save time, each scan takes a minute's events.
+ */
+final class NetworkRun {
+  static final int EPOCHS_A_LOOK = 6;
+  private static final Epochs EPOCHS = Population.EPOCHS;
+
+  /**
+   * One epoch's tally, and where the phones really were in its middle.
+   *
+   * @param places the named places' tallies
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Nobody compares these.
+  record Look(
+      long epoch, long[] keys, List<byte[]> places, double[] longitudes, double[] latitudes) {}
+
+  private final NetworkEvents events;
+  private final Parameters parameters;
+  private final Geography geography;
+  private final int[] phones;
+  private final IntArrayList[] ofShard = new IntArrayList[Shards.COUNT];
+  private final BufferPool pool = new BufferPool(Runnable::run);
+  private final EpochScanner scanner = new EpochScanner(pool);
+  private final @Nullable PhoneTable[] tables = new PhoneTable[Shards.COUNT];
+  private long epoch;
+
+  /** Follows only some of the phones. Its first look is at {@code firstEpoch}. */
+  NetworkRun(
+      Simulation simulation,
+      NetworkPlan plan,
+      int[] phones,
+      Parameters parameters,
+      PlaceIndex places,
+      long firstEpoch) {
+    this.phones = phones;
+    this.parameters = parameters;
+    Rules rules = parameters.withCarry(Parameters.MAX_CARRY_MILLIS).initialRules();
+    geography = new Geography(rules, parameters.grid(rules), parameters.motions(), places);
+    events = new NetworkEvents(simulation, plan, 0);
+    Arrays.setAll(ofShard, shard -> new IntArrayList());
+    Arrays.stream(phones).forEach(phone -> ofShard[Shards.of(id(phone))].add(phone));
+    epoch = firstEpoch - EPOCHS.at(rules.carryMillis());
+    while (epoch + EPOCHS_A_LOOK < firstEpoch) {
+      scan(false);
+    }
+  }
+
+  Look next() {
+    LongArrayList keys = new LongArrayList(phones.length);
+    List<byte[]> places = new ArrayList<>();
+    for (EpochScanner.Output output : scan(true)) {
+      output
+          .tallies()
+          .forEach(
+              (partition, bytes) -> {
+                if (Partitions.holdsPlaces(partition)) {
+                  places.add(bytes);
+                } else {
+                  addKeys(new CellTally(bytes), keys);
+                }
+              });
+    }
+    Look look =
+        new Look(
+            epoch,
+            keys.toLongArray(),
+            places,
+            new double[phones.length],
+            new double[phones.length]);
+    Fix fix = new Fix();
+    for (int i = 0; i < phones.length; i++) {
+      events.simulation().locate(phones[i], EPOCHS.referenceMillis(epoch), fix);
+      look.longitudes[i] = fix.longitude();
+      look.latitudes[i] = fix.latitude();
+    }
+    return look;
+  }
+
+  private static void addKeys(CellTally tally, LongArrayList keys) {
+    tally.forEach(
+        (cell, motion, users) -> {
+          for (int i = 0; i < users; i++) {
+            keys.add(CellTally.key(cell, motion));
+          }
+        });
+  }
+
+  private List<EpochScanner.Output> scan(boolean tally) {
+    epoch += EPOCHS_A_LOOK;
+    ScanContext context =
+        new ScanContext(
+            new Terms(epoch, geography.rules(), 1, Shedding.ALL, new int[0]), EPOCHS, geography);
+    return IntStream.range(0, Shards.COUNT)
+        .parallel()
+        .mapToObj(shard -> scan(context, shard, tally))
+        .toList();
+  }
+
+  private EpochScanner.Output scan(ScanContext context, int shard, boolean tally) {
+    byte[] rows = rows(shard);
+    PhoneTable before = tables[shard];
+    List<HeldParcel> parcels =
+        rows.length == 0
+            ? List.of()
+            : List.of(new HeldParcel(1, 0, ByteBuffer.wrap(rows).order(ByteOrder.LITTLE_ENDIAN)));
+    EpochScanner.Output output =
+        scanner.scan(context, List.of(new EpochScanner.Input(shard, before, parcels)), tally);
+    tables[shard] = output.shards().get(0).table();
+    if (before != null) {
+      before.free();
+    }
+    return output;
+  }
+
+  /** The events that have arrived since the last scan, but before this epoch's end. */
+  private byte[] rows(int shard) {
+    long end = EPOCHS.endMillis(epoch);
+    long from = EPOCHS.endMillis(epoch - EPOCHS_A_LOOK);
+    ByteArrayOutputStream all = new ByteArrayOutputStream();
+    Rows row = new Rows(new byte[Rows.BYTES]);
+    Fix fix = new Fix();
+    for (int phone : ofShard[shard]) {
+      for (long tick = EPOCHS.at(from - events.maxTransitMillis()); tick <= epoch; tick++) {
+        long arrival = events.arrivalMillis(phone, tick);
+        if (arrival >= from && arrival < end) {
+          events.report(phone, tick, fix);
+          int word =
+              fix.accuracy() > parameters.minCell()
+                  ? CoarseFix.word(fix.accuracy())
+                  : Rows.NO_VELOCITY;
+          row.set(
+              0,
+              id(phone),
+              Rows.units(fix.latitude()),
+              Rows.units(fix.longitude()),
+              word >>> Short.SIZE,
+              (char) word,
+              (int) (fix.timeMillis() - EPOCHS.startMillis(epoch)));
+          all.writeBytes(row.bytes());
+        }
+      }
+    }
+    return all.toByteArray();
+  }
+
+  private static long id(int phone) {
+    return HashCommon.murmurHash3(phone + 1L);
+  }
+}
