@@ -25,6 +25,7 @@ import throng.bench.questions.FreshnessProbe;
 import throng.bench.questions.Shapes;
 import throng.bench.servers.ScratchCluster;
 import throng.city.City;
+import throng.city.HalvernPlan;
 import throng.city.Landmark;
 import throng.city.Scenario;
 import throng.city.Simulation;
@@ -35,6 +36,7 @@ import throng.cluster.LaunchOptions;
 import throng.cluster.LocalCluster;
 import throng.cluster.admin.ProgressThrottle;
 import throng.cluster.folder.ClusterSpec;
+import throng.cluster.folder.PlaceDefinition;
 import throng.cluster.partner.GatewayClient;
 import throng.model.ClockSource;
 import throng.model.Epochs;
@@ -55,9 +57,6 @@ public final class DemoCommand implements Callable<Integer> {
   private static final LaunchOptions QUICK_TO_WARM =
       new LaunchOptions(List.of("-XX:TieredStopAtLevel=1"), List.of());
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
-
-  /** By then nearly every phone has got a report through. */
-  private static final Duration LEAD_IN = Duration.ofSeconds(30);
 
   @Spec private CommandSpec spec;
 
@@ -80,29 +79,26 @@ public final class DemoCommand implements Callable<Integer> {
   private int basePort = ClusterSpec.ANY_PORT;
 
   private final LocalDate today = LocalDate.now(ZoneOffset.UTC);
-  private final ClusterSpec smallest = ScratchCluster.specFor(CITY, ClockSource.FEED);
+  private final ClusterSpec smallest =
+      ScratchCluster.specFor(CITY, ClockSource.FEED)
+          .withPlaces(PlaceDefinition.byId(DemoBoard.places()));
   private final Epochs epochs = smallest.parameters().epochs();
   private final Landmark station = CITY.station();
   private final Landmark stadium = CITY.stadium();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    SimulationSpec city =
-        new SimulationSpec(
-            CITY,
-            Scenario.STADIUM,
-            seed,
-            phones,
-            at(START).toEpochMilli(),
-            START.toSecondOfDay(),
-            !clean,
-            null);
+    DemoBoard board = new DemoBoard(today, epochs, seed, phones, !clean);
+    SimulationSpec city = board.evening(today, Scenario.STADIUM);
     Simulation simulation = city.simulation();
     Truth truth = new Truth(simulation, epochs, !clean);
     TruthArea near = TruthArea.circle(stadium.longitude(), stadium.latitude(), NEAR_METRES);
     var atStation =
         CompletableFuture.supplyAsync(() -> truth.visitors(station, epoch(START), epoch(NOW)));
     var atStadium = atStation.thenApply(done -> truth.visitors(near, epoch(NOW), epoch(HORIZON)));
+    var onPlatforms =
+        atStadium.thenApply(
+            done -> truth.visitors(HalvernPlan.stadiumStation(), epoch(NOW), epoch(HORIZON)));
 
     PrintWriter out = spec.commandLine().getOut();
     Consumer<String> say = spec.commandLine().getErr()::println;
@@ -115,21 +111,26 @@ public final class DemoCommand implements Callable<Integer> {
       cluster.launch(node -> node.role() == Role.PROXY ? LaunchOptions.USUAL : QUICK_TO_WARM);
       cluster.start(ProgressThrottle.throttled(say));
       GatewayClient partner = cluster.partner();
-      say.accept(
-          "Replaying %,d phones from %s to %s on a match day.".formatted(phones, START, NOW));
+      DemoBoard.addRoads(scratch);
       try (PhoneDriver driver =
           new PhoneDriver(
               cluster.feedFolder(),
               FeedSource.DEFAULT,
               PhoneSlice.all(seed, phones),
               (e, o) -> {})) {
+        say.accept("Replaying samples of an ordinary evening, and of an earlier match.");
+        board.replayThePast(driver);
+        say.accept(
+            "Replaying %,d phones from %s to %s on a match day.".formatted(phones, START, NOW));
         replay(driver, city, ProgressThrottle.throttled(say));
         new FreshnessProbe(CITY, epochs)
             .await(partner, epoch(NOW) - 1, System.currentTimeMillis() + TIMEOUT.toMillis());
         printStation(out, partner, atStation.join());
-        printStadium(out, partner, atStadium.join());
+        printStadium(out, partner, board, atStadium.join());
+        printStadiumStation(out, partner, board, onPlatforms.join());
         printMovers(out, partner);
         out.printf("%nMap: %s/#key=%s%n", partner.url(), cluster.partnerKey());
+        out.printf("Board: %s/#key=%s&%s%n", partner.url(), cluster.partnerKey(), board.address());
         if (!exit) {
           out.printf("Try: throng count --dir %s --place '%s'%n", scratch.dir(), station.name());
           out.printf(
@@ -145,7 +146,7 @@ public final class DemoCommand implements Callable<Integer> {
   }
 
   private void replay(PhoneDriver driver, SimulationSpec city, Consumer<String> progress) {
-    long first = epoch(START.minus(LEAD_IN));
+    long first = epoch(START.minus(DemoBoard.LEAD_IN));
     driver.start(city, first);
     for (long epoch = first; epoch < epoch(NOW); epoch++) {
       driver.replay();
@@ -179,11 +180,17 @@ public final class DemoCommand implements Callable<Integer> {
     row(out, "on average", answer.path("mean"), Math.round(present.getAverage()));
   }
 
-  private void printStadium(PrintWriter out, GatewayClient partner, Truth.Visitors truth)
+  private void printStadium(
+      PrintWriter out, GatewayClient partner, DemoBoard board, Truth.Visitors truth)
       throws IOException {
     ObjectNode near = Shapes.circle(stadium.longitude(), stadium.latitude(), NEAR_METRES);
     JsonNode answer =
-        partner.count(Shapes.about(near).put("from", "now").put("to", "+15m").put("step", "10s"));
+        partner.count(
+            Shapes.about(near)
+                .put("from", "now")
+                .put("to", "+15m")
+                .put("step", "10s")
+                .putPOJO("events", board.events()));
     heading(
         out,
         "How many will be within %.0f m of the stadium in the next 15 minutes?"
@@ -194,6 +201,21 @@ public final class DemoCommand implements Callable<Integer> {
       JsonNode point = answer.path("series").path(index);
       row(out, "present at " + time, point, truth.present()[index]);
     }
+  }
+
+  /** What the board warns of. */
+  private void printStadiumStation(
+      PrintWriter out, GatewayClient partner, DemoBoard board, Truth.Visitors truth)
+      throws IOException {
+    String name = HalvernPlan.stadiumStation().name();
+    ObjectNode question = Json.MAPPER.createObjectNode().put("place", name).put("to", "+15m");
+    JsonNode answer = partner.count(question.putPOJO("events", board.events()));
+    heading(out, "And at %s, which the fans have yet to reach?".formatted(name));
+    row(
+        out,
+        "at the busiest moment",
+        answer.path("peak"),
+        Arrays.stream(truth.present()).max().orElseThrow());
   }
 
   /** What the map's arrows around the stadium stand for. */

@@ -6,8 +6,8 @@ package throng.city;
  * for, and come down again.
  */
 final class GridRoads implements Roads {
-  private static final double AVENUES = 1200;
-  private static final double MOTORWAYS = 4800;
+  static final double AVENUES = 1200;
+  static final double MOTORWAYS = 4800;
   private static final double STREET_SPEED = 7;
   private static final double AVENUE_SPEED = 13;
   private static final double MOTORWAY_SPEED = 24;

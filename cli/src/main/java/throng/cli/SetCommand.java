@@ -7,11 +7,13 @@ import java.io.IOException;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.ParameterAdmin;
+import throng.gateway.map.BaseMap;
 import throng.model.Bounds;
 import throng.model.Durations;
 import throng.model.RuleChange;
@@ -22,10 +24,12 @@ import throng.proxy.intake.JsonOptOuts;
     name = "set",
     description =
         "Change carry or retention, raise k, or widen bbox, from the next hour of the cluster's"
-            + " time. Stored epochs keep their own rules. A time-zone or json-opt-out is in force at once.",
+            + " time. Stored epochs keep their own rules. A time-zone, json-opt-out, base-map or base-map-credit is in force at once.",
     footer = "%nUntil that hour begins, setting a name again replaces its new value.")
 final class SetCommand extends ClusterCommand {
   private static final String NONE = "none";
+  private static final Set<String> AT_ONCE =
+      Set.of("time-zone", "json-opt-out", "base-map", "base-map-credit");
 
   @Parameters(
       paramLabel = "NAME=VALUE",
@@ -40,14 +44,14 @@ final class SetCommand extends ClusterCommand {
         assignments.stream().map(each -> Assignment.parse(each, "k=30")).toList();
     Optional<Function<RuleChange, RuleChange>> edit =
         all.stream()
-            .filter(each -> !isTimeZone(each) && !isOptOut(each))
+            .filter(each -> !AT_ONCE.contains(each.name()))
             .map(SetCommand::edit)
             .reduce(Function::andThen);
-    Optional<ZoneId> zone =
-        Streams.findLast(all.stream().filter(SetCommand::isTimeZone))
-            .map(last -> Values.timeZone(last.value()));
-    Optional<String> optOut =
-        Streams.findLast(all.stream().filter(SetCommand::isOptOut)).map(Assignment::value);
+    Optional<ZoneId> zone = last(all, "time-zone").map(Values::timeZone);
+    Optional<String> baseMap =
+        last(all, "base-map").map(typed -> typed.equals(NONE) ? "" : BaseMap.checked(typed));
+    Optional<String> credit = last(all, "base-map-credit");
+    Optional<String> optOut = last(all, "json-opt-out");
     checkArgument(
         !optOut.equals(Optional.of("")),
         "json-opt-out needs a file; to use no list, give json-opt-out=none");
@@ -72,15 +76,21 @@ final class SetCommand extends ClusterCommand {
         parameters.setJsonOptOut(optOut.get().equals(NONE) ? "" : optOut.get());
         System.out.println("From now: json-opt-out=" + optOut.get());
       }
+      if (baseMap.isPresent()) {
+        parameters.setBaseMap(baseMap.get());
+        System.out.println(
+            "From now: base-map=" + (baseMap.get().isEmpty() ? NONE : baseMap.get()));
+      }
+      if (credit.isPresent()) {
+        parameters.setBaseMapCredit(credit.get());
+        System.out.println("From now: base-map-credit=" + credit.get());
+      }
     }
   }
 
-  private static boolean isOptOut(Assignment assignment) {
-    return assignment.name().equals("json-opt-out");
-  }
-
-  private static boolean isTimeZone(Assignment assignment) {
-    return assignment.name().equals("time-zone");
+  private static Optional<String> last(List<Assignment> all, String name) {
+    return Streams.findLast(all.stream().filter(each -> each.name().equals(name)))
+        .map(Assignment::value);
   }
 
   /** As it would be typed. */
@@ -121,7 +131,7 @@ final class SetCommand extends ClusterCommand {
           throw new IllegalArgumentException(
               "'"
                   + name
-                  + "' can't be set: only carry, retention, k, bbox, time-zone and json-opt-out can");
+                  + "' can't be set: only carry, retention, k, bbox, time-zone, json-opt-out, base-map and base-map-credit can");
     };
   }
 }

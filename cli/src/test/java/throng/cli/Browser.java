@@ -58,6 +58,7 @@ final class Browser implements AutoCloseable {
                 .build(),
             options);
     driver.manage().timeouts().implicitlyWait(TIMEOUT);
+    driver.executeCdpCommand("Emulation.setTimezoneOverride", Map.of("timezoneId", "UTC"));
   }
 
   private static Optional<File> onPath(String... names) {

@@ -63,7 +63,7 @@ abstract class MapPageChecks {
 
     browser.awaitText("footer", clock(now - 1), "Live");
     browser.awaitText("#moment", "At " + clock(now - 1), present(now - 1));
-    assertThat(browser.address()).isEqualTo(url + "/");
+    assertThat(browser.address()).startsWith(url + "/#").doesNotContain("key");
     assertThat((List<?>) browser.run("return performance.getEntries().map(e => e.name)"))
         .map(Object::toString)
         .filteredOn(name -> name.contains("://") && !name.startsWith(url + "/#"))
@@ -87,15 +87,15 @@ abstract class MapPageChecks {
     JsonNode future = reference.place(now, now + HORIZON, "10s");
     browser.awaitText(
         "#future",
-        value(future.get("people")) + "\nexpected to pass",
-        "Forecast peak " + Reference.whole(future.at("/forecast/peak")));
+        value(future.get("peak")) + "\nexpected at the busiest",
+        value(future.get("people")) + " will be here");
     browser.click("#chart .u-over", 100, 0);
     assertThat(browser.awaitText("#chart-readout", "At "))
         .containsAnyOf(
             IntStream.range(0, HORIZON)
                 .mapToObj(i -> clock(now + i) + ": " + value(future.get("series").get(i)) + " (")
                 .toArray(String[]::new));
-    browser.awaitText("#mode", "Predicted");
+    browser.awaitText("#mode", "Forecast");
     assertThat(browser.complaints()).isEmpty();
   }
 
@@ -112,7 +112,7 @@ abstract class MapPageChecks {
     browser.find("#regions-note:empty");
 
     browser.find("#slider").sendKeys(Keys.END);
-    browser.awaitText("#map-note", "Predicted from " + clock(now - 1));
+    browser.awaitText("#map-note", "A forecast, from the counts of " + clock(now - 1));
     String expected = value(reference.place(now - 1 + HORIZON, now + HORIZON, "").get("mean"));
     browser.awaitText(
         "#moment", "At " + clock(now - 1 + HORIZON), expected + " expected to be present");
@@ -158,10 +158,10 @@ abstract class MapPageChecks {
   }
 
   @Test
-  void aRefusalIsShownInTheGatewaysWords() throws Exception {
+  void aRefusalIsShownInAPartnersWords() throws Exception {
     drawAroundThePlace(new int[][] {{-40, -40}, {40, 40}, {40, -40}, {-40, 30}, {-40, -40}});
 
-    browser.awaitText("#moment .problem", "area.coordinates[0] crosses or touches itself at");
+    browser.awaitText("#moment .problem", "the outline crosses or touches itself at");
     browser.find("#past .problem");
     browser.find("#future .problem");
     assertThat(browser.find("#counts").getText()).containsOnlyOnce("touches itself");
@@ -173,11 +173,11 @@ abstract class MapPageChecks {
 
     PartnerIT.throng.ok("node", "stop", "gateway-1", "--dir", DIR);
     try {
-      browser.awaitText("#service-problem", "No answer from the gateway");
+      browser.awaitText("#service-problem", "No answer from the service");
       assertThat(browser.find("#mode").isDisplayed()).isFalse();
       assertThat(browser.find("#counts").getCssValue("filter")).contains("grayscale");
       browser.find("#slider").sendKeys(Keys.LEFT);
-      browser.awaitText("#moment", "No answer from the gateway");
+      browser.awaitText("#moment", "No answer from the service");
       browser.find(".known-ground" + EMPTY);
     } finally {
       PartnerIT.throng.ok("node", "start", "gateway-1", "--dir", DIR);
@@ -228,8 +228,8 @@ abstract class MapPageChecks {
   void staleDataIsNeitherDrawnNorCalledLive() throws Exception {
     alterAnswers("Response.json({field: 'max_staleness', detail: 'too old'}, {status: 503})");
 
-    browser.awaitText("#map-problem", "too old");
-    browser.awaitText("#moment", "too old");
+    browser.awaitText("#map-problem", "out of date");
+    browser.awaitText("#moment", "out of date");
     browser.find(".known-ground" + EMPTY);
     assertThat(browser.find("#mode").isDisplayed()).isFalse();
   }
@@ -238,7 +238,7 @@ abstract class MapPageChecks {
   void aNarrowScreenHoldsThePageAndTheLegendCoversNothing() throws Exception {
     browser.resize(390, 800);
     try {
-      browser.awaitText("#future", "expected to pass");
+      browser.awaitText("#future", "at the busiest");
       Rectangle map = browser.find("#map").getRect();
       assertThat(browser.find(".legend").getRect().y).isGreaterThanOrEqualTo(map.y + map.height);
       assertThat(browser.run("return document.body.scrollWidth <= innerWidth")).isEqualTo(true);
@@ -263,7 +263,7 @@ abstract class MapPageChecks {
   @Test
   void aCrowdWithNoForecastIsNotCalledWithheld() throws Exception {
     alterFigures(
-        "name === 'withheld_at_most' && !value?.map ? 0 : value?.method === 'predicted'"
+        "name === 'withheld_at_most' && !value?.map ? 0 : value?.over"
             + " ? {...value, estimate: null, count: 600, min: 0} : value");
 
     assertThat(browser.awaitText("#future", "No estimate")).doesNotContain("Withheld");
@@ -317,7 +317,7 @@ abstract class MapPageChecks {
     feed(1);
     chooseThePlaceAgain();
 
-    browser.awaitText("#future", clock(now) + " to ", "expected to pass");
+    browser.awaitText("#future", clock(now) + " to ", "at the busiest");
   }
 
   @Test
@@ -408,7 +408,7 @@ abstract class MapPageChecks {
     assertThat(browser.run("return document.querySelector('.heat')")).isNull();
     browser.find("#key").sendKeys(key, Keys.ENTER);
     browser.find(".heat" + DRAWN);
-    assertThat(browser.address()).isEqualTo(url + "/");
+    assertThat(browser.address()).startsWith(url + "/#").doesNotContain("key");
   }
 
   @Test
@@ -430,8 +430,9 @@ abstract class MapPageChecks {
 
     browser.open(url + "/#key=" + own);
 
-    browser.awaitText("#map-problem", "its own places only");
+    browser.awaitText("#map-note", "its own places only");
     browser.awaitText("#past", "Peak");
+    browser.awaitText("footer", "Live");
     browser.awaitText("#future", "Next 15 minutes");
     assertThat(PartnerIT.throng.ok("audit", "--dir", DIR).out())
         .contains("operator  added key one place (history 5m, min-step 1m, places " + PLACE);

@@ -102,7 +102,7 @@ class PartnerIT {
   }
 
   @Nested
-  class MapPage extends MapPageChecks {
+  class MapPage extends DailyWorkChecks {
     @Test
     void excludedGroundIsNamedAndNotShownAsEmpty() throws Exception {
       alterAnswers(

@@ -12,6 +12,7 @@ import java.util.function.DoubleSupplier;
 import throng.gateway.answer.AnswerJson;
 import throng.gateway.camara.Camara;
 import throng.gateway.forecast.ForecastReader;
+import throng.gateway.map.BaseMapRoute;
 import throng.gateway.map.MapPage;
 import throng.gateway.partner.AuditLog;
 import throng.gateway.partner.Partners;
@@ -79,7 +80,9 @@ public final class GatewayService implements Service {
             "application/json",
             Resources.toByteArray(Resources.getResource(GatewayService.class, "openapi.json")));
     pipeline.onPublic("/openapi.json", openApi);
-    MapPage.serve(http);
+    MapPage.serve(http, follower::catalog);
+    BaseMapRoute baseMap = new BaseMapRoute(follower::catalog, context.data().getFileSystem());
+    pipeline.on("GET", BaseMapRoute.PATH, (caller, request) -> baseMap.answer(caller));
     registerMetrics(readers);
     // Each of its thousands of made-up areas would otherwise read twelve weeks.
     CountExecutor withoutDays = new CountExecutor(readers, places, forecasts, List.of());

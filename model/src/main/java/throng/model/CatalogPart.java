@@ -43,8 +43,25 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
   public static final CatalogPart<String> JSON_OPT_OUT =
       new CatalogPart<>("jsonOptOut", new TypeReference<>() {}, "");
 
+  /** The address of the map page's tiles, or a GeoJSON file on each gateway; or empty. */
+  public static final CatalogPart<String> BASE_MAP =
+      new CatalogPart<>("baseMap", new TypeReference<>() {}, "");
+
+  /** Whom the map page names as the maker of its base map. */
+  public static final CatalogPart<String> BASE_MAP_CREDIT =
+      new CatalogPart<>("baseMapCredit", new TypeReference<>() {}, "");
+
   private static final List<CatalogPart<?>> ALL =
-      List.of(AUDIT, CLUSTER_VERSION, SOURCES, SUPERSEDED, TIME_ZONE, EXCLUSIONS, JSON_OPT_OUT);
+      List.of(
+          AUDIT,
+          BASE_MAP,
+          BASE_MAP_CREDIT,
+          CLUSTER_VERSION,
+          SOURCES,
+          SUPERSEDED,
+          TIME_ZONE,
+          EXCLUSIONS,
+          JSON_OPT_OUT);
 
   /** A part that is unknown may revoke or forbid something, so it is never skipped. */
   static CatalogPart<?> named(String name) {

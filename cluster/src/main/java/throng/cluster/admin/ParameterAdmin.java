@@ -63,6 +63,15 @@ public final class ParameterAdmin {
     setAtOnce(CatalogPart.JSON_OPT_OUT, path);
   }
 
+  /** Takes a tile address, a GeoJSON file's path on every gateway, or an empty one for none. */
+  public void setBaseMap(String source) throws IOException {
+    setAtOnce(CatalogPart.BASE_MAP, source);
+  }
+
+  public void setBaseMapCredit(String credit) throws IOException {
+    setAtOnce(CatalogPart.BASE_MAP_CREDIT, credit);
+  }
+
   private void setAtOnce(CatalogPart<String> part, String value) throws IOException {
     Catalog catalog =
         admin.change(

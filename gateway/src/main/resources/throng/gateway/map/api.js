@@ -1,11 +1,16 @@
 // The partner API. The key travels only in the Authorization header.
 
+import { explain } from "./problems.js";
+
 const TIMEOUT_MILLIS = 30_000;
 
 /** /v1/info takes no work, so a gateway that is slow to give it has hung or been cut off. */
 const INFO_TIMEOUT_MILLIS = 5000;
 
-/** A refusal in the gateway's own words, or with status 0 if there was no answer. */
+/** A key that is over its limit is told how long to wait. The page does, so many times. */
+const WAITS = 3;
+
+/** A refusal in a partner's words, or with status 0 if there was no answer. */
 export class ApiError extends Error {
   constructor(status, detail, field) {
     super(detail);
@@ -40,11 +45,23 @@ export class Api {
     return this.#call("v1/count", question);
   }
 
+  csv(question) {
+    return this.#call("v1/count?format=csv", question);
+  }
+
+  counts(question) {
+    return this.#call("v1/counts", question);
+  }
+
+  baseMap() {
+    return this.#call("map/base");
+  }
+
   grid(question) {
     return this.#call("v1/grid", question);
   }
 
-  async #call(path, question, timeoutMillis = TIMEOUT_MILLIS) {
+  async #call(path, question, timeoutMillis = TIMEOUT_MILLIS, waits = WAITS) {
     let response;
     let body;
     try {
@@ -55,16 +72,20 @@ export class Api {
         cache: "no-store",
         signal: AbortSignal.timeout(timeoutMillis),
       });
-      body = await response.json();
-    } catch (cause) {
-      const why = response ? `HTTP ${response.status}` : cause.message;
-      throw new ApiError(0, `No answer from the gateway (${why}). Trying again.`);
+      body = await (response.ok && path.endsWith("csv") ? response.text() : response.json());
+    } catch {
+      throw new ApiError(0, "No answer from the service. Trying again.");
+    }
+    const waitMillis = response.headers.get("Retry-After") * 1000;
+    if (response.status === 429 && waits > 0 && waitMillis <= timeoutMillis) {
+      await new Promise((resume) => setTimeout(resume, waitMillis));
+      return this.#call(path, question, timeoutMillis, waits - 1);
     }
     if (response.ok) return body;
-    if (response.status === 401) this.#onKeyRefused("This gateway does not know that key.");
+    if (response.status === 401) this.#onKeyRefused("That key is not known here.");
     if (response.status === 403 && ["Authorization", "Origin"].includes(body.field)) {
       this.#onKeyRefused(`${body.detail.replace(/^\w+: this API key/, "That key")}.`);
     }
-    throw new ApiError(response.status, body.detail, body.field);
+    throw new ApiError(response.status, explain(response.status, body), body.field);
   }
 }

@@ -4,8 +4,6 @@ import { Chart } from "./chart.js";
 import {
   best,
   byId,
-  clock,
-  during,
   element,
   inPlaceOf,
   isShort,
@@ -14,16 +12,18 @@ import {
   UNKNOWN_COVERAGE,
   WITHHELD,
   whole,
+  whyBlurred,
   whyShort,
 } from "./format.js";
 import { Refresher } from "./refresher.js";
+import { clock, during, local, shortClock, zone } from "./time.js";
 
 /** What `people` counts, by its method. */
 const UNITS = {
   snapshot: "present",
   distinct: "different people",
   visits: "visits",
-  predicted: "expected to pass",
+  busiest: "expected at the busiest",
   expected: "expected to be present",
 };
 
@@ -32,6 +32,13 @@ const asPresent = (answer) =>
   answer.people.method === "predicted"
     ? { ...answer, people: { ...answer.mean, method: "expected" } }
     : answer;
+
+/** The one forecast to plan with is of the most who are present at once. */
+const asBusiest = (answer) => ({
+  ...answer,
+  people: { ...answer.peak, method: "busiest" },
+  passing: answer.people,
+});
 
 function headline(answer, k) {
   const { people } = answer;
@@ -57,20 +64,24 @@ function peakOf(answer, k) {
 }
 
 function details(answer, k) {
-  const { people, peak, forecast, series, withheld_at_most, gaps, clipped } = answer;
+  const { people, forecast, passing, series, withheld_at_most, gaps, clipped } = answer;
   if (answer.excluded === 1) return ["The operator counts nobody here, however many there are."];
   if (people.count === null) return ["This is a gap. It does not mean that nobody was there."];
   if (isUnknown(answer)) return [UNKNOWN_COVERAGE, `At least ${whole(people.min)}`];
   const words = inPlaceOf(people, answer, k);
   return [
     !words && certainty(people),
-    !words && series && peakOf(answer, k),
+    !words && series && !passing && peakOf(answer, k),
     !words &&
-      peak.estimate !== null &&
+      passing &&
       forecast?.peak_time &&
-      `Forecast peak ${whole(forecast.peak)} at ${clock(forecast.peak_time)}`,
+      `Busiest at about ${shortClock(forecast.peak_time)}`,
+    !words && passing?.estimate && `${whole(best(passing))} will be here at some time`,
+    !words && passing && forecast?.earlier_days === 0 && "There is no earlier day to go by yet.",
     withheld_at_most > 0 && `Up to ${whole(withheld_at_most)} may be withheld for privacy.`,
     words === WITHHELD && WHY_WITHHELD,
+    whyBlurred(answer),
+    words && answer.blur && "This may be too small to count from them. Try a larger area.",
     gaps.length > 0 && "Part of this time has no data.",
     isShort(answer) && whyShort(answer),
     answer.excluded && "Those on excluded ground are not counted.",
@@ -87,13 +98,9 @@ class Figure extends Refresher {
 
   constructor(id, k, { ask, title, onChange }) {
     super(
-      async () => {
-        const area = this.#area;
-        if (!area) return;
-        const answer = await ask(area.where).catch((problem) => {
-          if (area === this.#area) throw problem;
-        });
-        if (area !== this.#area) return;
+      async (current) => {
+        const answer = this.#area && (await ask(this.#area.where));
+        if (!answer || !current()) return;
         const lines = details(answer, k).map((line) => element("p", line, "quiet"));
         this.#show(answer, element("h3", title(answer)), ...headline(answer, k), ...lines);
       },
@@ -108,8 +115,12 @@ class Figure extends Refresher {
 
   about(area) {
     this.#area = area;
+    this.restart();
+  }
+
+  restart() {
     this.#show(null, element("p", "Counting…", "quiet"));
-    this.refresh();
+    super.restart();
   }
 
   #show(answer, ...children) {
@@ -120,29 +131,97 @@ class Figure extends Refresher {
 }
 
 export class Counts {
-  constructor(api, timeline, k) {
+  #page;
+  #area = null;
+
+  /** Whether the past was last asked about before its window had ended. */
+  #growing = true;
+
+  constructor(page) {
+    const {
+      api,
+      timeline,
+      events,
+      info: { k },
+    } = page;
+    this.#page = page;
     const chart = new Chart(timeline, k);
-    const onChange = () => chart.show(this.past.answer, this.future.answer);
+    const onChange = () => {
+      chart.show(this.past.answer, this.future.answer);
+      byId("save-csv").disabled = !this.past.answer;
+    };
     this.moment = new Figure("moment", k, {
-      ask: (where) => api.count({ ...where, from: timeline.when }).then(asPresent),
+      ask: (where) => {
+        const told = timeline.time >= timeline.now ? events.list : undefined;
+        return api.count({ ...where, from: timeline.when, events: told }).then(asPresent);
+      },
       title: ({ from }) => `At ${clock(from)}`,
       onChange,
     });
     this.past = new Figure("past", k, {
-      ask: (where) => api.count({ ...where, ...timeline.past }),
+      ask: (where) => {
+        this.#growing = timeline.growing;
+        return api.count(this.#question(where, timeline.past));
+      },
       title: during,
       onChange,
     });
     this.future = new Figure("future", k, {
-      ask: (where) => api.count({ ...where, ...timeline.future }),
+      ask: (where) => !timeline.fixed && api.count(this.#ahead(where)).then(asBusiest),
       title: (answer) => `Next 15 minutes, ${during(answer)}`,
       onChange,
     });
     this.figures = [this.moment, this.past, this.future];
+    timeline.addEventListener("move", () => this.moment.restart());
+    for (const figure of [this.past, this.future]) {
+      timeline.addEventListener("window", () => figure.restart());
+    }
+    for (const figure of [this.moment, this.future]) {
+      events.addEventListener("change", () => figure.restart());
+    }
+    byId("save-csv").addEventListener("click", async () => {
+      const problem = await this.#save().catch((error) => error.message);
+      byId("csv-problem").textContent = problem ?? "";
+    });
+  }
+
+  /** Asks again whatever a later now changes. */
+  refresh() {
+    if (this.#page.timeline.following) this.moment.refresh();
+    if (this.#growing) this.past.refresh();
+    this.future.refresh();
+  }
+
+  /** A drawn area's earlier weeks are dear to read, so only a place has its usual level. */
+  #question(where, window) {
+    return { ...where, ...window, usual: Boolean(where.place) };
+  }
+
+  #ahead(where) {
+    const { timeline, events } = this.#page;
+    return this.#question(where, { ...timeline.future, events: events.list });
+  }
+
+  /** Saves the chart's points as the API writes them. The future starts where the past ends. */
+  async #save() {
+    const { api, timeline } = this.#page;
+    const { name, where } = this.#area;
+    const past = this.#question(where, timeline.past);
+    const questions = timeline.fixed ? [past] : [past, { ...this.#ahead(where), from: past.to }];
+    const tables = await Promise.all(
+      questions.map((each) => api.csv({ ...each, time_zone: zone })),
+    );
+    const rows = tables.map((table, i) => (i === 0 ? table : table.slice(table.indexOf("\n") + 1)));
+    const href = URL.createObjectURL(new Blob(rows, { type: "text/csv" }));
+    const download = `${name} ${local(past.from).slice(0, 10)}.csv`;
+    Object.assign(document.createElement("a"), { href, download }).click();
+    URL.revokeObjectURL(href);
   }
 
   /** Counts an area from now on, or none if it is null. */
   about(area) {
+    this.#area = area;
+    byId("csv-problem").textContent = "";
     byId("counts").hidden = !area;
     byId("no-area").hidden = Boolean(area);
     byId("area-name").textContent = area?.name ?? "";

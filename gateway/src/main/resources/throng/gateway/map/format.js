@@ -1,8 +1,6 @@
-// Numbers, times and text as the page shows them. Times are in UTC, like the API's.
+// Numbers and text as the page shows them.
 
-const UNIT_MILLIS = { ms: 1, s: 1000, m: 60_000, h: 3_600_000, d: 86_400_000 };
 const WHOLE = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
-const DATE = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeZone: "UTC" });
 
 export const byId = (id) => document.getElementById(id);
 
@@ -11,16 +9,6 @@ export function element(tag, text, className = "") {
   return Object.assign(document.createElement(tag), { textContent: text, className });
 }
 
-/** Reads one of the API's lengths of time, such as `1h30m`, as milliseconds. */
-export function parseDuration(text) {
-  const parts = [...text.matchAll(/(\d+)(ms|[smhd])/g)];
-  return parts.reduce((sum, [, count, unit]) => sum + count * UNIT_MILLIS[unit], 0);
-}
-
-export const iso = (time) => new Date(time).toISOString();
-export const clock = (time) => iso(time).slice(11, 19);
-export const shortClock = (time) => iso(time).slice(11, 16);
-export const date = (time) => DATE.format(new Date(time));
 export const whole = (number) => WHOLE.format(number);
 
 /** Bounds are rounded outwards, so that they still hold. */
@@ -49,16 +37,10 @@ export function inPlaceOf({ estimate, count, min }, about, k) {
   if (count === null || isUnknown(about)) return "No data";
   if (estimate === null) {
     if (about.excluded) return EXCLUDED;
-    const few = min < k && count < k + about.withheld_at_most;
+    const few = !about.blur && min < k && count < k + about.withheld_at_most;
     return few && about.coverage > 0 && about.complete !== false ? WITHHELD : "No estimate";
   }
   return !estimate && min === 0 && count < about.withheld_at_most ? WITHHELD : null;
-}
-
-/** A window to the second, with its dates if they differ. */
-export function during({ from, to }) {
-  const name = (time) => (date(from) === date(to) ? clock(time) : `${date(time)}, ${clock(time)}`);
-  return `${name(from)} to ${name(to)}`;
 }
 
 /** Whether there is no coverage, and no word on whether the count is complete. */
@@ -73,3 +55,7 @@ export const whyShort = ({ coverage }) =>
   coverage === null
     ? "Not complete: nobody can tell how many phones are missing."
     : `Not complete: about ${Math.floor(coverage * 100)}% of the phones were counted.`;
+
+/** An answer has a `blur` if its positions come from the network, and not from GPS. */
+export const whyBlurred = ({ blur }) =>
+  blur && `Positions are about ${whole(blur)} m off, and may be minutes old.`;

@@ -1,6 +1,6 @@
 // Whether the page may say "Live". Only the gateway knows the data's age, so it is asked ahead.
 
-import { parseDuration } from "./format.js";
+import { parseDuration } from "./time.js";
 
 /** Longer than the page goes without asking. */
 const LEASE_MILLIS = 20_000;
@@ -8,28 +8,52 @@ const LEASE_MILLIS = 20_000;
 /** By default, the API calls no data stale that is younger than this, or than two epochs. */
 const STALE_MILLIS = 60_000;
 
-/** Keeps the class `fresh` on the page for as long as the newest epoch can't be stale. */
-export class Freshness {
+/** Fires `change` when `fresh` may have, and keeps a class of that name on the page. */
+export class Freshness extends EventTarget {
   #api;
   #timer;
+  #now;
+  #movedAt;
+  fresh = false;
 
   constructor(api) {
+    super();
     this.#api = api;
+    // A hidden tab does not ask, and its timers may not run.
+    document.addEventListener("visibilitychange", () => this.end());
   }
 
-  async renew({ epoch, service_area: [west, south, east, north] }) {
-    const until = performance.now() + LEASE_MILLIS;
-    const allowed = Math.max(STALE_MILLIS, 2 * parseDuration(epoch)) - LEASE_MILLIS;
-    const area = { type: "Circle", center: [(west + east) / 2, (south + north) / 2], radius: 1 };
-    const fresh = await this.#api.count({ area, max_staleness: `${allowed}ms` }).then(
-      () => performance.now() < until,
-      () => false,
-    );
+  /** Takes the answer of /v1/info, and the id of any place that the key has. */
+  async renew(info, place) {
+    const asked = performance.now();
+    if (info.now !== this.#now) [this.#now, this.#movedAt] = [info.now, asked];
+    const staleAfter = (step) => Math.max(STALE_MILLIS, 2 * parseDuration(step));
+    // Under the feed clock the gateway calls nothing stale, even when the feed has stopped.
+    const moving = asked - this.#movedAt < staleAfter(info.scope.min_step ?? info.epoch);
+    const max_staleness = `${staleAfter(info.epoch) - LEASE_MILLIS}ms`;
+    const answer = await this.#probe(info, place, max_staleness).catch((problem) => problem);
+    if (answer.status === 429) return;
+    const left = asked + LEASE_MILLIS - performance.now();
+    this.#set(moving && left > 0 && !(answer instanceof Error));
     clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => this.end(), left);
+  }
+
+  end() {
+    this.#set(false);
+  }
+
+  /** The cheapest question that the key may ask. */
+  #probe({ scope, service_area: [west, south, east, north] }, place, max_staleness) {
+    if (place) return this.#api.count({ place, max_staleness });
+    if (scope.area) return this.#api.count({ area: scope.area, max_staleness });
+    const area = { type: "Circle", center: [(west + east) / 2, (south + north) / 2], radius: 1 };
+    return this.#api.count({ area, max_staleness });
+  }
+
+  #set(fresh) {
+    this.fresh = fresh;
     document.body.classList.toggle("fresh", fresh);
-    this.#timer = setTimeout(
-      () => document.body.classList.remove("fresh"),
-      until - performance.now(),
-    );
+    this.dispatchEvent(new Event("change"));
   }
 }

@@ -1,59 +1,70 @@
 // Puts the page together, and keeps it in step with the cluster.
 
 import { Api } from "./api.js";
-import { Areas } from "./areas.js";
-import { Counts } from "./counts.js";
+import { Events } from "./events.js";
 import { byId } from "./format.js";
 import { Freshness } from "./freshness.js";
 import { signIn, signOut } from "./signin.js";
+import { chooseZone } from "./time.js";
 import { Timeline } from "./timeline.js";
-import { MapView } from "./view.js";
+import { Views } from "./views.js";
 
 const POLL_MILLIS = 2000;
 
 /** If now stands still this long, the page asks again, and so learns if the data is stale. */
 const MAX_QUIET_MILLIS = 15_000;
 
+/** By id, each with a `label` that no other has. Of those with one id, the last stands. */
+function placesById(features) {
+  const newest = new Map(features.map((feature) => [feature.properties.id, feature]));
+  const named = Map.groupBy(newest.values(), (feature) => feature.properties.name);
+  for (const [id, feature] of newest) {
+    const { name } = feature.properties;
+    feature.label = named.get(name).length > 1 ? `${name} (${id})` : name;
+  }
+  return newest;
+}
+
 /** Builds the page, and returns what to do with each answer of /v1/info, this one included. */
 function build(api, first) {
+  chooseZone(first.time_zone);
   const timeline = new Timeline(first);
-  const view = new MapView(api, timeline, first);
-  const counts = new Counts(api, timeline, first.k);
-  const freshness = new Freshness(api);
-  const areas = new Areas(view.map, (area) => counts.about(area));
-  const showMoment = () => {
-    view.refresh();
-    counts.moment.refresh();
-  };
-  timeline.addEventListener("move", showMoment);
-  timeline.addEventListener("span", () => counts.past.refresh());
+  const views = new Views({ api, info: first, timeline, freshness, events: new Events() });
+  for (const button of document.querySelectorAll("[data-opens]")) {
+    button.addEventListener("click", () => byId(button.dataset.opens).showModal());
+  }
+  for (const button of document.querySelectorAll("[data-closes]")) {
+    button.addEventListener("click", () => button.closest("dialog").close());
+  }
   byId("service").textContent =
     `Phones are shown only in groups of at least ${first.k}, every ${first.epoch}.`;
 
-  let refreshedAt = -Infinity;
+  let listed;
+  let places;
   return async (info) => {
-    view.follow(info);
     if (timeline.advance(info) || performance.now() - refreshedAt > MAX_QUIET_MILLIS) {
-      freshness.renew(info);
-      if (timeline.following) showMoment();
-      counts.past.refresh();
-      counts.future.refresh();
-      areas.list(await api.places());
+      const { features } = await api.places();
+      const text = JSON.stringify(features);
+      if (text !== listed) [listed, places] = [text, placesById(features)];
+      freshness.renew(info, places.keys().next().value);
+      views.refresh(info, places);
       refreshedAt = performance.now();
     }
-    for (const part of [view, ...counts.figures]) part.retry();
+    views.retry();
   };
 }
 
 const api = new Api(await signIn(), signOut);
+const freshness = new Freshness(api);
 let update;
+let refreshedAt = -Infinity;
 
 async function poll() {
   const info = await api.info();
-  if (!info.now) throw new Error("Nothing has been published yet. The map opens once it is.");
+  if (!info.now) throw new Error("There are no counts yet. The page opens once there are.");
   update ??= build(api, info);
   await update(info);
-  if (!info.current) throw new Error("This gateway can't reach most storage servers.");
+  if (!info.current) throw new Error("The newest counts are out of reach. Trying again.");
 }
 
 for (;;) {
@@ -61,6 +72,8 @@ for (;;) {
     const problem = await poll().catch((error) => error.message);
     byId("service-problem").textContent = problem ?? "";
     document.body.classList.toggle("stalled", Boolean(problem));
+    if (problem) freshness.end();
   }
+  if (document.hidden || document.body.matches(".stalled")) refreshedAt = -Infinity;
   await new Promise((resume) => setTimeout(resume, POLL_MILLIS));
 }

@@ -1,5 +1,6 @@
 // Where the API key comes from: `#key=KEY`, this tab's session, or a dialog.
 
+import * as address from "./address.js";
 import { byId } from "./format.js";
 
 const KEY = "throng.key";
@@ -9,11 +10,10 @@ const STRAY_CHARACTER =
 
 /** Moves a key out of the address, so that it is not bookmarked or shared with the link. */
 function takeKeyFromAddress() {
-  const key = new URLSearchParams(location.hash.slice(1)).get("key");
-  if (!key) return false;
+  const key = address.read("key");
+  if (!key) return;
   sessionStorage.setItem(KEY, key.trim());
-  history.replaceState(null, "", location.pathname);
-  return true;
+  address.write({ key: null });
 }
 
 function askForKey() {
@@ -32,7 +32,7 @@ function askForKey() {
 
 /** Resolves to the key, once there is one. */
 export async function signIn() {
-  addEventListener("hashchange", () => takeKeyFromAddress() && location.reload());
+  addEventListener("hashchange", () => location.reload());
   byId("sign-out").addEventListener("click", () => signOut(""));
   takeKeyFromAddress();
   if (!new RegExp(`^${byId("key").pattern}$`).test(sessionStorage.getItem(KEY) ?? "none")) {

@@ -1,29 +1,34 @@
-// Drawing a polygon or a circle with clicks on the map.
+// Drawing a polygon or a circle with clicks on the map, or with Enter at its middle.
 
-import { byId, whole } from "./format.js";
+import { byId } from "./format.js";
 import * as L from "./lib/leaflet.js";
 
 /** A click this near to the first or the last corner ends a polygon; so a double click does. */
 const SNAP_PIXELS = 8;
 const STYLE = { className: "area", interactive: false };
 
-const position = ({ lng, lat }) => [lng, lat];
+const position = ({ lng, lat }) => [lng, lat].map((degrees) => L.Util.formatNum(degrees));
 const radius = ([center, edge]) => Math.max(1, Math.round(center.distanceTo(edge ?? center)));
 
-/** For each tool: its points as a layer, when it is done, and its points as an area of the API. */
+/** An area of the API, or a place, as it is highlighted. */
+export function layerOf(area) {
+  return area?.type === "Circle"
+    ? L.circle(area.center.toReversed(), { ...STYLE, radius: area.radius })
+    : L.geoJSON(area, STYLE);
+}
+
+const KEYS = "Or move with the arrow keys, and press Enter. Esc cancels.";
+
+/** For each tool: when it is done, and its points as an area of the API. */
 const TOOLS = {
   polygon: {
-    hint: "Click each corner, then the first one again. Esc cancels.",
-    layer: (points) => L.polygon(points, STYLE),
+    hint: `Click each corner, then the last one again. ${KEYS}`,
     done: (points, closing) => closing && points.length >= 3,
-    name: () => "Drawn polygon",
     area: (points) => ({ type: "Polygon", coordinates: [[...points, points[0]].map(position)] }),
   },
   circle: {
-    hint: "Click the centre, then the edge. Esc cancels.",
-    layer: (points) => L.circle(points[0], { ...STYLE, radius: radius(points) }),
+    hint: `Click the centre, then the edge. ${KEYS}`,
     done: (points) => points.length === 2,
-    name: (points) => `Circle, radius ${whole(radius(points))} m`,
     area: (points) => ({ type: "Circle", center: position(points[0]), radius: radius(points) }),
   },
 };
@@ -35,7 +40,7 @@ export class Sketch {
   #tool = null;
   #points = [];
 
-  /** `onDrawn` gets each finished area: its `name`, its `layer`, and `where` it is for the API. */
+  /** `onDrawn` gets each finished area, as the API takes it. */
   constructor(map, onDrawn) {
     this.#map = map;
     this.#onDrawn = onDrawn;
@@ -47,6 +52,10 @@ export class Sketch {
     }
     map.on("click", ({ latlng }) => this.active && this.#click(latlng));
     map.on("mousemove", ({ latlng }) => this.#points.length > 0 && this.#draw(latlng));
+    map.on("keydown", ({ originalEvent: { key, target } }) => {
+      if (this.active && key === "Enter" && target === map.getContainer())
+        this.#click(map.getCenter());
+    });
     addEventListener("keydown", ({ key }) => key === "Escape" && this.cancel());
   }
 
@@ -63,7 +72,7 @@ export class Sketch {
     this.#points = [];
     this.#preview.clearLayers();
     this.#map.getContainer().classList.toggle("sketching", this.active);
-    if (chosen) this.#map.getContainer().scrollIntoView({ block: "nearest" });
+    if (chosen) this.#map.getContainer().focus();
     byId("sketch-hint").textContent = chosen?.hint ?? "";
     for (const [name, tool] of Object.entries(TOOLS)) {
       byId(`draw-${name}`).ariaPressed = tool === chosen;
@@ -81,12 +90,11 @@ export class Sketch {
       return;
     }
     this.cancel();
-    const where = { area: tool.area(points) };
-    this.#onDrawn({ name: tool.name(points), layer: tool.layer(points), where });
+    this.#onDrawn(tool.area(points));
   }
 
   #draw(pointer) {
-    this.#preview.clearLayers().addLayer(this.#tool.layer([...this.#points, pointer]));
+    this.#preview.clearLayers().addLayer(layerOf(this.#tool.area([...this.#points, pointer])));
     for (const point of this.#points) {
       this.#preview.addLayer(L.circleMarker(point, { ...STYLE, radius: 4 }));
     }

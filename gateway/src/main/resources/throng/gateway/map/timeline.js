@@ -1,29 +1,39 @@
-// The time that the page shows: live, a fixed epoch in the past, or a set time ahead of now.
+// The window that the page shows, and the time in it: live, past, or a set time ahead of now.
 
-import { byId, clock, date, iso, parseDuration } from "./format.js";
+import * as address from "./address.js";
+import { byId } from "./format.js";
+import { clock, date, iso, local, parseDuration, parseLocal, shortClock, zone } from "./time.js";
 
-const HORIZON_MILLIS = 15 * 60_000;
+export const HORIZON_MILLIS = 15 * 60_000;
 const CHART_POINTS = 180;
+const NOTCHES_AHEAD = 90;
+const STEPS = ["30s", "1m", "5m", "15m", "1h", "6h", "1d", "7d"].map(parseDuration);
+const FIXED = "fixed";
 
-/** Fires `move` when the chosen time changes, and `span` when the length of the past does. */
+/** Fires `move` when another time is chosen, and `window` when another window is. */
 export class Timeline extends EventTarget {
   #slider = byId("slider");
   #span = byId("span");
   #epoch;
   #oldest;
   #now;
+  #fixed = null;
   #pinned = null;
   #ahead = 0;
+  #drawn = null;
 
   constructor(info) {
     super();
     this.#epoch = parseDuration(info.scope.min_step ?? info.epoch);
+    this.#readAddress(Date.parse(info.now));
     this.#slider.addEventListener("input", () => this.#slide(this.#slider.valueAsNumber));
-    byId("go-live").addEventListener("click", () => this.moveTo(this.#newest));
-    this.#span.addEventListener("change", () => {
-      this.moveTo(Math.max(this.time, this.#now - this.#spanMillis));
-      this.dispatchEvent(new Event("span"));
-    });
+    this.#slider.addEventListener("change", () => this.#writeAddress());
+    byId("go-live").addEventListener("click", () => this.#setWindow(null, this.#newest));
+    this.#span.addEventListener("change", () =>
+      this.#setWindow(null, this.#fixed ? this.#newest : this.time),
+    );
+    byId("open-window").addEventListener("click", () => this.#fillForm());
+    byId("window-form").addEventListener("submit", (submit) => this.#takeForm(submit));
     this.advance(info);
   }
 
@@ -31,9 +41,10 @@ export class Timeline extends EventTarget {
   advance(info) {
     const before = this.#now;
     this.#now = Date.parse(info.now);
+    // The gateway's now may be an epoch ahead of the page's, and a key's history moves with it.
     const history = info.scope.history ? parseDuration(info.scope.history) : Infinity;
-    const oldest = Math.max(Date.parse(info.oldest), this.#now - history);
-    this.#oldest = Math.floor(oldest / this.#epoch) * this.#epoch;
+    const oldest = Math.max(Date.parse(info.oldest), this.#now + this.#epoch - history);
+    this.#oldest = Math.min(this.#floor(oldest), this.#newest);
     if (this.#now === before) return false;
     this.#render();
     return true;
@@ -59,71 +70,163 @@ export class Timeline extends EventTarget {
     return this.#pinned === null;
   }
 
+  /** Whether the window has a start and an end of its own, and so no forecast. */
+  get fixed() {
+    return this.#fixed !== null;
+  }
+
+  /** Whether a later now changes the window. */
+  get growing() {
+    return !this.#fixed || this.#fixed.to > this.#now;
+  }
+
   /** The chosen epoch as the API takes it. Live is left unsaid, so that stale data is refused. */
   get when() {
-    return this.time === this.#newest ? undefined : iso(this.time);
+    return this.following && this.#ahead === 0 ? undefined : iso(this.time);
   }
 
   /** The chart's window before now. It is closed, so it is answered even if now is stale. */
   get past() {
-    return this.#window(Math.max(this.#oldest, this.#now - this.#spanMillis), this.#now);
+    const { from, to } = this.#bounds;
+    return this.series(from, to, CHART_POINTS);
+  }
+
+  /** What the key may ask of a past window, in whole epochs and at most so many points. */
+  series(from, to, points) {
+    const start = this.#floor(to > this.#oldest ? Math.max(this.#oldest, from) : from);
+    const end = this.#floor(to - 1) + this.#epoch;
+    return { from: iso(start), to: iso(end), step: this.step(end - start, points) };
   }
 
   /** It starts at the gateway's now, which may be an epoch ahead of the page's. */
   get future() {
     const ahead = Math.max(HORIZON_MILLIS, this.#epoch);
-    return { ...this.#window(0, ahead), from: "now", to: `+${ahead}ms` };
+    return { from: "now", to: `+${ahead}ms`, step: this.step(ahead, CHART_POINTS) };
+  }
+
+  /** The shortest round step that cuts a length of time into at most so many points. */
+  step(millis, points) {
+    const round = [this.#epoch, ...STEPS].find((step) => step * points >= millis) ?? millis;
+    return `${Math.ceil(round / this.#epoch) * this.#epoch}ms`;
   }
 
   moveTo(time) {
     this.#choose(time);
     this.#render();
+    this.#writeAddress();
+  }
+
+  /** Takes the time of the map's picture, or null. The clock never runs ahead of a picture. */
+  showDrawn(time) {
+    this.#drawn = time;
+    this.#renderClock();
   }
 
   get #newest() {
     return this.#now - this.#epoch;
   }
 
-  get #spanMillis() {
-    return parseDuration(this.#span.value);
+  get #bounds() {
+    if (!this.#fixed) return { from: this.#now - parseDuration(this.#span.value), to: this.#now };
+    return { from: this.#fixed.from, to: Math.min(this.#fixed.to, this.#now) };
+  }
+
+  /** The window's last epoch, which is the slider's notch 0. */
+  get #last() {
+    return this.#floor(this.#bounds.to - 1);
+  }
+
+  #floor(time) {
+    return Math.floor(time / this.#epoch) * this.#epoch;
   }
 
   /** The past and the future each keep their share of the slider, however long the past is. */
   #millisPerNotch(past) {
-    return past ? this.#spanMillis / -this.#slider.min : HORIZON_MILLIS / this.#slider.max;
+    const { from, to } = this.#bounds;
+    return past ? (to - from) / -this.#slider.min : HORIZON_MILLIS / NOTCHES_AHEAD;
   }
 
-  #window(from, to) {
-    const step = Math.ceil((to - from) / CHART_POINTS / this.#epoch) * this.#epoch;
-    return { from: iso(from), to: iso(to), step: `${step}ms` };
+  #fillForm() {
+    const { from, to } = this.#fixed ?? this.past;
+    byId("window-from").value = local(from).slice(0, 16);
+    byId("window-to").value = local(to).slice(0, 16);
+    byId("window-problem").textContent = "";
+  }
+
+  #takeForm(submit) {
+    const [from, to] = ["from", "to"].map((id) => parseLocal(byId(`window-${id}`).value));
+    const name = (time) => `${date(time)}, ${shortClock(time)}`;
+    const problem =
+      (to <= from && "The end must be after the start.") ||
+      ((to <= this.#oldest || from >= this.#now) &&
+        `You can ask about ${name(this.#oldest)} to ${name(this.#now)}.`);
+    byId("window-problem").textContent = problem || "";
+    if (problem) submit.preventDefault();
+    else this.#setWindow({ from, to }, to);
+  }
+
+  #setWindow(fixed, time) {
+    this.#fixed = fixed;
+    if (fixed || this.#span.value === FIXED) this.#span.value = fixed ? FIXED : "1h";
+    this.moveTo(time);
+    this.dispatchEvent(new Event("window"));
   }
 
   /** Leaves the thumb alone: with long epochs, snapping it back would trap the arrow keys. */
   #slide(notch) {
-    this.#choose(this.#newest + notch * this.#millisPerNotch(notch < 0));
+    this.#choose(this.#last + notch * this.#millisPerNotch(notch < 0));
     this.#renderClock();
   }
 
-  #choose(time) {
-    const offset = Math.floor((time - this.#newest) / this.#epoch) * this.#epoch;
-    this.#pinned = offset < 0 ? this.#newest + offset : null;
-    this.#ahead = Math.max(offset, 0);
+  #choose(wanted) {
+    const latest = this.#fixed ? this.#last : Infinity;
+    const time = this.#floor(Math.min(Math.max(wanted, this.#bounds.from), latest));
+    this.#pinned = this.#fixed || time < this.#newest ? time : null;
+    this.#ahead = Math.max(time - this.#newest, 0);
     this.dispatchEvent(new Event("move"));
   }
 
+  #readAddress(now) {
+    const [from, to, at] = ["from", "to", "at"].map((name) => Date.parse(address.read(name)));
+    const span = address.read("span");
+    this.#fixed = from < Math.min(to, now) ? { from, to } : null;
+    this.#span.value = this.#fixed ? FIXED : span === FIXED ? "" : span;
+    this.#span.value ||= "1h";
+    const pinned = at || (this.#fixed && from);
+    this.#pinned = pinned ? this.#floor(pinned) : null;
+    this.#ahead = this.#floor(Math.min(parseDuration(address.read("ahead") ?? ""), HORIZON_MILLIS));
+  }
+
+  #writeAddress() {
+    address.write({
+      span: this.#fixed ? null : this.#span.value,
+      from: this.#fixed && iso(this.#fixed.from),
+      to: this.#fixed && iso(this.#fixed.to),
+      at: this.#pinned && iso(this.#pinned),
+      ahead: this.#ahead ? `${Math.ceil(this.#ahead / 1000)}s` : null,
+    });
+  }
+
   #render() {
-    const offset = this.time - this.#newest;
+    const { from, to } = this.#bounds;
+    const name = (time) => (date(from) === date(to) ? shortClock(time) : date(time));
+    const offset = this.time - this.#last;
+    document.body.classList.toggle("fixed-window", this.fixed);
+    this.#slider.max = this.#fixed ? 0 : NOTCHES_AHEAD;
     this.#slider.value = offset / this.#millisPerNotch(offset < 0);
-    byId("earliest").textContent = `−${this.#span.value}`;
+    byId("earliest").textContent = this.#fixed ? name(from) : `−${this.#span.value}`;
+    byId("latest").textContent = this.#fixed ? name(to) : "+15m";
     this.#renderClock();
   }
 
   #renderClock() {
-    const mode = !this.following ? "past" : this.#ahead > 0 ? "predicted" : "live";
-    byId("time").textContent = clock(this.time);
-    byId("date").textContent = `${date(this.time)}, UTC`;
+    const time = this.#drawn ?? this.time;
+    const chosen = !this.following ? "past" : this.#ahead > 0 ? "forecast" : "live";
+    const mode = this.time - time > this.#epoch ? "delayed" : chosen;
+    byId("time").textContent = clock(time);
+    byId("date").textContent = `${date(time)}, ${zone}`;
     Object.assign(byId("mode"), { textContent: mode, className: `badge ${mode}` });
-    byId("go-live").disabled = mode === "live";
-    this.#slider.ariaValueText = `${clock(this.time)}, ${mode}`;
+    byId("go-live").disabled = chosen === "live";
+    this.#slider.ariaValueText = `${clock(time)}, ${mode}`;
   }
 }

@@ -1,0 +1,182 @@
+// The board: every place now, as usual, and in the next 15 minutes, beside its limit.
+
+import * as address from "./address.js";
+import { Card, limitIn } from "./card.js";
+import { byId, element, whole, whyBlurred } from "./format.js";
+import { Refresher } from "./refresher.js";
+import { clock, date, zone } from "./time.js";
+import { HORIZON_MILLIS } from "./timeline.js";
+import { STATES } from "./verdict.js";
+
+const PAST_MILLIS = 20 * 60_000;
+
+/** The most points in one answer, unless that leaves a curve with under `LEAST_POINTS`. */
+const POINTS = 1200;
+const LEAST_POINTS = 4;
+const MOST_POINTS = 20;
+
+const urgency = (card) => Object.keys(STATES).indexOf(card.state);
+const byUnusualness = (a, b) => b.unusualness - a.unusualness;
+
+/** Places that need nobody's attention rank together. */
+const rank = (card) => Math.min(urgency(card), urgency({ state: "withheld" }));
+const ORDERS = {
+  warnings: (a, b) => rank(a) - rank(b) || byUnusualness(a, b),
+  unusual: byUnusualness,
+  people: (a, b) => b.people - a.people,
+  name: (a, b) => a.name.localeCompare(b.name),
+};
+
+const isLimit = (value) => typeof value === "number" && value >= 0;
+const plain = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase().trim();
+
+export class Board extends Refresher {
+  #page;
+  #onOpen;
+  #places = new Map();
+  #cards = new Map();
+  #answers = new Map();
+  #limits;
+
+  /** The end of the epoch that the cards show. */
+  #asOf = null;
+  #failed = false;
+
+  /** `onOpen` gets the id of a place whose name is pressed. */
+  constructor(page, onOpen) {
+    super(
+      (current) => this.#load(current),
+      (problem) => {
+        this.#failed = true;
+        byId("board-problem").textContent = problem.message;
+        this.showStates();
+      },
+    );
+    this.#page = page;
+    this.#onOpen = onOpen;
+    const limits = address.readJson("limits", (all) => Object.values(all).every(isLimit));
+    this.#limits = new Map(Object.entries(limits ?? {}));
+    this.#bind("limit", "change", () => this.#render());
+    this.#bind("sort", "change", () => this.showStates());
+    this.#bind("filter", "input", () => this.restart());
+    byId("sort").value ||= "warnings";
+    page.events.addEventListener("change", () => this.restart());
+    page.freshness.addEventListener("change", () => this.showStates());
+  }
+
+  /** Takes the places by id. Those that are retired are left off. */
+  list(places) {
+    const counted = ([, { properties }]) =>
+      !(Date.parse(properties.distinct_until) <= this.#page.timeline.now);
+    this.#places = new Map([...places].filter(counted));
+  }
+
+  /** Shows each card's state, their order and their sum, which all depend on the answers' age. */
+  showStates() {
+    const { timeline, freshness } = this.#page;
+    const late = timeline.now - this.#asOf > 2 * timeline.epoch;
+    const stale = this.#failed || late || !freshness.fresh;
+    const cards = [...this.#answers.keys()].map((id) => this.#cards.get(id));
+    for (const card of cards) card.showState(stale);
+    this.#arrange(cards.sort((a, b) => ORDERS[byId("sort").value](a, b) || b.people - a.people));
+    byId("board").classList.toggle("out-of-date", stale);
+    Object.assign(byId("board-mode"), {
+      hidden: cards.length === 0,
+      textContent: stale ? "Out of date" : "Live",
+      className: stale ? "badge delayed" : "badge live",
+    });
+    const tallies = Object.entries(STATES).flatMap(([state, words]) => {
+      const count = cards.filter((card) => card.state === state).length;
+      const tally = element("li", `${whole(count)} ${words}`);
+      tally.dataset.state = state;
+      return count > 0 ? [tally] : [];
+    });
+    // A screen reader reads the summary out whenever it is replaced.
+    if (byId("summary").textContent !== tallies.map((tally) => tally.textContent).join("")) {
+      byId("summary").replaceChildren(...tallies);
+    }
+  }
+
+  #bind(name, event, onChange) {
+    const field = byId(name);
+    field.value = address.read(name) ?? "";
+    field.addEventListener(event, () => {
+      onChange();
+      address.write({ [name]: field.value });
+    });
+  }
+
+  /** Now is asked for by itself: a step's mean would hide a crowd that has only just come. */
+  async #load(current) {
+    const { api, timeline, events, info } = this.#page;
+    const wanted = plain(byId("filter").value);
+    const matching = [...this.#places].filter(([, { label }]) => plain(label).includes(wanted));
+    const shown = matching.slice(0, info.limits.batch_items);
+    const places = shown.map(([id]) => id);
+    const ask = async (when) =>
+      places.length > 0 ? (await api.counts({ places, usual: true, ...when })).answers : [];
+    const points = Math.min(MOST_POINTS, Math.max(LEAST_POINTS, POINTS / places.length));
+    const [present, future, past] = await Promise.allSettled([
+      ask({}),
+      ask({ ...timeline.future, step: timeline.step(HORIZON_MILLIS, points), events: events.list }),
+      ask(timeline.series(timeline.now - PAST_MILLIS, timeline.now, points)),
+    ]);
+    if (!current()) return;
+    if (present.reason) throw present.reason;
+    const answersAt = (i) => ({
+      past: past.value?.[i],
+      present: present.value[i],
+      future: future.value?.[i],
+    });
+    this.#answers = new Map(places.map((id, i) => [id, answersAt(i)]));
+    for (const [id, { label }] of shown) this.#makeCard(id, label);
+    this.#asOf = places.length > 0 ? Date.parse(present.value[0].to) : timeline.now;
+    this.#failed = false;
+    byId("board-problem").textContent = (future.reason ?? past.reason)?.message ?? "";
+    const blur = Math.max(0, ...present.value.map((answer) => answer.blur ?? 0));
+    const notes = [this.#note(places.length, matching.length), whyBlurred({ blur })];
+    byId("board-note").textContent = notes.filter(Boolean).join(" ");
+    byId("board-time").textContent = clock(this.#asOf);
+    byId("board-date").textContent = `${date(this.#asOf)}, ${zone}`;
+    this.#render();
+  }
+
+  #note(shown, matching) {
+    const all = this.#places.size;
+    if (all === 0) return "Your key has no named places. The operator can add them.";
+    if (shown === all) return "";
+    const advice = shown < matching ? " Find the others by name." : "";
+    return `Showing ${whole(shown)} of ${whole(all)} places. Only these can warn.${advice}`;
+  }
+
+  #makeCard(id, label) {
+    if (this.#cards.get(id)?.name === label) return;
+    const onLimit = (limit) => {
+      if (limit === null) this.#limits.delete(id);
+      else this.#limits.set(id, limit);
+      this.#render();
+      address.write({ limits: Object.fromEntries(this.#limits) });
+    };
+    const onOpen = () => this.#onOpen(id);
+    this.#cards.set(id, new Card(label, this.#page.info, { onOpen, onLimit }));
+  }
+
+  #render() {
+    for (const [id, answers] of this.#answers) {
+      this.#cards.get(id).show(answers, this.#limits.get(id), limitIn(byId("limit")));
+    }
+    this.showStates();
+  }
+
+  /** An element that is moved loses the focus, so the others are moved around the one with it. */
+  #arrange(cards) {
+    const list = byId("cards");
+    const wanted = cards.map((card) => card.element);
+    const kept = new Set(wanted);
+    for (const old of [...list.children]) if (!kept.has(old)) old.remove();
+    if (wanted.every((card, i) => list.children[i] === card)) return;
+    const focused = wanted.findIndex((card) => card.contains(document.activeElement));
+    list.prepend(...wanted.slice(0, Math.max(focused, 0)));
+    list.append(...wanted.slice(focused + 1));
+  }
+}

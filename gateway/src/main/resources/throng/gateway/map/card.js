@@ -1,0 +1,98 @@
+// One place on the board.
+
+import { best, byId, inPlaceOf, range, whole } from "./format.js";
+import { Plot } from "./plot.js";
+import { unusualness, verdict } from "./verdict.js";
+
+/** About so many times k of a place's phones are held back, at the default holdback. */
+const GROUPS_HELD_BACK = 3;
+
+/** What a field for a limit holds, or null. */
+export const limitIn = (input) => (input.valueAsNumber >= 0 ? input.valueAsNumber : null);
+
+function againstUsual({ peak, usual }) {
+  if (!peak.estimate || !usual) return "";
+  const ratio = best(peak) / usual;
+  if (ratio >= 2) return `now ${ratio.toFixed(1)}×`;
+  const percent = Math.round((ratio - 1) * 100);
+  return percent === 0 ? "as now" : `now ${percent > 0 ? "+" : "−"}${Math.abs(percent)}%`;
+}
+
+export class Card {
+  element = byId("card").content.firstElementChild.cloneNode(true);
+  #k;
+  #leastShown;
+  #plot;
+  #inView = false;
+  #answers;
+  #limit;
+
+  constructor(name, { k, holdback }, { onOpen, onLimit }) {
+    this.name = name;
+    this.#k = k;
+    this.#leastShown = k * (1 + GROUPS_HELD_BACK * holdback);
+    Object.assign(this.#part("name"), { textContent: name, title: name, onclick: onOpen });
+    const input = this.#part("limit");
+    input.ariaLabel = `Limit for ${name}`;
+    input.addEventListener("change", () => onLimit(limitIn(input)));
+    // A board has hundreds of cards, and a screen holds a few dozen.
+    new IntersectionObserver((changes) => {
+      this.#inView = changes.at(-1).isIntersecting;
+      this.#draw();
+    }).observe(this.element);
+  }
+
+  /** Takes the answers `past`, `present` and `future`, the place's own limit and the board's. */
+  show(answers, own, common) {
+    const { present, future } = answers;
+    this.#answers = answers;
+    this.#limit = own ?? common;
+    this.verdict = verdict(answers, this.#limit, this.#k);
+    this.unusualness = unusualness(answers);
+    this.people = present.peak.estimate?.value ?? -1;
+    this.#showPeak("now", present);
+    this.#showPeak("next", future);
+    this.#showUsual(present);
+    const input = this.#part("limit");
+    input.placeholder = common ?? "none";
+    if (document.activeElement !== input) input.value = own ?? "";
+    this.#draw();
+  }
+
+  /** Old numbers say nothing of now, but a warning stands until newer ones end it. */
+  showState(stale) {
+    const { state, words } = this.verdict;
+    const warns = ["over", "expected", "possible"].includes(state);
+    this.state = stale && !warns ? "unknown" : state;
+    this.element.dataset.state = this.state;
+    this.#part("state").textContent = stale ? `Out of date${warns ? `. ${words}` : ""}` : words;
+  }
+
+  #showPeak(name, answer) {
+    const words = answer ? inPlaceOf(answer.peak, answer, this.#k) : "No forecast";
+    this.#fill(name, !words && whole(best(answer.peak)), words, words ? "" : range(answer.peak));
+  }
+
+  /** A level under what can be released rests on withheld counts, so it is only a guess. */
+  #showUsual(answer) {
+    const { usual } = answer;
+    if (usual >= this.#leastShown) this.#fill("usual", whole(usual), "", againstUsual(answer));
+    else this.#fill("usual", null, typeof usual === "number" ? "Few" : "Unknown", "");
+  }
+
+  #fill(name, number, words, note) {
+    const [strong, small] = this.#part(name).children;
+    Object.assign(strong, { textContent: number || words, className: number ? "" : "missing" });
+    small.textContent = note;
+  }
+
+  #draw() {
+    if (!this.#inView) return;
+    this.#plot ??= new Plot(this.#part("curve"), this.#k, { small: true });
+    this.#plot.show(this.#answers.past, this.#answers.future, this.#limit);
+  }
+
+  #part(name) {
+    return this.element.querySelector(`.${name}`);
+  }
+}

@@ -1,0 +1,60 @@
+// How a place stands to its limit. As in /v1/watch, it is calm only if that is known.
+
+import { best, inPlaceOf, WITHHELD } from "./format.js";
+import { shortClock } from "./time.js";
+
+/** From the most urgent, each with its words in the board's summary. */
+export const STATES = {
+  over: "over the limit",
+  expected: "expected over",
+  possible: "could go over",
+  unknown: "not known",
+  withheld: "withheld",
+  unlimited: "with no limit",
+  calm: "under the limit",
+};
+
+/** Why an answer can't vouch for a place, if it can't. */
+function doubt(answer, k) {
+  if (answer.excluded) return answer.excluded === 1 ? "Excluded" : "Partly excluded";
+  const words = inPlaceOf(answer.peak, answer, k);
+  if (words === "No data") return words;
+  if (answer.complete === false || answer.clipped) return "Not complete";
+  if (answer.complete !== true) return "May not be complete";
+  if (words && answer.blur) return "Too small for these positions";
+  return words === WITHHELD ? null : words;
+}
+
+/** Takes the answers about now and the next minutes; the latter is missing if it was refused. */
+export function verdict({ present, future }, limit, k) {
+  const passes = (figure, part) => limit !== null && (figure?.estimate?.[part] ?? 0) > limit;
+  if (passes(present.peak, "value")) return { state: "over", words: "Over the limit" };
+  if (passes(future?.peak, "value")) {
+    const first = future.series.find((point) => passes(point, "value"));
+    const time = first?.time ?? future.forecast?.peak_time;
+    const when = time ? `from about ${shortClock(time)}` : "soon";
+    return { state: "expected", words: `Expected over ${when}` };
+  }
+  if (passes(present.peak, "high")) return { state: "possible", words: "May be over now" };
+  if (passes(future?.peak, "high")) return { state: "possible", words: "Could go over" };
+  const why = doubt(present, k) ?? (future ? doubt(future, k) : "No forecast");
+  if (why) return { state: "unknown", words: why };
+  if (future.forecast?.earlier_days === null) return { state: "unknown", words: "Rough forecast" };
+  if (!present.peak.estimate || !future.peak.estimate) {
+    return { state: "withheld", words: "Too few to show" };
+  }
+  return limit === null
+    ? { state: "unlimited", words: "No limit set" }
+    : { state: "calm", words: "Under the limit" };
+}
+
+/**
+ * How far the people are from usual, or -1 if that is not known. It is measured in square roots,
+ * where chance is the same size for a halt and a terminus. A withheld place has at most its `max`.
+ */
+export function unusualness({ present }) {
+  const { peak, usual } = present;
+  if (typeof usual !== "number" || peak.max === null) return -1;
+  const people = peak.estimate ? best(peak) : Math.min(peak.max, usual);
+  return Math.abs(Math.sqrt(people) - Math.sqrt(usual));
+}

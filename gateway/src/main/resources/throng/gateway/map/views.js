@@ -1,0 +1,84 @@
+// The page's two views, the board and the map. Each is built when it is first shown, and only the
+// one that is shown follows the clock.
+
+import * as address from "./address.js";
+import { Areas } from "./areas.js";
+import { Board } from "./board.js";
+import { Counts } from "./counts.js";
+import { byId } from "./format.js";
+import { MapView } from "./view.js";
+
+function buildMap(page, places) {
+  const { timeline } = page;
+  const view = new MapView(page, places);
+  const counts = new Counts(page);
+  const areas = new Areas(view.map, (area) => counts.about(area));
+  return {
+    pick: (id) => areas.pick(id),
+    refresh(info, places) {
+      view.follow(info);
+      if (timeline.following) view.refresh();
+      counts.refresh();
+      areas.list(places);
+    },
+    retry() {
+      for (const part of [view, view.base, ...counts.figures]) part.retry();
+    },
+  };
+}
+
+function buildBoard(page, onOpen) {
+  const board = new Board(page, onOpen);
+  return {
+    refresh(_info, places) {
+      board.list(places);
+      board.showStates();
+      board.refresh();
+    },
+    retry: () => board.retry(),
+  };
+}
+
+export class Views {
+  #page;
+  #built = {};
+  #shown;
+  #info;
+  #places;
+
+  /** `page` has what the views share: `api`, `info`, `timeline`, `events` and `freshness`. */
+  constructor(page) {
+    this.#page = page;
+    for (const name of ["board", "map"]) {
+      byId(`show-${name}`).addEventListener("click", () => this.#places && this.#show(name));
+    }
+  }
+
+  refresh(info, places) {
+    [this.#info, this.#places] = [info, places];
+    if (this.#shown) this.#shown.refresh(info, places);
+    else this.#show(address.read("view") === "board" ? "board" : "map");
+  }
+
+  retry() {
+    this.#shown?.retry();
+  }
+
+  #show(name) {
+    document.body.dataset.view = name;
+    for (const each of ["board", "map"]) byId(`show-${each}`).ariaPressed = each === name;
+    this.#built[name] ??=
+      name === "map"
+        ? buildMap(this.#page, this.#places)
+        : buildBoard(this.#page, (id) => this.#open(id));
+    this.#shown = this.#built[name];
+    this.#shown.refresh(this.#info, this.#places);
+    address.write({ view: name });
+  }
+
+  #open(id) {
+    this.#show("map");
+    this.#shown.pick(id);
+    byId("places").focus();
+  }
+}
