@@ -2,13 +2,14 @@ package throng.proxy.sources;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import throng.model.Completeness;
 import throng.model.Completeness.Patch;
@@ -27,7 +28,10 @@ final class CompletenessBuilder {
   private final Shortfall shortfall;
   private final Patches patches;
   private final Completeness plain;
-  private final PlotCounts counted;
+
+  /** Summed only if some tile has a loss. */
+  private final Supplier<PlotCounts> counted;
+
   private final PlotCounts found;
   private final Map<PatchId, Double> present;
 
@@ -41,14 +45,18 @@ final class CompletenessBuilder {
 
   /** {@code plain} is what holds everywhere. */
   CompletenessBuilder(
-      Shortfall shortfall, Patches patches, Completeness plain, PlotCounts counted, long stored) {
+      Shortfall shortfall,
+      Patches patches,
+      Completeness plain,
+      List<PlotCounts> counted,
+      PatchSums byPatch,
+      long stored) {
     this.shortfall = shortfall;
     this.patches = patches;
     this.plain = plain;
-    this.counted = counted;
+    this.counted = Suppliers.memoize(() -> PlotCounts.sum(counted));
     found = PlotCounts.sum(shortfall.losses.stream().map(Loss::plots).toList());
-    present =
-        patches.hold(Counted.PRESENT, Shortfall.ALL_SOURCES, patches.sum(counted.byTile())).shown();
+    present = patches.hold(Counted.PRESENT, Shortfall.ALL_SOURCES, byPatch).shown();
     present.put(Patches.WHOLE, (double) stored);
     unreached = shortfall.refill.ifUneven(present);
     reached = unreached.isEmpty() ? plain.reached() : Completeness.WHOLE;
@@ -163,9 +171,12 @@ final class CompletenessBuilder {
     Set<PatchId> smallest =
         states.keySet().stream()
             .filter(key -> key.level() == level)
+            .map(key -> Map.entry(key, -phones(key)))
             .sorted(
-                Comparator.comparingDouble(this::phones).reversed().thenComparingInt(PatchId::id))
+                Map.Entry.<PatchId, Double>comparingByValue()
+                    .thenComparingInt(each -> each.getKey().id()))
             .skip(most)
+            .map(Map.Entry::getKey)
             .collect(Collectors.toSet());
     for (PatchId key :
         Set.copyOf(Sets.filter(states.keySet(), each -> patches.within(each, smallest)))) {
@@ -208,7 +219,7 @@ final class CompletenessBuilder {
         || missing.getOrDefault(key, 0.0) < patches.noise().floor()) {
       return 0;
     }
-    double[] here = patches.plots(Counted.PRESENT, Shortfall.ALL_SOURCES, counted, key);
+    double[] here = patches.plots(Counted.PRESENT, Shortfall.ALL_SOURCES, counted.get(), key);
     double[] absent = patches.plots(Counted.ABSENT, Shortfall.ALL_SOURCES, found, key);
     return Spread.of(absent, here, patches.noise())
         + (unreached.isEmpty() ? 0 : shortfall.refill.spread(key, here))

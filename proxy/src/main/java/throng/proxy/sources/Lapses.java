@@ -34,11 +34,10 @@ final class Lapses {
   }
 
   /** The patches that have too many of them, each with the share that they are. */
-  Map<PatchId, Double> excessive(TileCounts counted) {
+  Map<PatchId, Double> excessive(PatchSums counted) {
     Map<PatchId, Double> shares = new HashMap<>();
     if (!layer.isEmpty()) {
-      ToDoubleFunction<PatchId> present =
-          patches.noisy(Counted.PRESENT, ALL_SOURCES, patches.sum(counted));
+      ToDoubleFunction<PatchId> present = patches.noisy(Counted.PRESENT, ALL_SOURCES, counted);
       layer
           .shown()
           .forEach(

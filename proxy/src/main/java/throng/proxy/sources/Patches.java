@@ -56,7 +56,7 @@ public record Patches(Grid grid, SourceNoise noise) {
 
   /** Whether a patch lies in one of some others. */
   boolean within(PatchId key, Set<PatchId> others) {
-    return upFrom(key).anyMatch(others::contains);
+    return others.contains(key) || (!key.equals(WHOLE) && within(parent(key), others));
   }
 
   ImmutableListMultimap<PatchId, PatchId> byParent(Collection<PatchId> keys) {
@@ -101,39 +101,26 @@ public record Patches(Grid grid, SourceNoise noise) {
   }
 
   /** Exact sums. */
-  Map<PatchId, Double> sum(TileCounts counts) {
-    Map<PatchId, Double> sums = new HashMap<>();
-    for (int i = 0; i < counts.tiles().length; i++) {
-      add(sums, counts.tiles()[i], counts.counts()[i]);
-    }
-    return sums;
-  }
-
-  void add(Map<PatchId, Double> sums, int tile, double phones) {
-    for (PatchId key = tile(tile); key.level != PatchLevel.WHOLE; key = parent(key)) {
-      sums.merge(key, phones, Double::sum);
-    }
-    sums.merge(WHOLE, phones, Double::sum);
+  PatchSums sum(TileCounts counts) {
+    return new PatchSums(grid, counts);
   }
 
   /** Each patch's count with its noise, which may leave it negative. */
-  ToDoubleFunction<PatchId> noisy(Counted kind, int source, Map<PatchId, Double> exact) {
-    return key -> noise.noisyIn(kind, source, key.level, ground(key), exact.getOrDefault(key, 0.0));
+  ToDoubleFunction<PatchId> noisy(Counted kind, int source, PatchSums exact) {
+    return key -> noise.noisyIn(kind, source, key.level, ground(key), exact.of(key));
   }
 
   /** Held back. A patch is left out if it does not show, or its parent does not. */
-  Layer hold(Counted kind, int source, Map<PatchId, Double> exact) {
+  Layer hold(Counted kind, int source, PatchSums exact) {
     ToDoubleFunction<PatchId> noisy = noisy(kind, source, exact);
     Map<PatchId, Double> shown = new HashMap<>();
     exact.forEach(
         (key, count) -> {
           double phones = noise.mayShow(count) ? noisy.applyAsDouble(key) : 0;
-          if (phones >= noise.floor()) {
+          if (phones >= noise.floor() && (key.equals(WHOLE) || shown.containsKey(parent(key)))) {
             shown.put(key, phones);
           }
         });
-    Set<PatchId> all = Set.copyOf(shown.keySet());
-    shown.keySet().removeIf(key -> !upFrom(key).allMatch(all::contains));
     return new Layer(shown, noisy);
   }
 
@@ -166,6 +153,9 @@ public record Patches(Grid grid, SourceNoise noise) {
   }
 
   private Map<PatchId, Double> shareOut(Layer layer, Map<PatchId, Double> present, boolean any) {
+    if (layer.isEmpty()) {
+      return Map.of();
+    }
     Map<PatchId, Double> shown = layer.shown();
     Map<PatchId, Double> all = new HashMap<>(shown);
     ImmutableListMultimap<PatchId, PatchId> listed = byParent(shown.keySet());

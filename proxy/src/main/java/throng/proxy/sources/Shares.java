@@ -1,6 +1,6 @@
 package throng.proxy.sources;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.Comparators;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -46,11 +46,9 @@ public record Shares(long epoch, Rules rules, List<Share> patches) {
                 .map(SourceCount::census)
                 .toList());
     Layer own = patches.hold(Counted.PHONES, source, patches.sum(census.byTile()));
-    Layer others =
-        patches.hold(
-            Counted.OTHERS,
-            source,
-            Maps.filterKeys(patches.sum(beside.byTile()), own.shown()::containsKey));
+    PatchSums besideOwn = patches.sum(beside.byTile());
+    besideOwn.retain(own.shown()::containsKey);
+    Layer others = patches.hold(Counted.OTHERS, source, besideOwn);
     ToDoubleFunction<PatchId> spread =
         key ->
             key.level() != PatchLevel.TILE || others.of(key) == 0
@@ -63,12 +61,13 @@ public record Shares(long epoch, Rules rules, List<Share> patches) {
     // A patch that is cut off here is still in its parent's count.
     List<Share> largest =
         own.shown().keySet().stream()
-            .sorted(
-                Comparator.comparing(PatchId::level)
-                    .thenComparingDouble(own::of)
-                    .thenComparingInt(PatchId::id)
-                    .reversed())
-            .limit(MAX_PATCHES)
+            .collect(
+                Comparators.greatest(
+                    MAX_PATCHES,
+                    Comparator.comparing(PatchId::level)
+                        .thenComparingDouble(own::of)
+                        .thenComparingInt(PatchId::id)))
+            .stream()
             .map(
                 key ->
                     new Share(

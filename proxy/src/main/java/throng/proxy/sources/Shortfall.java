@@ -1,8 +1,8 @@
 package throng.proxy.sources;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,7 +73,7 @@ public final class Shortfall {
     lapses = new Lapses(patches, all);
     boolean onlySlight = all.stream().allMatch(Shortfall::slight);
     Predicate<Judged> counts = each -> onlySlight || !slight(each);
-    Map<PatchId, Double> refusing = new HashMap<>();
+    PatchSums refusing = patches.sum(TileCounts.NONE);
     for (Judged each : all) {
       // Its loss is of the phones that it had. It may also refuse a town that is new to it.
       Set<PatchId> lossy =
@@ -104,8 +104,8 @@ public final class Shortfall {
     refused = patches.hold(Counted.REFUSED, ALL_SOURCES, refusing);
     TileCounts rough = TileCounts.sum(facts.counts().stream().map(SourceCount::unplaced).toList());
     long noTile = rough.in(TileCounts.NO_TILE);
-    Map<PatchId, Double> sums = patches.sum(rough);
-    sums.merge(Patches.WHOLE, (double) -noTile, Double::sum);
+    PatchSums sums = patches.sum(rough);
+    sums.add(TileCounts.NO_TILE, (double) -noTile);
     unplaced = patches.hold(Counted.UNPLACED, ALL_SOURCES, sums);
     nowhere = patches.noise().shown(Counted.UNPLACED, ALL_SOURCES, noTile);
   }
@@ -139,14 +139,14 @@ public final class Shortfall {
     if (uniform()) {
       return new Statement(plain, memory);
     }
-    PlotCounts present = PlotCounts.sum(counted);
-    Map<PatchId, Double> lapsing = lapses.excessive(present.byTile());
+    PatchSums present = patches.sum(TileCounts.sum(Lists.transform(counted, PlotCounts::byTile)));
+    Map<PatchId, Double> lapsing = lapses.excessive(present);
     // Some phones are always lapsed, so a healthy epoch ends here.
     if (lapsing.isEmpty() && onlyLapses()) {
       return new Statement(plain, memory);
     }
     return new Statement(
-        new CompletenessBuilder(this, patches, plain, present, stored)
+        new CompletenessBuilder(this, patches, plain, counted, present, stored)
             .build(lapsing.isEmpty() ? Layer.NONE : lapses.layer),
         lapses.blame(memory, lapsing));
   }
@@ -220,19 +220,14 @@ public final class Shortfall {
   }
 
   /** Turns rows into phones by the source's own ratio of the two. The sums are exact. */
-  private void addRefused(Subject subject, Set<PatchId> except, Map<PatchId, Double> sums) {
-    patches
-        .sum(subject.count().fixless().only(tile -> !patches.within(Patches.tile(tile), except)))
-        .forEach((key, phones) -> sums.merge(key, phones, Double::sum));
+  private void addRefused(Subject subject, Set<PatchId> except, PatchSums sums) {
+    sums.add(subject.count().fixless().only(tile -> !patches.within(Patches.tile(tile), except)));
     double perRow = subject.phonesPerRow();
     for (Refusals part : subject.declared().refusals()) {
       for (Account.Tile rows : part.tiles()) {
         int tile = patches.grid().nearestTileTo(rows.longitude(), rows.latitude());
         if (!patches.within(Patches.tile(tile), except)) {
-          patches.add(
-              sums,
-              tile,
-              perRow * (rows.refused() + (double) rows.backlog() * facts.carryEpochs()));
+          sums.add(tile, perRow * (rows.refused() + (double) rows.backlog() * facts.carryEpochs()));
         }
       }
     }

@@ -1,6 +1,8 @@
 package throng.proxy.wire;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -15,15 +17,46 @@ public record TileCounts(int[] tiles, int[] counts) {
   public static final TileCounts NONE = of(Map.of());
 
   public static TileCounts of(Map<Integer, Integer> byTile) {
-    int[] tiles = byTile.keySet().stream().mapToInt(Integer::intValue).sorted().toArray();
-    return new TileCounts(tiles, Arrays.stream(tiles).map(byTile::get).toArray());
+    LongArrayList packed = new LongArrayList(byTile.size());
+    byTile.forEach((tile, count) -> packed.add(pack(tile, count)));
+    return ofPacked(packed);
+  }
+
+  static long pack(int tile, int count) {
+    return (long) tile << Integer.SIZE | Integer.toUnsignedLong(count);
+  }
+
+  /** Takes {@linkplain #pack packed} counts of different tiles, in any order. */
+  static TileCounts ofPacked(LongList packed) {
+    long[] sorted = packed.toLongArray();
+    Arrays.sort(sorted);
+    TileCounts all = new TileCounts(new int[sorted.length], new int[sorted.length]);
+    for (int i = 0; i < sorted.length; i++) {
+      all.tiles[i] = (int) (sorted[i] >> Integer.SIZE);
+      all.counts[i] = (int) sorted[i];
+    }
+    return all;
   }
 
   public static TileCounts sum(List<TileCounts> some) {
-    if (some.size() == 1) {
-      return some.get(0);
+    if (some.size() <= 1) {
+      return some.isEmpty() ? NONE : some.get(0);
     }
-    return of(byTile(some));
+    int half = some.size() / 2;
+    return sum(some.subList(0, half)).plus(sum(some.subList(half, some.size())));
+  }
+
+  private TileCounts plus(TileCounts other) {
+    int[] both = new int[tiles.length + other.tiles.length];
+    int[] sums = new int[both.length];
+    int size = 0;
+    for (int i = 0, j = 0; i + j < both.length; size++) {
+      long own = i < tiles.length ? tiles[i] : Long.MAX_VALUE;
+      long others = j < other.tiles.length ? other.tiles[j] : Long.MAX_VALUE;
+      both[size] = (int) Math.min(own, others);
+      sums[size] = (own <= others ? counts[i++] : 0) + (others <= own ? other.counts[j++] : 0);
+    }
+    return new TileCounts(Arrays.copyOf(both, size), Arrays.copyOf(sums, size));
   }
 
   /** Their sum. */
