@@ -139,8 +139,7 @@ public record CellTally(byte[] bytes) {
 
   public void forEach(Visitor visitor) {
     for (Cursor cursor = new Cursor(this); cursor.key != Cursor.END; cursor.advance()) {
-      int motion = (int) cursor.key & ((1 << Motions.BITS) - 1);
-      visitor.visit(cursor.key >>> Motions.BITS, motion, cursor.users);
+      cursor.show(visitor);
     }
   }
 
@@ -156,6 +155,10 @@ public record CellTally(byte[] bytes) {
     Cursor(CellTally tally) {
       in = new Input(tally.bytes);
       advance();
+    }
+
+    void show(Visitor visitor) {
+      visitor.visit(key >>> Motions.BITS, (int) key & ((1 << Motions.BITS) - 1), users);
     }
 
     void advance() {

@@ -25,6 +25,20 @@ public final class PartitionCloak {
       long epoch,
       int partition,
       List<CellTally> tallies) {
+    return apply(
+        parameters, rules, grid, holdback, epoch, partition, tallies, (cell, motion, users) -> {});
+  }
+
+  /** The same, and shows every entry of the tallies to a visitor, a tile at a time. */
+  public static CloakedPartition apply(
+      Parameters parameters,
+      Rules rules,
+      Grid grid,
+      Holdback holdback,
+      long epoch,
+      int partition,
+      List<CellTally> tallies,
+      CellTally.Visitor visitor) {
     Preconditions.checkArgument(
         holdback.scale() == rules.holdback(), "the holdback is not the one that the rules name");
     TileCloak cloak = new TileCloak(grid, new MotionRule(parameters), rules.k(), holdback, epoch);
@@ -39,7 +53,7 @@ public final class PartitionCloak {
       Preconditions.checkArgument(
           tile < grid.tiles() && Partitions.ofTile(grid, tile) == partition,
           "a tally has a tile of another partition");
-      int users = load(grid, tile, cursors, cloak);
+      int users = load(grid, tile, cursors, cloak, visitor);
       phones += users;
       if (users >= rules.k()) {
         denseTiles.add(tile);
@@ -62,13 +76,15 @@ public final class PartitionCloak {
   }
 
   /** Gives the cloak one tile of every tally, and returns its users. */
-  private static int load(Grid grid, int tile, CellTally.Cursor[] cursors, TileCloak cloak) {
+  private static int load(
+      Grid grid, int tile, CellTally.Cursor[] cursors, TileCloak cloak, CellTally.Visitor visitor) {
     long first = (long) tile << CellTally.tileShift(grid);
     long end = (tile + 1L) << CellTally.tileShift(grid);
     int users = 0;
     for (CellTally.Cursor cursor : cursors) {
       for (; cursor.key < end; cursor.advance()) {
         cloak.add((int) (cursor.key - first), cursor.users);
+        cursor.show(visitor);
         users += cursor.users;
       }
     }

@@ -2,7 +2,10 @@ package throng.cloak;
 
 import static throng.model.Motions.STILL;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import throng.model.CloakedObjects;
 import throng.model.Grid;
@@ -34,16 +37,25 @@ final class TileCloak {
   private final SmoothNoise stillNoise;
   private final SmoothNoise movingNoise;
 
-  /** By {@link #slot}: the users who have reached it, and the weight that it releases. */
-  private final int[] pools;
+  /** By class and node: the users who have reached it, less those that it has released. */
+  private final int[][] pools = new int[Doubt.FIRST_CLASS][];
 
-  private final int[] weights;
+  /** By class: the level and the pools at which its users start. */
+  private final int[] firstLevel = new int[pools.length];
 
-  /** By node, a bit for each class that has users there. */
-  private final long[] classesAt;
+  private final int[] firstClass = new int[pools.length];
 
-  /** By node, a bit for each moving class that released in or under it. */
-  private final long[] releasing;
+  /** A bit for each class whose pools have users. */
+  private long classes;
+
+  /** The regions of the fast classes' first level, in or under which a class has released. */
+  private final BitSet releasing = new BitSet();
+
+  /** The nodes in or under which any moving class has released. */
+  private final BitSet withVectors = new BitSet();
+
+  /** Each object's {@link #slot}, and then its weight. */
+  private final LongArrayList released = new LongArrayList();
 
   private final Witnesses doubted;
   private final DoubtSums doubtSums;
@@ -59,10 +71,13 @@ final class TileCloak {
     movingNoise = holdback.noise(stream, HoldbackSpec.MOVING, Spectrum.PASSING, epoch);
     doubted = new Witnesses(grid, k, holdback, epoch);
     doubtSums = new DoubtSums(grid, k, holdback, epoch);
-    classesAt = new long[grid.regionsPerTile()];
-    releasing = new long[classesAt.length];
-    pools = new int[slot(classesAt.length, 0)];
-    weights = new int[pools.length];
+    for (long left = rule.slow | rule.fast | 1L << STILL; left != 0; left &= left - 1) {
+      int motion = Long.numberOfTrailingZeros(left);
+      boolean fast = (rule.fast >>> motion & 1) != 0;
+      pools[motion] = new int[grid.regionsPerTile()];
+      firstLevel[motion] = fast ? rule.fastLevel : 0;
+      firstClass[motion] = fast && rule.fastLevel == grid.topLevel() ? rule.merged(motion) : motion;
+    }
   }
 
   /** Adds users by the bits of a {@link CellTally#key} below the tile. */
@@ -73,7 +88,9 @@ final class TileCloak {
       doubted.add(cell, motion, users);
       doubtSums.add(cell, motion, users);
     } else {
-      join(cell, grid.topLevel() == 0 ? inTile(motion) : motion, users);
+      int level = firstLevel[motion];
+      pools[firstClass[motion]][grid.node(level, cell >> (2 * level))] += users;
+      classes |= 1L << firstClass[motion];
     }
   }
 
@@ -83,83 +100,88 @@ final class TileCloak {
    */
   boolean release(int tile, CloakedObjects.Builder objects) {
     globalTile = grid.globalTile(tile);
-    for (int level = 0; level <= grid.topLevel(); level++) {
-      releaseMoving(level);
+    classes |= 1L << STILL;
+    for (long left = classes & rule.slow; left != 0; left &= left - 1) {
+      releaseSlow(Long.numberOfTrailingZeros(left));
     }
-    for (int level = 0; level <= grid.topLevel(); level++) {
-      releaseStill(level);
-    }
-    int weight = 0;
-    for (int level = 0; level <= grid.topLevel(); level++) {
-      for (int index = 0; index < grid.regionsPerTile(level); index++) {
-        weight += drain(tile, level, index, objects);
-      }
-    }
+    releaseFast();
+    releaseStill();
+    boolean any = !released.isEmpty();
+    drain(tile, objects);
     if (!doubtSums.isEmpty()) {
       doubtSums.state(tile, doubted.withheld, doubtedRegions);
     }
-    forgetDoubted();
-    return weight > 0;
+    skip();
+    return any;
   }
 
   /** As {@link #release}, for a tile that is too sparse to release anything. */
   void skip() {
-    forgetDoubted();
-    for (int cell = 0; cell < grid.regionsPerTile(0); cell++) {
-      for (long left = classesAt[cell]; left != 0; left &= left - 1) {
-        pools[slot(cell, Long.numberOfTrailingZeros(left))] = 0;
-      }
-      classesAt[cell] = 0;
+    for (; classes != 0; classes &= classes - 1) {
+      Arrays.fill(pools[Long.numberOfTrailingZeros(classes)], 0);
     }
-  }
-
-  private void forgetDoubted() {
+    withVectors.clear();
+    released.clear();
     if (!doubtSums.isEmpty()) {
       doubted.clear();
       doubtSums.clear();
     }
   }
 
-  private void releaseMoving(int level) {
-    long allowed =
-        level < rule.slowLevel ? 0 : level < rule.fastLevel ? rule.slow : rule.slow | rule.fast;
-    long passed =
-        level == grid.topLevel() ? 0 : rule.fast | (level < rule.fastLevel ? rule.slow : 0);
-    boolean underTile = level + 1 == grid.topLevel();
-    for (int index = 0; index < grid.regionsPerTile(level); index++) {
-      int node = grid.node(level, index);
-      int parent = grid.node(level + 1, index / 4);
-      for (long left = classesAt[node] & ~(1L << STILL); left != 0; left &= left - 1) {
-        int motion = Long.numberOfTrailingZeros(left);
-        long bit = 1L << motion;
-        if ((allowed & bit) != 0 && releasePool(slot(node, motion), movingNoise)) {
-          releasing[node] |= bit;
-        }
-        if ((passed & bit) != 0) {
-          join(parent, underTile ? inTile(motion) : motion, leftOver(node, motion));
-          releasing[parent] |= releasing[node] & bit;
-        }
+  private void releaseSlow(int motion) {
+    releasing.clear();
+    for (int level = 0; level < rule.fastLevel; level++) {
+      if (level >= rule.slowLevel) {
+        releaseLevel(motion, level);
       }
+      passUp(motion, level, motion);
+    }
+    releaseLevel(motion, rule.fastLevel);
+    int[] own = pools[motion];
+    int[] still = pools[STILL];
+    int cells = 1 << (2 * rule.fastLevel);
+    for (int index = 0; index < grid.regionsPerTile(rule.fastLevel); index++) {
+      int node = grid.node(rule.fastLevel, index);
+      if (releasing.get(index)) {
+        still[node] += own[node];
+        Arrays.fill(own, index * cells, (index + 1) * cells, 0);
+      }
+    }
+    for (int cell = 0, end = grid.regionsPerTile(0); cell < end; cell++) {
+      still[cell] += own[cell];
     }
   }
 
-  private void releaseStill(int level) {
-    boolean anyInDoubt = !doubtSums.isEmpty();
-    for (int index = 0; index < grid.regionsPerTile(level); index++) {
-      int node = grid.node(level, index);
-      if (classesAt[node] == 0 && (!anyInDoubt || level < Doubt.lowestLevel(grid))) {
-        continue;
+  private void releaseFast() {
+    int top = grid.topLevel();
+    long merged = 0;
+    for (long left = classes & rule.fast; left != 0; left &= left - 1) {
+      int motion = Long.numberOfTrailingZeros(left);
+      merged |= 1L << rule.merged(motion);
+      for (int level = rule.fastLevel; level < top; level++) {
+        releaseLevel(motion, level);
+        passUp(motion, level, level + 1 == top ? rule.merged(motion) : motion);
       }
-      for (long left = classesAt[node] & joining(level, index); left != 0; left &= left - 1) {
-        join(node, STILL, leftOver(node, Long.numberOfTrailingZeros(left)));
-      }
-      if (anyInDoubt) {
-        releaseWithDoubted(level, index);
+    }
+    classes |= merged;
+    for (long left = merged; left != 0; left &= left - 1) {
+      int motion = Long.numberOfTrailingZeros(left);
+      releaseLevel(motion, top);
+      pools[STILL][grid.node(top, 0)] += pools[motion][grid.node(top, 0)];
+    }
+  }
+
+  private void releaseStill() {
+    for (int level = 0; level <= grid.topLevel(); level++) {
+      if (doubtSums.isEmpty()) {
+        releaseLevel(STILL, level);
       } else {
-        releasePool(slot(node, STILL), stillNoise);
+        for (int index = 0; index < grid.regionsPerTile(level); index++) {
+          releaseWithDoubted(level, index);
+        }
       }
       if (level < grid.topLevel()) {
-        join(grid.node(level + 1, index / 4), STILL, leftOver(node, STILL));
+        passUp(STILL, level, STILL);
       }
     }
   }
@@ -167,70 +189,72 @@ final class TileCloak {
   /** If the pool releases nothing with them, they wait for the next region. */
   private void releaseWithDoubted(int level, int index) {
     int node = grid.node(level, index);
-    int slot = slot(node, STILL);
-    boolean hasVectors = releasing[node] != 0;
-    int admitted = doubted.admitted(globalTile, node, pools[slot], hasVectors);
-    join(node, STILL, admitted);
-    boolean released = releasePool(slot, stillNoise);
-    pools[slot] -= released ? 0 : admitted;
+    int[] still = pools[STILL];
+    boolean hasVectors = withVectors.get(node);
+    int admitted = doubted.admitted(globalTile, node, still[node], hasVectors);
+    still[node] += admitted;
+    boolean any = still[node] >= k && releasePool(STILL, level, index);
+    still[node] -= any ? 0 : admitted;
     if (level < grid.topLevel()) {
-      doubted.passUp(
-          node, grid.node(level + 1, index / 4), released ? admitted : 0, released || hasVectors);
+      doubted.passUp(node, grid.node(level + 1, index / 4), any ? admitted : 0, any || hasVectors);
     }
   }
 
-  /** The moving classes whose leftover users join the still in a region. */
-  private long joining(int level, int index) {
-    long classes = level == grid.topLevel() ? rule.fast : 0;
-    if (level == 0) {
-      classes |= rule.slow & ~releasing[grid.node(rule.fastLevel, index >> (2 * rule.fastLevel))];
-    }
-    if (level == rule.fastLevel) {
-      classes |= rule.slow & releasing[grid.node(level, index)];
-    }
-    return classes;
-  }
-
-  /** Whether it released anything. A pool under k can't, whatever is held back. */
-  private boolean releasePool(int slot, SmoothNoise noise) {
-    int shown = pools[slot] < k ? 0 : pools[slot] - noise.draw(globalTile, slot);
-    weights[slot] = Math.max(0, shown) / k * k;
-    return shown >= k;
-  }
-
-  private int drain(int tile, int level, int index, CloakedObjects.Builder objects) {
-    int weight = 0;
-    int node = grid.node(level, index);
-    for (long left = classesAt[node]; left != 0; left &= left - 1) {
-      int motion = Long.numberOfTrailingZeros(left);
-      int slot = slot(node, motion);
-      if (weights[slot] > 0) {
-        objects.add(CloakedObjects.key(grid.region(tile, level, index), motion), weights[slot]);
-        weight += weights[slot];
+  /** A pool under k can't release, whatever is held back. */
+  private void releaseLevel(int motion, int level) {
+    int[] own = pools[motion];
+    int first = grid.node(level, 0);
+    for (int index = 0, end = grid.regionsPerTile(level); index < end; index++) {
+      if (own[first + index] >= k && releasePool(motion, level, index) && motion != STILL) {
+        noteVector(level, index);
       }
-      pools[slot] = 0;
-      weights[slot] = 0;
     }
-    classesAt[node] = 0;
-    releasing[node] = 0;
-    if (weight > 0 && !doubtSums.isEmpty()) {
-      doubtSums.addWeight(level, index, weight);
+  }
+
+  /** Whether it released anything. */
+  private boolean releasePool(int motion, int level, int index) {
+    int node = grid.node(level, index);
+    int slot = slot(node, motion);
+    SmoothNoise noise = motion == STILL ? stillNoise : movingNoise;
+    int weight = Math.max(0, pools[motion][node] - noise.draw(globalTile, slot)) / k * k;
+    if (weight > 0) {
+      pools[motion][node] -= weight;
+      released.add((long) slot << Integer.SIZE | weight);
     }
-    return weight;
+    return weight > 0;
   }
 
-  /** The class that a user has in the pools as wide as the tile. */
-  private int inTile(int motion) {
-    return (rule.fast >>> motion & 1) == 0 ? motion : rule.merged(motion);
+  private void noteVector(int level, int index) {
+    for (int above = level; above <= grid.topLevel(); above++) {
+      int holder = index >> (2 * (above - level));
+      withVectors.set(grid.node(above, holder));
+      if (above == rule.fastLevel) {
+        releasing.set(holder);
+      }
+    }
   }
 
-  private void join(int node, int motion, int users) {
-    pools[slot(node, motion)] += users;
-    classesAt[node] |= 1L << motion;
+  /** Adds what a level's pools have left to their parents' pools of some class. */
+  private void passUp(int motion, int level, int toClass) {
+    int[] from = pools[motion];
+    int[] to = pools[toClass];
+    int end = grid.node(level + 1, 0);
+    for (int node = grid.node(level, 0), parent = end; node < end; node += 4) {
+      to[parent++] += from[node] + from[node + 1] + from[node + 2] + from[node + 3];
+    }
   }
 
-  private int leftOver(int node, int motion) {
-    return pools[slot(node, motion)] - weights[slot(node, motion)];
+  private void drain(int tile, CloakedObjects.Builder objects) {
+    Arrays.sort(released.elements(), 0, released.size());
+    for (int i = 0; i < released.size(); i++) {
+      int slot = (int) (released.getLong(i) >>> Integer.SIZE);
+      int weight = (int) released.getLong(i);
+      long region = grid.region(tile, 0, 0) + (slot >>> Motions.BITS);
+      objects.add(CloakedObjects.key(region, slot % Long.SIZE), weight);
+      if (!doubtSums.isEmpty()) {
+        doubtSums.addWeight(grid.level(region), grid.index(region), weight);
+      }
+    }
   }
 
   private static int slot(int node, int motion) {

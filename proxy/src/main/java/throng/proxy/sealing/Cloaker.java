@@ -161,7 +161,14 @@ public final class Cloaker {
       List<CellTally> cells = tallies.get(partition).stream().map(CellTally::new).toList();
       CloakedPartition cloaked =
           PartitionCloak.apply(
-              parameters, rules, grid, holdback, task.terms().epoch(), partition, cells);
+              parameters,
+              rules,
+              grid,
+              holdback,
+              task.terms().epoch(),
+              partition,
+              cells,
+              (cell, motion, users) -> present.add(grid, cell, Doubt.isStill(motion), users));
       doubted.addAll(cloaked.doubted());
       if (task.takeBack()) {
         cloaked = cloaked.takeBack(grid, rules.k());
@@ -176,10 +183,6 @@ public final class Cloaker {
               cloaked.releasedTiles(),
               cloaked.inBlankTiles(),
               cloaked.denseTiles().toArray()));
-      for (CellTally tally : cells) {
-        tally.forEach(
-            (cell, motion, users) -> present.add(grid, cell, Doubt.isStill(motion), users));
-      }
     }
     return new Cloaked(blocks, present.build(), doubted);
   }
