@@ -35,5 +35,5 @@ Only `img-src` gains the tiles' host. The base map multiplies the heat map's col
 On a first day nothing stored says where a crowd will go, so only the range could warn. The demo now first replays an ordinary evening and an earlier match.
 Forecasts read one epoch in five minutes, so it sends 88 epochs in place of 600. On two cores that took 51 s, as long again as the demo's own 20 minutes.
 
-At 17:20 Stadium Station is withheld, and its forecast peak is 582 (0 to 3,329), against a truth of 568 and a limit of 300.
+At 17:20 Stadium Station is withheld, and its forecast peak was 582 (0 to 3,329) and 569 (0 to 3,953) in two runs, against a truth of 568 and a limit of 300.
 That is kinder than life: the same simulated fans go to both matches. The limit was set before the first run.
