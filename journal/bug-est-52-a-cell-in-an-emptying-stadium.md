@@ -22,7 +22,7 @@ Halvern at 400,000 phones, 15 minutes ahead. Each figure is the fullest cell's f
 | 240 s | 975; 74 | 431; 74 | 86; 64 | 476; 310 |
 | 600 s | 634; 37 | 0; 37 | | |
 
-In Halvern's study of areas (seed 601, with no named place), the drawn stadium's error went from 0.49 / 0.44 of that of the same as now to 0.46 / 0.38, 5 / 15 minutes ahead. No other row moved.
+In Halvern's study of areas (seed 601, with no named place), the drawn stadium's error went from 0.49 / 0.44 of that of the same as now to 0.46 / 0.38, 5 / 15 minutes ahead. In Port Ansel it went from 0.60 / 0.52 to 0.63 / 0.46. No other row moved.
 
 **Cost.** A gateway that predicts reads one more epoch of a partition each minute. Each epoch it reads two blocks of places, and the last five minutes of at most 32 places in every 1,024.
 
