@@ -1,0 +1,78 @@
+package throng.rivals.reads;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.math.Quantiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import throng.cluster.LocalCluster;
+import throng.cluster.partner.GatewayClient;
+import throng.model.Json;
+
+/**
+ * Times long questions on each route, over HTTP, on a running cluster with 90 days of Halvern.
+ *
+ * <pre>./study ReadBenchmark FOLDER [SEED [PATTERN]]</pre>
+ *
+ * For each kind whose name matches, it prints the milliseconds of the first question, the median
+ * and the slowest of four more that are all new, and the median when each is asked a second time.
+ * The digest is of all their answers, so two releases on the same data must print the same.
+ */
+public final class ReadBenchmark {
+  private static final int QUESTIONS = 5;
+
+  private ReadBenchmark() {}
+
+  public static void main(String[] arguments) throws IOException {
+    try (LocalCluster cluster = LocalCluster.open(Path.of(arguments[0]))) {
+      run(cluster.partner(), arguments.length > 1 ? Long.parseLong(arguments[1]) : 1, arguments.length > 2 ? arguments[2] : ".*");
+    }
+  }
+
+  private static void run(GatewayClient gateway, long seed, String pattern) throws IOException {
+    JsonNode board = Json.MAPPER.readTree(gateway.export("/v1/counts", "json", Json.MAPPER.createObjectNode().put("places", "*"))).path("answers");
+    ReadQuestions questions = new ReadQuestions(seed, Instant.parse(board.at("/0/to").asText()), board.findValuesAsText("id"));
+    System.out.println("| Question | First | New | Slowest | Again | Digest |\n|---|---|---|---|---|---|");
+    for (ReadQuestions.Kind kind : questions.kinds()) {
+      List<JsonNode> all = IntStream.range(0, QUESTIONS).mapToObj(kind.question()).toList();
+      if (kind.name().matches(pattern)) {
+        time(gateway, kind, all);
+      }
+    }
+  }
+
+  private static void time(GatewayClient gateway, ReadQuestions.Kind kind, List<JsonNode> questions) throws IOException {
+    List<Double> fresh = new ArrayList<>();
+    List<Double> again = new ArrayList<>();
+    Hasher digest = Hashing.crc32c().newHasher();
+    for (JsonNode question : questions) {
+      String answer = ask(gateway, kind, question, fresh);
+      // A gateway keeps a whole answer only from its second asking on.
+      if (!answer.equals(ask(gateway, kind, question, again))) {
+        throw new IOException("a closed answer has changed: " + question);
+      }
+      digest.putString(answer, UTF_8);
+    }
+    List<Double> later = fresh.subList(1, fresh.size());
+    System.out.printf(Locale.ROOT, "| %s | %.0f | %.0f | %.0f | %.0f | %s |%n", kind.name(), fresh.get(0), Quantiles.median().compute(later), Collections.max(later), Quantiles.median().compute(again), digest.hash());
+  }
+
+  private static String ask(GatewayClient gateway, ReadQuestions.Kind kind, JsonNode question, List<Double> millis) throws IOException {
+    long began = System.nanoTime();
+    GatewayClient.Reply reply = gateway.post(kind.path(), question).join();
+    millis.add((System.nanoTime() - began) / 1e6);
+    if (reply.status() != 200) {
+      throw new IOException(kind.name() + ": " + reply.body());
+    }
+    return reply.body();
+  }
+}
