@@ -17,6 +17,8 @@ import throng.gateway.answer.DistinctVisitors;
 import throng.gateway.answer.ExcludedMarks;
 import throng.gateway.answer.ForecastInputs;
 import throng.gateway.forecast.ForecastReader;
+import throng.gateway.history.StoredEpochReader;
+import throng.gateway.history.SumCache;
 import throng.gateway.partner.Caller;
 import throng.gateway.partner.ScopeCheck;
 import throng.gateway.question.Cost;
@@ -47,17 +49,23 @@ public final class CountExecutor {
 
   private final ReferenceFrames frames;
   private final StorageReaders readers;
+  private final SumCache sums;
   private final NamedPlaces places;
   private final ForecastReader forecasts;
   private final List<Integer> daysAgo;
 
   /** Takes the earlier days that the forecasts of its questions learn from. */
   CountExecutor(
-      StorageReaders readers, NamedPlaces places, ForecastReader forecasts, List<Integer> daysAgo) {
+      StorageReaders readers,
+      SumCache sums,
+      NamedPlaces places,
+      ForecastReader forecasts,
+      List<Integer> daysAgo) {
     this.forecasts = forecasts;
     this.daysAgo = daysAgo;
     this.frames = readers.follower().frames();
     this.readers = readers;
+    this.sums = sums;
     this.places = places;
   }
 
@@ -124,8 +132,8 @@ public final class CountExecutor {
   private <T> CompletableFuture<T> answer(
       QuestionPlan plan, AnswerBuilder builder, QuestionWorker worker, Function<Answer, T> finish) {
     ExcludedShares shares = readers.excluded().get();
-    return new StoredEpochReader(readers, builder, timeouts(plan), worker)
-        .read(plan)
+    return new StoredEpochReader(readers, sums, builder, timeouts(plan), worker)
+        .read()
         .thenCompose(done -> countApart(builder, worker))
         .thenCompose(done -> newest(plan))
         .thenCompose(

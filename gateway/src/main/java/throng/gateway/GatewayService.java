@@ -12,6 +12,8 @@ import java.util.function.DoubleSupplier;
 import throng.gateway.answer.AnswerJson;
 import throng.gateway.camara.Camara;
 import throng.gateway.forecast.ForecastReader;
+import throng.gateway.history.ServiceAreaSums;
+import throng.gateway.history.SumCache;
 import throng.gateway.map.BaseMapRoute;
 import throng.gateway.map.MapPage;
 import throng.gateway.partner.AuditLog;
@@ -40,6 +42,7 @@ public final class GatewayService implements Service {
   private final Partners partners;
   private final AuditLog audit;
   private final WarmUp warmUp;
+  private final ServiceAreaSums serviceArea;
 
   private GatewayService(NodeContext context, Credentials credentials, Routes http)
       throws IOException {
@@ -53,8 +56,9 @@ public final class GatewayService implements Service {
     audit = new AuditLog(context.loop(), context.data().resolve("audit"), AuditLog.MAX_FILE_BYTES);
     NamedPlaces places = new NamedPlaces(follower);
     ForecastReader forecasts = new ForecastReader(context.loop(), readers);
+    SumCache sums = new SumCache(follower);
     CountExecutor countExecutor =
-        new CountExecutor(readers, places, forecasts, Precedents.ALL_DAYS);
+        new CountExecutor(readers, sums, places, forecasts, Precedents.ALL_DAYS);
 
     RequestPipeline pipeline = new RequestPipeline(context, http, follower, partners, audit);
     CountRoute counts = new CountRoute(follower, countExecutor);
@@ -85,8 +89,10 @@ public final class GatewayService implements Service {
     pipeline.on("GET", BaseMapRoute.PATH, (caller, request) -> baseMap.answer(caller));
     registerMetrics(readers);
     // Each of its thousands of made-up areas would otherwise read twelve weeks.
-    CountExecutor withoutDays = new CountExecutor(readers, places, forecasts, List.of());
+    CountExecutor withoutDays = new CountExecutor(readers, sums, places, forecasts, List.of());
     warmUp = new WarmUp(context.loop(), readers, partners, new CountRoute(follower, withoutDays));
+    serviceArea = new ServiceAreaSums(context.loop(), readers, sums);
+    warmUp.ended().thenRun(serviceArea::start);
     warmUp.start();
   }
 
@@ -137,6 +143,7 @@ public final class GatewayService implements Service {
   @Override
   public void close() {
     follower.majority().close();
+    serviceArea.close();
     warmUp.end();
     audit.close();
   }

@@ -59,7 +59,7 @@ final class WarmUp {
   private long admittedBefore;
   private long untilMillis = Long.MAX_VALUE;
   private boolean startedEmpty;
-  private boolean over;
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
   WarmUp(Loop loop, StorageReaders readers, Partners partners, CountRoute route) {
     this.loop = loop;
@@ -71,7 +71,7 @@ final class WarmUp {
 
   /** Starts once storage is heard. When a short question fails, it is over. */
   void start() {
-    if (over) {
+    if (ended.isDone()) {
       return;
     }
     if (!readers.follower().majority().everHeard()) {
@@ -100,11 +100,15 @@ final class WarmUp {
   }
 
   private boolean isOver() {
-    return over || loop.elapsedMillis() > untilMillis;
+    return ended.isDone() || loop.elapsedMillis() > untilMillis;
   }
 
   void end() {
-    over = true;
+    ended.complete(null);
+  }
+
+  CompletableFuture<Void> ended() {
+    return ended;
   }
 
   /** A city's every partition, or as many of a country's. */
@@ -138,7 +142,7 @@ final class WarmUp {
     long from =
         Math.max(to - (long) LONG_HOURS * hour, (Math.floorDiv(range.oldest(), hour) + 1) * hour);
     if (left == 0
-        || over
+        || ended.isDone()
         || loop.elapsedMillis() > untilMillis - MAX_MILLIS / 2
         || (to - from) * frame.epochs().lengthMillis() <= Duration.ofDays(1).toMillis()) {
       next(questions, Math.min(MAX_QUESTIONS, questions.objects() / OBJECTS_PER_QUESTION));

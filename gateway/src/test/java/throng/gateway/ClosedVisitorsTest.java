@@ -55,12 +55,16 @@ class ClosedVisitorsTest {
     NavigableMap<Long, PlaceSample> samples = new TreeMap<>();
     long since = FIRST - DAY;
     double admitted = 1;
-    for (long epoch = FIRST; epoch < END; epoch += random.nextInt(900) == 0 ? random.nextInt(2, 60) : 1) {
+    for (long epoch = FIRST;
+        epoch < END;
+        epoch += random.nextInt(900) == 0 ? random.nextInt(2, 60) : 1) {
       since = random.nextInt(2 * DAY) == 0 ? epoch : since;
       if (random.nextInt(admitted == 1 ? DAY : 50) == 0) {
         admitted = Math.min(1, random.nextDouble(0.5, 1.5));
       }
-      samples.put(epoch, new PlaceSample(epoch, since, place.at(epoch, epoch >= firstNoted), 20, 1, admitted));
+      samples.put(
+          epoch,
+          new PlaceSample(epoch, since, place.at(epoch, epoch >= firstNoted), 20, 1, admitted));
     }
     return samples;
   }

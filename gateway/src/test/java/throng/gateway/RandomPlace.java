@@ -50,20 +50,26 @@ final class RandomPlace {
     crowd = onceInHours(3) ? usual * random.nextInt(3) * random.nextDouble() : crowd;
     gateOpen ^= onceInHours(gateOpen ? 20 : 1);
     settled ^= onceInHours(settled ? 20 : 1);
-    double present = crowd + usual * Math.max(0, StrictMath.sin(2 * Math.PI * (epoch % day) / day - 1));
+    double present =
+        crowd + usual * Math.max(0, StrictMath.sin(2 * Math.PI * (epoch % day) / day - 1));
     double coming = present * turnover * random.nextDouble(2);
     visits = epoch / day == last / day ? visits + coming : present;
     boolean sameSlot = epochs.slot(epoch) == epochs.slot(last);
-    Arrays.setAll(returns, band -> (sameSlot ? returns[band] : 0) + coming * random.nextDouble(0.1));
+    Arrays.setAll(
+        returns, band -> (sameSlot ? returns[band] : 0) + coming * random.nextDouble(0.1));
     cameBefore.put(epoch, came);
     came += 0.7 * coming;
     last = epoch;
 
-    long[] starts = (epoch + 1) % epochs.perSlot() == 0 ? VisitorLadder.starts(epochs.slot(epoch + 1)) : new long[0];
+    long[] starts =
+        (epoch + 1) % epochs.perSlot() == 0
+            ? VisitorLadder.starts(epochs.slot(epoch + 1))
+            : new long[0];
     ImmutableIntArray ladder =
         ImmutableIntArray.copyOf(
             Arrays.stream(starts)
-                .mapToDouble(slot -> came - cameBefore.ceilingEntry(slot * epochs.perSlot()).getValue())
+                .mapToDouble(
+                    slot -> came - cameBefore.ceilingEntry(slot * epochs.perSlot()).getValue())
                 .mapToInt(since -> less(present + since, PlaceHoldback.VISITORS)));
     int there = less(present, PlaceHoldback.PRESENT);
     int made = gateOpen ? less(visits, PlaceHoldback.VISITS) : 0;
@@ -72,7 +78,8 @@ final class RandomPlace {
             settled,
             less(Math.max(there, made) + (settled ? 0 : present / 3), PlaceHoldback.NOTES),
             less(visits / 200, PlaceHoldback.NOTES),
-            ImmutableIntArray.copyOf(Arrays.stream(returns).mapToInt(back -> less(back, PlaceHoldback.NOTES))),
+            ImmutableIntArray.copyOf(
+                Arrays.stream(returns).mapToInt(back -> less(back, PlaceHoldback.NOTES))),
             less(present / 8, PlaceHoldback.NOTES),
             less(made + visits / 5, PlaceHoldback.VISITS));
     return new PlaceBlock.Entry(id, depth, there, made, ladder, noted ? notes : null);

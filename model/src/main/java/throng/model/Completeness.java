@@ -214,6 +214,8 @@ public record Completeness(
   }
 
   private static List<Patch> byId(List<Patch> patches) {
-    return patches.stream().sorted(Comparator.comparingInt(Patch::id)).toList();
+    return patches.isEmpty()
+        ? List.of()
+        : patches.stream().sorted(Comparator.comparingInt(Patch::id)).toList();
   }
 }

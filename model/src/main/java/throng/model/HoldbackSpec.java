@@ -16,7 +16,7 @@ public record HoldbackSpec(double mean, double sd) {
 
   /** Under the {@code holdback} setting. */
   public HoldbackSpec scaled(double holdback) {
-    return new HoldbackSpec(mean * holdback, sd * holdback);
+    return holdback == 1 ? this : new HoldbackSpec(mean * holdback, sd * holdback);
   }
 
   /** The most that are ever held back. */

@@ -68,6 +68,19 @@ public final class Input {
     return Arrays.copyOfRange(bytes, position - length, position);
   }
 
+  /** As {@link #bytes}, to be read in place. */
+  public Input part() {
+    int length = length();
+    position += length;
+    return new Input(bytes, position - length, position);
+  }
+
+  /** Steps over what {@link #bytes} would give. */
+  public void skipBytes() {
+    int length = length();
+    position += length;
+  }
+
   public int remaining() {
     return end - position;
   }

@@ -3,6 +3,7 @@ package throng.model;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -145,15 +146,54 @@ public record Manifest(
     long epoch = in.signed();
     ManifestId parent = ManifestId.read(in);
     SortedMap<Integer, Digest> blocks = readBlocks(in);
-    EpochTotals totals =
-        EpochTotals.V2.of(
-            Rules.read(in),
-            in.count(),
-            in.count(),
-            in.count(),
-            ManifestParts.read(in, ManifestParts.NONE));
+    EpochTotals totals = readTotals(in);
     return new Manifest(
         epoch, parent.epoch(), parent.digest(), blocks, totals, in.signed(), encoding);
+  }
+
+  /** Makes something of what readers need of a manifest. */
+  @FunctionalInterface
+  public interface Summariser<T> {
+    T of(long epoch, List<Integer> partitions, EpochTotals totals);
+  }
+
+  /** Reads only that, which takes a fraction of the time that {@link #decode} does. */
+  public static <T> T skim(byte[] bytes, Summariser<T> summariser) {
+    return FORMAT.readVersioned(
+        bytes,
+        (in, version) -> {
+          if (version > LegacyManifests.NEWEST) {
+            return skim(in, summariser);
+          }
+          Manifest old = LegacyManifests.read(in, version, new Encoding(bytes));
+          return summariser.of(old.epoch, List.copyOf(old.blocks.keySet()), old.totals);
+        });
+  }
+
+  private static <T> T skim(Input in, Summariser<T> summariser) {
+    long epoch = in.signed();
+    ManifestId.read(in);
+    int[] partitions = new int[in.length()];
+    for (int i = 0; i < partitions.length; i++) {
+      partitions[i] = nextPartition(in, i == 0 ? -1 : partitions[i - 1]);
+      in.skipBytes();
+    }
+    EpochTotals totals = readTotals(in);
+    in.signed();
+    return summariser.of(epoch, Ints.asList(partitions), totals);
+  }
+
+  private static EpochTotals readTotals(Input in) {
+    return EpochTotals.V2.of(
+        Rules.read(in),
+        in.count(),
+        in.count(),
+        in.count(),
+        ManifestParts.read(in, ManifestParts.NONE));
+  }
+
+  private static int nextPartition(Input in, int last) {
+    return last + 1 + in.upTo(Integer.MAX_VALUE - 2 - Math.max(0, last));
   }
 
   /** As {@link #readBlocks} reads them. */
@@ -171,7 +211,7 @@ public record Manifest(
     SortedMap<Integer, Digest> blocks = new TreeMap<>();
     int partition = -1;
     for (int left = in.length(); left > 0; left--) {
-      partition += 1 + in.upTo(Integer.MAX_VALUE - 2 - Math.max(0, partition));
+      partition = nextPartition(in, partition);
       blocks.put(partition, Digest.read(in));
     }
     return blocks;

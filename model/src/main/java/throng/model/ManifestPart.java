@@ -1,6 +1,8 @@
 package throng.model;
 
+import com.google.common.collect.Maps;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -62,12 +64,19 @@ public record ManifestPart<T>(
           NO_VELOCITY_PATCHES,
           POSITION_DOUBT);
 
+  /** Every tag is below this. */
+  static final int TAG_LIMIT = 1 + ALL.stream().mapToInt(ManifestPart::tag).max().orElseThrow();
+
+  private static final Map<Integer, ManifestPart<?>> BY_TAG =
+      Maps.uniqueIndex(ALL, ManifestPart::tag);
+
   /** A part that is unknown may change what the epoch means, so it is never skipped. */
   static ManifestPart<?> tagged(int tag) {
-    return ALL.stream()
-        .filter(part -> part.tag == tag)
-        .findFirst()
-        .orElseThrow(() -> FormatException.unknownPart("manifest", tag));
+    ManifestPart<?> part = BY_TAG.get(tag);
+    if (part == null) {
+      throw FormatException.unknownPart("manifest", tag);
+    }
+    return part;
   }
 
   @Override

@@ -1,11 +1,10 @@
 package throng.model;
 
-import com.google.common.collect.ImmutableMap;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@linkplain ManifestPart parts} that one manifest has. Versions before 5 have none.
@@ -16,33 +15,51 @@ import java.util.Optional;
  *
  * In a run of epochs, a part that is as in the epoch before has its length 0 and no value.
  */
-public record ManifestParts(Map<ManifestPart<?>, Object> values) {
-  public static final ManifestParts NONE = new ManifestParts(Map.of());
+public final class ManifestParts {
+  public static final ManifestParts NONE = new ManifestParts(new Object[0]);
 
-  public ManifestParts {
-    values = ImmutableMap.copyOf(values);
+  /** By tag, up to the highest that it has. A gateway holds many thousands of these. */
+  private final @Nullable Object[] values;
+
+  private ManifestParts(@Nullable Object[] values) {
+    this.values = values;
   }
 
   public <T> Optional<T> get(ManifestPart<T> part) {
-    return Optional.ofNullable(values.get(part)).map(part.type()::cast);
+    return Optional.ofNullable(part.type().cast(tagged(part.tag())));
   }
 
   public <T> ManifestParts with(ManifestPart<T> part, T value) {
-    return new ManifestParts(
-        ImmutableMap.<ManifestPart<?>, Object>builder()
-            .putAll(values)
-            .put(part, value)
-            .buildKeepingLast());
+    @Nullable Object[] more = Arrays.copyOf(values, Math.max(values.length, part.tag() + 1));
+    more[part.tag()] = value;
+    return new ManifestParts(more);
+  }
+
+  /** Whether it has the same value as another of every part but these. */
+  public boolean agreesBesides(List<ManifestPart<?>> ignored, ManifestParts other) {
+    for (int tag = 0; tag < Math.max(values.length, other.values.length); tag++) {
+      if (!Objects.equals(tagged(tag), other.tagged(tag))
+          && !ignored.contains(ManifestPart.tagged(tag))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Leaves out each value that a reader has from {@code before}. */
   public void write(Output out, ManifestParts before) {
-    List<ManifestPart<?>> parts =
-        values.keySet().stream().sorted(Comparator.comparingInt(ManifestPart::tag)).toList();
-    out.unsigned(parts.size());
-    for (ManifestPart<?> part : parts) {
-      out.unsigned(part.tag())
-          .bytes(get(part).equals(before.get(part)) ? new byte[0] : bytes(part));
+    int parts = 0;
+    for (Object value : values) {
+      parts += value == null ? 0 : 1;
+    }
+    out.unsigned(parts);
+    for (int tag = 0; tag < values.length; tag++) {
+      Object value = values[tag];
+      if (value != null) {
+        out.unsigned(tag)
+            .bytes(
+                value.equals(before.tagged(tag)) ? new byte[0] : bytes(ManifestPart.tagged(tag)));
+      }
     }
   }
 
@@ -54,7 +71,7 @@ public record ManifestParts(Map<ManifestPart<?>, Object> values) {
 
   /** Values that were left out share their memory with {@code before}. */
   public static ManifestParts read(Input in, ManifestParts before) {
-    Map<ManifestPart<?>, Object> values = new HashMap<>();
+    @Nullable Object[] values = new Object[ManifestPart.TAG_LIMIT];
     int last = 0;
     for (int left = in.length(); left > 0; left--) {
       int tag = in.count();
@@ -63,13 +80,32 @@ public record ManifestParts(Map<ManifestPart<?>, Object> values) {
       }
       last = tag;
       ManifestPart<?> part = ManifestPart.tagged(tag);
-      Input body = new Input(in.bytes());
-      Object value = body.remaining() == 0 ? before.values.get(part) : part.reader().apply(body);
+      Input body = in.part();
+      Object value = body.remaining() == 0 ? before.tagged(tag) : part.reader().apply(body);
       if (value == null || body.remaining() != 0) {
         throw FormatException.corrupt("a manifest's " + part + " has the wrong length");
       }
-      values.put(part, value);
+      values[tag] = value;
     }
-    return new ManifestParts(values);
+    return new ManifestParts(Arrays.copyOf(values, last == 0 ? 0 : last + 1));
+  }
+
+  private @Nullable Object tagged(int tag) {
+    return tag < values.length ? values[tag] : null;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ManifestParts parts && Arrays.equals(values, parts.values);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(values);
+  }
+
+  @Override
+  public String toString() {
+    return Arrays.toString(values);
   }
 }

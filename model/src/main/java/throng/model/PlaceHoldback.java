@@ -1,5 +1,8 @@
 package throng.model;
 
+import com.google.common.collect.ImmutableList;
+import java.util.stream.IntStream;
+
 /** How much is held back from each kind of number that a named place releases. */
 public enum PlaceHoldback {
   PRESENT(12),
@@ -11,10 +14,15 @@ public enum PlaceHoldback {
 
   private static final double MEAN_IN_DEVIATIONS = 5.5;
 
-  private final double sd;
+  @SuppressWarnings("ImmutableEnumChecker") // A spec is a record of two numbers.
+  private final ImmutableList<HoldbackSpec> byDepth;
 
   PlaceHoldback(double sd) {
-    this.sd = sd;
+    byDepth =
+        IntStream.rangeClosed(0, Place.MAX_DEPTH)
+            .mapToObj(
+                depth -> new HoldbackSpec(MEAN_IN_DEVIATIONS * sd, sd).scaled(Math.sqrt(depth)))
+            .collect(ImmutableList.toImmutableList());
   }
 
   /**
@@ -22,6 +30,6 @@ public enum PlaceHoldback {
    * together they show no more of a stay than one place alone.
    */
   public HoldbackSpec spec(int depth) {
-    return new HoldbackSpec(MEAN_IN_DEVIATIONS * sd, sd).scaled(Math.sqrt(depth));
+    return byDepth.get(depth);
   }
 }

@@ -2,7 +2,6 @@ package throng.model;
 
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.ImmutableIntArray;
-import com.google.common.primitives.Ints;
 import java.util.Arrays;
 
 /**
@@ -51,6 +50,8 @@ public record PlaceNotes(
   /** The returns follow so many other {@link #numbers}. */
   private static final int FIRST_RETURN = 5;
 
+  private static final int NUMBERS = FIRST_RETURN + RETURN_AGES.length();
+
   public PlaceNotes {
     Preconditions.checkArgument(returns.length() == RETURN_AGES.length(), "returns need all bands");
   }
@@ -72,13 +73,14 @@ public record PlaceNotes(
   }
 
   public static PlaceNotes read(Input in, PlaceNotes earlier) {
-    int[] numbers = earlier.numbers();
-    int changed = in.upTo((1 << numbers.length) - 1);
+    int changed = in.upTo((1 << NUMBERS) - 1);
     if (changed == 0) {
       return earlier;
     }
-    for (int i = 0; i < numbers.length; i++) {
-      long number = numbers[i] + ((changed >> i & 1) == 0 ? 0 : in.signed());
+    int[] numbers = earlier.numbers();
+    for (int left = changed; left != 0; left &= left - 1) {
+      int i = Integer.numberOfTrailingZeros(left);
+      long number = numbers[i] + in.signed();
       if (number < 0 || number > (i == 0 ? 1 : Integer.MAX_VALUE)) {
         throw FormatException.corrupt("a place's note is out of range");
       }
@@ -92,8 +94,12 @@ public record PlaceNotes(
   }
 
   private int[] numbers() {
-    return Ints.concat(
-        new int[] {settled ? 0 : 1, withUncounted, spent, withAtEdge, withEdgeVisits},
-        returns.toArray());
+    int[] numbers =
+        Arrays.copyOf(
+            new int[] {settled ? 0 : 1, withUncounted, spent, withAtEdge, withEdgeVisits}, NUMBERS);
+    for (int band = 0; band < returns.length(); band++) {
+      numbers[FIRST_RETURN + band] = returns.get(band);
+    }
+    return numbers;
   }
 }

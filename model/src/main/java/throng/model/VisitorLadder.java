@@ -18,13 +18,24 @@ public final class VisitorLadder {
   private static final int RECENT = 4;
   private static final int QUARTER = 3;
 
+  /** Of the starts, for each slot of an hour that may be their end. */
+  private static final long[][] AGES =
+      LongStream.range(0, HOUR).mapToObj(VisitorLadder::ages).toArray(long[][]::new);
+
   private VisitorLadder() {}
 
   /** The first slots of the windows that end where slot {@code end} begins, the latest first. */
   public static long[] starts(long end) {
+    long[] starts = AGES[Math.floorMod(end, HOUR)].clone();
+    for (int i = 0; i < starts.length; i++) {
+      starts[i] = end - starts[i];
+    }
+    return starts;
+  }
+
+  private static long[] ages(long end) {
     return LongStream.rangeClosed(1, REACH)
         .filter(age -> (end - age) % (age <= RECENT ? 1 : age <= HOUR ? QUARTER : HOUR) == 0)
-        .map(age -> end - age)
         .toArray();
   }
 }

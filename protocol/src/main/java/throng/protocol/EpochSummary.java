@@ -1,5 +1,6 @@
 package throng.protocol;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -8,6 +9,7 @@ import throng.model.EpochTotals;
 import throng.model.Manifest;
 import throng.model.Partitions;
 import throng.model.PlaceCount;
+import throng.model.legacy.EpochCoverage;
 
 /**
  * What a reader needs of a {@link Manifest}: about 5 bytes on the wire, in place of hundreds.
@@ -21,6 +23,18 @@ public record EpochSummary(long epoch, List<Integer> partitions, EpochTotals tot
   public static EpochSummary of(Manifest manifest) {
     return new EpochSummary(
         manifest.epoch(), SummaryCodec.shared(manifest.blocks().keySet()), manifest.totals());
+  }
+
+  /** Those of some encoded manifests. */
+  public static List<EpochSummary> ofEncoded(List<byte[]> manifests) {
+    List<EpochSummary> summaries = new ArrayList<>(manifests.size());
+    List<Integer> same = List.of();
+    for (byte[] manifest : manifests) {
+      EpochSummary next = Manifest.skim(manifest, EpochSummary::new);
+      same = next.partitions.equals(same) ? same : next.partitions;
+      summaries.add(new EpochSummary(next.epoch, same, next.totals));
+    }
+    return summaries;
   }
 
   public boolean gap() {
@@ -43,10 +57,14 @@ public record EpochSummary(long epoch, List<Integer> partitions, EpochTotals tot
 
   /** How many districts and patches its coverage lists. */
   public int districts() {
-    return totals instanceof EpochTotals.V2 second
-        ? second.coverage().districts().stream().mapToInt(each -> 1 + each.patches().size()).sum()
-            + totals.completeness().map(Completeness::listed).orElse(0)
-        : 0;
+    if (!(totals instanceof EpochTotals.V2 second)) {
+      return 0;
+    }
+    int listed = totals.completeness().map(Completeness::listed).orElse(0);
+    for (EpochCoverage.District district : second.coverage().districts()) {
+      listed += 1 + district.patches().size();
+    }
+    return listed;
   }
 
   /** Version 1's place counts. Later versions have theirs in blocks. */

@@ -29,7 +29,8 @@ public final class ReplicaReader {
   /** The homes and two substitutes. A server further down seldom has anything. */
   static final int LIKELY_HOLDERS = Placement.COPIES + 2;
 
-  private static final int CACHED_RANKINGS = 4096;
+  /** A hundredth of the heap. On a gateway, that is every partition of a city's 92 days. */
+  private static final long CACHED_RANKINGS = Runtime.getRuntime().maxMemory() / 25_000;
 
   /**
    * How long to wait.

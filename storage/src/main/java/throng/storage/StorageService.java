@@ -27,6 +27,7 @@ import throng.protocol.AnchoredRead;
 import throng.protocol.BackupProtocol;
 import throng.protocol.CountProtocol;
 import throng.protocol.InventoryProtocol;
+import throng.protocol.PackedSummaries;
 import throng.protocol.PlaceProtocol;
 import throng.protocol.PredictionProtocol;
 import throng.protocol.PublishProtocol;
@@ -43,6 +44,7 @@ import throng.storage.reads.AreaCache;
 import throng.storage.reads.PredictionHandler;
 import throng.storage.reads.ReadHandler;
 import throng.storage.reads.SumHandler;
+import throng.storage.reads.SummaryHandler;
 import throng.storage.reads.WatchHandler;
 import throng.storage.repair.FailureDetector;
 import throng.storage.repair.ForkResolver;
@@ -217,21 +219,24 @@ public final class StorageService implements Service {
 
     // A reader may hear of an epoch a moment before this server does, and asks each server once.
     WatchHandler early = new WatchHandler(context.loop(), store);
+    SummaryHandler summaries =
+        new SummaryHandler(context.loop(), store, assignment.replicas().placement(), scrubber);
+    onRead(router, early, PackedSummaries.READ, summaries::packed);
     onRead(
         router,
         early,
         ReadProtocol.SUMMARIES,
-        (at, range) -> reads.summaries(at, range, id -> false));
+        (at, range) -> summaries.summaries(at, range, id -> false));
     onRead(
         router,
         early,
         ReadProtocol.FULL_SUMMARIES,
-        (at, range) -> reads.summaries(at, range, id -> true));
+        (at, range) -> summaries.summaries(at, range, id -> true));
     onRead(
         router,
         early,
         ReadProtocol.PLACE_SUMMARIES,
-        (at, call) -> reads.summaries(at, call.range(), id -> id == call.place()));
+        (at, call) -> summaries.summaries(at, call.range(), id -> id == call.place()));
     onRead(router, early, ReadProtocol.BLOCKS, reads::blocks);
     onRead(router, early, CountProtocol.COUNTS, sums::counts);
     onRead(router, early, PredictionProtocol.PREDICT, predictions::predict);

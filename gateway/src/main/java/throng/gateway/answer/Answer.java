@@ -51,10 +51,11 @@ public record Answer(
 
   /** Whether it has a gap or a known loss of phones. */
   public boolean mayBeShort() {
-    return Boolean.FALSE.equals(complete)
-        || coverage == null
-        || coverage < LEAST_COVERAGE
-        || !gaps.isEmpty();
+    return hasLoss(complete, coverage) || !gaps.isEmpty();
+  }
+
+  private static boolean hasLoss(@Nullable Boolean complete, @Nullable Double coverage) {
+    return Boolean.FALSE.equals(complete) || coverage == null || coverage < LEAST_COVERAGE;
   }
 
   public boolean allExcluded() {
@@ -205,6 +206,11 @@ public record Answer(
       @Nullable Usual usual,
       @Nullable People people,
       @Nullable BigDecimal excluded) {
+
+    /** As {@link Answer#mayBeShort}. */
+    public boolean mayBeShort() {
+      return hasLoss(complete, coverage) || dataShare.compareTo(BigDecimal.ONE) < 0;
+    }
 
     Point with(BigDecimal mean) {
       return new Point(

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Grounds.Basis;
 import throng.gateway.question.QuestionPlan;
@@ -24,9 +25,6 @@ import throng.index.counts.Counts;
 import throng.index.counts.RestShare;
 import throng.index.counts.Total;
 import throng.index.geometry.ReferenceFrames;
-import throng.index.places.PlaceAnswers;
-import throng.index.places.PlaceSample;
-import throng.index.places.PresenceSum;
 import throng.index.prediction.Prediction;
 import throng.model.Coverage;
 import throng.model.Durations;
@@ -70,20 +68,8 @@ public final class AnswerBuilder {
   }
 
   /** Adds stored epochs, which lie in one of the plan's parts. */
-  public void add(SpanCounts spanCounts) {
-    Counts counts = spanCounts.counts().get();
-    Area area = spanCounts.area();
-    clipped |= area.clipped();
-    for (EpochSummary summary : spanCounts.present()) {
-      EpochEstimate estimate = CellEstimator.estimate(area, counts, summary);
-      Total total = addCells(summary.epoch(), counts, estimate, area, summary);
-      people.addCells(area, counts, summary, total, estimate.present());
-      if (!visitors.isEmpty()) {
-        visitors
-            .get(plan.pointOf(summary.epoch()))
-            .addCells(area, counts, summary, total, estimate.present());
-      }
-    }
+  public void add(SpanCounts stored) {
+    add(EpochSums.ofCells(stored, plan::pointEnd), stored.area().clipped());
   }
 
   /** Adds stored epochs in which a named place, with this outline, has counts of its own. */
@@ -91,33 +77,67 @@ public final class AnswerBuilder {
       ReferenceFrames frames, Area outline, PlaceHours hours, List<EpochSummary> present) {
     for (RulesRun run : RulesRun.split(frames, present)) {
       Area area = outline.in(run.frame()).orElseThrow();
-      clipped |= area.clipped();
-      PlaceAnswers place = PlaceEstimator.answers(area, hours);
-      for (EpochSummary summary : run.present()) {
-        PlaceSample sample = requireNonNull(hours.at(summary.epoch()));
-        EpochEstimate estimate = PlaceEstimator.estimate(place, sample, summary);
-        PresenceSum own = requireNonNull(estimate.own());
-        addEpoch(
-            summary.epoch(),
-            Total.atLeast(sample.entry().present(), own.most()),
-            estimate,
-            area.coverageIn(summary.totals()),
-            own.isBlank() ? own.most() : 0);
+      long[] epochs = run.present().stream().mapToLong(EpochSummary::epoch).toArray();
+      add(
+          EpochSums.ofPlace(
+              area, hours, epochs, i -> run.present().get(i).totals(), plan::pointEnd),
+          area.clipped());
+    }
+  }
+
+  /** Adds the sums of stored epochs. Takes whether their service area cut the question's. */
+  public void add(List<EpochSums> stored, boolean wasClipped) {
+    clipped |= wasClipped;
+    for (EpochSums sums : stored) {
+      skipTo(sums.first());
+      sums.gaps()
+          .forEach(
+              gap ->
+                  gaps.add(new Answer.Gap(time(gap.lowerEndpoint()), time(gap.upperEndpoint()))));
+      next = sums.end();
+      int point = plan.pointOf(sums.first());
+      steps[point].add(sums.sum());
+      people.add(sums);
+      if (!visitors.isEmpty()) {
+        visitors.get(point).add(sums);
       }
     }
   }
 
-  /** Adds a place's different visitors in {@code [from, to)}, once those epochs have been read. */
-  public void addVisitors(Area outline, PlaceHours hours, long from, long to) {
-    people.addPlace(outline, hours, from, to);
-    for (int point = 0; point < visitors.size(); point++) {
-      Window step = plan.windowOf(point);
-      if (step.first() < to && from < step.end()) {
-        visitors
-            .get(point)
-            .addPlace(outline, hours, Math.max(from, step.first()), Math.min(to, step.end()));
-      }
-    }
+  public QuestionPlan plan() {
+    return plan;
+  }
+
+  /** The windows in {@code [from, to)} whose visitors it needs of a place, all of it first. */
+  public List<Window> visitorWindows(long from, long to) {
+    return Stream.concat(
+            Stream.of(new Window(from, to, window.newest())),
+            pointsIn(from, to).mapToObj(point -> stepIn(point, from, to)))
+        .distinct()
+        .toList();
+  }
+
+  /** Adds the different visitors of those windows. */
+  public void addVisitors(
+      Area outline, long from, long to, Map<Window, Optional<PlaceVisitors>> counted) {
+    requireNonNull(counted.get(new Window(from, to, window.newest())))
+        .ifPresent(all -> people.addPlace(outline, all));
+    pointsIn(from, to)
+        .forEach(
+            point ->
+                requireNonNull(counted.get(stepIn(point, from, to)))
+                    .ifPresent(its -> visitors.get(point).addPlace(outline, its)));
+  }
+
+  private IntStream pointsIn(long from, long to) {
+    return visitors.isEmpty()
+        ? IntStream.empty()
+        : IntStream.rangeClosed(plan.pointOf(from), plan.pointOf(to - 1));
+  }
+
+  private Window stepIn(int point, long from, long to) {
+    Window step = plan.windowOf(point);
+    return new Window(Math.max(from, step.first()), Math.min(to, step.end()), window.newest());
   }
 
   /**

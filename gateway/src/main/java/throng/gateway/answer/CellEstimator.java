@@ -22,6 +22,12 @@ final class CellEstimator {
   static EpochEstimate estimate(Area area, Counts counts, EpochSummary summary) {
     long epoch = summary.epoch();
     Total total = counts.total(epoch).plus(area.rest(summary.totals(), counts, epoch).total());
+    return estimate(area, counts, summary, total);
+  }
+
+  /** The same, for a caller that has the epoch's total with its rest. */
+  static EpochEstimate estimate(Area area, Counts counts, EpochSummary summary, Total total) {
+    long epoch = summary.epoch();
     int k = area.frame().k();
     if (!(summary.totals() instanceof EpochTotals.V2 totals)) {
       return new EpochEstimate(

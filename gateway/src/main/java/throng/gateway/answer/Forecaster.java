@@ -90,7 +90,8 @@ record Forecaster(
     PlaceHours hours = own.hours();
     PlaceSample sample = requireNonNull(hours.at(newest.epoch()));
     EpochEstimate now =
-        PlaceEstimator.estimate(PlaceEstimator.answers(plan.area(), hours), sample, newest);
+        PlaceEstimator.estimate(
+            PlaceEstimator.answers(plan.area(), hours), sample, newest.totals());
     Map<Long, Double> recent = new HashMap<>();
     NavigableMap<Long, PlaceSample> samples = new TreeMap<>();
     for (EpochSummary summary : isTaught() ? own.summaries() : List.<EpochSummary>of()) {

@@ -62,7 +62,10 @@ public final class Lessons {
   /** From a named place's own count. Takes its outline in that epoch's frame. */
   public static double people(Area outline, PlaceHours hours, EpochSummary summary) {
     return sample(outline, hours, summary)
-        .map(own -> PlaceEstimator.estimate(PlaceEstimator.answers(outline, hours), own, summary))
+        .map(
+            own ->
+                PlaceEstimator.estimate(
+                    PlaceEstimator.answers(outline, hours), own, summary.totals()))
         .map(estimate -> estimate.present().value() / reached(outline, summary))
         .orElse(Double.NaN);
   }

@@ -12,17 +12,12 @@ import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 import throng.gateway.answer.Grounds.Basis;
 import throng.gateway.question.QuestionPlan;
-import throng.gateway.read.PlaceHours;
 import throng.index.area.Area;
 import throng.index.counts.Approximation;
-import throng.index.counts.Counts;
 import throng.index.counts.Total;
 import throng.index.counts.Visits;
 import throng.index.estimate.EntryEstimator;
 import throng.index.places.PlaceAnswer;
-import throng.index.places.PlaceAnswers;
-import throng.index.places.PlaceSample;
-import throng.protocol.EpochSummary;
 
 /**
  * Everyone who was, or will be, there in a window of several epochs: those in its first, and those
@@ -33,14 +28,9 @@ final class PeopleSum {
   /** Two outlines are of one place if they share so much. */
   private static final double MOSTLY = 0.99;
 
-  /**
-   * A place's different visitors.
-   *
-   * @param there those of them who were present in its first epoch
-   * @param left those who were in its last
-   */
+  /** A place's {@link PlaceVisitors}. */
   private record Own(
-      Area outline, PlaceAnswer visitors, PlaceSample first, PlaceAnswer there, PlaceAnswer left) {}
+      Area outline, PlaceAnswer visitors, long first, PlaceAnswer there, PlaceAnswer left) {}
 
   private final QuestionPlan plan;
   private final EntryEstimator entries = new EntryEstimator();
@@ -69,30 +59,24 @@ final class PeopleSum {
     firstEstimate = firstEstimate == null ? present : firstEstimate;
   }
 
-  void addCells(
-      Area area, Counts counts, EpochSummary summary, Total total, Approximation present) {
-    if (summary.epoch() < firstCellEpoch) {
-      firstCellEpoch = summary.epoch();
-      firstCells = total;
+  /** Adds stored epochs, in order of time. */
+  void add(EpochSums sums) {
+    see(sums.atFirst());
+    EpochSums.Cells its = sums.cells();
+    if (its != null) {
+      if (sums.first() < firstCellEpoch) {
+        firstCellEpoch = sums.first();
+        firstCells = its.first();
+      }
+      lastCells = its.last();
+      cells = cells.plus(sums.sum().total());
+      entries.add(its.entries());
     }
-    lastCells = total;
-    cells = cells.plus(total);
-    entries.add(area, counts, summary.epoch(), summary.totals(), present.value());
   }
 
-  /** Adds a place's visitors in the epochs {@code [from, to)}, if it was counted in any. */
-  void addPlace(Area outline, PlaceHours hours, long from, long to) {
-    PlaceSample first = hours.first(from, to);
-    if (first != null) {
-      PlaceAnswers answers = PlaceEstimator.answers(outline, hours);
-      places.add(
-          new Own(
-              outline,
-              answers.visitors(from, to),
-              first,
-              answers.presentOnceSettled(first, to),
-              answers.present(requireNonNull(hours.last(from, to)))));
-    }
+  /** Adds the visitors of a place with this outline. */
+  void addPlace(Area outline, PlaceVisitors own) {
+    places.add(new Own(outline, own.all(), own.first(), own.there(), own.left()));
   }
 
   /**
@@ -238,10 +222,10 @@ final class PeopleSum {
   }
 
   private boolean startsWithCells() {
-    return places.isEmpty() || firstCellEpoch < places.get(0).first.epoch();
+    return places.isEmpty() || firstCellEpoch < places.get(0).first;
   }
 
   private boolean isFirst(Own place) {
-    return !startsWithCells() && place.first.epoch() == places.get(0).first.epoch();
+    return !startsWithCells() && place.first == places.get(0).first;
   }
 }

@@ -7,7 +7,7 @@ import throng.index.places.PlaceAnswers;
 import throng.index.places.PlaceErrors;
 import throng.index.places.PlaceSample;
 import throng.index.places.PresenceSum;
-import throng.protocol.EpochSummary;
+import throng.model.EpochTotals;
 
 /** A named place's estimate for one epoch, from its own count. */
 final class PlaceEstimator {
@@ -20,11 +20,11 @@ final class PlaceEstimator {
         new PlaceErrors(outline.figure(), hours.place().minStayMillis()));
   }
 
-  static EpochEstimate estimate(PlaceAnswers place, PlaceSample sample, EpochSummary summary) {
+  static EpochEstimate estimate(PlaceAnswers place, PlaceSample sample, EpochTotals totals) {
     PresenceSum own = PresenceSum.of(sample, place.errors());
     // Without notes, nothing bounds those who have yet to prove their stay.
     Basis basis = sample.settled() || sample.noted() ? basis(own) : Basis.UNKNOWN;
-    return new EpochEstimate(own.estimate(), Grounds.of(basis, sample.k(), summary.totals()), own);
+    return new EpochEstimate(own.estimate(), Grounds.of(basis, sample.k(), totals), own);
   }
 
   static Basis basis(PresenceSum own) {

@@ -1,7 +1,6 @@
 package throng.gateway.camara;
 
 import org.jspecify.annotations.Nullable;
-import throng.gateway.answer.Answer;
 import throng.gateway.answer.Estimate;
 
 /** CAMARA's answers have no field for gaps or coverage, so a count is given or it is not. */
@@ -9,7 +8,7 @@ final class CoverageThreshold {
   private CoverageThreshold() {}
 
   /** Whether one of an answer's figures can stand without those two: no known loss, and no gap. */
-  static boolean suffices(Answer answer, @Nullable Estimate figure) {
-    return !Estimate.UNKNOWN.equals(figure) && !answer.mayBeShort();
+  static boolean suffices(boolean mayBeShort, @Nullable Estimate figure) {
+    return !Estimate.UNKNOWN.equals(figure) && !mayBeShort;
   }
 }

@@ -57,34 +57,32 @@ record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
       return new Value(geohash, reason, null, null, null, null);
     }
 
-    private static Value without(String geohash, DataType reason, Answer answer) {
+    private static Value without(String geohash, DataType reason, Answer.Point hour) {
       // A crowd may stand on the excluded part, so its density is not known to be low.
-      BigDecimal excluded = answer.excluded();
+      BigDecimal excluded = hour.excluded();
       return new Value(
           geohash, excluded == null ? reason : DataType.NO_DATA, null, null, null, excluded);
     }
 
     /** The estimate and its range. Version 1 has none: its withheld go into the maximum. */
-    static Value of(String geohash, Area served, Answer answer, int k, DensityVersion version) {
-      BigDecimal mean = answer.mean().count();
-      Estimate estimate = answer.mean().estimate();
-      if (mean == null || !CoverageThreshold.suffices(answer, estimate)) {
-        return without(geohash, DataType.NO_DATA, answer);
+    static Value of(String geohash, Area served, Answer.Point hour, int k, DensityVersion version) {
+      BigDecimal mean = hour.count();
+      Estimate estimate = hour.estimate();
+      if (mean == null || !CoverageThreshold.suffices(hour.mayBeShort(), estimate)) {
+        return without(geohash, DataType.NO_DATA, hour);
       }
       double people = estimate == null ? mean.doubleValue() : estimate.value();
       if (people < k) {
-        return without(geohash, DataType.LOW_DENSITY, answer);
+        return without(geohash, DataType.LOW_DENSITY, hour);
       }
       double per =
           version == DensityVersion.V1
               ? 1
               : CamaraShapes.squareMetres(served) / SQUARE_METRES_PER_KM2;
-      double min =
-          estimate == null ? requireNonNull(answer.mean().min()).doubleValue() : estimate.low();
+      double min = estimate == null ? requireNonNull(hour.min()).doubleValue() : estimate.low();
       double max =
           estimate == null
-              ? requireNonNull(answer.mean().max()).doubleValue()
-                  + requireNonNull(answer.withheldAtMost())
+              ? requireNonNull(hour.max()).doubleValue() + requireNonNull(hour.withheldAtMost())
               : estimate.high();
       return new Value(
           geohash,
@@ -92,7 +90,7 @@ record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
           Math.max(1, Math.round(people / per)),
           (long) Math.floor(min / per),
           (long) Math.ceil(max / per),
-          answer.excluded());
+          hour.excluded());
     }
   }
 }

@@ -18,7 +18,7 @@ record DensityQuestion(DensityArea area, Period period) {
   static final String START = "startTime";
   static final String END = "endTime";
 
-  /** Cells times hours. Each is one count. */
+  /** Cells times hours. */
   static final int MAX_VALUES = 2000;
 
   static final CamaraException.Code TOO_EARLY = code(400, "MIN_STARTTIME_EXCEEDED");

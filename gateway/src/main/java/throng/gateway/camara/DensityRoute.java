@@ -1,12 +1,17 @@
 package throng.gateway.camara;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Geometry;
 import throng.gateway.CountExecutor;
 import throng.gateway.RequestPipeline;
@@ -27,11 +32,13 @@ import throng.gateway.question.When;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochFrames;
 import throng.gateway.read.WindowResolver;
+import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrame;
+import throng.model.Epochs;
 import throng.net.http.Request;
 import throng.net.http.Response;
 
-/** Population Density Data: one count for each geohash cell in each hour. */
+/** Population Density Data: an hourly series for each geohash cell. */
 record DensityRoute(
     DensityVersion version,
     EpochFrames frames,
@@ -47,10 +54,10 @@ record DensityRoute(
   private static final double CUTTING_COST = 20;
 
   /**
-   * One value of the answer. A cell outside the service area, or that juts out of the key's, has no
-   * plan.
+   * One cell in so many hours. A cell outside the service area, or that juts out of the key's, has
+   * no plan.
    */
-  private record Part(String geohash, Optional<QuestionPlan> plan) {}
+  private record Part(String geohash, int hours, Optional<QuestionPlan> plan) {}
 
   private record Cut(Status status, List<Part> parts) {}
 
@@ -121,7 +128,7 @@ record DensityRoute(
         status == Status.AREA_NOT_SUPPORTED ? List.of() : parts(scope, question, frame, newest));
   }
 
-  /** By hour, and then by cell. All have the same newest epoch, however long they take. */
+  /** By cell, and then by time. All have the same newest epoch, however long they take. */
   private static List<Part> parts(
       ScopeCheck scope, DensityQuestion question, ReferenceFrame frame, long newest) {
     KeyGround ground = scope.caller().ground();
@@ -133,18 +140,44 @@ record DensityRoute(
                         cell.geohash(),
                         cell.served().filter(area -> ground.covers(area::geometry))))
             .toList();
-    List<Part> parts = new ArrayList<>();
+    List<List<Window>> runs = new ArrayList<>();
+    boolean afterWhole = false;
     for (Period hour : question.period().hours()) {
       When when = question.counted(hour, frame.epochs(), newest).when();
       Window window =
           scope.clock().window(when, newest, DensityQuestion.START, DensityQuestion.END);
-      for (Cell cell : cells) {
-        Optional<QuestionPlan> plan =
-            cell.served().map(area -> scope.check(QuestionPlan.of(frame.epochs(), area, window)));
-        parts.add(new Part(cell.geohash(), plan));
+      // A key's finest step may widen an hour, and then it is counted alone.
+      boolean whole =
+          window.closed()
+              && window.first() == frame.epochs().at(hour.start())
+              && window.length() == frame.epochsPerSpan();
+      if (!whole || !afterWhole) {
+        runs.add(new ArrayList<>());
+      }
+      Iterables.getLast(runs).add(window);
+      afterWhole = whole;
+    }
+    List<Part> parts = new ArrayList<>();
+    for (Cell cell : cells) {
+      for (List<Window> run : runs) {
+        parts.add(
+            new Part(
+                cell.geohash(), run.size(), cell.served().map(area -> series(scope, area, run))));
       }
     }
     return parts;
+  }
+
+  /** Of equal windows that follow each other. Each must be in the key's scope by itself. */
+  private static QuestionPlan series(ScopeCheck scope, Area area, List<Window> hours) {
+    Epochs epochs = area.frame().epochs();
+    hours.forEach(hour -> scope.check(QuestionPlan.of(epochs, area, hour)));
+    Window last = Iterables.getLast(hours);
+    return scope
+        .check(
+            QuestionPlan.of(
+                epochs, area, new Window(hours.get(0).first(), last.end(), last.newest())))
+        .inSteps(last.length());
   }
 
   private static double cost(List<Part> parts) {
@@ -154,31 +187,32 @@ record DensityRoute(
   /** Each count waits for an earlier one, so a failure stops those behind it. */
   private CompletableFuture<Response> answer(
       DensityQuestion question, Status status, List<Part> parts, QuestionWorker worker) {
-    List<CompletableFuture<Value>> values = new ArrayList<>();
+    List<CompletableFuture<List<Value>>> values = new ArrayList<>();
     for (Part part : parts) {
       values.add(
           values.size() < PARALLEL_COUNTS
-              ? value(part, worker)
+              ? values(part, worker)
               : values
                   .get(values.size() - PARALLEL_COUNTS)
-                  .thenCompose(earlier -> value(part, worker)));
+                  .thenCompose(earlier -> values(part, worker)));
     }
     return CompletableFuture.allOf(values.toArray(CompletableFuture<?>[]::new))
-        .thenApply(done -> values.stream().map(CompletableFuture::join).toList())
+        .thenApply(done -> values.stream().flatMap(some -> some.join().stream()).toList())
         .thenCompose(
             all -> worker.compute(() -> AnswerJson.response(answer(question, status, all))));
   }
 
   private static DensityAnswer answer(DensityQuestion question, Status status, List<Value> values) {
     List<Period> hours = question.period().hours();
-    int cells = values.size() / hours.size();
+    List<List<Value>> cells = Lists.partition(values, hours.size());
     List<Interval> intervals = new ArrayList<>();
     for (int i = 0; i < hours.size(); i++) {
+      int hour = i;
       intervals.add(
           new Interval(
               Instant.ofEpochMilli(hours.get(i).start()),
               Instant.ofEpochMilli(hours.get(i).end()),
-              values.subList(i * cells, (i + 1) * cells)));
+              Lists.transform(cells, cell -> cell.get(hour))));
     }
     Status stated = status.with(values);
     return stated == Status.AREA_NOT_SUPPORTED
@@ -186,25 +220,36 @@ record DensityRoute(
         : new DensityAnswer(stated, intervals);
   }
 
-  private CompletableFuture<Value> value(Part part, QuestionWorker worker) {
+  private CompletableFuture<List<Value>> values(Part part, QuestionWorker worker) {
+    Value none = Value.without(part.geohash(), DataType.NO_DATA);
     if (part.plan().isEmpty()) {
-      return completedFuture(Value.without(part.geohash(), DataType.NO_DATA));
+      return completedFuture(Collections.nCopies(part.hours(), none));
     }
     QuestionPlan plan = part.plan().get();
-    int k = countExecutor.k(plan.window());
-    return frames
-        .of(plan.window())
+    List<Window> hours = IntStream.range(0, part.hours()).mapToObj(plan::windowOf).toList();
+    List<Integer> ks = hours.stream().map(countExecutor::k).toList();
+    List<CompletableFuture<EpochFrames.Choice>> in = hours.stream().map(frames::of).toList();
+    return CompletableFuture.allOf(in.toArray(CompletableFuture<?>[]::new))
         .thenCompose(
-            in ->
+            known ->
                 countExecutor.answer(
                     plan,
                     worker,
                     answer ->
-                        plan.area()
-                            .in(in.own())
-                            .map(
-                                servedThen ->
-                                    Value.of(part.geohash(), servedThen, answer, k, version))
-                            .orElse(Value.without(part.geohash(), DataType.NO_DATA))));
+                        IntStream.range(0, hours.size())
+                            .mapToObj(
+                                i ->
+                                    plan.area()
+                                        .in(in.get(i).join().own())
+                                        .map(
+                                            servedThen ->
+                                                Value.of(
+                                                    part.geohash(),
+                                                    servedThen,
+                                                    requireNonNull(answer.series()).get(i),
+                                                    ks.get(i),
+                                                    version))
+                                        .orElse(none))
+                            .toList()));
   }
 }

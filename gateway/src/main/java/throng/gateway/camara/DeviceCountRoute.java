@@ -94,7 +94,7 @@ record DeviceCountRoute(EpochFrames frames, WindowResolver resolver, CountExecut
     if (answer.allExcluded()) {
       return new Devices(Status.AREA_NOT_SUPPORTED, null);
     }
-    if (people == null || !CoverageThreshold.suffices(answer, estimate)) {
+    if (people == null || !CoverageThreshold.suffices(answer.mayBeShort(), estimate)) {
       return new Devices(Status.TIME_INTERVAL_NO_DATA_FOUND, null);
     }
     double devices = estimate == null ? people.doubleValue() : estimate.value();

@@ -35,6 +35,11 @@ final class QuestionScheduler {
 
   private record Inline(QuestionWorker offLoop) implements QuestionWorker {
     @Override
+    public String key() {
+      return offLoop.key();
+    }
+
+    @Override
     public <T> CompletableFuture<T> compute(Supplier<T> work) {
       return CompletableFuture.completedFuture(work).thenApply(Supplier::get);
     }
@@ -90,6 +95,11 @@ final class QuestionScheduler {
       String key, double cost, long bytes, Function<QuestionWorker, CompletableFuture<T>> work) {
     QuestionWorker offloaded =
         new QuestionWorker() {
+          @Override
+          public String key() {
+            return key;
+          }
+
           @Override
           public <R> CompletableFuture<R> compute(Supplier<R> step) {
             return inTurn(() -> loop.offload(step::get));

@@ -12,7 +12,12 @@ public final class Footprint {
   /** The sums of a long window are read a page at a time, which bounds them. */
   public static final long PAGE_EPOCHS = 65_536;
 
-  private static final int BYTES_PER_EPOCH = 80;
+  public static final int PAGES_AT_ONCE = 3;
+
+  private static final int BYTES_PER_EPOCH = 150;
+
+  /** A place's columns are all held until its visitors are counted. */
+  private static final int BYTES_PER_EPOCH_OF_PLACE = 14;
 
   /** Other work, for each unit of its cost: a body's tree, or a heat map's cells. */
   private static final int BYTES_PER_UNIT = 64 << 10;
@@ -43,7 +48,10 @@ public final class Footprint {
   public static long ofCount(QuestionPlan plan) {
     return ofAreas(plan)
         + (plan.series().people() ? BYTES_PER_POINT_WITH_PEOPLE : BYTES_PER_POINT) * plan.points()
-        + BYTES_PER_EPOCH * Math.min(PAGE_EPOCHS, plan.window().length());
+        + BYTES_PER_EPOCH * Math.min(PAGES_AT_ONCE * PAGE_EPOCHS, plan.window().length())
+        + (plan.parts().get(0).place() == null
+            ? 0
+            : BYTES_PER_EPOCH_OF_PLACE * plan.window().length());
   }
 
   /** The cells of a period's heat map, until all have been counted and written. */

@@ -56,6 +56,18 @@ public record QuestionPlan(
         daysAgo);
   }
 
+  /** This plan of an area's totals, as a series with so many epochs in each point. */
+  public QuestionPlan inSteps(long step) {
+    return new QuestionPlan(
+        epochs,
+        parts,
+        window,
+        new Series(step, List.of(), null, false, false),
+        forecast,
+        events,
+        daysAgo);
+  }
+
   /** As a key's scope lets it be asked. */
   public QuestionPlan limitedTo(List<Event> allowed, long mostDaysAgo) {
     List<Integer> days = daysAgo.stream().filter(ago -> ago <= mostDaysAgo).toList();
@@ -114,6 +126,11 @@ public record QuestionPlan(
   /** The point of the series that holds an epoch; with no series, all are in one. */
   public int pointOf(long epoch) {
     return series.pointOf(window, epoch);
+  }
+
+  /** The end of the point that holds an epoch. */
+  public long pointEnd(long epoch) {
+    return series.start(window, pointOf(epoch) + 1);
   }
 
   /** The epochs of one point. */

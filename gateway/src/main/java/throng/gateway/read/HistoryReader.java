@@ -105,7 +105,7 @@ public final class HistoryReader {
   private CompletableFuture<List<SpanCounts>> read(
       Area area, RulesRun run, ReplicaReader.Timeouts timeouts, QuestionWorker worker) {
     if (area.isIn(run.frame())) {
-      return new Read(area, run, timeouts, worker).start();
+      return count(area, run, timeouts, worker);
     }
     // That is as slow as reading the area was, however little of it is left to count.
     return worker
@@ -115,7 +115,45 @@ public final class HistoryReader {
             then ->
                 then.isEmpty()
                     ? CompletableFuture.completedFuture(List.of())
-                    : new Read(then.get(), run, timeouts, worker).start());
+                    : count(then.get(), run, timeouts, worker));
+  }
+
+  /**
+   * The counts of some finished hours, which are all in an area's frame, by span.
+   *
+   * @param here whether to count in this gateway's copies of segments
+   */
+  public CompletableFuture<Map<Long, Supplier<Counts>>> count(
+      Area area,
+      List<StoredHour> hours,
+      boolean here,
+      ReplicaReader.Timeouts timeouts,
+      QuestionWorker worker) {
+    return follower
+        .propagation()
+        .read(
+            follower.lastEpochOf(Iterables.getLast(hours).span()),
+            () -> {
+              Read read = new Read(area, timeouts, worker);
+              Map<Long, Supplier<Counts>> counts = new HashMap<>();
+              hours.forEach(hour -> counts.put(hour.span(), read.add(hour.span(), hour.present())));
+              return read.start(here).thenApply(done -> counts);
+            });
+  }
+
+  private CompletableFuture<List<SpanCounts>> count(
+      Area area, RulesRun run, ReplicaReader.Timeouts timeouts, QuestionWorker worker) {
+    Placement spans = follower.replicas().placement();
+    Read read = new Read(area, timeouts, worker);
+    List<SpanCounts> all = new ArrayList<>();
+    for (long span = spans.span(run.first()); span <= spans.span(run.end() - 1); span++) {
+      List<EpochSummary> present =
+          SummaryCache.within(run.present(), spans.firstEpoch(span), spans.firstEpoch(span + 1));
+      if (!present.isEmpty()) {
+        all.add(new SpanCounts(area, present, read.add(span, run.offsetsIn(span))));
+      }
+    }
+    return read.start(read.counts.size() <= MAX_SPANS_HERE).thenApply(done -> all);
   }
 
   private static Optional<Area> covered(Area area, ReferenceFrame frame) {
@@ -147,56 +185,46 @@ public final class HistoryReader {
   private final class Read {
     private final ReplicaReader replicas = follower.replicas();
     private final Placement spans = replicas.placement();
-    private final RulesRun run;
+
     private final List<Slice> slices = new ArrayList<>();
     private final Map<Long, Counts> counts = new HashMap<>();
     private final Area area;
-    private final long from;
-    private final long to;
+
     private final ReplicaReader.Timeouts timeouts;
     private final QuestionWorker worker;
 
-    Read(Area area, RulesRun run, ReplicaReader.Timeouts timeouts, QuestionWorker worker) {
+    Read(Area area, ReplicaReader.Timeouts timeouts, QuestionWorker worker) {
       this.area = area;
-      this.run = run;
-      this.from = run.first();
-      this.to = run.end();
+
       this.timeouts = timeouts;
       this.worker = worker;
     }
 
-    CompletableFuture<List<SpanCounts>> start() {
-      List<SpanCounts> spanCountses = new ArrayList<>();
-      for (long span = spans.span(from); span <= spans.span(to - 1); span++) {
-        List<EpochSummary> present = SummaryCache.within(run.present(), first(span), end(span));
-        if (!present.isEmpty()) {
-          spanCountses.add(stretch(span, present));
-        }
-      }
-      return countHere().thenCompose(this::gather).thenApply(done -> spanCountses);
+    CompletableFuture<Void> start(boolean here) {
+      return here ? countHere().thenCompose(this::gather) : gather(slices);
     }
 
-    private SpanCounts stretch(long span, List<EpochSummary> present) {
-      BitSet epochs = run.offsetsIn(span);
-      Optional<Supplier<Counts>> here = recent.counter(area, first(span), end(span), epochs);
+    /** Takes some epochs of a span. Their counts may be had once the read has ended. */
+    Supplier<Counts> add(long span, BitSet epochs) {
+      long first = spans.firstEpoch(span) + epochs.nextSetBit(0);
+      long end = spans.firstEpoch(span) + epochs.length();
+      Optional<Supplier<Counts>> here = recent.counter(area, first, end, epochs);
       if (here.isPresent()) {
-        return new SpanCounts(area, present, here.get());
+        return here.get();
       }
-      Counts gathered = new Counts(first(span), (int) (end(span) - first(span)));
+      Counts gathered = Counts.ofSome(first, epochs.get(epochs.nextSetBit(0), epochs.length()));
       counts.put(span, gathered);
       area.partitions().forEach(partition -> slices.add(new Slice(partition, span, epochs)));
-      return new SpanCounts(area, present, () -> gathered);
+      return () -> gathered;
     }
 
     /** Counts the slices that have a good copy here, and gives the others. */
     private CompletableFuture<List<Slice>> countHere() {
-      if (counts.size() > MAX_SPANS_HERE) {
-        return CompletableFuture.completedFuture(slices);
-      }
+
       List<Slice> others = new ArrayList<>();
       List<Copied> copies = new ArrayList<>();
       for (Slice slice : slices) {
-        Segment segment = segments.find(slice, run.frame());
+        Segment segment = segments.find(slice, area.frame());
         if (segment == null) {
           others.add(slice);
         } else {
@@ -211,7 +239,7 @@ public final class HistoryReader {
       }
       // A read that is given up may yet end, so it adds to counts of its own.
       Map<Long, Counts> read = new HashMap<>();
-      counts.forEach((span, all) -> read.put(span, new Counts(all.first(), all.length())));
+      counts.forEach((span, all) -> read.put(span, all.zeroed()));
       return worker
           .offLoop()
           .inTurn(() -> segments.disk().unlessStalled(() -> countIn(copies, read)))
@@ -243,14 +271,6 @@ public final class HistoryReader {
         }
       }
       return unreadable;
-    }
-
-    private long first(long span) {
-      return Math.max(from, spans.firstEpoch(span));
-    }
-
-    private long end(long span) {
-      return Math.min(to, spans.firstEpoch(span + 1));
     }
 
     private CompletableFuture<Void> gather(List<Slice> wanted) {

@@ -138,6 +138,10 @@ public final class ManifestFollower {
     return new AnchoredRead<>(anchor, request);
   }
 
+  long lastEpochOf(long span) {
+    return replicas.placement().firstEpoch(span + 1) - 1;
+  }
+
   boolean isDeclaredGap(long epoch) {
     return declared.contains(epoch);
   }

@@ -1,6 +1,6 @@
 package throng.gateway.read;
 
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -12,16 +12,17 @@ import throng.model.Place;
 
 /**
  * The hours of one place that a question has read. Only a few are unpacked at a time, so a year
- * takes under 20 MB. One thread may use it at a time.
+ * takes under 50 MB. One thread may use it at a time.
  */
 public final class PlaceHours implements PlaceHistory {
-  private static final int MAX_UNPACKED = 8;
+  /** All that the visitors of a day need. */
+  private static final int MAX_UNPACKED = 28;
 
   private final Place place;
   private final Epochs epochs;
   private final int epochsPerSpan;
-  private final NavigableMap<Long, PlaceHour> hours = new TreeMap<>();
-  private final Map<Long, @Nullable PlaceSample[]> unpacked = new HashMap<>();
+  private final NavigableMap<Long, PlaceHour> hours;
+  private final Map<Long, @Nullable PlaceSample[]> unpacked = new LinkedHashMap<>();
 
   /** The span that was used last. Epochs are nearly always asked for in order. */
   private @Nullable PlaceSample[] current = {};
@@ -29,9 +30,27 @@ public final class PlaceHours implements PlaceHistory {
   private long currentStart;
 
   PlaceHours(Place place, Epochs epochs, int epochsPerSpan) {
+    this(place, epochs, epochsPerSpan, new TreeMap<>());
+  }
+
+  private PlaceHours(
+      Place place, Epochs epochs, int epochsPerSpan, NavigableMap<Long, PlaceHour> hours) {
+    this.hours = hours;
     this.epochs = epochs;
     this.place = place;
     this.epochsPerSpan = epochsPerSpan;
+  }
+
+  /** The same hours. While that is in use, this must not be. */
+  public PlaceHours forAnotherThread() {
+    PlaceHours other = new PlaceHours(place, epochs, epochsPerSpan, hours);
+    other.unpacked.putAll(unpacked);
+    return other;
+  }
+
+  /** The hours that it has so far. */
+  public PlaceHours copy() {
+    return new PlaceHours(place, epochs, epochsPerSpan, new TreeMap<>(hours));
   }
 
   public Place place() {
@@ -94,7 +113,7 @@ public final class PlaceHours implements PlaceHistory {
     @Nullable PlaceSample[] samples = unpacked.get(span);
     if (samples == null) {
       if (unpacked.size() == MAX_UNPACKED) {
-        unpacked.clear();
+        unpacked.remove(unpacked.keySet().iterator().next());
       }
       PlaceHour hour = hours.get(span);
       samples =

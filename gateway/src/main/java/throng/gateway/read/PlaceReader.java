@@ -6,12 +6,13 @@ import com.google.common.base.Equivalence;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
-import java.util.ArrayList;
+import com.google.common.collect.Multimaps;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import throng.index.history.PlaceColumn;
 import throng.model.Place;
@@ -19,7 +20,6 @@ import throng.model.PlaceBlock;
 import throng.model.Placement;
 import throng.net.rpc.Network;
 import throng.protocol.EpochSummary;
-import throng.protocol.PlaceProtocol;
 import throng.protocol.ReplicaReader;
 import throng.protocol.Slice;
 import throng.protocol.SliceResult;
@@ -36,6 +36,9 @@ public final class PlaceReader {
 
   /** Over a month of one partition. */
   private static final int MAX_EMPTY_HOURS = 1024;
+
+  /** More hours of one place would only push out those that forecasts need. */
+  private static final int MAX_KEPT_AT_ONCE = 150;
 
   private record Key(int place, long span) {}
 
@@ -54,7 +57,7 @@ public final class PlaceReader {
     }
   }
 
-  private final Network network;
+  private final ColumnFetcher fetcher;
   private final ManifestFollower follower;
   private final SummaryCache summaries;
   private final RecentPlaces recent;
@@ -71,7 +74,7 @@ public final class PlaceReader {
 
   PlaceReader(
       Network network, ManifestFollower follower, SummaryCache summaries, RecentPlaces recent) {
-    this.network = network;
+    fetcher = new ColumnFetcher(network, follower);
     this.follower = follower;
     this.summaries = summaries;
     this.recent = recent;
@@ -117,6 +120,27 @@ public final class PlaceReader {
             .read(some.get(some.size() - 1).epoch(), () -> read(hours, some, timeouts));
   }
 
+  /** Reads some finished hours, but for those that began before the place did. */
+  public CompletableFuture<Void> readHours(
+      PlaceHours hours, List<StoredHour> some, ReplicaReader.Timeouts timeouts) {
+    int place = hours.place().id();
+    Map<Long, PlaceHour> missing = new TreeMap<>();
+    for (StoredHour stored : some) {
+      if (spans.firstEpoch(stored.span()) >= named(hours)) {
+        stored
+            .places(PlaceBlock.partitionOf(place))
+            .ifPresent(hour -> addIfAtHand(hours, hour, missing));
+      }
+    }
+    return fetch(
+        hours,
+        missing,
+        slices ->
+            follower
+                .propagation()
+                .read(Slice.end(spans, slices) - 1, () -> fetcher.shared(place, slices, timeouts)));
+  }
+
   /** How many places' hours this gateway has asked storage for. */
   public long fetchedHours() {
     return fetched;
@@ -125,9 +149,9 @@ public final class PlaceReader {
   private CompletableFuture<Void> read(
       PlaceHours hours, List<EpochSummary> found, ReplicaReader.Timeouts timeouts) {
     int place = hours.place().id();
-    long named = hours.place().fromSlot() * follower.frames().epochs().perSlot();
+
     Map<Long, PlaceHour> missing = new TreeMap<>();
-    List<EpochSummary> left = SummaryCache.within(found, named, Long.MAX_VALUE);
+    List<EpochSummary> left = SummaryCache.within(found, named(hours), Long.MAX_VALUE);
     while (!left.isEmpty()) {
       long span = spans.span(left.get(0).epoch());
       long first = spans.firstEpoch(span);
@@ -135,13 +159,22 @@ public final class PlaceReader {
       PlaceHour hour =
           hourOf(PlaceBlock.partitionOf(place), span, SummaryCache.within(found, first, end));
       if (!hour.slice().isEmpty()) {
-        atHand(place, hour.slice())
-            .ifPresentOrElse(
-                columns -> hours.add(hour.with(columns)), () -> missing.put(span, hour));
+        addIfAtHand(hours, hour, missing);
       }
       left = SummaryCache.within(left, end, Long.MAX_VALUE);
     }
-    return missing.isEmpty() ? completedFuture(null) : fetch(hours, missing, timeouts);
+    return fetch(hours, missing, slices -> fetcher.alone(place, slices, timeouts));
+  }
+
+  /** The first epoch in which the place is counted. */
+  private long named(PlaceHours hours) {
+    return hours.place().fromSlot() * follower.frames().epochs().perSlot();
+  }
+
+  private void addIfAtHand(PlaceHours hours, PlaceHour hour, Map<Long, PlaceHour> missing) {
+    atHand(hours.place().id(), hour.slice())
+        .ifPresentOrElse(
+            columns -> hours.add(hour.with(columns)), () -> missing.put(hour.slice().span(), hour));
   }
 
   /** It is the same for all places of a partition, so a batch works it out once. */
@@ -163,34 +196,26 @@ public final class PlaceReader {
   }
 
   private CompletableFuture<Void> fetch(
-      PlaceHours hours, Map<Long, PlaceHour> missing, ReplicaReader.Timeouts timeouts) {
-    int place = hours.place().id();
-    Map<Long, List<SliceResult<PlaceColumn>>> columns = new TreeMap<>();
+      PlaceHours hours,
+      Map<Long, PlaceHour> missing,
+      Function<List<Slice>, CompletableFuture<List<SliceResult<PlaceColumn>>>> ask) {
+    if (missing.isEmpty()) {
+      return completedFuture(null);
+    }
     fetched += missing.size();
     return follower
-        .inOneHistory(
-            () ->
-                follower
-                    .replicas()
-                    .<PlaceColumn>gather(
-                        missing.values().stream().map(PlaceHour::slice).toList(),
-                        timeouts,
-                        (server, some) ->
-                            network.call(
-                                server,
-                                PlaceProtocol.COLUMNS,
-                                follower.anchored(some, new PlaceProtocol.Question(place, some)),
-                                timeouts.deadlineMillis()),
-                        held ->
-                            columns
-                                .computeIfAbsent(held.slice().span(), span -> new ArrayList<>())
-                                .add(held)))
-        .thenRun(
-            () ->
+        .inOneHistory(() -> ask.apply(missing.values().stream().map(PlaceHour::slice).toList()))
+        .thenApply(columns -> Multimaps.index(columns, held -> held.slice().span()))
+        .thenAccept(
+            columns ->
                 missing.forEach(
                     (span, hour) -> {
-                      Known known = new Known(hour.slice(), columns.getOrDefault(span, List.of()));
-                      cache.asMap().merge(new Key(place, span), known, Known::fuller);
+                      Known known = new Known(hour.slice(), columns.get(span));
+                      if (missing.size() <= MAX_KEPT_AT_ONCE) {
+                        cache
+                            .asMap()
+                            .merge(new Key(hours.place().id(), span), known, Known::fuller);
+                      }
                       hours.add(hour.with(known.columns));
                     }));
   }

@@ -25,10 +25,10 @@ import throng.protocol.ReplicaReader;
  * recent past make no call for it.
  */
 public final class SummaryCache {
-  /** 92 days of 10-second epochs, if few have missing phones. */
+  /** Over a month of 10-second epochs, if few have missing phones. */
   private static final long MAX_CACHED_BYTES = 80 << 20;
 
-  private static final int BYTES_PER_EPOCH = 70;
+  private static final int BYTES_PER_EPOCH = 260;
 
   private static final int BYTES_PER_DISTRICT = 28;
 

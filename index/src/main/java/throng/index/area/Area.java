@@ -29,8 +29,10 @@ import throng.index.geometry.Polygons;
 import throng.index.geometry.Rectangle;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.Shape;
+import throng.index.geometry.Share;
 import throng.index.geometry.SweptOutline;
 import throng.index.geometry.Translation;
+import throng.model.Bounds;
 import throng.model.Box;
 import throng.model.Completeness;
 import throng.model.Coverage;
@@ -149,6 +151,14 @@ public final class Area {
     return new AreaFactory(frame).circle(longitude, latitude, metres, field);
   }
 
+  /** The whole service area. */
+  public static Area everywhere(ReferenceFrame frame) {
+    Bounds served = frame.rules().bounds();
+    return ofView(
+        frame,
+        new Envelope(served.west() - 1, served.east() + 1, served.south() - 1, served.north() + 1));
+  }
+
   /** Gives an area that measures every region exactly as the encoded one does. */
   public static Area decode(ReferenceFrame frame, byte[] bytes) {
     return new AreaFactory(frame).decode(bytes);
@@ -173,6 +183,11 @@ public final class Area {
   /** Whether a part of what was asked for lay outside the service area. */
   public boolean clipped() {
     return clipped;
+  }
+
+  /** Whether it holds the whole service area. */
+  public boolean isEverywhere() {
+    return shape.share(frame.grid().extent()) == Share.WHOLE;
   }
 
   /** The partitions that a question about the past needs, in order. */

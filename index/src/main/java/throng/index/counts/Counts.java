@@ -1,5 +1,6 @@
 package throng.index.counts;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ import throng.model.Output;
  * partitions and servers add up to the same whole in any order. Not for sharing between threads.
  */
 public final class Counts {
+  /** More than a span, or the horizon, has of the shortest epochs. */
+  private static final int MAX_SENT = 4096;
+
   private final long first;
   private final @Nullable BitSet only;
   private final long[] count;
@@ -51,6 +55,11 @@ public final class Counts {
     shift = new long[length];
     variance = new long[length];
     lean = new long[length];
+  }
+
+  /** New counts of the same epochs, all zero. */
+  public Counts zeroed() {
+    return new Counts(first, length(), only);
   }
 
   public long first() {
@@ -145,25 +154,42 @@ public final class Counts {
         WideInteger.of(drift[i]));
   }
 
-  /** Writes each column as steps from one epoch to the next. */
+  /**
+   * Writes each column as steps from one epoch to the next. A step of 0 is followed by how many
+   * more there are.
+   */
   public void write(Output out) {
     out.signed(first).unsigned(length());
     for (long[] column : columns()) {
       long last = 0;
-      for (long value : column) {
-        out.signed(value - last);
-        last = value;
+      for (int i = 0; i < column.length; ) {
+        long step = column[i] - last;
+        last = column[i++];
+        out.signed(step);
+        if (step == 0) {
+          int from = i;
+          while (i < column.length && column[i] == last) {
+            i++;
+          }
+          out.unsigned(i - from);
+        }
       }
     }
   }
 
   public static Counts read(Input in) {
-    Counts counts = new Counts(in.signed(), in.length());
+    Counts counts = new Counts(in.signed(), in.upTo(MAX_SENT));
     for (long[] column : counts.columns()) {
       long last = 0;
-      for (int i = 0; i < column.length; i++) {
-        last += in.signed();
-        column[i] = last;
+      for (int i = 0; i < column.length; ) {
+        long step = in.signed();
+        last += step;
+        column[i++] = last;
+        if (step == 0) {
+          int more = in.upTo(column.length - i);
+          Arrays.fill(column, i, i + more, last);
+          i += more;
+        }
       }
     }
     return counts;

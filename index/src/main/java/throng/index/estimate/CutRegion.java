@@ -84,6 +84,11 @@ public final class CutRegion {
     return tile.grid.node(level - 1, 4 * index);
   }
 
+  /** The {@link #inside} of one of four children; 0 for one outside the service area. */
+  double insideOf(int child) {
+    return child < children().length ? children()[child].inside : 0;
+  }
+
   /** Those in the service area. */
   CutRegion[] children() {
     CutRegion[] known = children;

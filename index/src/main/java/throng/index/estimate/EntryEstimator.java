@@ -3,13 +3,7 @@ package throng.index.estimate;
 import throng.index.area.Area;
 import throng.index.counts.Approximation;
 import throng.index.counts.Counts;
-import throng.index.counts.OpenGroundRest;
-import throng.index.counts.Total;
-import throng.index.geometry.Figure;
-import throng.index.geometry.ReferenceFrame;
 import throng.model.EpochTotals;
-import throng.model.NoVelocityPatches;
-import throng.model.VaguePhones;
 
 /**
  * The entries into an area over some stored epochs, which are added in order of time.
@@ -20,7 +14,6 @@ import throng.model.VaguePhones;
  * journal/area-estimates.md has how the constants were fitted.
  */
 public final class EntryEstimator {
-  private static final double IDLE_LEFTOVERS = 3;
 
   /** Entries for each that vectors show, and for each that drift does. */
   private static final double PER_INFLOW = 1.05;
@@ -40,19 +33,13 @@ public final class EntryEstimator {
 
   private static final double SHORT_ABOVE = 12.5;
 
-  /** In metres a second. People who walk every way cross a line as if at 1 / π of it. */
-  private static final double WALKING = 1.4;
-
-  private static final double DRIVING = 12;
-
   private long epochs;
   private double firstPresent;
   private double lastPresent;
 
-  /** The entries if all those who are present were walking. */
+  // Sums of the terms.
   private double ifWalking;
 
-  /** Those that no vector would show, if all who send no velocity were driving. */
   private double ifDriving;
 
   private double entries;
@@ -68,34 +55,41 @@ public final class EntryEstimator {
 
   /** Adds an epoch, in which so many were estimated to be present. */
   public void add(Area area, Counts counts, long epoch, EpochTotals totals, double present) {
-    ReferenceFrame frame = area.frame();
+    firstPresent = epochs == 0 ? present : firstPresent;
     lastPresent = present;
-    if (epochs++ == 0) {
-      firstPresent = present;
-    } else {
-      Figure figure = area.figure();
-      double seconds = frame.epochs().lengthMillis() / 1000.0;
-      double atUnitSpeed = figure.outlineMetres() / figure.squareMetres() * seconds / Math.PI;
-      double withoutVelocity =
-          present * VaguePhones.of(totals).mostWithoutVelocity()
-              + NoVelocityPatches.of(totals).mostIn(area::meetsPatch);
-      ifWalking += WALKING * atUnitSpeed * present;
-      ifDriving += DRIVING * atUnitSpeed * Math.min(present, withoutVelocity);
+    EntryTerms one = new EntryTerms(1);
+    one.add(area, counts, epoch, totals, present);
+    add(one);
+  }
+
+  /** Adds later epochs, for {@link #entries} alone. */
+  public void add(EntryTerms terms) {
+    double[] walking = terms.column(EntryTerms.IF_WALKING);
+    double[] driving = terms.column(EntryTerms.IF_DRIVING);
+    double[] inflows = terms.column(EntryTerms.INFLOW);
+    double[] drifts = terms.column(EntryTerms.DRIFT);
+    double[] idle = terms.column(EntryTerms.IDLE_DRIFT);
+    for (int i = 0; i < terms.size(); i++) {
+      if (epochs++ > 0) {
+        ifWalking += at(walking, i);
+        ifDriving += at(driving, i);
+      }
+      entries += PER_INFLOW * inflow;
+      driftInSlot += drift;
+      if (terms.slot(i) != slot) {
+        entries += PER_DRIFT * Math.max(0, driftInSlot);
+        driftInSlot = 0;
+        slot = terms.slot(i);
+      }
+      inflow = at(inflows, i);
+      drift = at(drifts, i);
+      idleDrift += at(idle, i);
     }
-    entries += PER_INFLOW * inflow;
-    driftInSlot += drift;
-    if (frame.epochs().slot(epoch) != slot) {
-      entries += PER_DRIFT * Math.max(0, driftInSlot);
-      driftInSlot = 0;
-      slot = frame.epochs().slot(epoch);
-    }
-    Total total = counts.total(epoch);
-    double idle = IDLE_LEFTOVERS * OpenGroundRest.leftOver(frame.rules()) * counts.driftRate(epoch);
-    double admitted = AreaEstimator.admitted(totals);
-    inflow = total.inflow() / admitted;
-    drift = (total.drift() - idle) / admitted;
-    idleDrift += idle / admitted;
-    outlineCells = Math.max(1, area.outlineCells());
+    outlineCells = terms.outlineCells();
+  }
+
+  private static double at(double[] column, int epoch) {
+    return column[column.length == 1 ? 0 : epoch];
   }
 
   /**

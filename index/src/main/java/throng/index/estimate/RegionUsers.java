@@ -68,7 +68,7 @@ final class RegionUsers {
       quarters = new RegionUsers[children.length];
       Arrays.setAll(
           quarters, at -> new RegionUsers(children[at], source, k, leftOver, part.length));
-      share(quarters);
+      share();
     }
     return quarters;
   }
@@ -92,26 +92,54 @@ final class RegionUsers {
     }
   }
 
-  private void share(RegionUsers[] among) {
-    double claimByGroups = CLAIM_BY_WEIGHT * Math.sqrt(k / leftOver);
+  /** The weights of one of four quarters. Outside the service area they are all 0. */
+  int[] weightsOf(int quarter) {
+    return quarter < quarters().length ? quarters()[quarter].weight : new int[weight.length];
+  }
+
+  /** Its parts, likewise. */
+  double[] partsOf(int quarter) {
+    return quarter < quarters().length ? quarters()[quarter].part : new double[part.length];
+  }
+
+  /** Long counts spend most of their time here, and a loop over the quarters would double it. */
+  private void share() {
+    double byGroups = CLAIM_BY_WEIGHT * Math.sqrt(k / leftOver);
+    double usual = LEFT_OVER_SHARE * leftOver;
+    int[] weights0 = weightsOf(0);
+    int[] weights1 = weightsOf(1);
+    int[] weights2 = weightsOf(2);
+    int[] weights3 = weightsOf(3);
+    double[] parts0 = partsOf(0);
+    double[] parts1 = partsOf(1);
+    double[] parts2 = partsOf(2);
+    double[] parts3 = partsOf(3);
+    double blank0 = claimIfBlank(0);
+    double blank1 = claimIfBlank(1);
+    double blank2 = claimIfBlank(2);
+    double blank3 = claimIfBlank(3);
     for (int i = 0; i < part.length; i++) {
-      int groups = 0;
-      int releasing = 0;
-      double claims = 0;
-      for (RegionUsers quarter : among) {
-        int its = quarter.weight[i];
-        groups += its;
-        releasing += its > 0 ? 1 : 0;
-        quarter.part[i] =
-            its > 0 ? CLAIM + claimByGroups * Math.sqrt(its) : 4 * quarter.cut.size / cut.size;
-        claims += quarter.part[i];
-      }
-      double pool = users(i) - (double) k * groups;
-      double certain = releasing == 0 ? 0 : Math.min(LEFT_OVER_SHARE * leftOver, pool / releasing);
-      double byClaim = (pool - certain * releasing) / claims;
-      for (RegionUsers quarter : among) {
-        quarter.part[i] = quarter.part[i] * byClaim + (quarter.weight[i] > 0 ? certain : 0);
-      }
+      int w0 = weights0[i];
+      int w1 = weights1[i];
+      int w2 = weights2[i];
+      int w3 = weights3[i];
+      double claim0 = w0 > 0 ? CLAIM + byGroups * Math.sqrt(w0) : blank0;
+      double claim1 = w1 > 0 ? CLAIM + byGroups * Math.sqrt(w1) : blank1;
+      double claim2 = w2 > 0 ? CLAIM + byGroups * Math.sqrt(w2) : blank2;
+      double claim3 = w3 > 0 ? CLAIM + byGroups * Math.sqrt(w3) : blank3;
+      int releasing = (w0 > 0 ? 1 : 0) + (w1 > 0 ? 1 : 0) + (w2 > 0 ? 1 : 0) + (w3 > 0 ? 1 : 0);
+      double pool = users(i) - (double) k * (w0 + w1 + w2 + w3);
+      double even = releasing == 0 ? 0 : pool / releasing;
+      double certain = even < usual ? even : usual;
+      double byClaim = (pool - certain * releasing) / (claim0 + claim1 + claim2 + claim3);
+      parts0[i] = claim0 * byClaim + (w0 > 0 ? certain : 0);
+      parts1[i] = claim1 * byClaim + (w1 > 0 ? certain : 0);
+      parts2[i] = claim2 * byClaim + (w2 > 0 ? certain : 0);
+      parts3[i] = claim3 * byClaim + (w3 > 0 ? certain : 0);
     }
+  }
+
+  private double claimIfBlank(int quarter) {
+    return quarter < quarters().length ? 4 * quarters()[quarter].cut.size / cut.size : 0;
   }
 }

@@ -119,16 +119,17 @@ public final class TileEstimator {
       RegionUsers tile, RegionUsers region, boolean[] reached, SubtreeWeights source) {
     boolean splits = region.cut.isSplit() && anyChild(region.cut, source);
     boolean[] shared = new boolean[reached.length];
+    if (splits) {
+      addShares(region, shared);
+    }
     boolean anySpread = false;
     for (int i = 0; i < reached.length; i++) {
-      shared[i] = splits && addShares(region, i);
+
       spread[i] = reached[i] && !shared[i] ? region.users(i) : 0;
       anySpread |= spread[i] != 0;
     }
     if (anySpread) {
-      for (int i = 0; i < spread.length; i++) {
-        spread(region.cut, i, spread[i]);
-      }
+      addSpread(region.cut);
       if (region.cut.level < SPARSE_LEVEL || !region.cut.isSplit()) {
         leaning.add(region.cut, tile.around(region.cut), spread, lean);
       }
@@ -150,35 +151,56 @@ public final class TileEstimator {
         || source.has(first + 3);
   }
 
-  /**
-   * Adds the effect of sharing one epoch's pool. False if no quarter released, so none is known.
-   */
-  private boolean addShares(RegionUsers region, int i) {
-    RegionUsers[] quarters = region.quarters();
-    int groups = 0;
-    double inside = 0;
-    for (RegionUsers quarter : quarters) {
-      groups += quarter.weight[i];
-      inside += quarter.part[i] * quarter.cut.inside;
+  /** Adds the effect of sharing each epoch's pool, and marks those in which a quarter released. */
+  private void addShares(RegionUsers region, boolean[] shared) {
+    double whole = region.cut.inside;
+    int[] weights0 = region.weightsOf(0);
+    int[] weights1 = region.weightsOf(1);
+    int[] weights2 = region.weightsOf(2);
+    int[] weights3 = region.weightsOf(3);
+    double[] parts0 = region.partsOf(0);
+    double[] parts1 = region.partsOf(1);
+    double[] parts2 = region.partsOf(2);
+    double[] parts3 = region.partsOf(3);
+    double inside0 = region.cut.insideOf(0);
+    double inside1 = region.cut.insideOf(1);
+    double inside2 = region.cut.insideOf(2);
+    double inside3 = region.cut.insideOf(3);
+    for (int i = 0; i < shared.length; i++) {
+      int groups = weights0[i] + weights1[i] + weights2[i] + weights3[i];
+      if (groups != 0) {
+        shared[i] = true;
+        double inside =
+            parts0[i] * inside0 + parts1[i] * inside1 + parts2[i] * inside2 + parts3[i] * inside3;
+        shift[i] += inside - (region.users(i) - (double) k * groups) * whole;
+      }
     }
-    if (groups == 0) {
-      return false;
+    for (RegionUsers quarter : region.quarters()) {
+      addError(quarter, quarter.cut.inside - whole, shared);
     }
-    shift[i] += inside - (region.users(i) - (double) k * groups) * region.cut.inside;
-    for (RegionUsers quarter : quarters) {
-      double effect = quarter.cut.inside - region.cut.inside;
-      variance[i] +=
-          effect * effect * (quarter.weight[i] > 0 ? RELEASED : BLANK).variance(quarter.part[i]);
-    }
-    return true;
   }
 
-  /** Leaves users spread evenly over a region, for lack of evidence. */
-  private void spread(CutRegion region, int i, double users) {
-    double walled = region.level == 0 ? WALLED * users * users / (users + PACKED) : 0;
-    variance[i] +=
-        region.inside
-            * (1 - region.inside)
-            * ((region.level == 0 ? IN_CELL : IN_REGION).variance(users) + walled * walled);
+  private void addError(RegionUsers quarter, double effect, boolean[] shared) {
+    double squared = effect * effect;
+    int[] weights = quarter.weight;
+    double[] parts = quarter.part;
+    double[] sums = variance;
+    for (int i = 0; i < shared.length; i++) {
+      if (shared[i]) {
+        sums[i] += squared * (weights[i] > 0 ? RELEASED : BLANK).variance(parts[i]);
+      }
+    }
+  }
+
+  /** Leaves the {@link #spread} users spread evenly over a region, for lack of evidence. */
+  private void addSpread(CutRegion region) {
+    double unsure = region.inside * (1 - region.inside);
+    boolean isCell = region.level == 0;
+    ErrorModel error = isCell ? IN_CELL : IN_REGION;
+    for (int i = 0; i < spread.length; i++) {
+      double users = spread[i];
+      double walled = isCell ? WALLED * users * users / (users + PACKED) : 0;
+      variance[i] += unsure * (error.variance(users) + walled * walled);
+    }
   }
 }

@@ -95,8 +95,8 @@ final class Ladder {
     Approximation until =
         Approximation.normal(outer.expected() - share * gone, Math.sqrt(variance));
     // A crowd that was seen to go and come again may be all on one side of the window's start.
-    double back = withSwings ? Math.min(departures - gone, flow.mayBeBack(early, sample)) : 0;
-    if (gone > 0 && back > 0) {
+    double back = withSwings && gone > 0 ? flow.mayBeBack(early, sample, departures - gone) : 0;
+    if (back > 0) {
       double fewer = Math.min(gone, Math.max(0, left)) - share * gone;
       double more = share * gone - Math.max(0, left - returned);
       until =

@@ -2,6 +2,7 @@ package throng.index.places;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import throng.index.counts.Approximation;
@@ -29,6 +30,11 @@ public record PlaceAnswers(Epochs epochs, PlaceHistory history, PlaceErrors erro
    * ladder reaches its start, and where the proxies lost their memory.
    */
   public PlaceAnswer visitors(long from, long to) {
+    return join(parts(from, to).stream().map(this::count).toList());
+  }
+
+  /** Those parts, in order. Each can be counted on a thread of its own, and then all joined. */
+  public List<Part> parts(long from, long to) {
     Deque<Part> parts = new ArrayDeque<>();
     for (PlaceSample last = history.last(from, to); last != null; ) {
       long start = Math.max(last.since(), partStart(epochs, from, last.epoch() + 1));
@@ -36,6 +42,35 @@ public record PlaceAnswers(Epochs epochs, PlaceHistory history, PlaceErrors erro
           new Part(Objects.requireNonNullElse(history.first(start, last.epoch()), last), last));
       last = history.last(from, start);
     }
+    return List.copyOf(parts);
+  }
+
+  public Counted count(Part part) {
+    return count(part, 0);
+  }
+
+  /** Takes the most who were present at once before the proxies last lost their memory. */
+  private Counted count(Part part, long known) {
+    VisitorWindow window = new VisitorWindow(epochs, history, part.first);
+    long end = part.last.epoch() + 1;
+    PlaceSample late = history.last(part.first.epoch() + 1, epochs.slot(end) * epochs.perSlot());
+    if (late != null && late.hasLadder()) {
+      window.foresee(late);
+    }
+    long added = Math.max(0, window.count() - known);
+    for (PlaceSample sample = history.first(part.first.epoch() + 1, end);
+        sample != null;
+        sample = history.first(sample.epoch() + 1, end)) {
+      window.add(sample);
+      long fresh = window.count() - Math.min(known, window.peak().stored());
+      added = sample.noted() ? Math.max(added, fresh) : fresh;
+    }
+    PlaceAnswer answer =
+        part.first.epoch() == part.last.epoch() ? present(part.last) : window.answer(errors);
+    return new Counted(part, answer, added, window.peak().stored(), window.expectedPeak());
+  }
+
+  public PlaceAnswer join(List<Counted> parts) {
     Visitors visitors = new Visitors();
     parts.forEach(visitors::add);
     return visitors.all;
@@ -53,7 +88,16 @@ public record PlaceAnswers(Epochs epochs, PlaceHistory history, PlaceErrors erro
     return present(Objects.requireNonNullElse(sample, first));
   }
 
-  private record Part(PlaceSample first, PlaceSample last) {}
+  /** The samples from one to another, within the reach of a ladder and of the proxies' memory. */
+  public record Part(PlaceSample first, PlaceSample last) {}
+
+  /**
+   * A part's visitors.
+   *
+   * @param added to the count of the parts before it
+   */
+  public record Counted(
+      Part part, PlaceAnswer answer, long added, long peak, double expectedPeak) {}
 
   /** Adds up a window's parts, in order. */
   private final class Visitors {
@@ -68,28 +112,22 @@ public record PlaceAnswers(Epochs epochs, PlaceHistory history, PlaceErrors erro
      * Nothing says who was there on both sides of a loss of memory. Nor do the epochs beside it, as
      * feeds stop and start in their own time. So the smaller of the peaks is taken to count twice.
      */
-    void add(Part part) {
+    void add(Counted alone) {
+      Part part = alone.part;
       boolean forgot = before != null && before.since() != part.first.since();
-      long known = forgot ? peak : 0;
-      VisitorWindow window = new VisitorWindow(epochs, history, part.first);
-      long added = Math.max(0, window.count() - known);
-      for (PlaceSample sample = history.first(part.first.epoch() + 1, part.last.epoch() + 1);
-          sample != null;
-          sample = history.first(sample.epoch() + 1, part.last.epoch() + 1)) {
-        window.add(sample);
-        long fresh = window.count() - Math.min(known, window.peak().stored());
-        added = sample.noted() ? Math.max(added, fresh) : fresh;
-      }
-      PlaceAnswer later =
-          part.first.epoch() == part.last.epoch() ? present(part.last) : window.answer(errors);
-      double itsPeak = window.expectedPeak();
+      long added = forgot ? count(part, peak).added : alone.added;
       all =
           before == null
-              ? later
-              : join(before, part.first, later, added, Math.min(expectedPeak, itsPeak));
+              ? alone.answer
+              : join(
+                  before,
+                  part.first,
+                  alone.answer,
+                  added,
+                  Math.min(expectedPeak, alone.expectedPeak));
       before = part.last;
-      peak = Math.max(peak, window.peak().stored());
-      expectedPeak = Math.max(expectedPeak, itsPeak);
+      peak = Math.max(peak, alone.peak);
+      expectedPeak = Math.max(expectedPeak, alone.expectedPeak);
     }
 
     /** Takes the samples on both sides of the cut. */

@@ -2,8 +2,6 @@ package throng.index.places;
 
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One place's samples. A gap has none, and nor has an epoch in which it was not in force. */
@@ -13,11 +11,6 @@ public interface PlaceHistory {
 
   /** The latest in them. */
   @Nullable PlaceSample last(long from, long to);
-
-  /** All in them, in order. */
-  default Stream<PlaceSample> between(long from, long to) {
-    return Stream.iterate(first(from, to), Objects::nonNull, at -> first(at.epoch() + 1, to));
-  }
 
   /** A view of samples by epoch. */
   static PlaceHistory of(NavigableMap<Long, PlaceSample> samples) {

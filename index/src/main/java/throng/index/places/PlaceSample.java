@@ -108,6 +108,13 @@ public record PlaceSample(
     return PlaceNotes.MOST_RETURNS * (k - 1) + 1 + spent().spec().mean();
   }
 
+  /** Whether each of its {@link #returns} is the same as another's. */
+  boolean hasReturnsOf(PlaceSample other) {
+    return notes().returns().equals(other.notes().returns())
+        && entry.depth() == other.entry.depth()
+        && holdback == other.holdback;
+  }
+
   private PlaceNotes notes() {
     return Objects.requireNonNullElse(entry.notes(), PlaceNotes.USUAL);
   }

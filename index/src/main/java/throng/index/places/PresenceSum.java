@@ -42,8 +42,9 @@ public final class PresenceSum {
     one.narrowness = errors.narrowness();
     one.blanks = present.blank() ? 1 : 0;
     one.most = sample.most();
-    one.fewestUncounted = Math.round(sample.uncounted().low() * PARTS);
-    one.mostUncounted = Math.round(sample.uncounted().high() * PARTS);
+    Uncounted uncounted = sample.uncounted();
+    one.fewestUncounted = Math.round(uncounted.low() * PARTS);
+    one.mostUncounted = Math.round(uncounted.high() * PARTS);
     one.lacking = sample.mayLackCrowd() ? 1 : 0;
     one.noted = sample.noted() ? 1 : 0;
     one.atEdge = Math.round(sample.atEdge().high() * PARTS);
@@ -100,7 +101,10 @@ public final class PresenceSum {
 
   /** The mean number of phones. There must be an epoch. */
   public Approximation estimate() {
-    return ifCounted(kept).holding(ifCounted(leastKept)).holding(ifCounted(mostKept));
+    Approximation likely = ifCounted(kept);
+    return likely
+        .holding(leastKept == kept ? likely : ifCounted(leastKept))
+        .holding(mostKept == kept ? likely : ifCounted(mostKept));
   }
 
   /** Takes the sum of the shares of all phones that the epochs counted. */

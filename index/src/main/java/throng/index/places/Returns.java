@@ -18,6 +18,12 @@ final class Returns {
   private final long[] byAge = new long[AGES.length()];
   private final PlaceSample after;
   private PlaceSample last;
+
+  /** The slot of the last sample, and the first epoch after it. */
+  private long slot;
+
+  private long slotEnd;
+
   private boolean stated = true;
 
   /** Up to this epoch, shed phones are being taken again. */
@@ -27,12 +33,15 @@ final class Returns {
     this.epochs = epochs;
     this.after = after;
     last = after;
+    enterSlot();
   }
 
   void add(PlaceSample sample) {
-    boolean sameSlot = epochs.slot(sample.epoch()) == epochs.slot(last.epoch());
-    for (int band = 0; band < byAge.length; band++) {
-      byAge[band] += sample.returns(band) - (sameSlot ? last.returns(band) : 0);
+    boolean sameSlot = sample.epoch() < slotEnd;
+    if (!sameSlot || !sample.hasReturnsOf(last)) {
+      for (int band = 0; band < byAge.length; band++) {
+        byAge[band] += sample.returns(band) - (sameSlot ? last.returns(band) : 0);
+      }
     }
     if (!sample.noted()) {
       stated = false;
@@ -45,12 +54,21 @@ final class Returns {
       }
     }
     last = sample;
+    if (!sameSlot) {
+      enterSlot();
+    }
+  }
+
+  private void enterSlot() {
+    slot = epochs.slot(last.epoch());
+    slotEnd = (slot + 1) * epochs.perSlot();
   }
 
   /** All that may be of phones that were there in a window from this epoch on. */
   long stored(long from) {
+    long slots = slotsSince(from);
     long sum = 0;
-    for (int band = 0; band < byAge.length && youngest(band) <= slotsSince(from); band++) {
+    for (int band = 0; band < byAge.length && youngest(band) <= slots; band++) {
       sum += Math.max(0, byAge[band]);
     }
     return sum;
@@ -97,14 +115,14 @@ final class Returns {
   /** Those since the ladder's first start that is so many slots old, or since its oldest. */
   private double visitors(long[] starts, long age) {
     int start = 0;
-    while (start < starts.length - 1 && starts[start] > epochs.slot(last.epoch()) - age) {
+    while (start < starts.length - 1 && starts[start] > slot - age) {
       start++;
     }
     return after.visitors(start).expected();
   }
 
   private long slotsSince(long epoch) {
-    return epochs.slot(last.epoch()) - epochs.slot(epoch);
+    return slot - epochs.slot(epoch);
   }
 
   private static int youngest(int band) {

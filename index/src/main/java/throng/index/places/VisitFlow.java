@@ -6,9 +6,13 @@ import throng.index.counts.Approximation;
 import throng.model.Epochs;
 
 /** The visits that began or ended between two samples, from the visits since midnight. */
-record VisitFlow(Epochs epochs, PlaceHistory history) {
+record VisitFlow(Epochs epochs, PlaceHistory history, int epochsADay) {
   /** In deviations of the holdback. */
   private static final double NOISE = 2;
+
+  VisitFlow(Epochs epochs, PlaceHistory history) {
+    this(epochs, history, Epochs.SLOTS_PER_DAY * epochs.perSlot());
+  }
 
   /** As stored: none if either number is blank, or midnight came between. */
   long storedArrivals(PlaceSample after, PlaceSample through) {
@@ -23,7 +27,7 @@ record VisitFlow(Epochs epochs, PlaceHistory history) {
       return 0;
     }
     StoredCount visits = through.visits();
-    if (day(after) == day(through)) {
+    if (!crossesMidnight(after, through)) {
       return visits.most() - (visits.blank() ? 0 : after.visits().stored());
     }
     return visits.most() + mostArrivals(after, last(after, midnight(through)));
@@ -69,7 +73,7 @@ record VisitFlow(Epochs epochs, PlaceHistory history) {
   }
 
   boolean crossesMidnight(PlaceSample after, PlaceSample through) {
-    return day(after) != day(through);
+    return after.epoch() < midnight(through);
   }
 
   /**
@@ -87,13 +91,16 @@ record VisitFlow(Epochs epochs, PlaceHistory history) {
 
   /**
    * The arrivals that may be people who left after the first sample, and came back: those by whom
-   * the phones present rose again after a fall. Swings within the holdback's noise are left out.
+   * the phones present rose again after a fall. Swings within the holdback's noise are left out. It
+   * gives no more than {@code most}.
    */
-  double mayBeBack(PlaceSample after, PlaceSample through) {
+  double mayBeBack(PlaceSample after, PlaceSample through, double most) {
     double level = after.present().expected();
     double away = 0;
     double back = 0;
-    for (PlaceSample sample : history.between(after.epoch() + 1, through.epoch() + 1).toList()) {
+    for (PlaceSample sample = history.first(after.epoch() + 1, through.epoch() + 1);
+        sample != null && back < most;
+        sample = history.first(sample.epoch() + 1, through.epoch() + 1)) {
       double present = sample.present().expected();
       double noise = NOISE * sample.present().spec().sd();
       double fall = Math.max(0, level - present - noise);
@@ -102,7 +109,7 @@ record VisitFlow(Epochs epochs, PlaceHistory history) {
       away = Math.max(0, away + fall - rise);
       level += rise - fall;
     }
-    return back;
+    return Math.min(most, back);
   }
 
   /** The expected visits whose last epoch is from one sample's to before another's. */
@@ -164,11 +171,7 @@ record VisitFlow(Epochs epochs, PlaceHistory history) {
     return Objects.requireNonNullElse(history.last(from.epoch(), before), from);
   }
 
-  private long day(PlaceSample sample) {
-    return Math.floorDiv(epochs.slot(sample.epoch()), Epochs.SLOTS_PER_DAY);
-  }
-
   private long midnight(PlaceSample sample) {
-    return day(sample) * Epochs.SLOTS_PER_DAY * epochs.perSlot();
+    return sample.epoch() - Math.floorMod(sample.epoch(), epochsADay);
   }
 }

@@ -56,6 +56,22 @@ final class VisitorWindow {
     see(first);
   }
 
+  /**
+   * Takes a later sample with a ladder that it will be given. No number changes, but most epochs
+   * before it then need no estimate, since theirs can't be the highest.
+   */
+  void foresee(PlaceSample later) {
+    if (setsFloor(later)) {
+      Ladder then = new Ladder(flow, first, later);
+      expectedBefore = Math.max(expectedBefore, Math.min(then.inner.stored(), then.expected()));
+    }
+  }
+
+  /** Whether longer windows have no less than the estimate of one that ends with a sample. */
+  private static boolean setsFloor(PlaceSample sample) {
+    return sample.noted() && !sample.visits().blank();
+  }
+
   void add(PlaceSample sample) {
     last = sample;
     shed.add(sample);
@@ -77,7 +93,8 @@ final class VisitorWindow {
     // Where no returns are stated, a shorter window may have counted a whole crowd twice.
     count = Math.max(sample.noted() ? count : 0, Math.max(min, Math.min(max, had + came)));
     max = Math.max(max, count);
-    if (sample.noted() && !sample.visits().blank()) {
+    if (setsFloor(sample)
+        && expectedAtLadder + Math.max(0, flow.arrivals(from, sample).value()) > expectedBefore) {
       double expected = expectedAtLadder + newcomers().value();
       expectedBefore = Math.max(expectedBefore, Math.min((double) max, expected));
     }

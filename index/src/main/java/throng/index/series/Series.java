@@ -132,11 +132,25 @@ public final class Series {
     /** Fills in the number at each slot from {@code first} on, and ends the reading. */
     public void values(int first, int[] into) {
       Arrays.fill(into, 0);
-      while (next(first + into.length)) {
-        into[Math.max(0, slot - first)] += change;
+      byte[] codes = bytes;
+      int to = slot - first;
+      for (int at = position, stop = end; at < stop; ) {
+        int code = codes[at++] & 0xff;
+        to += STEPS[code];
+        if (to >= into.length) {
+          break;
+        }
+        int by = small(code);
+        if (by == LARGE) {
+          by = large(at);
+          at += Integer.BYTES;
+        }
+        into[to < 0 ? 0 : to] += by;
       }
-      for (int i = 1; i < into.length; i++) {
-        into[i] += into[i - 1];
+      int value = 0;
+      for (int i = 0; i < into.length; i++) {
+        value += into[i];
+        into[i] = value;
       }
     }
 

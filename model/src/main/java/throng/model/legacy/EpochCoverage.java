@@ -115,7 +115,10 @@ public record EpochCoverage(int admitted, int reached, List<District> districts,
   }
 
   public EpochCoverage {
-    districts = districts.stream().sorted(Comparator.comparingInt(District::district)).toList();
+    districts =
+        districts.isEmpty()
+            ? List.of()
+            : districts.stream().sorted(Comparator.comparingInt(District::district)).toList();
     if (Math.min(admitted, reached) < 0 || Math.max(admitted, reached) > WHOLE) {
       throw new IllegalArgumentException("a share must be from 0 to " + WHOLE);
     }

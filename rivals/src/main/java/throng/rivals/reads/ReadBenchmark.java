@@ -34,14 +34,25 @@ public final class ReadBenchmark {
 
   public static void main(String[] arguments) throws IOException {
     try (LocalCluster cluster = LocalCluster.open(Path.of(arguments[0]))) {
-      run(cluster.partner(), arguments.length > 1 ? Long.parseLong(arguments[1]) : 1, arguments.length > 2 ? arguments[2] : ".*");
+      run(
+          cluster.partner(),
+          arguments.length > 1 ? Long.parseLong(arguments[1]) : 1,
+          arguments.length > 2 ? arguments[2] : ".*");
     }
   }
 
   private static void run(GatewayClient gateway, long seed, String pattern) throws IOException {
-    JsonNode board = Json.MAPPER.readTree(gateway.export("/v1/counts", "json", Json.MAPPER.createObjectNode().put("places", "*"))).path("answers");
-    ReadQuestions questions = new ReadQuestions(seed, Instant.parse(board.at("/0/to").asText()), board.findValuesAsText("id"));
-    System.out.println("| Question | First | New | Slowest | Again | Digest |\n|---|---|---|---|---|---|");
+    JsonNode board =
+        Json.MAPPER
+            .readTree(
+                gateway.export(
+                    "/v1/counts", "json", Json.MAPPER.createObjectNode().put("places", "*")))
+            .path("answers");
+    ReadQuestions questions =
+        new ReadQuestions(
+            seed, Instant.parse(board.at("/0/to").asText()), board.findValuesAsText("id"));
+    System.out.println(
+        "| Question | First | New | Slowest | Again | Digest |\n|---|---|---|---|---|---|");
     for (ReadQuestions.Kind kind : questions.kinds()) {
       List<JsonNode> all = IntStream.range(0, QUESTIONS).mapToObj(kind.question()).toList();
       if (kind.name().matches(pattern)) {
@@ -50,7 +61,8 @@ public final class ReadBenchmark {
     }
   }
 
-  private static void time(GatewayClient gateway, ReadQuestions.Kind kind, List<JsonNode> questions) throws IOException {
+  private static void time(GatewayClient gateway, ReadQuestions.Kind kind, List<JsonNode> questions)
+      throws IOException {
     List<Double> fresh = new ArrayList<>();
     List<Double> again = new ArrayList<>();
     Hasher digest = Hashing.crc32c().newHasher();
@@ -63,10 +75,20 @@ public final class ReadBenchmark {
       digest.putString(answer, UTF_8);
     }
     List<Double> later = fresh.subList(1, fresh.size());
-    System.out.printf(Locale.ROOT, "| %s | %.0f | %.0f | %.0f | %.0f | %s |%n", kind.name(), fresh.get(0), Quantiles.median().compute(later), Collections.max(later), Quantiles.median().compute(again), digest.hash());
+    System.out.printf(
+        Locale.ROOT,
+        "| %s | %.0f | %.0f | %.0f | %.0f | %s |%n",
+        kind.name(),
+        fresh.get(0),
+        Quantiles.median().compute(later),
+        Collections.max(later),
+        Quantiles.median().compute(again),
+        digest.hash());
   }
 
-  private static String ask(GatewayClient gateway, ReadQuestions.Kind kind, JsonNode question, List<Double> millis) throws IOException {
+  private static String ask(
+      GatewayClient gateway, ReadQuestions.Kind kind, JsonNode question, List<Double> millis)
+      throws IOException {
     long began = System.nanoTime();
     GatewayClient.Reply reply = gateway.post(kind.path(), question).join();
     millis.add((System.nanoTime() - began) / 1e6);

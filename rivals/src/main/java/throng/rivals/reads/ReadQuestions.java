@@ -52,8 +52,12 @@ final class ReadQuestions {
         new Kind("5,000 vertices 7d/1h", COUNT, n -> hourly(7, n).set("area", jagged())),
         new Kind("service area 90d/1h", COUNT, n -> hourly(90, 0).set("area", everywhere(n))),
         new Kind("all places 1d/1h", COUNTS, n -> hourly(1, 10 + n).put("places", "*")),
-        new Kind("all places 7d/1h people", COUNTS, n -> hourly(7, 20 + 7 * n).put("places", "*").put("people", true)),
-        new Kind("map of a moment", GRID, n -> object().put("time", before(Duration.ofDays(80 - n)))),
+        new Kind(
+            "all places 7d/1h people",
+            COUNTS,
+            n -> hourly(7, 20 + 7 * n).put("places", "*").put("people", true)),
+        new Kind(
+            "map of a moment", GRID, n -> object().put("time", before(Duration.ofDays(80 - n)))),
         new Kind("map of a day", GRID, n -> days(1, 30 + n).put("cell", 400).set("bbox", view())),
         new Kind("density 1d", DENSITY, n -> density(1, 40 + n, 0.03)),
         new Kind("density 7d", DENSITY, n -> density(7, 50 + 7 * n, 0.005)),
@@ -73,7 +77,9 @@ final class ReadQuestions {
   }
 
   private ObjectNode period(String start, String end, int days, int ago) {
-    return object().put(start, before(Duration.ofDays(ago + days))).put(end, before(Duration.ofDays(ago)));
+    return object()
+        .put(start, before(Duration.ofDays(ago + days)))
+        .put(end, before(Duration.ofDays(ago)));
   }
 
   private ObjectNode hourly(int days, int ago) {
@@ -107,7 +113,8 @@ final class ReadQuestions {
             .mapToObj(
                 angle -> {
                   double reach = 0.025 + 0.002 * StrictMath.sin(40 * angle);
-                  return List.of(x + 1.4 * reach * StrictMath.cos(angle), y + reach * StrictMath.sin(angle));
+                  return List.of(
+                      x + 1.4 * reach * StrictMath.cos(angle), y + reach * StrictMath.sin(angle));
                 })
             .toList());
   }
@@ -117,7 +124,13 @@ final class ReadQuestions {
     double south = City.HALVERN.bounds().south() - 0.1 * margin;
     double east = City.HALVERN.bounds().east() + 0.1 * margin;
     double north = City.HALVERN.bounds().north() + 0.1 * margin;
-    return Shapes.polygon(List.of(List.of(west, south), List.of(east, south), List.of(east, north), List.of(west, north), List.of(west, south)));
+    return Shapes.polygon(
+        List.of(
+            List.of(west, south),
+            List.of(east, south),
+            List.of(east, north),
+            List.of(west, north),
+            List.of(west, south)));
   }
 
   private ArrayNode view() {
@@ -130,15 +143,24 @@ final class ReadQuestions {
     double x = longitude();
     double y = latitude();
     ObjectNode question = period("startTime", "endTime", days, ago).put("precision", 6);
-    question.putObject("area").put("areaType", "POLYGON").putArray("boundary")
-        .add(point(x - degrees, y - degrees)).add(point(x + degrees, y - degrees))
-        .add(point(x + degrees, y + degrees)).add(point(x - degrees, y + degrees));
+    question
+        .putObject("area")
+        .put("areaType", "POLYGON")
+        .putArray("boundary")
+        .add(point(x - degrees, y - degrees))
+        .add(point(x + degrees, y - degrees))
+        .add(point(x + degrees, y + degrees))
+        .add(point(x - degrees, y + degrees));
     return question;
   }
 
   private ObjectNode devices(int days, int ago) {
     ObjectNode question = period("starttime", "endtime", days, ago);
-    question.putObject("area").put("areaType", "CIRCLE").put("radius", 500).set("center", point(longitude(), latitude()));
+    question
+        .putObject("area")
+        .put("areaType", "CIRCLE")
+        .put("radius", 500)
+        .set("center", point(longitude(), latitude()));
     return question;
   }
 

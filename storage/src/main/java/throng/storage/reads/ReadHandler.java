@@ -6,15 +6,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.history.PlaceColumn;
 import throng.model.FormatException;
@@ -24,17 +19,13 @@ import throng.model.PlaceBlock;
 import throng.model.Placement;
 import throng.net.loop.Loop;
 import throng.net.rpc.Empty;
-import throng.protocol.EpochSummary;
 import throng.protocol.PlaceProtocol;
-import throng.protocol.ReadProtocol;
 import throng.protocol.RepairProtocol;
 import throng.protocol.Slice;
 import throng.protocol.SliceResult;
 import throng.storage.common.BoundedExecutor;
 import throng.storage.common.StorageErrors;
-import throng.storage.store.ChainedManifest;
 import throng.storage.store.LocalStore;
-import throng.storage.store.ManifestFiles;
 import throng.storage.store.PartitionCopy;
 import throng.storage.store.Scrubber;
 import throng.storage.store.SegmentCopy;
@@ -143,43 +134,17 @@ public final class ReadHandler {
     return workers.run(() -> readEach(parts, slice -> new byte[0], new SegmentCollector()));
   }
 
-  public CompletableFuture<List<SliceResult<PlaceColumn>>> columns(
+  public CompletableFuture<List<SliceResult<List<PlaceColumn>>>> columns(
       ManifestId anchor, PlaceProtocol.Question question) {
-    int place = question.place();
-    if (question.slices().stream()
-        .anyMatch(slice -> slice.partition() != PlaceBlock.partitionOf(place))) {
-      throw StorageErrors.invalid("a slice is not of the place's partition");
+    for (int place : question.places()) {
+      if (question.slices().stream()
+          .anyMatch(slice -> slice.partition() != PlaceBlock.partitionOf(place))) {
+        throw StorageErrors.invalid("a slice is not of the place's partition");
+      }
     }
     List<Part> parts = parts(anchor, question.slices());
-    Reader<PlaceColumn> reader = part -> new SliceResult<>(part.slice, part.copy.column(place));
-    return columnWorkers.run(() -> readEach(parts, slice -> PlaceColumn.EMPTY, reader));
-  }
-
-  /** The summaries of a range, with the counts of the places whose ids are wanted. */
-  public CompletableFuture<List<EpochSummary>> summaries(
-      ManifestId anchor, ReadProtocol.Range range, IntPredicate places) {
-    long length = range.to() - range.from();
-    if (range.from() > range.to() || length < 0 || length > ReadProtocol.MAX_SUMMARIES) {
-      throw StorageErrors.invalid(
-          "a range must hold 0 to " + ReadProtocol.MAX_SUMMARIES + " epochs");
-    }
-    if (length == 0) {
-      return CompletableFuture.completedFuture(List.of());
-    }
-    if (!store.chain().knows(range.from(), range.to())
-        || !store.chain().vouchedBy(anchor).encloses(Range.closedOpen(range.from(), range.to()))) {
-      List<Long> missing = store.chain().spansMissingFrom(range.from());
-      throw StorageErrors.unavailable(
-          "it lacks the manifests of "
-              + (missing.isEmpty() ? "some of those epochs" : Placement.hours(missing)));
-    }
-    ManifestFiles files = store.chain().files();
-    Map<Long, Callable<Collection<ChainedManifest>>> readers = new TreeMap<>();
-    files
-        .spans()
-        .subSet(spans.span(range.from()), true, spans.span(range.to() - 1), true)
-        .forEach(span -> readers.put(span, files.reader(span)));
-    return workers.run(() -> summarise(readers, range, places));
+    return columnWorkers.run(
+        () -> readEach(parts, slice -> List.of(), new ColumnCollector(question.places())));
   }
 
   public CompletableFuture<Empty> vouch(ManifestId anchor, RepairProtocol.Spare spare) {
@@ -204,36 +169,27 @@ public final class ReadHandler {
     }
   }
 
-  /** Decodes one span at a time, and keeps only what was asked for. */
-  private List<EpochSummary> summarise(
-      Map<Long, Callable<Collection<ChainedManifest>>> readers,
-      ReadProtocol.Range range,
-      IntPredicate places) {
-    List<EpochSummary> summaries = new ArrayList<>();
-    int counts = 0;
-    for (var span : readers.entrySet()) {
-      for (ChainedManifest chained : manifests(span.getKey(), span.getValue())) {
-        if (range.from() <= chained.epoch() && chained.epoch() < range.to()) {
-          EpochSummary summary = EpochSummary.of(chained.manifest()).withPlaces(places);
-          summaries.add(summary);
-          counts += summary.places().size();
-        }
-      }
-      if (counts > ReadProtocol.MAX_PLACE_COUNTS) {
-        throw StorageErrors.invalid(
-            "a range may hold at most " + ReadProtocol.MAX_PLACE_COUNTS + " place counts");
-      }
-    }
-    return summaries;
-  }
+  /** Gathers columns for one call, until there are enough. */
+  private static final class ColumnCollector implements Reader<List<PlaceColumn>> {
+    private final List<Integer> places;
+    private int bytes;
 
-  private Collection<ChainedManifest> manifests(
-      long span, Callable<Collection<ChainedManifest>> reader) {
-    try {
-      return reader.call();
-    } catch (Exception e) {
-      loop.execute(() -> scrubber.suspectManifests(span));
-      throw StorageErrors.unavailable("it can't read the manifests of some of those epochs");
+    ColumnCollector(List<Integer> places) {
+      this.places = places;
+    }
+
+    @Override
+    public SliceResult<List<PlaceColumn>> read(Part part) throws IOException {
+      if (bytes >= ENOUGH_BLOCK_BYTES) {
+        return new SliceResult<>(part.slice.within(new BitSet()), List.of());
+      }
+      List<PlaceColumn> columns = new ArrayList<>();
+      for (int place : places) {
+        PlaceColumn column = part.copy.column(place);
+        columns.add(column);
+        bytes += column.heapBytes();
+      }
+      return new SliceResult<>(part.slice, columns);
     }
   }
 

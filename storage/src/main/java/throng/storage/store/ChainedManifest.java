@@ -1,6 +1,7 @@
 package throng.storage.store;
 
 import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
@@ -40,8 +41,12 @@ public final class ChainedManifest {
   /** For each byte of its encoding. */
   private static final int HEAP_BYTES_PER_BYTE = 5;
 
-  /** What stays in memory of a finished span. */
-  record Ends(ManifestRun run, SpanLayout layout) {}
+  /** A finished span's file. Its checksum covers every byte, so only its two ends are decoded. */
+  record SpanFile(ManifestRun run, SpanLayout layout, List<byte[]> manifests) {
+    List<ChainedManifest> decoded() {
+      return new ArrayList<>(Lists.transform(manifests, ChainedManifest::unsigned));
+    }
+  }
 
   private final Signed signed;
   private final ManifestId id;
@@ -96,40 +101,31 @@ public final class ChainedManifest {
   }
 
   public static List<ChainedManifest> readSpan(Path file) throws IOException {
-    return SPAN.readVersioned(
-        Files.readAllBytes(file),
-        (in, version) -> {
-          partitions(in, version);
-          List<ChainedManifest> chaineds = new ArrayList<>();
-          for (int left = in.length(); left > 0; left--) {
-            chaineds.add(unsigned(in.bytes()));
-          }
-          return chaineds;
-        });
+    return readFile(file).decoded();
   }
 
-  /** As {@link #readSpan}, but it decodes only the first manifest and the last. */
-  static Ends readEnds(Path file) throws IOException {
+  static SpanFile readFile(Path file) throws IOException {
     return SPAN.readVersioned(
         Files.readAllBytes(file),
         (in, version) -> {
           Set<Integer> partitions = partitions(in, version);
+          List<byte[]> manifests = new ArrayList<>();
           int count = in.length();
-          byte[] first = in.bytes();
-          byte[] last = first;
-          for (int i = 1; i < count; i++) {
-            last = in.bytes();
-          }
-          ChainedManifest end = unsigned(last);
-          return new Ends(
-              ManifestRun.of(List.of(unsigned(first), end)),
-              SpanLayout.of(partitions, end.manifest()));
+          // No span is sealed without a manifest.
+          do {
+            manifests.add(in.bytes());
+          } while (manifests.size() < count);
+          ChainedManifest last = unsigned(Iterables.getLast(manifests));
+          return new SpanFile(
+              ManifestRun.of(List.of(unsigned(manifests.get(0)), last)),
+              SpanLayout.of(partitions, last.manifest()),
+              manifests);
         });
   }
 
   /** The partitions that the manifests in a span's file name, in order. */
   public static Set<Integer> readPartitions(Path file) throws IOException {
-    return readEnds(file).layout.partitions();
+    return readFile(file).layout.partitions();
   }
 
   private static Set<Integer> partitions(Input in, int version) {

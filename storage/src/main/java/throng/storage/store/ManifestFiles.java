@@ -1,5 +1,7 @@
 package throng.storage.store;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
@@ -8,7 +10,6 @@ import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +31,12 @@ import throng.model.FormatException;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Placement;
+import throng.protocol.EpochSummary;
 import throng.storage.disk.DamageListener;
 import throng.storage.disk.DiskWriter;
 import throng.storage.disk.LogRecords;
 import throng.storage.disk.StorageFiles;
+import throng.storage.store.ChainedManifest.SpanFile;
 
 /**
  * Keeps manifests by span. An <em>open</em> span has a log and is in memory. A <em>sealed</em> one
@@ -112,7 +116,7 @@ public final class ManifestFiles {
 
   private void recoverSealed(long span) {
     try {
-      ChainedManifest.Ends found = ChainedManifest.readEnds(folder.manifests(span));
+      SpanFile found = ChainedManifest.readFile(folder.manifests(span));
       if (spans.span(found.run().last().epoch()) != span) {
         throw new ForeignFileException(folder.manifests(span));
       }
@@ -152,12 +156,16 @@ public final class ManifestFiles {
 
   /** Reads a sealed span from the disk, on any thread. */
   List<ChainedManifest> readSealed(long span) throws IOException {
-    List<ChainedManifest> chaineds = ChainedManifest.readSpan(folder.manifests(span));
-    ManifestRun found = ManifestRun.of(chaineds);
+    return readFile(span).decoded();
+  }
+
+  private SpanFile readFile(long span) throws IOException {
+    SpanFile file = ChainedManifest.readFile(folder.manifests(span));
+    ManifestRun found = file.run();
     if (spans.span(found.last().epoch()) != span || !found.equals(ends.getOrDefault(span, found))) {
       throw new ForeignFileException(folder.manifests(span));
     }
-    return chaineds;
+    return file;
   }
 
   boolean has(ManifestId manifest) {
@@ -218,13 +226,13 @@ public final class ManifestFiles {
     return ChainedManifest.manifests(of(span).values());
   }
 
-  /** As {@link #of}, for another thread to call. */
-  public Callable<Collection<ChainedManifest>> reader(long span) {
+  /** The summaries of a span's manifests, for another thread to read. */
+  public Callable<List<EpochSummary>> summaries(long span) {
     if (isSealed(span)) {
-      return () -> readSealed(span);
+      return () -> EpochSummary.ofEncoded(readFile(span).manifests());
     }
-    List<ChainedManifest> chaineds = List.copyOf(of(span).values());
-    return () -> chaineds;
+    List<Manifest> manifests = manifests(span);
+    return () -> manifests.stream().map(EpochSummary::of).toList();
   }
 
   /** The first manifest at or after an epoch. */
@@ -387,17 +395,18 @@ public final class ManifestFiles {
     if (!isSealed(span) && !setAside.contains(span)) {
       return Scrubber.Check.NOTHING;
     }
-    List<ChainedManifest> chaineds = new ArrayList<>();
+    AtomicReference<SpanFile> file = new AtomicReference<>();
     return new Scrubber.Check(
         () -> {
-          chaineds.addAll(readSealed(span));
-          return chaineds.stream().mapToLong(chained -> chained.signed().content().length).sum();
+          SpanFile read = readFile(span);
+          file.set(read);
+          return read.manifests().stream().mapToLong(bytes -> bytes.length).sum();
         },
         failure -> {
           if (failure != null && isSealed(span)) {
             lose(span, failure);
           } else if (failure == null && setAside.contains(span)) {
-            takeBack(span, chaineds);
+            takeBack(span, requireNonNull(file.get()).decoded());
           }
         });
   }

@@ -1,0 +1,114 @@
+package throng.index.estimate;
+
+import java.util.Arrays;
+import throng.index.area.Area;
+import throng.index.counts.Counts;
+import throng.index.counts.OpenGroundRest;
+import throng.index.counts.Total;
+import throng.index.geometry.Figure;
+import throng.index.geometry.ReferenceFrame;
+import throng.model.EpochTotals;
+import throng.model.NoVelocityPatches;
+import throng.model.VaguePhones;
+
+/**
+ * What each of some epochs of one hour adds to an {@link EntryEstimator}. Its sums are of doubles,
+ * so a closed answer keeps its bits only if they are added one by one, in order.
+ */
+public final class EntryTerms {
+  /** The entries if all those who are present were walking. */
+  static final int IF_WALKING = 0;
+
+  /** Those that no vector would show, if all who send no velocity were driving. */
+  static final int IF_DRIVING = 1;
+
+  static final int INFLOW = 2;
+
+  /** The drift beyond the idle one. */
+  static final int DRIFT = 3;
+
+  static final int IDLE_DRIFT = 4;
+
+  /** In metres a second. People who walk every way cross a line as if at 1 / π of it. */
+  private static final double WALKING = 1.4;
+
+  private static final double DRIVING = 12;
+
+  private static final double IDLE_LEFTOVERS = 3;
+  private static final int HEAP_BYTES = 250;
+
+  /** By epoch. Once all have been added, a column that never changes has only its first. */
+  private final double[][] columns;
+
+  /** Each epoch's, counted from the first's. */
+  private final byte[] slots;
+
+  private long firstSlot;
+  private int outlineCells;
+  private int size;
+
+  /** With room for so many epochs. */
+  public EntryTerms(int epochs) {
+    columns = new double[IDLE_DRIFT + 1][];
+    Arrays.setAll(columns, column -> new double[epochs]);
+    slots = new byte[epochs];
+  }
+
+  /** Adds the next epoch, in which so many were estimated to be present. */
+  public void add(Area area, Counts counts, long epoch, EpochTotals totals, double present) {
+    ReferenceFrame frame = area.frame();
+    Figure figure = area.figure();
+    double seconds = frame.epochs().lengthMillis() / 1000.0;
+    double atUnitSpeed = figure.outlineMetres() / figure.squareMetres() * seconds / Math.PI;
+    double withoutVelocity =
+        present * VaguePhones.of(totals).mostWithoutVelocity()
+            + NoVelocityPatches.of(totals).mostIn(area::meetsPatch);
+    columns[IF_WALKING][size] = WALKING * atUnitSpeed * present;
+    columns[IF_DRIVING][size] = DRIVING * atUnitSpeed * Math.min(present, withoutVelocity);
+    Total total = counts.total(epoch);
+    double idle = IDLE_LEFTOVERS * OpenGroundRest.leftOver(frame.rules()) * counts.driftRate(epoch);
+    double admitted = AreaEstimator.admitted(totals);
+    columns[INFLOW][size] = total.inflow() / admitted;
+    columns[DRIFT][size] = (total.drift() - idle) / admitted;
+    columns[IDLE_DRIFT][size] = idle / admitted;
+    long slot = frame.epochs().slot(epoch);
+    firstSlot = size == 0 ? slot : firstSlot;
+    slots[size++] = (byte) (slot - firstSlot);
+    outlineCells = Math.max(1, area.outlineCells());
+    if (size == slots.length && size > 1) {
+      Arrays.setAll(columns, column -> shortened(columns[column]));
+    }
+  }
+
+  public int heapBytes() {
+    return HEAP_BYTES
+        + size
+        + Double.BYTES * Arrays.stream(columns).mapToInt(column -> column.length).sum();
+  }
+
+  int size() {
+    return size;
+  }
+
+  int outlineCells() {
+    return outlineCells;
+  }
+
+  long slot(int epoch) {
+    return firstSlot + slots[epoch];
+  }
+
+  /** Its last number also stands for any later epoch. The caller must not change it. */
+  double[] column(int column) {
+    return columns[column];
+  }
+
+  private static double[] shortened(double[] column) {
+    for (double term : column) {
+      if (term != column[0]) {
+        return column;
+      }
+    }
+    return new double[] {column[0]};
+  }
+}
