@@ -6,7 +6,9 @@ The only advice was to start the feed again or retire the source.
 
 **Cause.** `TopicWatch` asks for end offsets under `read_committed`, so it gets the last stable offset, where the member already stands.
 
-**A fix to try.** Ask under `read_uncommitted` too, count the lag from that, and name the open transaction as the problem.
-Kafka ends such a transaction after its producer's `transaction.timeout.ms`, which was 5 minutes here.
+**Fix.** A second consumer asks under `read_uncommitted`, and the lag is counted from that. A member that has waited 15 s at the last stable offset names the open transaction.
+Skipping still goes by the stable offset, or it would pass over the fresh records behind the transaction.
 
-It has no test yet.
+**Cost.** One more connection to each broker, and one more call a second.
+
+**Tests.** `GroupMemberTest.recordsBehindAnOpenTransactionAreLag`, and `RealBrokerIT.anOpenTransactionIsNamed`.

@@ -5,6 +5,8 @@ Counts stayed at 1,996 to 2,022, but were `complete: false` from the next epoch 
 
 **Cause.** `RecordParser` makes a null value an `invalid` row, and `FeedSink` declares it as a report that could not be read. The source then breaks the rule `refused`.
 
-**A fix to try.** A tombstone holds no report, so don't declare it. Against that, a producer whose serializer fails may write nulls too.
+**Fix.** A record with a key and a null value is passed over, and is no row. One with no key can delete nothing, and an empty value is no tombstone, so both are still `invalid`.
 
-It has no test yet.
+**Cost.** A producer that writes tombstones in place of some phones' reports looks like those phones switching off.
+
+**Test.** `RealBrokerIT.tombstonesAreNoRowsAndListedPhonesAreExcluded`.

@@ -74,6 +74,7 @@ public final class Broker implements Closeable {
             offsets.topic.replication.factor=1
             transaction.state.log.replication.factor=1
             transaction.state.log.min.isr=1
+            transaction.state.log.num.partitions=1
             %s
             """
             .formatted(controller, listeners, controller, folder.resolve("data"), secure));

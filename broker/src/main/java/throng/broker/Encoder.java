@@ -79,6 +79,10 @@ final class Encoder {
   }
 
   /** A phone stays where its number puts it, within 2 km of the middle of the default city. */
+  static String name(int phone) {
+    return "+" + (FIRST_NUMBER + phone);
+  }
+
   byte[] encode(int phone, long millis) throws IOException {
     if (millis != namedMillis) {
       namedMillis = millis;
@@ -87,7 +91,7 @@ final class Encoder {
     SplittableRandom random = new SplittableRandom(phone);
     Fix fix =
         new Fix(
-            "+" + (FIRST_NUMBER + phone),
+            name(phone),
             millis,
             random.nextInt(44_990_000, 45_010_000) / 1e6,
             random.nextInt(9_985_000, 10_015_000) / 1e6,

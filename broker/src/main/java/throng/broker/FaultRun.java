@@ -65,6 +65,11 @@ public final class FaultRun {
         failures = new FaultRun(rig, phones, truth).run(args.length > 1 ? args[1] : "");
       }
     }
+    exit(failures);
+  }
+
+  @SuppressWarnings("SystemExitOutsideMain") // It is the end of each run's main.
+  static void exit(List<String> failures) {
     System.out.println(
         failures.isEmpty() ? "\npassed" : "\nFAILED\n" + String.join("\n", failures));
     System.exit(failures.isEmpty() ? 0 : 1);
@@ -272,7 +277,7 @@ public final class FaultRun {
   }
 
   /** A circle around the whole service area, whose count is the number of phones that stand. */
-  private static ObjectNode city() {
+  static ObjectNode city() {
     ObjectNode question = Json.MAPPER.createObjectNode();
     question
         .putObject("area")

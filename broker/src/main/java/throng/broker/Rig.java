@@ -28,9 +28,14 @@ final class Rig implements Closeable {
   private int members;
 
   Rig(int proxies) throws IOException {
+    this(proxies, Parameters.DEFAULT_CARRY_MILLIS);
+  }
+
+  Rig(int proxies, long carryMillis) throws IOException {
     System.out.println("logs are in " + folder);
     broker = resources.register(new Broker(folder.resolve("broker"), 0, ""));
-    Parameters parameters = Parameters.defaults(ClusterSpec.HALVERN, ClockSource.WALL);
+    Parameters parameters =
+        Parameters.defaults(ClusterSpec.HALVERN, ClockSource.WALL).withCarry(carryMillis);
     cluster =
         resources.register(
             LocalCluster.create(

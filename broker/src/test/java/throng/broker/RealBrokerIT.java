@@ -10,10 +10,13 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
@@ -22,6 +25,7 @@ import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -136,9 +140,7 @@ class RealBrokerIT {
 
     Reader first = new Reader("old", "");
     await(() -> committed("old") == 100_000 + PHONES);
-    Member page =
-        new Member(
-            null, URI.create(first.feed.serve(HostAndPort.fromParts("127.0.0.1", 0))).getPort());
+    Member page = first.page();
     assertThat(page.metrics())
         .containsEntry("throng_feed_lag_records", 0.0)
         .containsEntry("throng_feed_skipped_total", 100_000.0 - first.verdicts.count(Verdict.LATE));
@@ -150,6 +152,60 @@ class RealBrokerIT {
     await(() -> again.verdicts.size() + again.feed.skipped() == 100_000 + PHONES);
     again.stop();
     assertThat(again.verdicts.count(Verdict.DUPLICATE)).isEqualTo(PHONES);
+  }
+
+  @Test
+  void tombstonesAreNoRowsAndListedPhonesAreExcluded() throws Exception {
+    broker.createTopic("compacted", PARTITIONS);
+    Path list =
+        Files.write(
+            home.resolve("opt-outs.txt"),
+            List.of(Encoder.name(nextPhone), Encoder.name(nextPhone + 1), "# end"));
+    produce("compacted", Format.Kind.JSON, PHONES, 0);
+    try (KafkaProducer<byte[], byte[]> producer = broker.producer()) {
+      for (byte key = 0; key < 50; key++) {
+        producer.send(new ProducerRecord<>("compacted", new byte[] {key}, null));
+      }
+    }
+
+    Reader reader = new Reader("compacted", "", list);
+    await(() -> reader.verdicts.size() >= PHONES && committed("compacted") == PHONES + 50);
+    reader.stop();
+
+    assertThat(reader.verdicts).hasSize(PHONES);
+    assertThat(reader.verdicts.count(Verdict.EXCLUDED)).isEqualTo(2);
+    assertThat(reader.taken()).isEqualTo(PHONES - 2);
+  }
+
+  @Test
+  void anOpenTransactionIsNamed() throws Exception {
+    broker.createTopic("held", 1);
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            broker.address(),
+            "transactional.id",
+            "t",
+            "transaction.timeout.ms",
+            "600000");
+    try (KafkaProducer<byte[], byte[]> producer =
+        new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("held", new byte[1])).get();
+      Reader reader = new Reader("held", "");
+      await(() -> reader.notes.stream().anyMatch(note -> note.contains("open transaction")));
+      Member page = reader.page();
+      assertThat(page.metrics()).containsEntry("throng_feed_healthy", 0.0);
+
+      producer.abortTransaction();
+      await(
+          () ->
+              page.metric("throng_feed_healthy") == 1
+                  && page.metric("throng_feed_lag_records") == 0);
+      reader.stop();
+      assertThat(reader.verdicts).isEmpty();
+    }
   }
 
   private static void produce(String topic, Format.Kind format, int phones, long ageMillis)
@@ -203,10 +259,11 @@ class RealBrokerIT {
     final String topic;
     final AtomicLong read = new AtomicLong();
     final Multiset<Verdict> verdicts = ConcurrentHashMultiset.create();
+    final List<String> notes = new CopyOnWriteArrayList<>();
     final KafkaFeed feed;
     final FutureTask<Void> running;
 
-    Reader(String topic, String properties) throws IOException {
+    Reader(String topic, String properties, Path... optOuts) throws IOException {
       this.topic = topic;
       String text =
           "bootstrap.servers=" + broker.address() + "\ntopic=" + topic + "\n" + properties;
@@ -215,8 +272,10 @@ class RealBrokerIT {
               home.resolve(topic), new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)));
       RecordParser parser =
           new RecordParser(settings.format(), new Choices(Encoder.COLUMNS, null), null, note -> {});
-      feed =
-          new KafkaFeed(cluster.feedFolder(), settings, topic, parser, this, System.out::println);
+      feed = new KafkaFeed(cluster.feedFolder(), settings, topic, parser, this, notes::add);
+      for (Path list : optOuts) {
+        feed.feed().optOut(list, notes::add);
+      }
       running =
           new FutureTask<>(
               () -> {
@@ -226,6 +285,11 @@ class RealBrokerIT {
                 return null;
               });
       new Thread(running).start();
+    }
+
+    Member page() throws IOException {
+      return new Member(
+          null, URI.create(feed.serve(HostAndPort.fromParts("127.0.0.1", 0))).getPort());
     }
 
     /** The reports that stand for their phones. */

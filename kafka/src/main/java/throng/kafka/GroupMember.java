@@ -74,10 +74,14 @@ final class GroupMember implements ConsumerRebalanceListener {
   private boolean committing;
   private Map<TopicPartition, OffsetAndMetadata> committed = Map.of();
   private long skipped;
-  private volatile Status status = new Status(0, 0, 0, 0);
+  private volatile Status status = new Status(0, 0, 0, false, 0);
 
-  /** How many partitions are held, how far behind they are, and how many records were skipped. */
-  record Status(int partitions, long lagRecords, long lagMillis, long skipped) {}
+  /**
+   * How many partitions are held, how far behind they are, and how many records were skipped.
+   *
+   * @param blocked whether the one that is furthest behind waits for a transaction to end
+   */
+  record Status(int partitions, long lagRecords, long lagMillis, boolean blocked, long skipped) {}
 
   /** The clock gives elapsed milliseconds. */
   GroupMember(
@@ -180,10 +184,29 @@ final class GroupMember implements ConsumerRebalanceListener {
     records.nextOffsets().forEach((id, next) -> advance(partition(id), next));
   }
 
+  /**
+   * A partition that was blocked before it was assigned gives no record to tell its position by.
+   */
+  private void findPositions() {
+    try {
+      for (Partition partition : held.values()) {
+        if (partition.position == Partition.UNKNOWN) {
+          partition.position = consumer.position(partition.id, Duration.ZERO);
+        }
+      }
+    } catch (RetriableException e) {
+      // The consumer has yet to fetch the group's offsets, and the next tick asks again.
+    }
+  }
+
   private void read(
       Partition partition, List<ConsumerRecord<byte[], byte[]>> records, long oldestMillis) {
     sink.turnTo(partition.id.partition());
     for (ConsumerRecord<byte[], byte[]> record : records) {
+      if (record.value() == null && record.key() != null) {
+        // A tombstone deletes its key from a compacted topic, and was never a report.
+        continue;
+      }
       long time = sink.send(checkpoints.nextRow(), record);
       time = time == Sink.NO_TIME ? record.timestamp() : time;
       if (time >= oldestMillis) {
@@ -208,16 +231,19 @@ final class GroupMember implements ConsumerRebalanceListener {
     if (known.offsets().size() > partitionCount) {
       declare();
     }
+    findPositions();
     sink.oldestUsefulMillis().ifPresent(oldest -> skipBacklogs(oldest, known));
     commit(now);
     long lagRecords = 0;
     long lagMillis = 0;
+    boolean blocked = false;
     for (Partition partition : member ? held.values() : left) {
       partition.follow(known);
       lagRecords += partition.lagRecords();
+      blocked = partition.lagMillis(now) > lagMillis ? partition.blocked : blocked;
       lagMillis = Math.max(lagMillis, partition.lagMillis(now));
     }
-    status = new Status(held.size(), lagRecords, lagMillis, skipped);
+    status = new Status(held.size(), lagRecords, lagMillis, blocked, skipped);
   }
 
   /** Since {@code known} is from before the search, no record before those ends escapes it. */

@@ -16,6 +16,9 @@ final class Partition {
   /** The offset of the next record. */
   long position = UNKNOWN;
 
+  /** Whether its next record waits for a transaction to end. */
+  boolean blocked;
+
   /** Where the partition ended at some moments, oldest first, as far as that is still ahead. */
   private final Deque<End> ahead = new ArrayDeque<>();
 
@@ -26,7 +29,8 @@ final class Partition {
   }
 
   void follow(TopicWatch.Ends ends) {
-    long end = ends.offsets().getOrDefault(id, 0L);
+    long end = ends.written().getOrDefault(id, 0L);
+    blocked = end > position && position >= ends.offsets().getOrDefault(id, 0L);
     if (position != UNKNOWN && (ahead.isEmpty() || end > ahead.getLast().offset)) {
       if (ahead.size() == MAX_ENDS) {
         ahead.removeLast();

@@ -33,17 +33,25 @@ final class TopicWatch implements Closeable {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final KafkaConsumer<byte[], byte[]> consumer;
+
+  /** It also sees the records that an open transaction holds back. */
+  private final KafkaConsumer<byte[], byte[]> uncommitted;
+
   private final String topic;
   private final String servers;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("watch-topic").build());
-  private volatile Ends ends = new Ends(Map.of(), 0);
+  private volatile Ends ends = new Ends(Map.of(), Map.of(), 0);
   private volatile @Nullable String problem;
   private volatile @Nullable String refusal;
 
-  /** The offset after each partition's last record, and when that was asked. */
-  record Ends(Map<TopicPartition, Long> offsets, long askedMillis) {}
+  /**
+   * The offsets after each partition's last readable record and its last of all, and when they were
+   * asked.
+   */
+  record Ends(
+      Map<TopicPartition, Long> offsets, Map<TopicPartition, Long> written, long askedMillis) {}
 
   TopicWatch(TopicSettings settings, String source, LongSupplier clock) throws IOException {
     topic = settings.topic();
@@ -54,6 +62,9 @@ final class TopicWatch implements Closeable {
     servers = String.valueOf(properties.get(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG));
     problem = NOT_YET;
     consumer = settings.open(properties);
+    properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_uncommitted");
+    properties.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (name, id) -> id + "-all");
+    uncommitted = settings.open(properties);
     thread.scheduleWithFixedDelay(() -> ask(clock.getAsLong()), 0, 1, TimeUnit.SECONDS);
   }
 
@@ -95,8 +106,10 @@ final class TopicWatch implements Closeable {
           led.add(partition);
         }
       }
+      // In this order, only a transaction can put the first beyond the second.
+      Map<TopicPartition, Long> written = uncommitted.endOffsets(led, TIMEOUT);
       offsets.putAll(consumer.endOffsets(led, TIMEOUT));
-      ends = new Ends(Map.copyOf(offsets), nowMillis);
+      ends = new Ends(Map.copyOf(offsets), Map.copyOf(written), nowMillis);
       problem = led.size() == all.size() ? null : "some of the topic's partitions have no leader";
     } catch (RetriableException | WakeupException e) {
       problem = silence();
@@ -118,6 +131,8 @@ final class TopicWatch implements Closeable {
   @Override
   public void close() {
     consumer.wakeup();
+    uncommitted.wakeup();
+    thread.execute(uncommitted::close);
     thread.execute(consumer::close);
     thread.shutdown();
   }

@@ -44,6 +44,7 @@ class GroupMemberTest {
   private boolean room = true;
   private LongUnaryOperator timeOf = offset -> offset * 10;
   private long stampError;
+  private long openTransaction = Long.MAX_VALUE;
   private Set<Integer> held = Set.of();
   private int declaredCount;
   private final long[] skipped = new long[2];
@@ -87,7 +88,19 @@ class GroupMemberTest {
     assertThat(first.stream().filter(row -> row.offset >= 57_510).count())
         .isEqualTo(now / 10 - 57_510);
     assertThat(skipped[0] + first.size()).isEqualTo(now / 10);
-    assertThat(member.status()).isEqualTo(new GroupMember.Status(2, 0, 0, skipped[0] + skipped[1]));
+    assertThat(member.status())
+        .isEqualTo(new GroupMember.Status(2, 0, 0, false, skipped[0] + skipped[1]));
+  }
+
+  @Test
+  void recordsBehindAnOpenTransactionAreLag() {
+    openTransaction = 100;
+    run(20_000);
+    assertThat(member.status()).isEqualTo(new GroupMember.Status(2, 3800, 18_900, true, 0));
+
+    openTransaction = Long.MAX_VALUE;
+    run(2000);
+    assertThat(member.status()).isEqualTo(new GroupMember.Status(2, 0, 0, false, 0));
   }
 
   @Test
@@ -124,7 +137,7 @@ class GroupMemberTest {
     run(10_000);
 
     assertThat(sent).hasSize(200);
-    assertThat(member.status()).isEqualTo(new GroupMember.Status(2, 2000, 9900, 0));
+    assertThat(member.status()).isEqualTo(new GroupMember.Status(2, 2000, 9900, false, 0));
     room = true;
     run(1000);
     assertThat(sent).hasSize(2400);
@@ -200,11 +213,17 @@ class GroupMemberTest {
   }
 
   private TopicWatch.Ends ends() {
-    return new TopicWatch.Ends(
-        IntStream.range(0, topicPartitions)
-            .boxed()
-            .collect(Collectors.toMap(index -> new TopicPartition("t", index), index -> now / 10)),
-        now);
+    return new TopicWatch.Ends(allAt(stable()), allAt(now / 10), now);
+  }
+
+  private long stable() {
+    return Math.min(now / 10, openTransaction);
+  }
+
+  private Map<TopicPartition, Long> allAt(long offset) {
+    return IntStream.range(0, topicPartitions)
+        .boxed()
+        .collect(Collectors.toMap(index -> new TopicPartition("t", index), index -> offset));
   }
 
   private final class Topic extends MockConsumer<byte[], byte[]> {
@@ -222,7 +241,7 @@ class GroupMemberTest {
         BOTH.forEach(id -> seek(id, committed.getOrDefault(id.partition(), 0L)));
       }
       for (TopicPartition id : Sets.difference(assignment(), paused())) {
-        long end = Math.min(now / 10, position(id) + mostInAPoll);
+        long end = Math.min(stable(), position(id) + mostInAPoll);
         for (long offset = position(id); offset < end; offset++) {
           addRecord(
               new ConsumerRecord<>(
