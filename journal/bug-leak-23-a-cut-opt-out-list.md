@@ -4,6 +4,8 @@ A list with neither `# begin` nor `# end` is taken at a start, even if its expor
 
 It [was a limit](opt-outs.md), since a cut list is also a shorter one. A reviewer, a model, moved it: nothing says that the list may be short, and a fix is possible.
 
-**The fix, not built.** Refuse a list with no `# end`. No release has taken such lists, so nothing would break. Its cost is that a plain export is refused until that line is added.
+**Fix.** A start refuses a list with no `# end`, and `# begin` is now a plain comment. Names may follow `# end`, so that one can be appended.
 
-**Test.** `OptOutListTest.aFirstListWithNoMarkOfItsEndIsRefused` is expected to fail.
+**Cost.** A plain export is refused until that line is added. No release has taken such lists.
+
+**Test.** `OptOutListTest.aFirstListWithNoMarkOfItsEndIsRefused`.

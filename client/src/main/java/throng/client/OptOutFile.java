@@ -19,12 +19,10 @@ import org.jspecify.annotations.Nullable;
  * One reading of a list of opt-outs. A line that may hold more than one name is a fault: taken for
  * a name it would match no phone, and nobody would notice.
  *
- * @param begun whether it has the line {@link #BEGIN}
  * @param ended whether it has the line {@link #END}
  * @param whole whether no name comes after that
  */
-record OptOutFile(PhoneSet phones, boolean begun, boolean ended, boolean whole) {
-  static final String BEGIN = "# begin";
+record OptOutFile(PhoneSet phones, boolean ended, boolean whole) {
   static final String END = "# end";
 
   /** So much text is hashed at a time, and no line may be longer. */
@@ -80,7 +78,6 @@ record OptOutFile(PhoneSet phones, boolean begun, boolean ended, boolean whole) 
     }
     return new OptOutFile(
         new PhoneSet(blocks.stream().map(block -> block.phones).toList()),
-        blocks.stream().anyMatch(block -> block.begun),
         blocks.stream().anyMatch(block -> block.ended),
         blocks.stream()
             .filter(block -> block.ended || block.phones.length > 0)
@@ -112,7 +109,6 @@ record OptOutFile(PhoneSet phones, boolean begun, boolean ended, boolean whole) 
   private static final class Block {
     final long[] phones;
     int lines;
-    boolean begun;
     boolean ended;
     boolean whole;
     @Nullable String fault;
@@ -129,7 +125,6 @@ record OptOutFile(PhoneSet phones, boolean begun, boolean ended, boolean whole) 
     private Optional<String> nameIn(String line) {
       lines++;
       if (line.startsWith("# ") || CharMatcher.is('#').matchesAllOf(line)) {
-        begun |= Ascii.equalsIgnoreCase(line, BEGIN);
         whole |= Ascii.equalsIgnoreCase(line, END);
         ended |= whole;
         return Optional.empty();

@@ -133,14 +133,11 @@ public final class OptOutList {
     }
   }
 
-  /** There is no earlier list to fall back on, so this one must not look cut off. */
+  /** There is no earlier list to fall back on, so this one must say that it is not cut off. */
   private void readFirst(Stamp stamp) throws IOException {
     OptOutFile list = read(false);
-    if (!list.ended() && (list.begun() || list.phones().size() == 0)) {
-      throw new IOException(
-          list.begun()
-              ? "it has the line '# begin' but not '# end', so it is cut off"
-              : "it has no name, as if it were cut off. If nobody has opted out, put the line '# end' in it");
+    if (!list.ended()) {
+      throw new IOException("it may be cut off. If it is whole, add the line '# end' to it");
     }
     if (stamp.equals(stamp())) {
       taken = stamp;

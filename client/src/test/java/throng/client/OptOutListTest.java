@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OptOutListTest {
   private static final PhoneHash HASH = new PhoneHash(new byte[16], "GB");
@@ -53,7 +52,7 @@ class OptOutListTest {
         "tel:+44-7400-123456\n"
       })
   void aPhoneIsListedInAnySpelling(String text) throws IOException {
-    write(text);
+    write(text + "\n# end");
 
     assertThat(listed(NUMBER, "+447400123457")).containsExactly(NUMBER);
   }
@@ -80,9 +79,6 @@ class OptOutListTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "leak-23: a list with no marks that is cut before the start passes for whole",
-      withExceptions = AssertionError.class)
   void aFirstListWithNoMarkOfItsEndIsRefused() throws IOException {
     write(NUMBER + "\n");
     assertThat(list.problem()).isPresent();
@@ -100,7 +96,7 @@ class OptOutListTest {
 
   @Test
   void aFirstListIsNotTakenWhileItGrows() throws IOException {
-    Files.writeString(file, "a\n");
+    Files.writeString(file, "a\n# end\n");
     for (int i = 0; i < 10; i++) {
       Files.writeString(file, "b\n", APPEND);
       poll(4);
@@ -136,7 +132,7 @@ class OptOutListTest {
 
   @Test
   void aListMayBeMissingForAMomentButThenNothingIsSentUntilItIsBack() throws IOException {
-    write("a\n");
+    write("a\n# end\n");
     Files.delete(file);
     poll(2);
     assertThat(listed("a", "b")).containsExactly("a");
@@ -157,7 +153,7 @@ class OptOutListTest {
         IntStream.range(0, 100_000)
             .mapToObj(i -> "p" + 2 * i + "\r\n")
             .collect(Collectors.joining());
-    write(names);
+    write(names + "# end");
     assertThat(IntStream.range(0, 200_000))
         .allMatch(i -> list.contains(HASH.of("p" + i)) == (i % 2 == 0));
 

@@ -80,7 +80,7 @@ class OptOutsTest {
     assertThat(post(json).status()).isEqualTo(503);
     assertThat(proxy.service().status().problems()).anyMatch(each -> each.contains("no such file"));
 
-    Files.writeString(file, "p1\n");
+    Files.writeString(file, "p1\n# end\n");
     assertThat(new String(post(json).body(), UTF_8))
         .containsOnlyOnce("excluded")
         .contains("counted");

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.GeometryFactory;
 import throng.city.City;
@@ -68,9 +69,11 @@ public record Exclusions(Grid grid, Epochs epochs, List<Square> squares, Optiona
     Path file = optOuts.orElseThrow();
     Files.write(
         file,
-        IntStream.range(0, phones)
-            .filter(this::optedOut)
-            .mapToObj(phone -> FeedSpec.PHONE_PREFIX + phone)
+        Stream.concat(
+                IntStream.range(0, phones)
+                    .filter(this::optedOut)
+                    .mapToObj(phone -> FeedSpec.PHONE_PREFIX + phone),
+                Stream.of("# end"))
             .toList());
     List<Exclusion> all = new ArrayList<>();
     for (Square square : squares) {
