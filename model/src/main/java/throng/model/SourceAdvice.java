@@ -27,7 +27,10 @@ public final class SourceAdvice {
             rule.word(),
             parts(source, failures),
             finding(source, rule, Double.isNaN(worst) ? "too many" : percent(worst)),
-            remedy(source.name(), rule));
+            rule == SourceRule.CARRY_TOO_SHORT && source.neededCarryMillis() > 0
+                ? "For the silences seen so far, run 'throng set carry=%s'."
+                    .formatted(Durations.text(source.neededCarryMillis()))
+                : remedy(source.name(), rule));
   }
 
   private static String parts(SourceStatus source, List<Failure> failures) {
@@ -84,15 +87,17 @@ public final class SourceAdvice {
               + source
               + "' if it is gone for good.";
       case HOLE ->
-          "Wait a carry. If it sends in batches, raise carry and run " + set + " max-delay=TIME'.";
+          "Wait up to a carry. If it sends in batches, raise carry and run "
+              + set
+              + " max-delay=TIME'.";
       case NOT_STANDING ->
           "That passes once every phone has reported. If it lasts, run 'throng set carry=TIME'.";
-      case CARRY_TOO_SHORT, LAPSED -> "Raise carry with 'throng set carry=TIME'.";
+      case CARRY_TOO_SHORT, LAPSED -> "Raise carry, up to 1h, with 'throng set carry=TIME'.";
       case UNPLACED -> "Send finer fixes, or raise its feed's --max-error.";
       case NO_FIX -> "Raise carry, or leave out the phones that never have a fix.";
       case MIN_PHONES -> "Look for a loss upstream, or run " + set + " min-phones=N'.";
       case SHED -> "Add proxies, or memory.";
-      case TABLE_LOST, SETTLING -> "Wait a carry.";
+      case TABLE_LOST, SETTLING -> "Wait up to a carry.";
       case UNDECLARED -> "Add 'received' to its JSON bodies.";
     };
   }

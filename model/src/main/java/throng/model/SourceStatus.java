@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch {@link Epochs#NONE} if no epoch has judged the source
  * @param complete null if that is not known
  * @param phones how many it has, as held back
+ * @param neededCarryMillis a carry that would do, if the present one is too short; else 0
  * @param failures why it is not complete
  */
 public record SourceStatus(
@@ -19,6 +20,7 @@ public record SourceStatus(
     long phones,
     int parts,
     long maxDelayMillis,
+    long neededCarryMillis,
     List<Failure> failures) {
 
   /**
@@ -48,6 +50,6 @@ public record SourceStatus(
   /** Of a source that no epoch has judged. */
   public static SourceStatus unjudged(Source source) {
     return new SourceStatus(
-        source.name(), Epochs.NONE, null, 0, 0, source.maxDelayMillis(), List.of());
+        source.name(), Epochs.NONE, null, 0, 0, source.maxDelayMillis(), 0, List.of());
   }
 }

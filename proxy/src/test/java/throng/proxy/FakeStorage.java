@@ -173,6 +173,10 @@ public final class FakeStorage {
             .sum();
   }
 
+  Manifest newest() {
+    return Manifest.decode(manifests.lastEntry().getValue().bytes);
+  }
+
   public List<Manifest> manifests() {
     return manifests.values().stream().map(stored -> Manifest.decode(stored.bytes)).toList();
   }

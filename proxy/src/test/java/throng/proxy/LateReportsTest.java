@@ -204,6 +204,10 @@ class LateReportsTest {
         IntStream.range(0, count)
             .mapToObj(phone -> report.formatted(phones, phone, timeMillis))
             .collect(Collectors.joining(",", "{\"reports\": [", "]}"));
+    return request(certificate, body);
+  }
+
+  static Request request(String certificate, String body) {
     return new Request(
         "POST",
         "/v1/reports",

@@ -23,6 +23,7 @@ final class SourceWatcher {
   private final Consumer<String> notes;
   private final Set<SourceRule> told = EnumSet.noneOf(SourceRule.class);
   private long first = Epochs.NONE;
+  private long toldCarryMillis;
   private @Nullable SourceStatus last;
 
   /** Why most phones went uncounted, unless the source has been complete since. */
@@ -49,6 +50,10 @@ final class SourceWatcher {
       return;
     }
     first = first == Epochs.NONE ? source.epoch() : first;
+    if (source.neededCarryMillis() > toldCarryMillis) {
+      toldCarryMillis = source.neededCarryMillis();
+      told.remove(SourceRule.CARRY_TOO_SHORT);
+    }
     last = source;
     if (Boolean.TRUE.equals(source.complete())) {
       if (!told.isEmpty()) {

@@ -68,7 +68,7 @@ class SourceWatcherTest {
     for (int i = 0; i < epochs; i++) {
       watcher.heard(
           new SourceStatus(
-              "west", epoch++, failures.length == 0, 1000, 2, 25_000, List.of(failures)),
+              "west", epoch++, failures.length == 0, 1000, 2, 25_000, 0, List.of(failures)),
           START_EPOCHS);
     }
   }

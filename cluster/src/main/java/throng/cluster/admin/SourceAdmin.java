@@ -62,7 +62,7 @@ public final class SourceAdmin {
               if (current.catalog().source(name).isEmpty()) {
                 throw new IllegalArgumentException(
                     ("no source named '%s' is remembered; see 'throng source list'. One that has"
-                            + " never been complete is forgotten a carry after its last row")
+                            + " never been complete is forgotten within five minutes of its last row")
                         .formatted(name));
               }
               return CatalogDraft.after(current.catalog().withoutSource(name));

@@ -27,6 +27,12 @@ import throng.proxy.wire.SourceNews.Refusals;
 public final class SourceTracker {
   private static final Comparator<Progress> AGE = Comparator.comparingLong(Progress::revision);
 
+  /**
+   * A long carry's epochs are summed in so many buckets, since every freeze adds up all that is
+   * kept.
+   */
+  private static final int BUCKETS = 16;
+
   private final Epochs epochs;
   private final ClusterClock clock;
   private final Map<Long, Progress> feeds = new HashMap<>();
@@ -35,8 +41,8 @@ public final class SourceTracker {
   private final Map<Integer, Long> turnedAway = new HashMap<>();
 
   /**
-   * By decided epoch, for the last carry. They say where single rows were, so they can't be kept in
-   * the ledger.
+   * By the last epoch of each bucket, for the last carry. They say where single rows were, so they
+   * can't be kept in the ledger.
    */
   private final NavigableMap<Long, Map<PartId, Refusals>> refusals = new TreeMap<>();
 
@@ -108,20 +114,24 @@ public final class SourceTracker {
   }
 
   private void keepRefusals(Decision decision) {
+    if (!(decision.manifest().totals() instanceof EpochTotals.V2 totals)) {
+      return;
+    }
+    int carry = EpochFacts.carryEpochs(totals.rules(), epochs);
+    int length = Math.max(1, carry / BUCKETS);
     for (Progress run : feeds.values()) {
       for (Account account : run.accounts()) {
         if (account.epoch() > decision.manifest().previous()
             && account.epoch() <= decision.epoch()) {
           Refusals rows = Refusals.of(run, account).withoutBacklog();
           refusals
-              .computeIfAbsent(account.epoch(), unused -> new HashMap<>())
+              .computeIfAbsent(
+                  account.epoch() + Math.floorMod(-account.epoch(), length),
+                  unused -> new HashMap<>())
               .merge(rows.part(), rows, Refusals::plus);
         }
       }
     }
-    if (decision.manifest().totals() instanceof EpochTotals.V2 totals) {
-      int carry = EpochFacts.carryEpochs(totals.rules(), epochs);
-      refusals.headMap(decision.epoch() + 1 - carry, true).clear();
-    }
+    refusals.headMap(decision.epoch() + 1 - carry, true).clear();
   }
 }

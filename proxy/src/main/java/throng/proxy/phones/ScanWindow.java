@@ -1,7 +1,9 @@
 package throng.proxy.phones;
 
 import throng.client.wire.Shedding;
+import throng.model.Parameters;
 import throng.proxy.wire.ProxyProtocol.Terms;
+import throng.proxy.wire.SourceCount;
 
 /**
  * Which reports count in an epoch. Times are in milliseconds from its middle.
@@ -46,6 +48,11 @@ record ScanWindow(
   /** Whether no epoch of the last carry has shed a phone. */
   boolean neverShed(long rank) {
     return leastAdmitted == admitted || Shedding.level(rank) < leastAdmitted;
+  }
+
+  /** Whether a phone that reports now, and last did at some time, is {@link SourceCount#seldom}. */
+  boolean seldom(int time) {
+    return Parameters.isLongCarry(-oldest) && time < oldest / SourceCount.SELDOM_PARTS;
   }
 
   /** How many epochs before this one hold some time, or a later one. */

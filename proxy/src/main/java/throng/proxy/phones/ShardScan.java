@@ -206,6 +206,7 @@ final class ShardScan {
       return;
     }
     if (phone.stood) {
+      sources.noteSilence(phone, window);
       phone.expectedSeconds = (int) (STILL_EXPECTED * phone.expectedSeconds);
     } else if (phone.heardTime != Integer.MIN_VALUE) {
       SourceCounts.Counts counts = sources.of(phone.source);

@@ -32,6 +32,7 @@ final class SourceCounts {
     long excluded;
     long reporting;
     long newcomers;
+    long seldom;
     long lateEpochs;
     long ranOut;
     long gone;
@@ -54,6 +55,13 @@ final class SourceCounts {
         .merge(parcel.feed(), new SourceCount.Run(parcel.size(), newest), SourceCount.Run::plus);
   }
 
+  /** Takes a phone that stood, before its first new report. */
+  void noteSilence(ScannedPhone phone, ScanWindow window) {
+    if (window.seldom(phone.heardTime)) {
+      of(phone.source).seldom++;
+    }
+  }
+
   Counts of(int source) {
     return bySource.computeIfAbsent(source, (int unused) -> new Counts());
   }
@@ -71,6 +79,7 @@ final class SourceCounts {
                   counts.excluded,
                   counts.reporting,
                   counts.newcomers,
+                  counts.seldom,
                   counts.lateEpochs,
                   counts.ranOut,
                   counts.gone,

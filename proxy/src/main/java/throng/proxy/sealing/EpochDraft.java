@@ -116,6 +116,7 @@ record EpochDraft(
             catalog,
             admitted,
             terms.leastAdmitted(),
+            keepsShed,
             inventories.stream().map(Inventory::sources).toList(),
             counts,
             terms.census(),

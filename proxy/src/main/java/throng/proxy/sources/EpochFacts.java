@@ -19,6 +19,7 @@ import throng.proxy.wire.SourceNews;
  * @param previous the epoch that was decided before it
  * @param admitted the share of phones that it took, of {@link Shedding#ALL}
  * @param leastAdmitted the least such share of the last carry
+ * @param keptShed whether the tables kept the phones that it shed
  * @param news what each proxy that answered has heard from feeds
  * @param counts what each tally found; none if the epoch is a gap
  * @param census whether they counted each source's phones by tile
@@ -31,10 +32,14 @@ public record EpochFacts(
     Catalog catalog,
     int admitted,
     int leastAdmitted,
+    boolean keptShed,
     Collection<SourceNews> news,
     List<SourceCount> counts,
     boolean census,
     Tally tally) {
+
+  /** What has sent rows for so long is no stray, however long the carry is. */
+  static final long ESTABLISHED_MILLIS = 300_000;
 
   /** How much of the epoch the proxies could tally. */
   public enum Tally {
@@ -55,6 +60,28 @@ public record EpochFacts(
 
   int carryEpochs() {
     return carryEpochs(rules, parameters.epochs());
+  }
+
+  /** For how many epochs a run is new, and a stray is waited for. */
+  int probationEpochs() {
+    return (int)
+        Math.min(
+            carryEpochs(), LongMath.divide(ESTABLISHED_MILLIS, epochMillis(), RoundingMode.UP));
+  }
+
+  /** Whether that long has passed since a moment. */
+  boolean probationSince(long millis) {
+    return millis < endMillis() - probationEpochs() * epochMillis();
+  }
+
+  /** A sum of lost time as it was at the last decision, faded so that it is of about a carry. */
+  double faded(double millis) {
+    return millis * StrictMath.pow(1 - 1.0 / carryEpochs(), (double) Math.max(1, epoch - previous));
+  }
+
+  /** Whether losing all reports of some length of time can keep too many phones out. */
+  boolean matters(double lostMillis) {
+    return lostMillis > Subject.SLACK * (double) rules.carryMillis();
   }
 
   /** The last epoch that a failure in this one keeps incomplete. */

@@ -14,11 +14,13 @@ final class Findings {
   private final EpochFacts facts;
   private final List<Failure> failures = new ArrayList<>();
   private long settlingThrough;
+  private double missedMillis;
   private @Nullable Interruption interruption;
 
   Findings(EpochFacts facts, SourceState before) {
     this.facts = facts;
     settlingThrough = before.marks().settlingThrough();
+    missedMillis = facts.faded(before.marks().missedMillis());
   }
 
   /** Notes a failure of this epoch alone. One of the whole source yields to one of its parts. */
@@ -47,6 +49,21 @@ final class Findings {
     settlingThrough = Math.max(settlingThrough, epoch);
   }
 
+  /**
+   * Adds rows that never came, as time of the whole flow, and says whether all such now matter. The
+   * caller then interrupts, and the sum starts anew.
+   */
+  boolean miss(double millis) {
+    missedMillis += millis;
+    boolean matter = facts.matters(missedMillis);
+    missedMillis = matter ? 0 : missedMillis;
+    return matter;
+  }
+
+  double missedMillis() {
+    return missedMillis;
+  }
+
   void interrupt(Interruption another) {
     interruption = another.and(interruption);
   }
@@ -61,6 +78,11 @@ final class Findings {
 
   boolean settling() {
     return settlingThrough >= facts.epoch();
+  }
+
+  /** Whether some of its rows have yet to come. */
+  boolean stalled() {
+    return fails(SourceRule.SILENT) || fails(SourceRule.DELAYED);
   }
 
   boolean faulty() {

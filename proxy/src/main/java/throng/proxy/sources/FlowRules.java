@@ -1,7 +1,10 @@
 package throng.proxy.sources;
 
+import throng.model.Completeness;
+import throng.model.Parameters;
 import throng.model.SourceRule;
 import throng.model.SourceStatus.Failure;
+import throng.proxy.wire.SourceCount;
 
 /** Looks for holes and silences in the rows of a part, or of a whole source. */
 record FlowRules(Subject subject, Findings findings) {
@@ -11,11 +14,44 @@ record FlowRules(Subject subject, Findings findings) {
   void judgeHole(Rhythm before, long holeMillis, int part, boolean whole) {
     EpochFacts facts = subject.facts();
     Failure hole = new Failure(SourceRule.HOLE, part, Double.NaN);
-    if (holeMillis > longestGap() && (whole || judgedAlone(before))) {
+    boolean overMaxDelay = holeMillis > longestGap() && (whole || judgedAlone(before));
+    boolean longHole = SourceCount.SELDOM_PARTS * holeMillis > facts.rules().carryMillis();
+    if (overMaxDelay && longHole) {
       findings.hold(hole);
-    } else if (before.unusualHole(holeMillis, facts.epochMillis())) {
-      findings.interrupt(new Interruption(hole, facts.heldThrough(), subject.phonesOf(before), 0));
+      return;
     }
+    if (overMaxDelay) {
+      // Its phones still stand, but those that moved meanwhile have yet to say so.
+      findings.fail(hole);
+      findings.settleThrough(facts.epoch() + holeMillis / facts.epochMillis());
+    } else if (!before.unusualHole(holeMillis, facts.epochMillis())) {
+      return;
+    }
+    double harm =
+        longHole || !Parameters.isLongCarry(facts.rules().carryMillis()) ? 1 : harm(before);
+    // A hole of the whole source is one of each part too.
+    boolean many =
+        findings.miss(whole ? 0 : harm * subject.shareOf(before) * before.excess(holeMillis));
+    if (many || facts.matters(harm * (double) holeMillis)) {
+      long unseen =
+          overMaxDelay ? subject.newcomersAmong(before.rowsIn(holeMillis, facts.epochMillis())) : 0;
+      findings.interrupt(
+          new Interruption(hole, facts.heldThrough(), subject.phonesOf(before), unseen));
+    }
+  }
+
+  /**
+   * The weight of a short hole's time, from 0 to 1. It makes the hole matter once the vital rows
+   * that were due in it are as many as the phones that an area may lack.
+   */
+  private double harm(Rhythm rhythm) {
+    EpochFacts facts = subject.facts();
+    double vital =
+        subject.before().marks().vitalShare()
+            * rhythm.rowsIn(facts.rules().carryMillis(), facts.epochMillis());
+    return Math.min(
+        1,
+        vital / Math.max(1, subject.phonesOf(rhythm)) * Subject.SLACK / Completeness.MOST_MISSING);
   }
 
   /** Judges the silence at the epoch's end. It leaves no trace if a backlog then fills it. */

@@ -24,6 +24,7 @@ public final class Judgement {
   private final EpochFacts facts;
   private final Patches patches;
   private final List<SourceMemory.Shed> shed;
+  private final double shedMillis;
   private final List<Judged> judged = new ArrayList<>();
   private final List<String> entering = new ArrayList<>();
 
@@ -34,6 +35,7 @@ public final class Judgement {
     this.facts = facts;
     this.patches = patches;
     shed = memory.shedThrough(facts);
+    shedMillis = memory.shedMillisThrough(facts);
     Catalog catalog = facts.catalog();
     SortedMap<String, List<Progress>> runs = Declarations.runsBySource(facts);
     Map<String, SourceState> remembered = Maps.uniqueIndex(memory.sources(), SourceState::name);
@@ -62,7 +64,7 @@ public final class Judgement {
   /** What the next epoch starts from. */
   public SourceMemory memory() {
     return new SourceMemory(
-        judged.stream().map(Judged::state).toList(), List.copyOf(entering), shed);
+        judged.stream().map(Judged::state).toList(), List.copyOf(entering), shed, shedMillis);
   }
 
   EpochFacts facts() {

@@ -18,8 +18,8 @@ final class NextState {
   /** Shares say too little about where a source of fewer phones is. */
   static final int MANY_PHONES = 200;
 
-  /** A source that has had many phones for so long is no stray, even if it was never complete. */
-  private static final long ESTABLISHED_MILLIS = 300_000;
+  /** A running mean is of about so long. */
+  private static final double MEAN_MILLIS = 100_000;
 
   private static final long MOST_AWAITED_MILLIS = 600_000;
 
@@ -64,14 +64,16 @@ final class NextState {
    */
   Optional<SourceState> state(boolean listed, boolean room, Supplier<Shares> shares) {
     Marks marks = marks();
+    // Under a long carry, a stray's phones stand for longer than it takes to be established.
     boolean lasting =
         marks.largeSince() <= facts.epoch()
-            && facts.millisSince(marks.largeSince()) >= ESTABLISHED_MILLIS;
+            && facts.millisSince(marks.largeSince()) >= EpochFacts.ESTABLISHED_MILLIS
+            && !subject.declared().withRows().isEmpty();
     Baseline baseline = baseline(shares);
-    boolean quiet = judge.rhythm != null && facts.carrySince(judge.rhythm.arrivalMillis());
+    long heard = judge.rhythm == null ? Long.MAX_VALUE : judge.rhythm.arrivalMillis();
     boolean stray = !listed && before.baseline() == null && marks.awaitedThrough() < facts.epoch();
     boolean over = facts.replay() && before.parts().stream().allMatch(Part::ended);
-    if (quiet && (stray || over)) {
+    if ((stray && facts.probationSince(heard)) || (over && facts.carrySince(heard))) {
       return Optional.empty();
     }
     return Optional.of(
@@ -106,14 +108,14 @@ final class NextState {
                 .anyMatch(each -> each.rule() != SourceRule.SHED && SourceState.isFault(each)));
   }
 
-  /** Whether a part has had rows over about a carry. A named one is never a stray. */
+  /** Whether a part has had rows throughout its probation. A named one is never a stray. */
   private boolean settled(Part part) {
     if (part.first() == null || part.rhythm() == null) {
       return part.id().named();
     }
-    return facts.carrySince(part.first().arrivalMillis())
+    return facts.probationSince(part.first().arrivalMillis())
         && part.rhythm().arrivalMillis() - part.first().arrivalMillis()
-            >= (facts.carryEpochs() - 1) * facts.epochMillis();
+            >= (facts.probationEpochs() - 1) * facts.epochMillis();
   }
 
   private Marks marks() {
@@ -133,7 +135,21 @@ final class NextState {
         judge.findings().settlingThrough(),
         judge.undeclaredThrough,
         awaited,
-        sizeable);
+        sizeable,
+        judge.findings().missedMillis(),
+        mean(last.reporting(), (double) subject.heldReporting()),
+        subject.received() == 0
+            ? last.vitalShare()
+            : mean(
+                last.vitalShare(),
+                (2.0 * count.seldom() + count.newcomers()) / subject.received()));
+  }
+
+  private double mean(double mean, double now) {
+    if (facts.gap() || judge.findings().stalled()) {
+      return mean;
+    }
+    return mean + (now - mean) * Math.min(1, facts.epochMillis() / MEAN_MILLIS);
   }
 
   /** The one that it had, while a run still uses that. Else the catalog would change by turns. */

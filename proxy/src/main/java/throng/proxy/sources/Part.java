@@ -10,7 +10,8 @@ import throng.proxy.wire.SourceNews.PartId;
  * @param first its first rows; null until it has had any
  * @param rhythm null until then, too
  * @param declaredMillis the end of the last epoch that a run declared it for; null if none has
- * @param kept it has been part of a complete source for a carry, so it is waited for if it stops
+ * @param kept it has been part of a complete or lasting source past its probation, so it is waited
+ *     for if it stops
  * @param spare it has not taken over from another part
  * @param ended its recording has, under the feed clock
  * @param delayed the share of its last rows that was delayed, if that was too many; else 0
@@ -35,7 +36,7 @@ public record Part(
    *
    * @param from the part as it was then
    * @param phones if the source has fewer in some epoch {@code through} that one, it was a
-   *     neighbour
+   *     neighbour. Under a long carry, they are those that report.
    */
   public record Handover(Part from, long phones, long through) {}
 

@@ -96,8 +96,8 @@ final class PartsJudge {
   }
 
   private boolean forgettable(Part part) {
-    boolean quiet = part.rhythm() == null || facts.carrySince(part.rhythm().arrivalMillis());
-    return quiet && (part.ended() || !part.kept());
+    long heard = part.rhythm() == null ? Long.MIN_VALUE : part.rhythm().arrivalMillis();
+    return part.ended() ? facts.carrySince(heard) : !part.kept() && facts.probationSince(heard);
   }
 
   private void judgePart(Part part) {

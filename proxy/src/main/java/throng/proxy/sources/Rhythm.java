@@ -64,6 +64,11 @@ public record Rhythm(long arrivalMillis, long newestMillis, List<Sample> samples
     return holeMillis > limit(Sample::holeMillis) && tells(holeMillis, epochMillis);
   }
 
+  /** By how much a hole is longer than a usual one can be. */
+  double excess(long holeMillis) {
+    return Math.max(0, holeMillis - limit(Sample::holeMillis));
+  }
+
   /** For how long before a moment reports have failed to come, if that is unusual; else 0. */
   long overdue(long nowMillis, long epochMillis) {
     // A lag that has grown stays unusual until the phones that it makes run out are back.

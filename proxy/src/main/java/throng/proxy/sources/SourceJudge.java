@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
 import throng.model.Completeness;
+import throng.model.Parameters;
 import throng.model.SourceRule;
 import throng.model.SourceStatus.Failure;
 import throng.proxy.sources.Declarations.Declared;
@@ -67,6 +68,12 @@ final class SourceJudge {
     if (facts.tally() == Tally.TABLE_LOST && before.rhythm() != null) {
       findings.hold(whole(SourceRule.TABLE_LOST, Double.NaN));
     }
+    // The phones that a shorter carry let run out have yet to report again.
+    if (facts.rules().carryMillis() > before.absences().carryMillis()
+        && before.rhythm() != null
+        && Boolean.FALSE.equals(before.complete())) {
+      findings.settle();
+    }
   }
 
   private LostRows judgeLostRows() {
@@ -84,8 +91,11 @@ final class SourceJudge {
           new Interruption(whole(SourceRule.LOST, lately.share()), facts.epoch(), phones, unseen));
     }
     // A request that never reached this side declares nothing here either.
-    if (declared.turnedAway()
-        || (facts.tally() == Tally.IN_DOUBT && before.parts().stream().anyMatch(Part::requests))) {
+    boolean unheard =
+        declared.turnedAway()
+            || (facts.tally() == Tally.IN_DOUBT
+                && before.parts().stream().anyMatch(Part::requests));
+    if (unheard && findings.miss((double) facts.epochMillis())) {
       findings.interrupt(
           new Interruption(whole(SourceRule.LOST, Double.NaN), facts.heldThrough(), phones, 0));
     }
@@ -125,6 +135,14 @@ final class SourceJudge {
         Counted.REFUSED,
         refusals.stream().mapToLong(Refusals::refused).reduce(0, LongMath::saturatedAdd),
         refusals.stream().mapToLong(Refusals::received).reduce(0, LongMath::saturatedAdd));
+    // Refusals are in the proxies' memory alone, and a rolling restart fits into a long carry.
+    if (Parameters.isLongCarry(facts.rules().carryMillis())
+        && findings.fails(SourceRule.REFUSED)
+        && subject.declared().refusedShare() > Subject.SLACK) {
+      findings.interrupt(
+          new Interruption(
+              whole(SourceRule.REFUSED, Double.NaN), facts.heldThrough(), count.phones(), 0));
+    }
     List<Declared> entries = subject.declared().all();
     failBeyondSlack(
         SourceRule.DELAYED,
@@ -211,7 +229,7 @@ final class SourceJudge {
   private Absences judgeAbsences() {
     Absences all = before.absences().at(facts);
     if (!facts.gap() && !findings.faulty() && interruption == null && !before.troubled()) {
-      all = all.plus(facts, count.phones(), count.returned(), count.absentEpochs());
+      all = all.plus(facts, count);
     }
     all.windows()
         .filter(
@@ -230,7 +248,13 @@ final class SourceJudge {
   private long judgeDeclaring() {
     boolean mute =
         subject.declared().withRows().stream().anyMatch(each -> !each.run().origin().declared());
-    long through = mute ? facts.heldThrough() : before.marks().undeclaredThrough();
+    long through = before.marks().undeclaredThrough();
+    if (mute) {
+      // A stray request is soon forgotten. Each further epoch of them adds one, up to a carry.
+      through =
+          Math.min(
+              facts.heldThrough(), Math.max(through + 2, facts.epoch() + facts.probationEpochs()));
+    }
     if (through >= facts.epoch()) {
       findings.fail(whole(SourceRule.UNDECLARED, Double.NaN));
     }

@@ -20,9 +20,11 @@ import throng.model.SourceNames;
  * @param entering the names of those that enter the catalog with this decision, or whose
  *     certificate changes there
  * @param shed the recent epochs that shed more than any since, oldest first
+ * @param shedMillis the reports that were shed in about the last carry, as time of the whole flow
  */
-public record SourceMemory(List<SourceState> sources, List<String> entering, List<Shed> shed) {
-  public static final SourceMemory NONE = new SourceMemory(List.of(), List.of(), List.of());
+public record SourceMemory(
+    List<SourceState> sources, List<String> entering, List<Shed> shed, double shedMillis) {
+  public static final SourceMemory NONE = new SourceMemory(List.of(), List.of(), List.of(), 0);
 
   /** An epoch, and the share of phones that it took. */
   public record Shed(long epoch, int admitted) {}
@@ -37,7 +39,10 @@ public record SourceMemory(List<SourceState> sources, List<String> entering, Lis
 
   /** What {@link #shed} is after one more epoch. It reaches as far back as any carry can. */
   List<Shed> shedThrough(EpochFacts facts) {
-    int admitted = facts.gap() ? Shedding.ALL : facts.admitted();
+    // Phones that were kept lack only the reports that were shed.
+    boolean harmless =
+        facts.gap() || (facts.keptShed() && !facts.matters(shedMillisThrough(facts)));
+    int admitted = harmless ? Shedding.ALL : facts.admitted();
     Stream<Shed> earlier =
         shed.stream()
             .filter(each -> each.admitted < admitted)
@@ -47,12 +52,18 @@ public record SourceMemory(List<SourceState> sources, List<String> entering, Lis
         .toList();
   }
 
+  double shedMillisThrough(EpochFacts facts) {
+    double share = facts.gap() ? 0 : 1 - (double) facts.admitted() / Shedding.ALL;
+    return facts.faded(shedMillis) + share * (double) facts.epochMillis();
+  }
+
   /** With one source's state replaced. */
   SourceMemory with(SourceState state) {
     return new SourceMemory(
         sources.stream().map(each -> each.name().equals(state.name()) ? state : each).toList(),
         entering,
-        shed);
+        shed,
+        shedMillis);
   }
 
   /** The numbers of the sources that have a part whose recording has not ended. */
@@ -72,7 +83,8 @@ public record SourceMemory(List<SourceState> sources, List<String> entering, Lis
             .map(each -> numbers.contains(SourceNames.number(each.name())) ? each.ended() : each)
             .toList(),
         entering,
-        shed);
+        shed,
+        shedMillis);
   }
 
   /** The next version of a catalog, if some sources enter it; else the same. */

@@ -42,7 +42,8 @@ public final class SourceNoise {
     HEARD,
     CARRIED_UNSHED,
     CARRIED_BACK,
-    FIXLESS
+    FIXLESS,
+    REPORTING
   }
 
   public SourceNoise(Holdback holdback, int k, long epoch) {
@@ -54,7 +55,12 @@ public final class SourceNoise {
 
   /** A source's phones, with noise; 0 if they are fewer than k. */
   long phones(int source, double phones) {
-    long noise = Math.round(counts.spec().mean()) - counts.draw(source, Counted.PHONES.ordinal());
+    return phones(Counted.PHONES, source, phones);
+  }
+
+  /** The same, of some of them. */
+  long phones(Counted kind, int source, double phones) {
+    long noise = Math.round(counts.spec().mean()) - counts.draw(source, kind.ordinal());
     return phones < k ? 0 : Math.max(k, Math.round(phones) + noise);
   }
 

@@ -34,7 +34,7 @@ public record SourceState(
     @Nullable Baseline baseline) {
 
   /**
-   * The epochs from which, or through which, something holds.
+   * The epochs from which, or through which, something holds, and some running means.
    *
    * @param largeSince it has had many phones in every epoch since this one
    * @param refusingSince it has refused too many rows in every epoch since this one
@@ -42,6 +42,9 @@ public record SourceState(
    * @param undeclaredThrough rows that nobody accounted for may stand through this one
    * @param awaitedThrough its phones report in rounds, and the next may come as late as this one
    * @param sizeable it has had enough phones to show, at some time
+   * @param missedMillis the rows that never came in about the last carry, as time of its whole flow
+   * @param reporting how many phones have had a new report in its last epochs, as held back
+   * @param vitalShare at most so many of its last rows would, if lost, have left a phone out
    */
   public record Marks(
       long largeSince,
@@ -49,10 +52,21 @@ public record SourceState(
       long settlingThrough,
       long undeclaredThrough,
       long awaitedThrough,
-      boolean sizeable) {
+      boolean sizeable,
+      double missedMillis,
+      double reporting,
+      double vitalShare) {
     static final Marks NONE =
         new Marks(
-            Long.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, false);
+            Long.MAX_VALUE,
+            Long.MAX_VALUE,
+            Long.MIN_VALUE,
+            Long.MIN_VALUE,
+            Long.MIN_VALUE,
+            false,
+            0,
+            0,
+            0);
   }
 
   static SourceState unheard(String name, @Nullable String certificate, boolean listed) {

@@ -3,6 +3,7 @@ package throng.proxy.sources;
 import java.util.List;
 import throng.model.Catalog;
 import throng.model.Source;
+import throng.model.SourceRule;
 import throng.model.SourceStatus;
 
 /** Tells feeds and the operator how the sources stood in the newest decided epoch. */
@@ -25,6 +26,9 @@ public final class SourceStatuses {
                         .source(state.name())
                         .map(Source::maxDelayMillis)
                         .orElse(Source.DEFAULT_MAX_DELAY_MILLIS),
+                    state.fails(SourceRule.CARRY_TOO_SHORT)
+                        ? state.absences().neededCarryMillis()
+                        : 0,
                     state.failures()))
         .toList();
   }

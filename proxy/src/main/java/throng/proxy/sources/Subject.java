@@ -80,9 +80,30 @@ record Subject(
 
   /** About how many of its phones came through rows with some rhythm. */
   long phonesOf(Rhythm rhythm) {
+    return Math.round(shareOf(rhythm) * Math.max(before.phones(), count.phones() + count.ranOut()));
+  }
+
+  /** The share of its rows that have that rhythm. */
+  double shareOf(Rhythm rhythm) {
     long epoch = facts.epochMillis();
     double all = before.rhythm() == null ? 0 : before.rhythm().rowsIn(epoch, epoch);
-    double share = Math.min(1, rhythm.rowsIn(epoch, epoch) / Math.max(1, all));
-    return Math.round(share * Math.max(before.phones(), count.phones() + count.ranOut()));
+    return Math.min(1, rhythm.rowsIn(epoch, epoch) / Math.max(1, all));
+  }
+
+  /** How many new phones some rows would have brought. No table can see those run out. */
+  long newcomersAmong(double rows) {
+    return Math.round(rows * count.newcomers() / Math.max(1, received()));
+  }
+
+  long received() {
+    return Declared.sum(declared.all(), Account::received);
+  }
+
+  /** Its phones that have a new report, as if none had been shed, and as held back. */
+  long heldReporting() {
+    return noise.phones(
+        Counted.REPORTING,
+        number(),
+        (double) count.reporting() * Shedding.ALL / Math.max(1, facts.admitted()));
   }
 }

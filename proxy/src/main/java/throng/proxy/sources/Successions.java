@@ -19,6 +19,9 @@ import throng.proxy.wire.SourceNews.PartId;
  * Lets a new run take over a part that has no name. A feed that names its part needs none of this.
  */
 final class Successions {
+  /** With no fault, the phones that report may fall by this share during a probation. */
+  private static final double DRIFT = 0.05;
+
   private final Subject subject;
   private final EpochFacts facts;
   private final Findings findings;
@@ -52,13 +55,14 @@ final class Successions {
   /** Brings back a part whose phones did not go to the run that seemed to take it over. */
   void watchHandovers() {
     // Any other trouble lowers the count too, so the watch starts anew after it.
-    boolean blurred = findings.faulty() || findings.interruption() != null;
+    boolean blurred =
+        phonesLinger() ? findings.stalled() : findings.faulty() || findings.interruption() != null;
     for (Part part : List.copyOf(parts.values())) {
       Handover handover = part.handover();
       if (handover == null) {
         continue;
       }
-      long through = blurred ? facts.heldThrough() + 1 : handover.through();
+      long through = blurred ? watchedThrough() : handover.through();
       boolean back = !blurred && bringBackIfMissed(handover);
       parts.put(
           part.id(),
@@ -84,9 +88,9 @@ final class Successions {
     return firstArrival(next) >= lastArrival(old);
   }
 
-  /** Runs that began within a carry of each other are neighbours. */
+  /** Runs that began within a probation of each other are neighbours. */
   private boolean redeployed(Part old, Part next) {
-    return firstArrival(next) >= firstArrival(old) + facts.carryEpochs() * facts.epochMillis();
+    return firstArrival(next) >= firstArrival(old) + facts.probationEpochs() * facts.epochMillis();
   }
 
   private boolean gone(Part part) {
@@ -113,9 +117,7 @@ final class Successions {
             last.lagMillis());
     Handover handover = old.handover();
     if (old.kept() && !old.ended() && !restarted(old, next)) {
-      Baseline baseline = subject.before().baseline();
-      long phones = baseline == null ? subject.before().phones() : baseline.phones();
-      handover = new Handover(old.withHandover(null), phones, facts.heldThrough() + 1);
+      handover = new Handover(old.withHandover(null), expectedPhones(before), watchedThrough());
     }
     parts.remove(old.id());
     parts.put(
@@ -130,6 +132,28 @@ final class Successions {
             next.ended(),
             next.delayed(),
             handover));
+  }
+
+  /**
+   * Whether a stopped run's phones outlast the watch on its handover. Its loss then shows only in
+   * how many report.
+   */
+  private boolean phonesLinger() {
+    return facts.carryEpochs() > facts.probationEpochs();
+  }
+
+  private long watchedThrough() {
+    return facts.epoch() + facts.probationEpochs();
+  }
+
+  private long expectedPhones(Rhythm stopped) {
+    if (phonesLinger()) {
+      double usual = subject.before().marks().reporting();
+      double share = Math.max(DRIFT, subject.shareOf(stopped) / 2);
+      return Math.round(usual - Math.max(share * usual, 2 * Math.sqrt(usual)));
+    }
+    Baseline baseline = subject.before().baseline();
+    return baseline == null ? subject.before().phones() : baseline.phones();
   }
 
   /** Drops the named parts if all have stopped, and a run that names none has started since. */
@@ -149,7 +173,11 @@ final class Successions {
     long fewer = handover.phones() - subject.heldPhones();
     long own = subject.phonesOf(rhythm);
     double limit = Math.min(Subject.SLACK * (double) handover.phones(), own / 2.0);
-    if (subject.noise().shown(Counted.FEWER, subject.number(), fewer) <= (long) limit) {
+    boolean missed =
+        phonesLinger()
+            ? subject.before().marks().reporting() < handover.phones()
+            : subject.noise().shown(Counted.FEWER, subject.number(), fewer) > (long) limit;
+    if (!missed) {
       return false;
     }
     // Only a run that starts from now on can be its successor.
@@ -159,7 +187,7 @@ final class Successions {
         new Part(old.id(), first, rhythm, old.declaredMillis(), true, false, false, 0, null));
     Failure silent = new Failure(SourceRule.SILENT, Failure.WHOLE, Double.NaN);
     findings.fail(silent);
-    findings.interrupt(new Interruption(silent, facts.epoch(), own, fewer));
+    findings.interrupt(new Interruption(silent, facts.epoch(), own, Math.max(0, fewer)));
     return true;
   }
 

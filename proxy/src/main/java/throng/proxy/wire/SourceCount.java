@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
  * @param excluded the same of its phones on excluded ground, which are in no other count here
  * @param reporting the counted ones that have a new report
  * @param newcomers those of the reporting that had no standing report
+ * @param seldom under a long carry, those whose standing report was over a third of it old
  * @param lateEpochs the earlier epochs that newcomers would have counted in, had they been on time
  * @param ranOut the phones that the table before counted, and whose reports no longer stand
  * @param gone those that have run out in the last hour and not come back, partly by a sample
@@ -43,6 +44,7 @@ public record SourceCount(
     long excluded,
     long reporting,
     long newcomers,
+    long seldom,
     long lateEpochs,
     long ranOut,
     long gone,
@@ -57,6 +59,9 @@ public record SourceCount(
     TileCounts fixless,
     TileCounts unplaced,
     TileCounts withoutVelocity) {
+
+  /** A phone runs out over three stretches: a loss of reports, and its silences on either side. */
+  public static final int SELDOM_PARTS = 3;
 
   /** One run's rows, and the time of about the newest, in Unix milliseconds. */
   public record Run(long rows, long newestMillis) {
@@ -80,6 +85,7 @@ public record SourceCount(
         sum(some, SourceCount::excluded),
         sum(some, SourceCount::reporting),
         sum(some, SourceCount::newcomers),
+        sum(some, SourceCount::seldom),
         sum(some, SourceCount::lateEpochs),
         sum(some, SourceCount::ranOut),
         sum(some, SourceCount::gone),
