@@ -158,7 +158,9 @@ class EstimateTest {
     List<Block> nothing = Partitions.split(GRID, 1, CloakedObjects.NONE);
     AreaEstimator fifty =
         new AreaEstimator(
-            new EpochTotals.V2(FRAME.rules(), 0, 50, 0, EpochCoverage.FULL), GRID.tiles());
+            new EpochTotals.V2(FRAME.rules(), 0, 50, 0, EpochCoverage.FULL),
+            GRID.tiles(),
+            FRAME.minCell());
 
     assertThat(
             estimator(700, EpochCoverage.FULL)
@@ -190,7 +192,8 @@ class EstimateTest {
   }
 
   private static AreaEstimator estimator(int rest, EpochCoverage coverage) {
-    return new AreaEstimator(new EpochTotals.V2(FRAME.rules(), 0, rest, 1, coverage), GRID.tiles());
+    return new AreaEstimator(
+        new EpochTotals.V2(FRAME.rules(), 0, rest, 1, coverage), GRID.tiles(), FRAME.minCell());
   }
 
   private static Area area(Box box) {

@@ -52,7 +52,7 @@ final class CellEstimator {
       long min,
       long max,
       AreaDoubt doubt) {
-    AreaEstimator estimator = new AreaEstimator(totals, frame.grid().tiles());
+    AreaEstimator estimator = new AreaEstimator(totals, frame.grid().tiles(), frame.minCell());
     Basis ifBlank = doubt.withheld().value() > 0 ? Basis.UNCOUNTED : Basis.BLANK;
     return new EpochEstimate(
         estimator.estimate(evidence, figure, min, max, doubt),

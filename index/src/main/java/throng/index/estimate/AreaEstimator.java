@@ -1,8 +1,10 @@
 package throng.index.estimate;
 
+import com.google.common.primitives.Doubles;
 import org.jspecify.annotations.Nullable;
 import throng.index.counts.Approximation;
 import throng.index.counts.OpenGroundRest;
+import throng.index.forecast.Course;
 import throng.index.geometry.Figure;
 import throng.index.geometry.Share;
 import throng.model.Completeness;
@@ -36,6 +38,9 @@ public final class AreaEstimator {
 
   /** The range holds so many times the lean, since a crowd may be densest along its edge. */
   private static final double LEAN_REACH = 2;
+
+  /** A lean of so many deviations is half believed. */
+  private static final double CLEAR_LEAN = 2;
 
   /** An area may hold so many times its share of the phones with no position. */
   public static final double CROWDED = 2;
@@ -89,15 +94,18 @@ public final class AreaEstimator {
 
   private final double admitted;
 
-  /** 0 for estimator 0, whose closed answers must stay as they are. */
-  private final double leanReach;
+  private final int minCell;
+
+  /** False for estimator 0, whose closed answers must stay as they are. */
+  private final boolean leans;
 
   private final VaguePhones vague;
 
   private final @Nullable UnstatedPositions unstated;
 
-  /** Takes the number of tiles in the epoch's service area. */
-  public AreaEstimator(EpochTotals.V2 totals, int tiles) {
+  /** Takes the number of tiles in the epoch's service area, and a cell's side in metres. */
+  public AreaEstimator(EpochTotals.V2 totals, int tiles, int minCell) {
+    this.minCell = minCell;
     Rules rules = totals.rules();
     leftOver = OpenGroundRest.leftOver(rules);
     double sd = HoldbackSpec.STILL.scaled(rules.holdback()).sd();
@@ -116,7 +124,7 @@ public final class AreaEstimator {
     surplus = totals.restWeight() - shared;
     inReleasing = rest - inBlank;
     admitted = admitted(totals);
-    leanReach = totals.estimator() == 0 ? 0 : LEAN_REACH;
+    leans = totals.estimator() != 0;
     unstated = totals.estimator() == 0 ? new UnstatedPositions(totals, inBlank) : null;
   }
 
@@ -172,8 +180,13 @@ public final class AreaEstimator {
     if (unstated != null) {
       counted = unstated.widen(counted, area, inItsBlank, ofReleasing);
     }
-    // Nothing stored tells whether a crowd ends at the outline or straddles it.
-    counted = counted.holding(users + leanReach * area.lean);
+    if (leans) {
+      // A crowd may end at the outline or straddle it, so the range holds both.
+      counted =
+          counted
+              .holding(users + LEAN_REACH * area.lean)
+              .at(users + believedLean(area, figure, reach / Approximation.REACH));
+    }
     counted = counted.holding(Math.max(counted.high(), hidden * figure.pieces()));
     if (!everywhere && blank > 0 && withheld > 0) {
       counted = counted.plus(doubt.withheld());
@@ -188,6 +201,16 @@ public final class AreaEstimator {
                 counted.value() + unstated.beyondBounds(area, inItsBlank, ofReleasing));
     return all.blurred(Math.sqrt(square(UNSEEN * all.value()) + all.value() * (1 - admitted)))
         .times(1 / admitted);
+  }
+
+  /**
+   * A lean far beyond the error of spreading evenly shows that the outline follows a crowd's edge.
+   * But every small area in a packed cell leans towards all its crowd, so one that is no broader
+   * than a cell gets none, and it takes two cells to get it all.
+   */
+  private double believedLean(Evidence area, Figure figure, double sd) {
+    double broad = Doubles.constrainToRange(figure.breadth() / minCell - 1, 0, 1);
+    return area.lean * broad * Course.belief(area.lean, CLEAR_LEAN * sd);
   }
 
   /** Phones with no position are taken to be where the others are, though they may not be. */

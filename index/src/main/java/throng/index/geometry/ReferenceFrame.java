@@ -22,6 +22,7 @@ public final class ReferenceFrame {
   private final Motions motions;
   private final Epochs epochs;
   private final int k;
+  private final int minCell;
   private final int mostLeftOver;
   private final Rectangle extent;
   private final List<MotionZone> zones = new ArrayList<>();
@@ -39,6 +40,7 @@ public final class ReferenceFrame {
     motions = parameters.motions();
     epochs = parameters.epochs();
     k = rules.k();
+    minCell = parameters.minCell();
     mostLeftOver =
         rules.version() == 1
             ? parameters.mostLeftOver()
@@ -66,6 +68,10 @@ public final class ReferenceFrame {
 
   public Rules rules() {
     return rules;
+  }
+
+  public int minCell() {
+    return minCell;
   }
 
   public Grid grid() {

@@ -37,7 +37,7 @@ class ExcludedRestTest {
 
   @Test
   void theyAreInNoEstimateButTheWholeServiceAreas() {
-    AreaEstimator town = new AreaEstimator(TOTALS, 6);
+    AreaEstimator town = new AreaEstimator(TOTALS, 6, 100);
 
     assertThat(town.estimate(new Evidence(3820, 0, 0, 2, 2), FIGURE, 3820, 4178).value())
         .isCloseTo(4000, within(5.0));
@@ -66,7 +66,7 @@ class ExcludedRestTest {
   }
 
   private static Approximation outskirts(EpochTotals.V2 totals) {
-    return new AreaEstimator(totals, 100)
+    return new AreaEstimator(totals, 100, 100)
         .estimate(new Evidence(1910, 0, 0, 41, 1), FIGURE, 1910, 6450);
   }
 }

@@ -31,7 +31,10 @@ final class OutlineTrial {
     FILLED("An added venue, evenly filled"),
     STANDS("An added venue with an empty middle"),
     AROUND("The ground around a venue, without it"),
-    ACROSS("A square that cuts a venue");
+    ACROSS("A square that cuts a venue"),
+    LOOSE("A venue, drawn 30% too long and wide"),
+    MIDDLE("The inner half of a filled venue"),
+    QUARTER("A quarter of a venue");
 
     final String label;
 
@@ -115,14 +118,18 @@ final class OutlineTrial {
         guests.add(toDegrees.transform(at, at));
       }
     }
-    Geometry venue =
-        toDegrees.transform(
-            oval ? Polygons.FACTORY.createPoint(new Coordinate()).buffer(1, 16) : square(0, 0, 1));
+    Geometry venue = toDegrees.transform(shape(oval, 1));
     Geometry around = site.transform(square(0, 0, radius + 300)).difference(venue);
     Geometry across = site.transform(square(radius * random.nextDouble(1.3, 2.7), 0, 2 * radius));
     questions.add(new Question(stands ? Outline.STANDS : Outline.FILLED, Zone.of(venue)));
     questions.add(new Question(Outline.AROUND, Zone.of(around)));
     questions.add(new Question(Outline.ACROSS, Zone.of(across)));
+    questions.add(new Question(Outline.LOOSE, Zone.of(toDegrees.transform(shape(oval, 1.3)))));
+    if (!stands) {
+      questions.add(new Question(Outline.MIDDLE, Zone.of(toDegrees.transform(shape(oval, 0.7)))));
+    }
+    Geometry quarter = shape(oval, 1).intersection(square(1, 1, 1));
+    questions.add(new Question(Outline.QUARTER, Zone.of(toDegrees.transform(quarter))));
   }
 
   private long report(Coordinate guest) {
@@ -159,6 +166,12 @@ final class OutlineTrial {
             1 / Wgs84.metresPerDegreeOfLongitude(latitude),
             1 / Wgs84.metresPerDegreeOfLatitude(latitude))
         .translate(longitude, latitude);
+  }
+
+  private static Geometry shape(boolean oval, double radius) {
+    return oval
+        ? Polygons.FACTORY.createPoint(new Coordinate()).buffer(radius, 16)
+        : square(0, 0, radius);
   }
 
   private static Geometry square(double x, double y, double half) {
