@@ -290,7 +290,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [leak-17: two stolen proxy keys mislead a client with old settings](bug-leak-17-two-stolen-proxy-keys.md)
 - [leak-20: polygons side by side were refused, far within the stated limit](bug-leak-20-adjacent-polygons-refused.md)
 - [leak-21: a key with a very long name got tokens that no gateway took](bug-leak-21-a-long-name-spoils-tokens.md)
-- [leak-22: a place's notes go under k and the minimum area](bug-leak-22-notes-under-k-and-the-minimum-area.md)
+- [leak-22: a place's notes went under k and the minimum area](bug-leak-22-notes-under-k-and-the-minimum-area.md)
 - [leak-23: a cut opt-out list passes for whole](bug-leak-23-a-cut-opt-out-list.md)
 - [leak-24: a crowd on excluded ground shows in the rest object](bug-leak-24-a-crowd-on-excluded-ground.md)
 
@@ -302,7 +302,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-4: a restart doubled a place's visitors, a move dropped them, and a gap counted as a stay](bug-est-4-restart-move-and-silence-at-a-place.md)
 - [est-5: under shedding, a named place's phones were scaled up though none had been taken off](bug-est-5-shed-phones-scaled-twice.md)
 - [est-6: narrow ranges for what was not seen](bug-est-6-narrow-ranges-for-what-was-not-seen.md)
-- [est-47: light traffic at a place's edge is not in the range](bug-est-47-light-traffic-at-the-edge.md)
+- [est-47: light traffic at a place's edge was not in the range](bug-est-47-light-traffic-at-the-edge.md)
 - [est-48: the example alert calls excluded ground calm](bug-est-48-the-example-calls-excluded-ground-calm.md)
 - [est-49: no alert when only the range passes the threshold](bug-est-49-no-alert-when-the-range-passes.md)
 - [est-50: an excluded crowd raises estimates far away](bug-est-50-an-excluded-crowd-raises-distant-estimates.md)
