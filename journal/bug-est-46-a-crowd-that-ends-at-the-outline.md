@@ -36,7 +36,7 @@ An outline that is too long to follow to the cells still leans where the sharing
 | Plus the lean | 1.2% | 2.0% | 8.0% | 10.1% | 8.2% |
 | Plus a lean that is over about three deviations | 4.9% | 7.7% | 16.3% | 4.1% | 6.5% |
 
-The last is tempting. It was left out because values would no longer add up: each of ten small areas in one packed cell would get most of its crowd.
+The last is tempting. It was left out [at first](#moving-the-value), because values would no longer add up: each of ten small areas in one packed cell would get most of its crowd.
 
 ## Result
 
@@ -66,3 +66,29 @@ An area's error does not average away, so ranges that hold for nine areas in ten
 But it widened quiet squares from 52% to 59%, and their errors did not follow that lean (a correlation of -0.10), so it was left out.
 
 **Tests.** `AreaEstimateTest.aCrowdMayEndAtTheOutlineOrStraddleIt`, `theGroundAroundACrowdMayBeEmpty` and `epochsOfTheFirstEstimatorKeepTheirRange`, and `TrialsTest.mostRangesHoldACrowdThatEndsAtTheOutline`.
+
+## Moving the value
+
+`value` now has the lean too, as far as it is believed: half at two deviations of the even spread's error. An area gets none of it up to a breadth of one cell, and all from two.
+That keeps the small areas of a packed cell from each having its crowd. The range of those present is as it was.
+
+The rule was chosen on seeds 1 and 2. These are median errors on 1101 and 1102, at 400,000 phones in both cities. The last columns are the excess of the sum of squares that tile a venue.
+
+| Value | Stadium | Filled | Stands | Around | Cut by a square | Inner half | Squares of 50 m | 100 m | 150 m | 200 m |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Spread evenly | 22% | 34% | 42% | 117% | 3.5% | 17% | 2% | 1% | 1% | 1% |
+| All the lean | 2% | 2% | 9% | 16% | 9.3% | 55% | 157% | 38% | 8% | 2% |
+| As far as it is clear | 3% | 4% | 12% | 32% | 4.2% | 46% | 126% | 32% | 9% | 4% |
+| And half at a breadth of one cell | 3% | 8% | 16% | 33% | 4.2% | 30% | 9% | 17% | 8% | 4% |
+| Or from one cell to 1.5 | 3% | 6% | 15% | 32% | 4.2% | 37% | 2% | 1% | 9% | 4% |
+| **Or from one cell to two** | 3% | 13% | 19% | 32% | 4.2% | 31% | 2% | 1% | 5% | 4% |
+
+Random squares of 500 m and more keep their errors, and those of 250 m go from 8.9% to 7.5%.
+
+**Cost.** The inner half of a crowd errs by 31%, not 17%. One venue in twenty has squares of 200 m that add up to 29% too many.
+That is the limit: a crowd and its inner half cut much the same cells, so what mends one spoils the other. People draw venues more often than their middles.
+
+**The two forecast rows** hold 95% or more on these seeds, in both cities. Nothing was changed for them, and seed 401 was not run again.
+Halvern's visits to quiet squares hold 84%, where seeds 501 and 502 gave 87%. They were not run on the new seeds without this change.
+
+**Tests.** `AreaEstimateTest.aCrowdMayEndAtTheOutlineOrStraddleIt` and `aSmallPartOfAPackedCellHasOnlyItsShare`.
