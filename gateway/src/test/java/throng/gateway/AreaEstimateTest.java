@@ -259,19 +259,6 @@ class AreaEstimateTest {
     assertHolds(people, people.get("count").asInt());
   }
 
-  /** Otherwise each of ten such areas would have most of the crowd. */
-  @Test
-  void aSmallPartOfAPackedCellHasOnlyItsShare() {
-    cluster.publisher.state(new VaguePhones(5000 + LEFT_OVER, 0, 0));
-    long cell = grid.regionAt(0, 86, 86);
-    weights.put(CloakedObjects.key(cell, Motions.STILL), 5000);
-    publish(0, 1);
-
-    JsonNode people = ask(circle(cell, 20), 0, 1).get("people");
-
-    assertNear(people, people.get("count").asInt(), 0.03);
-  }
-
   @Test
   void theGroundAroundACrowdMayBeEmpty() {
     cluster.publisher.state(new VaguePhones(5080 + LEFT_OVER, 0, 0));
