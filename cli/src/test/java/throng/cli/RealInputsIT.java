@@ -72,8 +72,8 @@ class RealInputsIT {
     Instant time = Crowd.epoch(unfed++);
     String at = "," + time.atZone(ZoneId.of("Europe/Rome")).toLocalDateTime();
     List<String> lines = new ArrayList<>(List.of("phone,time,lat,lon,vel,course,accuracy,valid"));
-    lines.addAll(crowd(1000, at + ",45.1004,10.2004,18,-90,250,true"));
-    lines.addAll(crowd(1000, ".0" + at + ",45.1004,10.2004,18,-90,250,true"));
+    lines.addAll(crowd(1000, at + ",45.1004,10.2004,18,-90,50,true"));
+    lines.addAll(crowd(1000, ".0" + at + ",45.1004,10.2004,18,-90,50,true"));
     lines.addAll(crowd(2000, at + ",45.0004,10.0004,3600,511,,true"));
     lines.addAll(crowd(3000, at + ",45.1004,10.2004,0,0,2200,false"));
     Path file = gzip(lines);

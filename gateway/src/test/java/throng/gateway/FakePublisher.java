@@ -38,6 +38,7 @@ import throng.model.Place;
 import throng.model.PlaceBlock;
 import throng.model.PlaceCount;
 import throng.model.Placement;
+import throng.model.PositionDoubt;
 import throng.model.Rest;
 import throng.model.Role;
 import throng.model.Rules;
@@ -255,6 +256,14 @@ public final class FakePublisher {
   /** From now on its manifests name the current estimator, and state these phones. */
   void state(VaguePhones vague) {
     state(vague, NoVelocityPatches.NONE);
+  }
+
+  void state(PositionDoubt doubt) {
+    stating =
+        totals ->
+            totals
+                .with(ManifestPart.ESTIMATOR, EpochTotals.CURRENT_ESTIMATOR)
+                .with(ManifestPart.POSITION_DOUBT, doubt);
   }
 
   void state(VaguePhones vague, NoVelocityPatches patches) {

@@ -51,6 +51,7 @@ final class FormatSamples {
                             ImmutableSortedMap.of(
                                 0, number(random), 1 + random.nextInt(1 << 20), number(random)),
                             number(random)))
+                    .with(ManifestPart.POSITION_DOUBT, doubt(random))
                     .with(ManifestPart.ESTIMATOR, number(random))
                     .with(ManifestPart.CATALOG, new CatalogStamp(number(random), digest(random))));
     Manifest manifest =
@@ -105,5 +106,15 @@ final class FormatSamples {
 
   private static int number(RandomGenerator random) {
     return random.nextInt() >>> random.nextInt(1, Integer.SIZE);
+  }
+
+  private static PositionDoubt doubt(RandomGenerator random) {
+    PositionDoubt.Square square =
+        new PositionDoubt.Square(random.nextInt(1 << 20), random.nextInt(101), 400, 200);
+    return new PositionDoubt(
+        ImmutableSortedMap.of(1, square, 2 + random.nextInt(1 << 20), square),
+        square,
+        List.of(new PositionDoubt.Crowd(340, 5000, 200, -random.nextInt(5000))),
+        200);
   }
 }

@@ -23,6 +23,7 @@ import throng.gateway.question.KeyClock;
  * @param withheldAtMost k-1 for each blank tile that the area overlaps, in the worst epoch
  * @param dataShare the share of its epochs that are not gaps
  * @param clipped whether part of the area was outside the service area
+ * @param blur the typical accuracy in metres of its old or coarse positions, if it rests on any
  * @param excluded the share of its ground and time that is excluded, if any is
  */
 public record Answer(
@@ -42,6 +43,7 @@ public record Answer(
     @JsonProperty("withheld_at_most") @Nullable Long withheldAtMost,
     @JsonProperty("data_share") BigDecimal dataShare,
     boolean clipped,
+    @JsonInclude(Include.NON_NULL) @Nullable Integer blur,
     @JsonInclude(Include.NON_NULL) @Nullable BigDecimal excluded) {
 
   /**
@@ -66,7 +68,7 @@ public record Answer(
   public boolean lacksForecast() {
     return !closed
         && !allExcluded()
-        && (Estimate.UNKNOWN.equals(peak.estimate())
+        && ((Estimate.UNKNOWN.equals(peak.estimate()) && blur == null)
             || (forecast != null && forecast.earlierDays == null));
   }
 
@@ -131,6 +133,7 @@ public record Answer(
         withheldAtMost,
         dataShare,
         clipped,
+        blur,
         excluded);
   }
 

@@ -231,6 +231,7 @@ public final class AnswerBuilder {
             whole.withheldAtMost(),
             whole.dataShare(window.length()),
             clipped,
+            whole.estimates().grounds().blur(),
             null);
     return new ForecastFields(plan).addTo(answer, forecast);
   }

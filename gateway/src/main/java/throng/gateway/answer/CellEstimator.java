@@ -56,6 +56,7 @@ final class CellEstimator {
     Basis ifBlank = doubt.withheld().value() > 0 ? Basis.UNCOUNTED : Basis.BLANK;
     return new EpochEstimate(
         estimator.estimate(evidence, figure, min, max, doubt),
-        Grounds.of(estimator.isBlank(evidence) ? ifBlank : Basis.RELEASED, frame.k(), totals));
+        Grounds.of(estimator.isBlank(evidence) ? ifBlank : Basis.RELEASED, frame.k(), totals)
+            .doubting(doubt));
   }
 }

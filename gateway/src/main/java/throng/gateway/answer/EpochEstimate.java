@@ -24,10 +24,19 @@ public record EpochEstimate(Approximation present, Grounds grounds, @Nullable Pr
 
   /** That of a later epoch. Too few now are too few then, unless a crowd may come. */
   EpochEstimate later(Approximation forecast) {
+    if (grounds.doubted() > 0 && grounds.basis() != Basis.RELEASED && !isBlank()) {
+      return new EpochEstimate(forecast, grounds.predicting(Basis.UNKNOWN));
+    }
     boolean blank =
         isBlank()
             && forecast.value() < present.high() + grounds.k()
             && forecast.high() < FILLING * present.high() + grounds.k();
-    return new EpochEstimate(forecast, grounds.predicting(blank ? Basis.BLANK : Basis.RELEASED));
+    // Old positions lag, so a trend may be of a change that is over already.
+    Approximation lagging =
+        forecast.plus(
+            new Approximation(0, present.below(), present.above()).times(grounds.doubted()));
+    return new EpochEstimate(
+        grounds.doubted() == 0 ? forecast : lagging,
+        grounds.predicting(blank ? Basis.BLANK : Basis.RELEASED));
   }
 }

@@ -100,7 +100,7 @@ public final class EpochSums {
           i++) {
         PlaceSample sample = requireNonNull(hours.at(epochs[i]));
         EpochTotals stated = totals.apply(i);
-        EpochEstimate estimate = PlaceEstimator.estimate(place, sample, stated);
+        EpochEstimate estimate = PlaceEstimator.estimate(outline, place, sample, stated);
         PresenceSum own = requireNonNull(estimate.own());
         sums.add(
             epochs[i],

@@ -42,7 +42,8 @@ final class EstimateSum {
     double share = measured ? Math.min(1, coverage.share() / estimate.grounds().admitted()) : 0;
     unmeasured += measured ? 0 : 1;
     epochs++;
-    if (estimate.own() != null) {
+    // The error of positions in doubt does not average away.
+    if (estimate.own() != null && estimate.grounds().doubted() == 0) {
       own.add(estimate.own());
     }
     values += Math.round(present.value() * PARTS);

@@ -48,6 +48,7 @@ public final class ExcludedGridMarks {
         answer.predicted(),
         answer.complete(),
         answer.coverage(),
+        answer.blur(),
         answer.cell(),
         answer.longitudes(),
         answer.latitudes(),

@@ -68,6 +68,7 @@ public final class ExcludedMarks {
         all ? null : answer.withheldAtMost(),
         answer.dataShare(),
         answer.clipped(),
+        all ? null : answer.blur(),
         share);
   }
 

@@ -91,7 +91,7 @@ record Forecaster(
     PlaceSample sample = requireNonNull(hours.at(newest.epoch()));
     EpochEstimate now =
         PlaceEstimator.estimate(
-            PlaceEstimator.answers(plan.area(), hours), sample, newest.totals());
+            plan.area(), PlaceEstimator.answers(plan.area(), hours), sample, newest.totals());
     Map<Long, Double> recent = new HashMap<>();
     NavigableMap<Long, PlaceSample> samples = new TreeMap<>();
     for (EpochSummary summary : isTaught() ? own.summaries() : List.<EpochSummary>of()) {

@@ -18,6 +18,8 @@ import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.HeatMap;
 import throng.index.prediction.Raster;
 import throng.model.Coverage;
+import throng.model.EpochTotals;
+import throng.model.ManifestPart;
 
 /**
  * A heat map of one epoch or of a period, field for field as partners get it.
@@ -34,6 +36,7 @@ public record GridAnswer(
     boolean predicted,
     @Nullable Boolean complete,
     @Nullable Double coverage,
+    @JsonInclude(Include.NON_NULL) @Nullable Integer blur,
     long cell,
     List<BigDecimal> longitudes,
     List<BigDecimal> latitudes,
@@ -71,6 +74,7 @@ public record GridAnswer(
         Coverage.unstated(Double.NaN),
         null,
         null,
+        null,
         question.regions() ? List.of() : null);
   }
 
@@ -83,6 +87,7 @@ public record GridAnswer(
         window,
         null,
         coverage,
+        blur(sums),
         cells(sums, coverage, past),
         window.closed() ? null : new Outlook(past.whole() ? past.precedents().all().size() : null),
         sums.regions());
@@ -93,6 +98,7 @@ public record GridAnswer(
       Window window,
       @Nullable Period period,
       Coverage coverage,
+      @Nullable Integer blur,
       @Nullable Cells cells,
       @Nullable Outlook forecast,
       @Nullable List<RegionList.Region> regions) {
@@ -107,6 +113,7 @@ public record GridAnswer(
         !window.closed(),
         coverage.complete(),
         coverage.knownShare(),
+        blur,
         question.cell(),
         edges(raster.columns(), raster::longitude),
         edges(raster.rows(), raster::latitude),
@@ -114,6 +121,14 @@ public record GridAnswer(
         forecast,
         regions,
         null);
+  }
+
+  private static @Nullable Integer blur(GridSums sums) {
+    EpochTotals totals = sums.source().summary().totals();
+    // Measuring the view is slow, and most epochs don't need it.
+    return totals.parts().get(ManifestPart.POSITION_DOUBT).isEmpty()
+        ? null
+        : Grounds.NONE.doubting(sums.question().view().doubtIn(totals)).blur();
   }
 
   /** That of the whole view. */

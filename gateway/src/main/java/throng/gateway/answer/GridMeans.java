@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.GridQuestion;
@@ -23,6 +24,7 @@ public final class GridMeans {
       Answer.Mean mean,
       @Nullable Long withheldAtMost,
       Coverage coverage,
+      @Nullable Integer blur,
       BigDecimal dataShare,
       @Nullable Integer earlierDays) {
     public static Cell of(Answer answer) {
@@ -30,6 +32,7 @@ public final class GridMeans {
           answer.mean(),
           answer.withheldAtMost(),
           new Coverage(answer.complete(), requireNonNullElse(answer.coverage(), Double.NaN)),
+          answer.blur(),
           answer.dataShare(),
           answer.forecast() == null ? null : answer.forecast().earlierDays());
     }
@@ -40,6 +43,7 @@ public final class GridMeans {
           new Answer.Mean(null, null, null, null),
           null,
           Coverage.unstated(Double.NaN),
+          null,
           BigDecimal.ZERO,
           null);
 
@@ -61,6 +65,7 @@ public final class GridMeans {
         window,
         new GridAnswer.Period(epochs.start(window.first()), epochs.start(window.end()), dataShare),
         cells.stream().map(Cell::coverage).reduce(Coverage::and).orElseThrow(),
+        cells.stream().map(Cell::blur).filter(Objects::nonNull).max(Integer::compare).orElse(null),
         cells.stream().allMatch(cell -> cell.dataShare.signum() == 0)
             ? null
             : numbers(withHidden(question, cells), question.raster()),

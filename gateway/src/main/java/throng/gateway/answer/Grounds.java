@@ -2,6 +2,7 @@ package throng.gateway.answer;
 
 import org.jspecify.annotations.Nullable;
 import throng.index.counts.Approximation;
+import throng.index.estimate.AreaDoubt;
 import throng.index.estimate.AreaEstimator;
 import throng.model.EpochTotals;
 import throng.model.VaguePhones;
@@ -15,10 +16,19 @@ import throng.model.VaguePhones;
  * @param placed the lowest share of the others that had a position
  * @param predicted whether any epoch is, so that the bounds are of moved objects and not of people
  * @param fractional whether any epoch is newer than release 0.4.0, whose estimates are all whole
+ * @param doubted the highest share of positions that were old or coarse
+ * @param blurMetres the worst typical accuracy of those
  */
 public record Grounds(
-    Basis basis, int k, double admitted, double placed, boolean predicted, boolean fractional) {
-  static final Grounds NONE = new Grounds(Basis.COUNT, Integer.MAX_VALUE, 1, 1, false, false);
+    Basis basis,
+    int k,
+    double admitted,
+    double placed,
+    boolean predicted,
+    boolean fractional,
+    double doubted,
+    double blurMetres) {
+  static final Grounds NONE = new Grounds(Basis.COUNT, Integer.MAX_VALUE, 1, 1, false, false, 0, 0);
 
   /** A smaller estimate keeps its fractions, or a suburb's small cells would all read 0. */
   private static final double LEAST_WHOLE = 10;
@@ -44,16 +54,28 @@ public record Grounds(
         AreaEstimator.admitted(totals),
         VaguePhones.of(totals).placedShare(),
         false,
-        totals.estimator() > 0);
+        totals.estimator() > 0,
+        0,
+        0);
+  }
+
+  Grounds doubting(AreaDoubt doubt) {
+    return new Grounds(
+        basis, k, admitted, placed, predicted, fractional, doubt.share(), doubt.blurMetres());
+  }
+
+  /** An answer's {@code blur}. */
+  @Nullable Integer blur() {
+    return doubted == 0 ? null : (int) Math.round(blurMetres);
   }
 
   /** Of an epoch that is predicted from this one. */
   Grounds predicting(Basis itsBasis) {
-    return new Grounds(itsBasis, k, admitted, placed, true, fractional);
+    return new Grounds(itsBasis, k, admitted, placed, true, fractional, doubted, blurMetres);
   }
 
   Grounds with(Basis other) {
-    return new Grounds(other, k, admitted, placed, predicted, fractional);
+    return new Grounds(other, k, admitted, placed, predicted, fractional, doubted, blurMetres);
   }
 
   Grounds or(Basis other) {
@@ -67,7 +89,9 @@ public record Grounds(
             Math.min(admitted, other.admitted),
             Math.min(placed, other.placed),
             predicted || other.predicted,
-            fractional || other.fractional)
+            fractional || other.fractional,
+            Math.max(doubted, other.doubted),
+            Math.max(blurMetres, other.blurMetres))
         .or(other.basis);
   }
 

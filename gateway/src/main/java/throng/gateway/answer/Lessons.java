@@ -65,7 +65,7 @@ public final class Lessons {
         .map(
             own ->
                 PlaceEstimator.estimate(
-                    PlaceEstimator.answers(outline, hours), own, summary.totals()))
+                    outline, PlaceEstimator.answers(outline, hours), own, summary.totals()))
         .map(estimate -> estimate.present().value() / reached(outline, summary))
         .orElse(Double.NaN);
   }

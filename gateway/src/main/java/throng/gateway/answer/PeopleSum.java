@@ -17,6 +17,7 @@ import throng.index.counts.Approximation;
 import throng.index.counts.Total;
 import throng.index.counts.Visits;
 import throng.index.estimate.EntryEstimator;
+import throng.index.estimate.EntryTerms;
 import throng.index.places.PlaceAnswer;
 
 /**
@@ -180,8 +181,25 @@ final class PeopleSum {
       grounds = grounds.or(Basis.RELEASED);
     }
     // However many have lately come, it may be that nobody else does.
-    visits = visits.plus(coming).holding(visits).max(least).ofShare(whole.estimates().reached());
+    visits = visits.plus(coming).holding(visits).max(least);
+    visits = withDoubt(visits, least, grounds.doubted()).ofShare(whole.estimates().reached());
     return whole.estimates().state(grounds, visits, (double) min, (double) max);
+  }
+
+  /**
+   * Positions that are minutes apart miss those who pass, and coarse ones jump in and out. So as
+   * far as they are such, the range is from nobody coming or going to everybody driving through.
+   */
+  private Approximation withDoubt(Approximation visits, Approximation atOnce, double doubted) {
+    if (doubted == 0) {
+      return visits;
+    }
+    long unseen = places.isEmpty() ? plan.window().predicted() : plan.window().length();
+    double driving =
+        EntryTerms.ifDriving(plan.area().figure(), unseen * plan.epochs().lengthMillis())
+            * atOnce.value();
+    return visits.plusAlike(
+        new Approximation(0, visits.low() - atOnce.low(), driving).times(doubted));
   }
 
   /**

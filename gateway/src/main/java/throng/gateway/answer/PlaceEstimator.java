@@ -3,6 +3,7 @@ package throng.gateway.answer;
 import throng.gateway.answer.Grounds.Basis;
 import throng.gateway.read.PlaceHours;
 import throng.index.area.Area;
+import throng.index.estimate.AreaDoubt;
 import throng.index.places.PlaceAnswers;
 import throng.index.places.PlaceErrors;
 import throng.index.places.PlaceSample;
@@ -20,11 +21,16 @@ final class PlaceEstimator {
         new PlaceErrors(outline.figure(), hours.place().minStayMillis()));
   }
 
-  static EpochEstimate estimate(PlaceAnswers place, PlaceSample sample, EpochTotals totals) {
+  static EpochEstimate estimate(
+      Area outline, PlaceAnswers place, PlaceSample sample, EpochTotals totals) {
     PresenceSum own = PresenceSum.of(sample, place.errors());
+    AreaDoubt doubt = outline.doubtIn(totals);
     // Without notes, nothing bounds those who have yet to prove their stay.
-    Basis basis = sample.settled() || sample.noted() ? basis(own) : Basis.UNKNOWN;
-    return new EpochEstimate(own.estimate(), Grounds.of(basis, sample.k(), totals), own);
+    boolean known = (sample.settled() || sample.noted()) && !doubt.hides(outline.figure());
+    return new EpochEstimate(
+        doubt.widen(own.estimate(), outline.figure()),
+        Grounds.of(known ? basis(own) : Basis.UNKNOWN, sample.k(), totals).doubting(doubt),
+        own);
   }
 
   static Basis basis(PresenceSum own) {

@@ -111,4 +111,9 @@ public final class EntryTerms {
     }
     return new double[] {column[0]};
   }
+
+  /** The entries in some time for each phone that is present, if all are driving. */
+  public static double ifDriving(Figure figure, long millis) {
+    return DRIVING * figure.outlineMetres() / figure.squareMetres() * (millis / 1000.0) / Math.PI;
+  }
 }

@@ -6,15 +6,12 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.city.Fix;
 import throng.city.NetworkEvents;
-import throng.city.NetworkPlan;
-import throng.city.Simulation;
 import throng.client.wire.CoarseFix;
 import throng.client.wire.Rows;
 import throng.client.wire.Shards;
@@ -22,7 +19,6 @@ import throng.client.wire.Shedding;
 import throng.cloak.CellTally;
 import throng.model.Epochs;
 import throng.model.Parameters;
-import throng.model.Partitions;
 import throng.model.Rules;
 import throng.proxy.catalog.Geography;
 import throng.proxy.phones.BufferPool;
@@ -37,18 +33,13 @@ import throng.proxy.wire.ProxyProtocol.Terms;
  * A network's events, through the proxies' own scan with an hour's carry. It begins an hour before
  * the simulation does. To save time, each scan takes a minute's events.
  */
-final class NetworkRun {
-  static final int EPOCHS_A_LOOK = 6;
+public final class NetworkRun {
+  public static final int EPOCHS_A_LOOK = 6;
   private static final Epochs EPOCHS = Population.EPOCHS;
 
-  /**
-   * One epoch's tally, and where the phones really were in its middle.
-   *
-   * @param places the named places' tallies
-   */
+  /** One epoch's tally, and where the phones really were in its middle. */
   @SuppressWarnings("ArrayRecordComponent") // Nobody compares these.
-  record Look(
-      long epoch, long[] keys, List<byte[]> places, double[] longitudes, double[] latitudes) {}
+  public record Look(long epoch, long[] keys, double[] longitudes, double[] latitudes) {}
 
   private final NetworkEvents events;
   private final Parameters parameters;
@@ -60,49 +51,33 @@ final class NetworkRun {
   private final @Nullable PhoneTable[] tables = new PhoneTable[Shards.COUNT];
   private long epoch;
 
-  /** Follows only some of the phones. Its first look is at {@code firstEpoch}. */
-  NetworkRun(
-      Simulation simulation,
-      NetworkPlan plan,
-      int[] phones,
-      Parameters parameters,
-      PlaceIndex places,
-      long firstEpoch) {
+  /**
+   * Follows only some of the phones; one that is listed again has another keyed hash. Its first
+   * look is at {@code firstEpoch}.
+   */
+  public NetworkRun(NetworkEvents events, int[] phones, Parameters parameters, long firstEpoch) {
     this.phones = phones;
     this.parameters = parameters;
     Rules rules = parameters.withCarry(Parameters.MAX_CARRY_MILLIS).initialRules();
-    geography = new Geography(rules, parameters.grid(rules), parameters.motions(), places);
-    events = new NetworkEvents(simulation, plan, 0);
+    geography =
+        new Geography(
+            rules, parameters.grid(rules), parameters.motions(), new PlaceIndex(EPOCHS, List.of()));
+    this.events = events;
     Arrays.setAll(ofShard, shard -> new IntArrayList());
-    Arrays.stream(phones).forEach(phone -> ofShard[Shards.of(id(phone))].add(phone));
+    IntStream.range(0, phones.length).forEach(at -> ofShard[Shards.of(id(at))].add(at));
     epoch = firstEpoch - EPOCHS.at(rules.carryMillis());
     while (epoch + EPOCHS_A_LOOK < firstEpoch) {
       scan(false);
     }
   }
 
-  Look next() {
+  public Look next() {
     LongArrayList keys = new LongArrayList(phones.length);
-    List<byte[]> places = new ArrayList<>();
     for (EpochScanner.Output output : scan(true)) {
-      output
-          .tallies()
-          .forEach(
-              (partition, bytes) -> {
-                if (Partitions.holdsPlaces(partition)) {
-                  places.add(bytes);
-                } else {
-                  addKeys(new CellTally(bytes), keys);
-                }
-              });
+      output.tallies().values().forEach(bytes -> addKeys(new CellTally(bytes), keys));
     }
     Look look =
-        new Look(
-            epoch,
-            keys.toLongArray(),
-            places,
-            new double[phones.length],
-            new double[phones.length]);
+        new Look(epoch, keys.toLongArray(), new double[phones.length], new double[phones.length]);
     Fix fix = new Fix();
     for (int i = 0; i < phones.length; i++) {
       events.simulation().locate(phones[i], EPOCHS.referenceMillis(epoch), fix);
@@ -128,6 +103,7 @@ final class NetworkRun {
             new Terms(epoch, geography.rules(), 1, Shedding.ALL, new int[0]), EPOCHS, geography);
     return IntStream.range(0, Shards.COUNT)
         .parallel()
+        .filter(shard -> !ofShard[shard].isEmpty())
         .mapToObj(shard -> scan(context, shard, tally))
         .toList();
   }
@@ -155,7 +131,8 @@ final class NetworkRun {
     ByteArrayOutputStream all = new ByteArrayOutputStream();
     Rows row = new Rows(new byte[Rows.BYTES]);
     Fix fix = new Fix();
-    for (int phone : ofShard[shard]) {
+    for (int at : ofShard[shard]) {
+      int phone = phones[at];
       for (long tick = EPOCHS.at(from - events.maxTransitMillis()); tick <= epoch; tick++) {
         long arrival = events.arrivalMillis(phone, tick);
         if (arrival >= from && arrival < end) {
@@ -166,7 +143,7 @@ final class NetworkRun {
                   : Rows.NO_VELOCITY;
           row.set(
               0,
-              id(phone),
+              id(at),
               Rows.units(fix.latitude()),
               Rows.units(fix.longitude()),
               word >>> Short.SIZE,
@@ -179,7 +156,7 @@ final class NetworkRun {
     return all.toByteArray();
   }
 
-  private static long id(int phone) {
-    return HashCommon.murmurHash3(phone + 1L);
+  private long id(int at) {
+    return HashCommon.murmurHash3(((long) at << Integer.SIZE) | phones[at]);
   }
 }

@@ -16,6 +16,7 @@ import org.locationtech.jts.geom.Envelope;
 import throng.city.City;
 import throng.city.Fix;
 import throng.city.Landmark;
+import throng.city.NetworkEvents;
 import throng.city.NetworkPlan;
 import throng.city.Scenario;
 import throng.city.Simulation;
@@ -27,7 +28,6 @@ import throng.model.Block;
 import throng.model.Box;
 import throng.model.Grid;
 import throng.model.PositionDoubt;
-import throng.proxy.places.PlaceIndex;
 
 /**
  * Holds what is made of a network's events against where the phones really are, on a match day.
@@ -94,13 +94,7 @@ public final class NetworkStudy {
   private void run(NetworkPlan plan, long first, int minutes, int every) {
     int[] phones = followed(first);
     NetworkRun run =
-        new NetworkRun(
-            simulation,
-            plan,
-            phones,
-            pipeline.parameters,
-            new PlaceIndex(Population.EPOCHS, List.of()),
-            first);
+        new NetworkRun(new NetworkEvents(simulation, plan, 0), phones, pipeline.parameters, first);
     for (int minute = 0; minute < minutes; minute++) {
       NetworkRun.Look look = run.next();
       if (minute % every == 0) {

@@ -1,0 +1,161 @@
+package throng.cloak;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import throng.model.Bounds;
+import throng.model.ClockSource;
+import throng.model.EpochTotals;
+import throng.model.Grid;
+import throng.model.Motions;
+import throng.model.Parameters;
+import throng.model.PositionDoubt;
+import throng.model.Rules;
+
+/** Where the cloak puts old and coarse positions, and what it states of them. */
+class WitnessesTest {
+  private static final int OLD = 1_000_000;
+  private static final Parameters PARAMETERS =
+      Parameters.defaults(new Bounds(10, 45, 10.3, 45.2), ClockSource.FEED);
+  private static final Rules RULES = PARAMETERS.initialRules();
+  private static final Grid GRID = PARAMETERS.grid(RULES);
+
+  /** The first cell of a tile. Four cells on is the next 200 m, and 256 the next tile. */
+  private static final long HERE = (long) GRID.nearestTile(GRID.x(10.1), GRID.y(45.1)) << 8;
+
+  private final LongArrayList keys = new LongArrayList();
+
+  @ParameterizedTest
+  @CsvSource({
+    "200, 0, 1",
+    "201, 0, 2",
+    "800, 0, 3",
+    "1600, 0, 4",
+    "0, 120000, 1",
+    "0, 120001, 2",
+    "200, 480001, 3"
+  })
+  void aCrowdIsReleasedInTheFirstRegionThatIsLargeEnoughForItsDoubt(
+      int accuracy, int age, int level) {
+    add(1000, HERE, HERE, accuracy, age);
+
+    assertThat(weights().keySet()).allMatch(region -> GRID.level(region) >= level);
+    assertThat(weights().get(GRID.regionOfCell(HERE, level))).isBetween(840, 960);
+  }
+
+  @Test
+  void aCrowdsSpreadPhonesDoNotFillTheEmptyGroundBesideIt() {
+    add(5000, HERE, HERE, 200, 0);
+    add(1000, HERE, HERE + 4, 200, 0);
+    add(1000, HERE, HERE + 256, 200, 0);
+
+    assertThat(weights()).containsOnlyKeys(GRID.regionOfCell(HERE, 1), GRID.regionOfCell(HERE, 2));
+    assertThat(stated().withheld()).isCloseTo(1000, within(100));
+    assertThat(stated().mostWithheld()).isEqualTo(stated().withheld());
+  }
+
+  @Test
+  void anyPositionCountsWhereOthersAreReleased() {
+    add(1000, HERE, HERE, 3000, OLD);
+    assertThat(weights()).isEmpty();
+
+    keys.addAll(Collections.nCopies(200, CellTally.key(HERE, Motions.STILL)));
+    assertThat(weights().get(GRID.regionOfCell(HERE, 1))).isCloseTo(1000, within(80));
+  }
+
+  /** A fixed number would show the one phone that reaches it. */
+  @Test
+  void theNumberOfWitnessesThatItTakesIsSecret() {
+    add(100, HERE, HERE, 200, 0);
+    add(1000, HERE, HERE, 3000, 0);
+
+    assertThat(
+            IntStream.range(0, 100)
+                .filter(secret -> weights(secret).containsKey(GRID.regionOfCell(HERE, 1)))
+                .count())
+        .isBetween(30L, 70L);
+  }
+
+  @Test
+  void theBlurIsStatedAndSoIsACrowdWhoseRecentFixesAreElsewhere() {
+    add(20_000, HERE + 256, HERE + 256, 400, 0);
+    add(20_000, HERE + 256, HERE + 256, 400, OLD);
+    add(1000, HERE, HERE, 400, OLD);
+
+    assertThat(stated().squares().get(GRID.quarterPatch(GRID.tileOfCell(HERE + 256))).blurMetres())
+        .isCloseTo(400, within(30));
+    assertThat(stated().crowds())
+        .filteredOn(crowd -> crowd.region() == GRID.regionOfCell(HERE, 4))
+        .singleElement()
+        .satisfies(crowd -> assertThat(crowd.change()).isCloseTo(-1000, within(200)));
+  }
+
+  @Test
+  void theFewThatAGpsFeedHasAreNotStated() {
+    keys.addAll(Collections.nCopies(100_000, CellTally.key(HERE, Motions.STILL)));
+    add(1000, HERE, HERE, 400, 0);
+
+    assertThat(stated()).isEqualTo(PositionDoubt.NONE);
+  }
+
+  @Test
+  void aKeyChangesOnlyAtTheStepsOfAge() {
+    List<Integer> changes =
+        IntStream.range(Doubt.FRESH_MILLIS + 1, 3_600_000)
+            .filter(
+                age ->
+                    Doubt.key(GRID, 1, HERE, HERE, 0, age)
+                        != Doubt.key(GRID, 1, HERE, HERE, 0, age + 1))
+            .boxed()
+            .toList();
+
+    assertThat(changes).hasSize(2).allMatch(age -> Doubt.nextStepMillis(age) == age + 1);
+  }
+
+  private void add(int phones, long stated, long cell, int accuracy, int age) {
+    for (int i = 0; i < phones; i++) {
+      keys.add(Doubt.key(GRID, keys.size(), stated, cell, accuracy, age));
+    }
+  }
+
+  private List<CloakedPartition> cloak(int secret) {
+    Holdback holdback = new Holdback(new byte[] {(byte) secret}, 1);
+    return CellTally.byPartition(GRID, keys.elements(), keys.size()).entrySet().stream()
+        .map(
+            its ->
+                PartitionCloak.apply(
+                    PARAMETERS, RULES, GRID, holdback, 1, its.getKey(), List.of(its.getValue())))
+        .toList();
+  }
+
+  private Map<Long, Integer> weights() {
+    return weights(0);
+  }
+
+  private Map<Long, Integer> weights(int secret) {
+    Map<Long, Integer> byRegion = new HashMap<>();
+    for (CloakedPartition partition : cloak(secret)) {
+      for (int i = 0; i < partition.objects().size(); i++) {
+        byRegion.put(partition.objects().region(i), partition.objects().weight(i));
+      }
+    }
+    return byRegion;
+  }
+
+  private PositionDoubt stated() {
+    return PositionDoubt.of(
+        DoubtSummary.state(
+            EpochTotals.V2.ofGap(RULES),
+            GRID,
+            cloak(0).stream().flatMap(each -> each.doubted().stream()).toList()));
+  }
+}
