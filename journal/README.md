@@ -100,6 +100,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Promises that were weakened, and which are back](weakened-promises.md)
 - [The first version, and what moved the number](first-version.md)
 - [Measuring against other databases](peers.md)
+- [The same tally in Flink, behind Kafka](flink.md)
 - [Checking every answer of a benchmark](checking-every-answer.md)
 
 ## Bugs

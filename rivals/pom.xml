@@ -46,6 +46,34 @@
       <version>3.6.1</version>
     </dependency>
   </dependencies>
+  <build>
+    <!-- The usual build does not compile the Flink rival, but it does format and lint it. -->
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <groupId>com.diffplug.spotless</groupId>
+          <artifactId>spotless-maven-plugin</artifactId>
+          <configuration>
+            <java>
+              <includes>
+                <include>src/*/java/**/*.java</include>
+                <include>flink/src/main/java/**/*.java</include>
+              </includes>
+            </java>
+          </configuration>
+        </plugin>
+        <plugin>
+          <artifactId>maven-checkstyle-plugin</artifactId>
+          <configuration>
+            <sourceDirectories>
+              <directory>${project.basedir}/src/main/java</directory>
+              <directory>${project.basedir}/flink/src/main/java</directory>
+            </sourceDirectories>
+          </configuration>
+        </plugin>
+      </plugins>
+    </pluginManagement>
+  </build>
   <profiles>
     <profile>
       <!-- The drivers that PeerBenchmark runs with. DuckDB's holds the whole database. -->
