@@ -74,6 +74,9 @@ public final class ChaosCommand implements Callable<Integer> {
   /** Shorter than the worst clock error, so that believing one clock would expire everything. */
   private static final Duration RETENTION = Duration.ofDays(30);
 
+  /** Long enough for every rule of old positions to begin, and short enough to be outwaited. */
+  private static final Duration NETWORK_CARRY = Duration.ofMinutes(1);
+
   @Spec private CommandSpec command;
 
   @Option(names = "--seed", description = "Settles faults, phones and questions (default: any).")
@@ -116,6 +119,12 @@ public final class ChaosCommand implements Callable<Integer> {
       names = "--exclusions",
       description = "Exclude some crowded ground, and let some phones opt out.")
   private boolean exclusions;
+
+  @Option(
+      names = "--network",
+      description =
+          "Send a mobile network's events: late, coarse, and up to a carry apart (default carry: 1m).")
+  private boolean network;
 
   @Option(
       names = "--old-hours",
@@ -179,6 +188,9 @@ public final class ChaosCommand implements Callable<Integer> {
     if (exclusions && dir != null) {
       throw new IllegalArgumentException("--exclusions does not go with --dir");
     }
+    if (exclusions && network) {
+      throw new IllegalArgumentException("--exclusions does not go with --network");
+    }
     Size size = fullSize ? FULL : SMALL;
     SeedOutcome outcome = dir == null ? withFaults(size) : withoutFaults(size, dir);
     report(outcome);
@@ -201,6 +213,8 @@ public final class ChaosCommand implements Callable<Integer> {
             ? Math.max(size.storage, ChaosRun.FEWEST_SERVERS_IN_SITES)
             : size.storage;
     long epochMillis = Objects.requireNonNullElse(epoch, size.epoch).toMillis();
+    long usualCarry =
+        Math.max(network ? NETWORK_CARRY.toMillis() : 0, ChaosRun.usualCarryMillis(epochMillis));
     Parameters usual = Parameters.defaults(ClusterSpec.HALVERN, ClockSource.WALL);
     Parameters parameters =
         new Parameters(
@@ -214,7 +228,7 @@ public final class ChaosCommand implements Callable<Integer> {
                 RETENTION.toMillis(),
                 usual.clock())
             .withHoldback(holdback)
-            .withCarry(carry == null ? ChaosRun.usualCarryMillis(epochMillis) : carry.toMillis());
+            .withCarry(carry == null ? usualCarry : carry.toMillis());
     ClusterSpec spec =
         ClusterSpec.of(parameters)
             .withNodes(
@@ -276,7 +290,8 @@ public final class ChaosCommand implements Callable<Integer> {
         Objects.requireNonNullElse(
             freshWithin, FRESH_AFTER_EPOCH.plusMillis(parameters.epochMillis())),
         !noUnrulyFeeds,
-        exclusions);
+        exclusions,
+        network);
   }
 
   private Path newFolder() throws IOException {

@@ -121,13 +121,16 @@ final class CheckedWorkload implements Closeable, LoadControl {
     parameters = admin.parameters();
     epochs = parameters.epochs();
     catalog = admin.catalog();
-    reports = new Reports(folder.resolve("reports"), epochs);
     exchanges = new Log<>(folder.resolve("answers.jsonl"), Exchange.class);
     population =
         new Population(
             parameters, plan.scenario(), plan.seed(), plan.phones(), surgePhones, clock.now());
+    if (plan.network()) {
+      population.useNetworkEvents();
+    }
     population.setOptedOut(exclusions::optedOut);
     hashes = new long[population.unrulyFeed().getKey().endPhone()];
+    reports = new Reports(folder.resolve("reports"), epochs, phone -> hashes[phone]);
     for (Map.Entry<FeedSpec, Traffic> feed : population.mainFeeds().entrySet()) {
       connect(feed, access.feeds().apply(TestBed.FEED));
     }

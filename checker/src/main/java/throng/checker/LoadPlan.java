@@ -10,6 +10,7 @@ import throng.city.Scenario;
  * @param unruly whether it has the two feeds that misbehave. They are never complete, so neither is
  *     the whole service area.
  * @param exclusions whether some ground is excluded, and some phones have opted out
+ * @param network whether the reports are a mobile network's events
  */
 public record LoadPlan(
     long seed,
@@ -18,18 +19,19 @@ public record LoadPlan(
     Duration duration,
     Duration freshWithin,
     boolean unruly,
-    boolean exclusions) {
+    boolean exclusions,
+    boolean network) {
   /** A load with every feed. */
   public LoadPlan(
       long seed, Scenario scenario, int phones, Duration duration, Duration freshWithin) {
-    this(seed, scenario, phones, duration, freshWithin, true, false);
+    this(seed, scenario, phones, duration, freshWithin, true, false, false);
   }
 
   public LoadPlan withoutUnrulyFeeds() {
-    return new LoadPlan(seed, scenario, phones, duration, freshWithin, false, exclusions);
+    return new LoadPlan(seed, scenario, phones, duration, freshWithin, false, exclusions, network);
   }
 
   public LoadPlan withExclusions() {
-    return new LoadPlan(seed, scenario, phones, duration, freshWithin, unruly, true);
+    return new LoadPlan(seed, scenario, phones, duration, freshWithin, unruly, true, network);
   }
 }

@@ -76,6 +76,10 @@ public final class EpochPhones {
       return new Position(longitudeE7, latitudeE7, doubt, motion, false, true);
     }
 
+    public Position withMotion(int other) {
+      return new Position(longitudeE7, latitudeE7, doubt, other, nowhere, excluded);
+    }
+
     /** The cells that it may be in, with -1 for the outside. */
     public long[] cells(Grid grid) {
       int x = longitudeE7;
@@ -129,6 +133,14 @@ public final class EpochPhones {
     public void close() throws IOException {
       out.close();
     }
+  }
+
+  /**
+   * The class of an old or coarse position, which is negative, by the level from which a region
+   * holds its own fix too. It also turns that class back into the level.
+   */
+  public static int inDoubt(int level) {
+    return ~level;
   }
 
   private EpochPhones(ByteBuffer rows) {

@@ -6,6 +6,7 @@ package throng.checker.evidence;
  * @param speed metres a second
  * @param heading degrees clockwise from north
  * @param poor whether it claims an accuracy that no feed takes
+ * @param coarse whether it is the point of a network's cell
  */
 public record Reading(
     long timeMillis,
@@ -13,4 +14,28 @@ public record Reading(
     double latitude,
     double speed,
     double heading,
-    boolean poor) {}
+    boolean poor,
+    boolean coarse) {
+  /** A network's cells are about 400 by 560 m. */
+  private static final double CELL_DEGREES = 0.0050123;
+
+  /** A phone's own fix. */
+  public Reading(
+      long timeMillis,
+      double longitude,
+      double latitude,
+      double speed,
+      double heading,
+      boolean poor) {
+    this(timeMillis, longitude, latitude, speed, heading, poor, false);
+  }
+
+  /** The same, as the network's nearest cell gives it. */
+  public Reading atCell() {
+    return new Reading(timeMillis, snap(longitude), snap(latitude), speed, heading, poor, true);
+  }
+
+  private static double snap(double degrees) {
+    return Math.rint(degrees / CELL_DEGREES) * CELL_DEGREES;
+  }
+}

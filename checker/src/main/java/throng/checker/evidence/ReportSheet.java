@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import throng.client.Verdict;
 
@@ -41,9 +42,12 @@ public final class ReportSheet {
 
   private static final byte POOR = 1;
   private static final byte LOST_UPSTREAM = 2;
+  private static final byte COARSE = 4;
 
   /** In metres. */
   private static final double POOR_ACCURACY = 30_000;
+
+  private static final double COARSE_ACCURACY = 300;
 
   private static final int STEPS = 256;
   private static final double SPEED_STEP = 0.25;
@@ -58,8 +62,11 @@ public final class ReportSheet {
   private final long tick;
   private final long startMillis;
   private final ByteBuffer rows;
+  private final IntToLongFunction hashes;
 
-  ReportSheet(Path file, FeedSpec lane, long tick, long startMillis) throws IOException {
+  ReportSheet(Path file, FeedSpec lane, long tick, long startMillis, IntToLongFunction hashes)
+      throws IOException {
+    this.hashes = hashes;
     this.tick = tick;
     this.lane = lane;
     this.startMillis = startMillis;
@@ -84,7 +91,7 @@ public final class ReportSheet {
     rows.put(
         row + SPEED, (byte) Math.min(STEPS - 1, Math.max(0, (int) (reading.speed() / SPEED_STEP))));
     rows.put(row + HEADING, (byte) (int) Math.floor(reading.heading() / HEADING_STEP));
-    rows.put(row + FLAGS, reading.poor() ? POOR : 0);
+    rows.put(row + FLAGS, reading.poor() ? POOR : reading.coarse() ? COARSE : 0);
     rows.putInt(row + TAKEN, (int) (reading.timeMillis() - startMillis));
     rows.putInt(row + SENT, (int) (now - startMillis));
     rows.put(row + STATE, UNANSWERED);
@@ -138,9 +145,18 @@ public final class ReportSheet {
     return (rows.get(row(phone) + FLAGS) & POOR) != 0;
   }
 
+  public boolean coarse(int phone) {
+    return (rows.get(row(phone) + FLAGS) & COARSE) != 0;
+  }
+
+  /** The keyed hash by which the proxies know a phone. */
+  public long hash(int phone) {
+    return hashes.applyAsLong(phone);
+  }
+
   /** What the report claims, in metres. */
   public double accuracy(int phone) {
-    return poor(phone) ? POOR_ACCURACY : 1;
+    return poor(phone) ? POOR_ACCURACY : coarse(phone) ? COARSE_ACCURACY : 1;
   }
 
   /** When the report was taken. */

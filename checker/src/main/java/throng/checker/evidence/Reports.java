@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntToLongFunction;
 import throng.city.RoughPhones;
 import throng.model.Epochs;
 
@@ -24,16 +25,24 @@ public final class Reports {
 
   private final Path folder;
   private final Epochs epochs;
+  private final IntToLongFunction hashes;
   private final NavigableMap<Long, List<ReportSheet>> sheets = new ConcurrentSkipListMap<>();
 
+  /** Of a run with no coarse fixes, which alone need the phones' hashes. */
   public Reports(Path folder, Epochs epochs) throws IOException {
+    this(folder, epochs, phone -> 0);
+  }
+
+  public Reports(Path folder, Epochs epochs, IntToLongFunction hashes) throws IOException {
+    this.hashes = hashes;
     this.folder = Files.createDirectories(folder);
     this.epochs = epochs;
   }
 
   public ReportSheet newSheet(FeedSpec lane, long tick) throws IOException {
     ReportSheet sheet =
-        new ReportSheet(file(tick + "-" + lane.name()), lane, tick, epochs.startMillis(tick));
+        new ReportSheet(
+            file(tick + "-" + lane.name()), lane, tick, epochs.startMillis(tick), hashes);
     sheets.computeIfAbsent(tick, unused -> new CopyOnWriteArrayList<>()).add(sheet);
     return sheet;
   }

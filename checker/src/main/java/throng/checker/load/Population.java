@@ -50,6 +50,12 @@ public final class Population {
   /** The unruly feed carries this share of the others' phones again, and as many of its own. */
   private static final int UNRULY_ONE_IN = 100;
 
+  /** Among a network's events, these phones give their own fixes, and the others their cells'. */
+  private static final int OWN_FIX_ONE_IN = 11;
+
+  /** In 1e-7 degree: no fix is spread further. */
+  private static final int SPREAD_REACH = 150_000;
+
   private static final int SWITCHING_OFF_ONE_IN = 10;
 
   private static final int MAX_JSON_PHONES = 1_000;
@@ -67,6 +73,7 @@ public final class Population {
   private final RoughPhones elsewhere;
   private final int westernDistrict;
   private final int surgePhones;
+  private volatile @Nullable EventTimes events;
   private volatile long firstTick;
   private volatile boolean takenOver;
   private volatile boolean surging;
@@ -120,6 +127,11 @@ public final class Population {
     return Map.entry(new FeedSpec(FeedSpec.JSON, 0, jsonPhones, true), new Unruly());
   }
 
+  /** Has the regular phones report as a mobile network does. */
+  public void useNetworkEvents() {
+    events = new EventTimes(parameters);
+  }
+
   /** In this tick all are punctual, so that the run has all its phones from the start. */
   public void start(long firstTick) {
     this.firstTick = firstTick;
@@ -168,6 +180,27 @@ public final class Population {
 
   /** What a phone would report in a tick. */
   Reading reading(int phone, long tick) {
+    return asSent(phone, ownFix(phone, tick));
+  }
+
+  /**
+   * A phone's fixes are all of one kind, so each replaces the last. A coarse one by the service
+   * area's edge is sent as poor, so that none is spread twice.
+   */
+  private Reading asSent(int phone, Reading own) {
+    if (events == null || phone % OWN_FIX_ONE_IN == 0) {
+      return own;
+    }
+    Reading cell = own.atCell();
+    int x = ReportSheet.units(cell.longitude());
+    int y = ReportSheet.units(cell.latitude());
+    return grid.holds(x - SPREAD_REACH, y - SPREAD_REACH)
+            && grid.holds(x + SPREAD_REACH, y + SPREAD_REACH)
+        ? cell
+        : new Reading(own.timeMillis(), own.longitude(), own.latitude(), 0, 0, true);
+  }
+
+  private Reading ownFix(int phone, long tick) {
     Fix fix = new Fix();
     if (isRough(phone, tick)) {
       city.report(simulated(phone), tick, fix);
@@ -201,6 +234,11 @@ public final class Population {
   }
 
   private long arrivalMillis(int phone, long tick) {
+    EventTimes network = events;
+    if (network != null) {
+      return network.arrivalMillis(
+          phone, tick - firstTick, city.simulation().dueMillis(simulated(phone), epochs, tick));
+    }
     return isRough(phone, tick)
         ? city.arrivalMillis(simulated(phone), tick)
         : city.simulation().dueMillis(simulated(phone), epochs, tick);
@@ -215,7 +253,7 @@ public final class Population {
   }
 
   private boolean isRough(int phone, long tick) {
-    return phone % 2 == 1 && tick > firstTick;
+    return events == null && phone % 2 == 1 && tick > firstTick;
   }
 
   /** The others report only by the unruly feed, or only as JSON. */
@@ -293,7 +331,7 @@ public final class Population {
       }
       if (phone >= phones + twice) {
         // A surge is as large in every area. Its phones are beside regular ones, and punctual.
-        Reading beside = Population.this.reading(phone % phones, tick);
+        Reading beside = ownFix(phone % phones, tick);
         return new Reading(
             epochs.startMillis(tick),
             beside.longitude(),
@@ -306,13 +344,15 @@ public final class Population {
       elsewhere.report(phone, tick, fix);
       Reading read = read(fix);
       boolean last = !isRegular(phone) && tickOfCycle(phone, tick) == BURST_TICKS - 1;
-      return new Reading(
-          read.timeMillis(),
-          last && phone % 7 == 0 ? parameters.bounds().east() + 1 : read.longitude(),
-          read.latitude(),
-          read.speed(),
-          read.heading(),
-          read.poor() || (last && phone % 7 == 1) || phone % 7 == 2);
+      return asSent(
+          phone,
+          new Reading(
+              read.timeMillis(),
+              last && phone % 7 == 0 ? parameters.bounds().east() + 1 : read.longitude(),
+              read.latitude(),
+              read.speed(),
+              read.heading(),
+              read.poor() || (last && phone % 7 == 1) || phone % 7 == 2));
     }
   }
 }

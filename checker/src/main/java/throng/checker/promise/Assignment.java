@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import throng.checker.evidence.EpochPhones;
 import throng.model.Block;
 import throng.model.CloakedObjects;
 import throng.model.Grid;
@@ -31,7 +32,25 @@ final class Assignment {
     int fewest;
     int most;
 
+    /** The same, of the positions in doubt that have yet to join a pool. */
+    int fewestWaiting;
+
+    int mostWaiting;
+
+    /** The most positions in doubt whose own fixes are in the region too. */
+    int witnesses;
+
+    void admitWaiting(boolean surely) {
+      fewest += surely ? fewestWaiting : 0;
+      most += mostWaiting;
+      fewestWaiting = 0;
+      mostWaiting = 0;
+    }
+
     void absorb(Pool other) {
+      fewestWaiting += other.fewestWaiting;
+      mostWaiting += other.mostWaiting;
+      witnesses += other.witnesses;
       fewest += other.fewest;
       most += other.most;
     }
@@ -49,6 +68,9 @@ final class Assignment {
 
   /** The slow classes that released something, by their widest regions. */
   private final LongSet marching = new LongOpenHashSet();
+
+  /** The regions with a vector in them, or any object under them. They need no witnesses. */
+  private final LongSet peopled = new LongOpenHashSet();
 
   /** In the order of their turns: for each level, those with a vector and then the others. */
   private final List<Long2ObjectMap<Pool>> pools = new ArrayList<>();
@@ -76,6 +98,10 @@ final class Assignment {
         long region = objects.region(i);
         weights.put(objects.keys().get(i), objects.weight(i));
         pool(region, objects.motion(i));
+        int above = grid.level(region) + (objects.motion(i) == Motions.STILL ? 1 : 0);
+        for (int level = above; level <= grid.topLevel(); level++) {
+          peopled.add(widen(region, level));
+        }
         if (isSlow(objects.motion(i))) {
           marching.add(CloakedObjects.key(widen(region, fastFrom), objects.motion(i)));
         }
@@ -86,6 +112,10 @@ final class Assignment {
   /** Adds a phone that is, or may be, in a cell. */
   void add(long cell, int motion, boolean surely) {
     long region = grid.regionOfCell(cell, 0);
+    if (motion < 0) {
+      addInDoubt(widen(region, Math.min(1, grid.topLevel())), EpochPhones.inDoubt(motion), surely);
+      return;
+    }
     Pool pool;
     if (isSlow(motion) && marching.contains(CloakedObjects.key(widen(region, fastFrom), motion))) {
       pool = pool(widen(region, slowFrom), motion);
@@ -96,6 +126,15 @@ final class Assignment {
     }
     pool.most++;
     pool.fewest += surely ? 1 : 0;
+  }
+
+  private void addInDoubt(long region, int witnessFrom, boolean surely) {
+    Pool pool = pool(region, Motions.STILL);
+    pool.mostWaiting++;
+    pool.fewestWaiting += surely ? 1 : 0;
+    if (witnessFrom <= grid.topLevel()) {
+      pool(widen(region, witnessFrom), Motions.STILL).witnesses++;
+    }
   }
 
   /** Call once, after every phone is added. */
@@ -116,6 +155,11 @@ final class Assignment {
     HoldbackSpec spec =
         (motion == Motions.STILL ? HoldbackSpec.STILL : HoldbackSpec.MOVING)
             .scaled(rules.holdback());
+    if (peopled.contains(region)) {
+      pool.admitWaiting(true);
+    } else if (weight > 0 && (tookBack || pool.witnesses >= rules.k())) {
+      pool.admitWaiting(pool.most < weight);
+    }
     Promise broken = null;
     if (pool.most < weight) {
       broken = pool.most < rules.k() ? Promise.P5 : Promise.P3;

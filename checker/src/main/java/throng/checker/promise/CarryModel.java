@@ -23,35 +23,24 @@ import throng.checker.evidence.TimeInterval;
 import throng.client.Verdict;
 import throng.model.Epochs;
 import throng.model.Grid;
-import throng.model.Motions;
 import throng.model.Parameters;
-import throng.model.Wgs84;
 
 /**
  * Works out each epoch's phones from the reports and verdicts alone, as {@code docs/feeds.md}
  * defines them, and checks that the newest report won (P3).
  */
 public final class CarryModel {
-  private static final double STILL_BELOW = 0.5;
-
-  /** The proxies move a position by tables, and so may be off by this share of the way. */
-  private static final double DOUBT_OF_WAY = 0.002;
-
-  /** Metres a second: a speed is sent in whole centimetres. */
-  private static final double DOUBT_OF_SPEED = 0.006;
-
-  private static final int DOUBT_OF_ROUNDING = 2;
-
   private final Parameters parameters;
   private final Epochs epochs;
   private final Grid grid;
+  private final PositionModel model;
   private final Reports reports;
   private final FaultTimes times;
   private final Shed shed;
   private final Exclusions exclusions;
   private final Findings findings;
 
-  /** Says which phones an overloaded epoch left out, and forgot. */
+  /** Says which phones an overloaded epoch left out. */
   public interface Shed {
     /** The last epoch up to this one that shed a phone, or {@link Epochs#NONE}. */
     long last(int phone, long epoch);
@@ -95,6 +84,7 @@ public final class CarryModel {
     this.parameters = parameters;
     this.epochs = parameters.epochs();
     this.grid = parameters.grid(parameters.initialRules());
+    this.model = new PositionModel(parameters);
     this.reports = reports;
     this.times = times;
     this.shed = shed;
@@ -192,6 +182,10 @@ public final class CarryModel {
      * refused later too, which its verdict does not show if it is inaccurate or outside.
      */
     private boolean wasShed(ReportSheet sheet, int phone) {
+      if (lastShed != Epochs.NONE && Parameters.isLongCarry(parameters.carryMillis())) {
+        // No run fills the tables, so they keep what they took before.
+        return shed.last(phone, sheet.epoch(phone)) == sheet.epoch(phone);
+      }
       if (lastShed == Epochs.NONE || sheet.epoch(phone) <= lastShed) {
         return lastShed != Epochs.NONE;
       }
@@ -284,7 +278,7 @@ public final class CarryModel {
           && !serves(row.sheet.longitudeE7(row.phone), row.sheet.latitudeE7(row.phone), 0)) {
         return Presence.OPTIONAL;
       }
-      Position at = position(parameters, row.sheet, row.phone, epoch);
+      Position at = model.at(row.sheet, row.phone, epoch);
       // Once a table has found a position excluded, it stays so for as long as it is carried.
       if (exclusions.covers(row.sheet, row.phone, Math.min(row.epoch(), epoch), epoch)) {
         positions.add(at.asExcluded());
@@ -300,35 +294,10 @@ public final class CarryModel {
       }
       if (barred > 0 || (!row.poor() && !serves(at.longitudeE7(), at.latitudeE7(), at.doubt()))) {
         // A phone that would be moved outside, or onto excluded ground, stays where it reported.
-        positions.add(position(parameters, row.sheet, row.phone, epochs.at(row.time)));
+        positions.add(model.unmoved(row.sheet, row.phone, epoch));
       }
       return Presence.SURE;
     }
-  }
-
-  /**
-   * Where a report puts its phone in an epoch. One of an earlier time that has a vector is moved to
-   * the middle.
-   */
-  static Position position(Parameters parameters, ReportSheet sheet, int phone, long epoch) {
-    Epochs epochs = parameters.epochs();
-    long time = sheet.timeMillis(phone);
-    boolean moved = time < epochs.startMillis(epoch) && sheet.speed(phone) >= STILL_BELOW;
-    double seconds = moved ? (epochs.referenceMillis(epoch) - time) / 1000.0 : 0;
-    double way = sheet.speed(phone) * seconds;
-    double angle = Math.toRadians(sheet.heading(phone));
-    double east = Wgs84.metresPerDegreeOfLongitude(sheet.latitude(phone));
-    double north = Wgs84.metresPerDegreeOfLatitude(sheet.latitude(phone));
-    return new Position(
-        sheet.longitudeE7(phone) + ReportSheet.units(way * Math.sin(angle) / east),
-        sheet.latitudeE7(phone) + ReportSheet.units(way * Math.cos(angle) / north),
-        moved
-            ? DOUBT_OF_ROUNDING
-                + ReportSheet.units((DOUBT_OF_SPEED * seconds + DOUBT_OF_WAY * way) / east)
-            : 0,
-        motion(parameters.speeds(), sheet.speed(phone), sheet.heading(phone)),
-        sheet.poor(phone),
-        false);
   }
 
   /**
@@ -380,21 +349,5 @@ public final class CarryModel {
   private boolean serves(int longitudeE7, int latitudeE7, int margin) {
     return grid.holds(longitudeE7 - margin, latitudeE7 - margin)
         && grid.holds(longitudeE7 + margin, latitudeE7 + margin);
-  }
-
-  /** The class with the nearest of the table's speeds and of the eight headings. */
-  private static int motion(List<Double> speeds, double speed, double heading) {
-    if (speed < STILL_BELOW) {
-      return Motions.STILL;
-    }
-
-    int nearest = 0;
-    for (int i = 1; i < speeds.size(); i++) {
-      if (Math.abs(speeds.get(i) - speed) < Math.abs(speeds.get(nearest) - speed)) {
-        nearest = i;
-      }
-    }
-    int compass = (int) Math.round(heading * Motions.HEADINGS / 360) % Motions.HEADINGS;
-    return 1 + Motions.HEADINGS * nearest + compass;
   }
 }

@@ -10,6 +10,7 @@ import throng.checker.evidence.FaultTimes;
 import throng.checker.evidence.TimeInterval;
 import throng.checker.scan.StoredObjects;
 import throng.model.Epochs;
+import throng.model.Parameters;
 
 /**
  * The epochs in which servers or links may rightly leave a healthy source incomplete. The record
@@ -38,9 +39,9 @@ final class Disturbances {
           !history.isStored(epoch)
               || feeds.stream()
                   .anyMatch(feed -> feed.in(epoch).lost + feed.in(epoch).postponed > 0);
-      boolean sheds = history.sheds(epoch);
+      boolean sheds = history.shedShare(epoch) > 0;
       if (sheds) {
-        LongStream.range(epoch, epoch + carry).forEach(shedding::add);
+        LongStream.range(epoch, epoch + (lasts(history, epoch) ? carry : 1)).forEach(shedding::add);
       }
       // Shedding may outlast its overload, but is no cause by itself.
       if (meets(times.inForce(), epoch)
@@ -53,6 +54,14 @@ final class Disturbances {
         LongStream.rangeClosed(epoch, epoch + carry).forEach(disturbed::add);
       }
     }
+  }
+
+  /** Under a long carry, shed phones are kept, and lack only the reports that were shed. */
+  private static boolean lasts(StoredObjects history, long epoch) {
+    Parameters parameters = history.parameters();
+    return !Parameters.isLongCarry(parameters.carryMillis())
+        || history.shedShare(epoch) * (double) parameters.epochMillis()
+            > SourceModel.MOST_LOST * (double) parameters.carryMillis();
   }
 
   boolean excuses(long epoch) {

@@ -28,6 +28,7 @@ public final class ReportCheck {
   private final Parameters parameters;
   private final Epochs epochs;
   private final Grid grid;
+  private final PositionModel positions;
   private final int k;
   private final Findings findings;
   private final HoldbackCheck holdback;
@@ -46,6 +47,7 @@ public final class ReportCheck {
     this.findings = findings;
     epochs = parameters.epochs();
     grid = parameters.grid(parameters.initialRules());
+    positions = new PositionModel(parameters);
     k = parameters.k();
     holdback = new HoldbackCheck(k);
   }
@@ -117,14 +119,19 @@ public final class ReportCheck {
     }
   }
 
-  /** The total is the stored one, and the others are held back. A run's phones have velocities. */
+  /**
+   * The total is the stored one, and the others are held back. Only a position in doubt lacks a
+   * velocity.
+   */
   private void checkVague(StoredEpoch release, EpochPhones phones, VaguePhones stated) {
     HoldbackSpec held = VaguePhones.HOLDBACK.scaled(parameters.initialRules().holdback());
     long most =
         IntStream.range(0, phones.rows()).filter(r -> phones.is(EpochPhones.NOWHERE, r)).count();
+    long doubted = IntStream.range(0, phones.rows()).filter(r -> phones.motion(r) < 0).count();
+    double vague = stated.withoutVelocity() - held.mean();
     double left = stated.withoutPosition() - held.mean();
     if ((stated.phones() != 0 && stated.phones() != weight(release))
-        || stated.withoutVelocity() != 0
+        || (stated.withoutVelocity() != 0 && (vague < k - 1 || vague > doubted + 1))
         || (stated.withoutPosition() != 0 && (left < k - 1 || left > most + 1))) {
       findings.add(
           Promise.P5,
@@ -212,7 +219,7 @@ public final class ReportCheck {
       findings.add(Promise.P1, "epoch %d is not stored, and had %s", epoch, sheet.describe(phone));
       return;
     }
-    EpochPhones.Position at = CarryModel.position(parameters, sheet, phone, epoch);
+    EpochPhones.Position at = positions.at(sheet, phone, epoch);
     boolean fits = false;
     for (long cell : at.cells(grid)) {
       int tile = grid.tileOfCell(cell);

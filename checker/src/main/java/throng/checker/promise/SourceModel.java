@@ -39,12 +39,13 @@ final class SourceModel {
   /** A part with fewer reports in an epoch may be judged only with the rest of its source. */
   private static final int SURELY_LARGE = 200;
 
-  private static final double MOST_LOST = 0.01;
+  static final double MOST_LOST = 0.01;
   private static final double MOST_MISSED = 0.02;
   private static final double MOST_NEW = 0.05;
 
   private final Epochs epochs;
   private final int carry;
+  private final long carryMillis;
   private final HeldBackLimit limit;
   private final StandingPhones standing;
   private final List<Deliveries> parts;
@@ -71,6 +72,7 @@ final class SourceModel {
     this.last = last;
     epochs = parameters.epochs();
     carry = CarryModel.carryEpochs(parameters);
+    carryMillis = parameters.carryMillis();
     limit = HeldBackLimit.ofSource(parameters);
     first = parts.stream().mapToLong(Deliveries::firstEpoch).min().orElseThrow();
     for (Deliveries part : parts) {
@@ -154,10 +156,15 @@ final class SourceModel {
     long began = epochs.at(sure);
     began += pause.fromMillis() + CLOCK_DOUBT_MILLIS < epochs.referenceMillis(began) ? 0 : 1;
     long through = pause.leastJump() > SURE_BREAK_MILLIS ? resumed + carry - 1 : resumed - 1;
+    // Under a long carry, a brief hole counts only if it can keep 2% of the phones out.
+    boolean brief = Parameters.isLongCarry(carryMillis) && 3 * pause.leastJump() <= carryMillis;
     long tooLong = MAX_DELAY_MILLIS + 2 * CLOCK_DOUBT_MILLIS;
     fail(epochs.at(pause.fromMillis() + tooLong), resumed - 1, "silent");
     if (pause.leastJump() > tooLong) {
-      fail(resumed + 1, through, "hole");
+      fail(
+          resumed + 1,
+          brief ? resumed + pause.leastJump() / epochs.lengthMillis() : through,
+          "hole");
     }
     if (began >= resumed) {
       return;
@@ -165,7 +172,10 @@ final class SourceModel {
     int then = phones(began).cardinality();
     for (long epoch = began; epoch <= Math.min(through, last); epoch++) {
       BitSet own = standing.surelyIn(ownPhones(began - carry, epoch), began - 1);
-      if (limit.surelyOver(standing.surelyOut(own, epoch), MOST_LOST, then)) {
+      if (limit.surelyOver(
+          standing.surelyOut(own, epoch),
+          brief && epoch >= resumed ? MOST_MISSED : MOST_LOST,
+          then)) {
         fail(epoch, through, "break");
         return;
       }

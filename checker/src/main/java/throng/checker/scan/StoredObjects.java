@@ -207,12 +207,12 @@ public final class StoredObjects {
             .sum();
   }
 
-  /** Whether an epoch left some phones out for an overload. */
-  public boolean sheds(long epoch) {
+  /** The share of phones that an epoch left out for an overload. */
+  public double shedShare(long epoch) {
     EpochSummary manifest = manifests.get(epoch);
-    return manifest != null
-        && manifest.totals() instanceof EpochTotals.V2 totals
-        && totals.coverage().admitted() < Completeness.WHOLE;
+    return manifest != null && manifest.totals() instanceof EpochTotals.V2 totals
+        ? 1 - (double) totals.coverage().admitted() / Completeness.WHOLE
+        : 0;
   }
 
   /** Whether an epoch is not a gap. */
