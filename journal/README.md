@@ -44,6 +44,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Reading real feeds](reading-real-feeds.md)
 - [Reports that come late](late-reports.md)
 - [Shedding an overload](shedding.md)
+- [An hour's carry](an-hours-carry.md)
 - [Going on sealing when the cores run out](overload.md)
 - [Race the work, and don't judge the node](racing.md)
 - [Checking the race from outside](checking-the-race.md)

@@ -8,7 +8,7 @@ lost was the end of each epoch, on the fullest proxies. That is no sample that a
 ## What to shed
 
 Whole phones, by their keyed hash, at one share everywhere. Shedding reports at random would save little: carry keeps a phone in the table if any of three
-reports gets through. Phones lie on a circle and an arc is admitted. The arc turns once in 4,096 epochs, so 0.05% of phones change sides in each, and nobody is always left out.
+reports gets through. Phones lie on a circle and an arc is admitted. The arc turns once in 4,096 epochs, so 0.05% of phones change sides in each, and nobody is always left out. [It no longer turns](an-hours-carry.md#shedding).
 
 ## Agreeing on the share
 

@@ -133,6 +133,9 @@ public final class Broker implements Closeable {
             // With more, a new partition's first batch can fall out of sequence, and block it.
             "max.in.flight.requests.per.connection",
             "1",
+            // A broker that is killed for 50 s may take over the default minute to come back.
+            "max.block.ms",
+            "300000",
             "compression.type",
             "lz4",
             "linger.ms",

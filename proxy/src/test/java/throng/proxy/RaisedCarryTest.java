@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
@@ -15,6 +16,7 @@ import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Role;
 import throng.model.RuleChange;
+import throng.model.SourceRule;
 import throng.net.rpc.Network;
 import throng.protocol.AdminProtocol;
 import throng.proxy.ProxyCluster.Sent;
@@ -73,6 +75,21 @@ class RaisedCarryTest {
     assertThat(sendLate(HOUR + epochsPast, HOUR_MILLIS - 20_000))
         .allMatch(each -> each.verdict == Verdict.COUNTED);
     assertThat(lastWeight()).isEqualTo(CROWD + PHONES);
+  }
+
+  @Test
+  void aSourceThatWasNotCompleteSettlesForTheNewCarry() {
+    Feed feed = cluster.feed("young");
+    for (long epoch = HOUR - 1; epoch < HOUR + 8; epoch++) {
+      feed.advanceTo(epoch);
+      cluster.sendCrowd(feed, PHONES, epoch * EPOCH_MILLIS);
+    }
+    cluster.finish(feed);
+
+    assertThat(cluster.sources())
+        .filteredOn(each -> each.name().equals("young"))
+        .singleElement()
+        .matches(each -> each.brokenRules().contains(SourceRule.SETTLING));
   }
 
   private void runUntil(Feed feed, long end) {

@@ -56,6 +56,32 @@ class ReportCheckTest {
     assertThat(broken(0, 24)).isEmpty();
   }
 
+  /** Their reports are 30 s old in epoch 3, and 40 s in epoch 4. */
+  @ParameterizedTest
+  @CsvSource({"3, 0, true", "4, 0, false", "4, 1, true"})
+  void anOldPositionIsInNoFinestRegion(long epoch, int level, boolean right, @TempDir Path folder)
+      throws IOException {
+    run = new SmallRun(folder, run.parameters.withCarry(60_000), 5);
+    run.send(20, 0, 0, COUNTED);
+    run.store(0, 0, STILL, 20);
+    assertThat(broken(0, 0)).isEmpty();
+    run.store(level, 0, STILL, 20);
+
+    assertThat(broken(epoch, 0).isEmpty()).isEqualTo(right);
+  }
+
+  /** They stop 12 columns on, where their own fixes are only in the same tile. */
+  @ParameterizedTest
+  @CsvSource({"3, false", "4, true"})
+  void aRegionOfOldPositionsNeedsWitnesses(int level, boolean right, @TempDir Path folder)
+      throws IOException {
+    run = new SmallRun(folder, run.parameters.withCarry(60_000), 5);
+    run.send(60, 0, 40, UNKNOWN);
+    run.store(level, 12, STILL, 20);
+
+    assertThat(broken(4, 40).isEmpty()).isEqualTo(right);
+  }
+
   @Test
   void anUnknownReportMayBeStoredOrNot() {
     run.send(18, 0, 0, COUNTED);

@@ -47,7 +47,14 @@ final class SmallRun {
   private int phones;
 
   SmallRun(Path folder, double holdback, int epochs) throws IOException {
-    parameters = Parameters.defaults(ClusterSpec.HALVERN, ClockSource.WALL).withHoldback(holdback);
+    this(
+        folder,
+        Parameters.defaults(ClusterSpec.HALVERN, ClockSource.WALL).withHoldback(holdback),
+        epochs);
+  }
+
+  SmallRun(Path folder, Parameters parameters, int epochs) throws IOException {
+    this.parameters = parameters;
     grid = parameters.grid(parameters.initialRules());
     reports = new Reports(folder, parameters.epochs());
     for (long tick = 0; tick < epochs; tick++) {

@@ -12,6 +12,7 @@ import throng.model.SourceRule;
 import throng.proxy.ProxyCluster;
 import throng.proxy.decisions.LedgerState;
 import throng.proxy.sources.Scenario.Reading;
+import throng.testkit.SimMachine;
 
 /** The proxies lose their tables or their ledger, or shed, with or without a dead feed. */
 class ProxyFaultsTest extends TwoTowns {
@@ -162,6 +163,27 @@ class ProxyFaultsTest extends TwoTowns {
     }
 
     assertThat(failed("west")).contains(SourceRule.SHED);
+  }
+
+  @Test
+  void refusedRowsAreRememberedThroughARollingRestartWithinALongCarry() {
+    use(ProxyCluster.withLongCarry(30, Long.MAX_VALUE));
+    build(cluster.feed("east"));
+    east.periodMillis = 280_000;
+    run(280_000);
+    settle();
+    east.spoil = Flaw.NO_PHONE;
+    east.spoiledPercent = 100;
+    run(40_000);
+    east.spoiledPercent = 0;
+    for (SimMachine<?> proxy : cluster.proxies) {
+      proxy.restart();
+      run(30_000);
+    }
+    run(260_000);
+
+    assertThat(since(east)).anyMatch(each -> each.counted() < 0.9);
+    assertWholeNow();
   }
 
   @ParameterizedTest
