@@ -80,7 +80,9 @@ class OperationsIT {
       throng.ok("feed", "--dir", DIR + "/feed", Crowd.write(home, Crowd.rows(0, 2)));
       assertThat(throng.ok("count", "--dir", operator, Crowd.CIRCLE).out())
           .contains("40 (40 to 40)");
-      assertThat(metricNames()).containsAll(alertedMetrics());
+      assertThat(metricNames())
+          .containsAll(metricsIn("deploy/alerts.yaml"))
+          .containsAll(metricsIn("deploy/dashboard.json"));
       assertThat(throng.refused("status", "--dir", DIR + "/feed")).contains("operator");
       assertThat(throng.nodes(DIR))
           .as("each node has the pid that its supervisor started")
@@ -91,9 +93,9 @@ class OperationsIT {
     }
   }
 
-  private List<String> alertedMetrics() throws Exception {
+  private List<String> metricsIn(String file) throws Exception {
     return METRIC
-        .matcher(Files.readString(throng.shipped("deploy/alerts.yaml")))
+        .matcher(Files.readString(throng.shipped(file)))
         .results()
         .map(MatchResult::group)
         .toList();
