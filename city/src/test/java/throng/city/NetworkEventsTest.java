@@ -17,7 +17,7 @@ class NetworkEventsTest {
   private final Simulation city = new Simulation(City.HALVERN, Scenario.RUSH, 1, PHONES, 0);
 
   @ParameterizedTest
-  @CsvSource({"USUAL, 120", "SPARSE, 180"})
+  @CsvSource({"USUAL, 120", "MIDDLING, 150", "SPARSE, 180"})
   void eventsAreMinutesApartAndLate(NetworkPlan plan, double meanSeconds) {
     NetworkEvents events = new NetworkEvents(city, plan, 0);
     LongSummaryStatistics silences = new LongSummaryStatistics();

@@ -24,13 +24,19 @@ import throng.model.PositionDoubt.Square;
  * @param share of the positions in and around it, those that are in doubt
  * @param most the most such positions that it can have
  * @param blurMetres their typical accuracy
+ * @param crowdBlurMetres the worst that a crowd at its outline is likely to have
  * @param withheld its part of those that are in no region
  * @param change how many fewer, or more, the recent fixes nearby tell of
  */
 public record AreaDoubt(
-    double share, double most, double blurMetres, Approximation withheld, Approximation change) {
+    double share,
+    double most,
+    double blurMetres,
+    double crowdBlurMetres,
+    Approximation withheld,
+    Approximation change) {
   public static final AreaDoubt NONE =
-      new AreaDoubt(0, 0, 0, Approximation.NOBODY, Approximation.NOBODY);
+      new AreaDoubt(0, 0, 0, 0, Approximation.NOBODY, Approximation.NOBODY);
 
   /** The deviation that age adds, as a share of the phones of an area one kilometre broad. */
   private static final double AGE_ERROR = 0.03;
@@ -43,8 +49,14 @@ public record AreaDoubt(
    */
   private static final double GATHERED = 0.5;
 
+  /** A crowd's typical accuracy is of fine fixes too. Its own cell is so many times worse. */
+  private static final double WIDEST_CELL = 1.5;
+
   /** Recent fixes lag too, and show only the part of a crowd that is in a listed tile. */
   private static final double CHANGE_REACH = 2;
+
+  /** A crowd may have changed by this share of its phones without its recent fixes showing it. */
+  private static final double UNSEEN_CHANGE = 0.1;
 
   /** About how far a crowd walks before most of its phones have been heard again. */
   private static final double WALK_METRES = 800;
@@ -97,6 +109,7 @@ public record AreaDoubt(
             sum.percent / sum.phones / 100,
             sum.most,
             sum.blur / sum.phones,
+            0,
             Approximation.between(sum.leastWithheld, sum.withheld, sum.mostWithheld),
             Approximation.NOBODY);
   }
@@ -114,6 +127,7 @@ public record AreaDoubt(
     void add(Square square, double share) {
       phones += share * square.phones();
       most += square.phones();
+
       percent += share * square.phones() * square.percent();
       blur += share * square.phones() * square.blurMetres();
       leastWithheld += share * share * square.withheld();
@@ -133,14 +147,17 @@ public record AreaDoubt(
           && around(crowd, Math.max(WALK_METRES, crowd.blurMetres()), grid, shape) != Share.WHOLE) {
         blur += (double) crowd.phones() * crowd.blurMetres();
         phones += crowd.phones();
-        fewer = StrictMath.hypot(fewer, Math.min(0, crowd.change()));
-        more = StrictMath.hypot(more, Math.max(0, crowd.change()));
+        double unseen = crowd.change() == 0 ? UNSEEN_CHANGE * crowd.phones() : 0;
+        fewer = StrictMath.hypot(fewer, Math.min(-unseen, crowd.change()));
+        more = StrictMath.hypot(more, Math.max(unseen, crowd.change()));
       }
     }
+    double typical = blur / Math.max(1, phones);
     return new AreaDoubt(
         share,
         most,
-        Math.max(blurMetres, blur / Math.max(1, phones)),
+        Math.max(blurMetres, typical),
+        WIDEST_CELL * typical,
         withheld,
         new Approximation(0, fewer, more));
   }
@@ -173,7 +190,8 @@ public record AreaDoubt(
                     AGE_ERROR * Math.sqrt(1000 / figure.breadth()),
                     BLUR_ERROR * Math.min(blurred, 5)));
     // The same positions come of an even spread, and of one crowd in the area's middle.
-    double ifGathered = -1 / StrictMath.expm1(-GATHERED / (4 * blurred * blurred));
+    double radii = figure.breadth() / 2 / Math.max(blurMetres, crowdBlurMetres);
+    double ifGathered = -1 / StrictMath.expm1(-GATHERED * radii * radii);
     double above = Math.min(most, doubted * (Math.max(factor, ifGathered) - 1));
     Approximation wide =
         counted
