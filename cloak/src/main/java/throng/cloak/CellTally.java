@@ -92,12 +92,17 @@ public record CellTally(byte[] bytes) {
   /** A radix sort on the tile's bits alone: one pass for a city, and two for a country. */
   private static long[] sortByTile(Grid grid, long[] keys, int size) {
     int bits = Integer.SIZE - Integer.numberOfLeadingZeros(grid.tiles());
+    return sortByBits(keys, size, tileShift(grid), bits);
+  }
+
+  /** A copy of some keys, sorted by so many of their bits from the lowest that is given. */
+  static long[] sortByBits(long[] keys, int size, int lowest, int bits) {
     int passes = (bits + MAX_DIGIT_BITS - 1) / MAX_DIGIT_BITS;
     int digitBits = (bits + passes - 1) / passes;
     int mask = (1 << digitBits) - 1;
     long[] from = keys;
     for (int pass = 0; pass < passes; pass++) {
-      int shift = tileShift(grid) + pass * digitBits;
+      int shift = lowest + pass * digitBits;
       int[] next = new int[mask + 2];
       for (int i = 0; i < size; i++) {
         next[((int) (from[i] >>> shift) & mask) + 1]++;
@@ -114,7 +119,7 @@ public record CellTally(byte[] bytes) {
     return from;
   }
 
-  private static final class Writer {
+  static final class Writer {
     private final Output out = new Output();
     private long last;
 

@@ -56,6 +56,7 @@ import throng.proxy.publishing.RollbackGuard;
 import throng.proxy.sealing.Cloaker;
 import throng.proxy.sealing.HoldbackSecret;
 import throng.proxy.sealing.LeaderCheck;
+import throng.proxy.sealing.LikelyTerms;
 import throng.proxy.sealing.ReopenHandler;
 import throng.proxy.sealing.Sealer;
 import throng.proxy.shedding.Capacity;
@@ -173,7 +174,16 @@ public final class ProxyService implements Service {
     closings = new ClosingRecorder(context, sources, ledgerClient);
     RulingStore rulings = new RulingStore(context, metrics);
     geographies = new GeographyCache(context, ledgerClient);
-    holder = new ReportHolder(context, clock, peers, sources, rulings, geographies, shedder);
+    holder =
+        new ReportHolder(
+            context,
+            clock,
+            peers,
+            sources,
+            rulings,
+            geographies,
+            shedder,
+            new LikelyTerms(context.settings().parameters(), ledgerClient, shedder)::of);
     intake = new ReportIntake(context, clock, peers, holder, metrics);
     reconciler =
         new LedgerReconciler(context, clock, ledgerClient, storage, new RollbackGuard(node, note));

@@ -18,12 +18,12 @@ import throng.testkit.World;
  */
 class FullTablesTest {
   private static final long START = World.START_MILLIS + 10_000;
-  private static final int BYTES_PER_REPORT = 80;
+  private static final int BYTES_PER_REPORT = 160;
 
   /** At this size each table has a slab, and together those are more than the proxy's room. */
   @Test
   void tablesThatFillTheMemoryLeaveRoomForReports() {
-    ProxyCluster cluster = ProxyCluster.withMemory(1, 8 << 20);
+    ProxyCluster cluster = ProxyCluster.withMemory(1, 16 << 20);
 
     run(cluster, 55_000, 55_000, 55_000, 1000, 1000, 1000, 1000);
 

@@ -8,8 +8,10 @@ import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import throng.client.wire.Batch;
 import throng.client.wire.Parcel;
 import throng.client.wire.Receipt;
@@ -36,6 +38,7 @@ import throng.proxy.wire.ProxyProtocol.Freeze;
 import throng.proxy.wire.ProxyProtocol.Inventory;
 import throng.proxy.wire.ProxyProtocol.Tallied;
 import throng.proxy.wire.ProxyProtocol.TallyTask;
+import throng.proxy.wire.ProxyProtocol.Terms;
 
 /**
  * Holds reports until their epoch is decided. Then each phone's newest stays in the {@link
@@ -63,8 +66,10 @@ public final class ReportHolder {
   private final RulingStore rulings;
   private final TableStore tables = new TableStore();
   private final ScanRunner runner;
+  private final EarlyScans early;
   private final TableFetcher fetcher;
   private final RulingFetcher rulingFetcher;
+  private @Nullable Decision lastDecision;
   private long decidedThrough = Epochs.NONE;
   private long forgottenThrough = Epochs.NONE;
   private long frozenThrough = Epochs.NONE;
@@ -81,7 +86,8 @@ public final class ReportHolder {
       SourceTracker sources,
       RulingStore rulings,
       GeographyCache geography,
-      LoadShedder shedder) {
+      LoadShedder shedder,
+      LongFunction<Terms> likelyTerms) {
     this.clock = clock;
     this.peers = peers;
     this.sources = sources;
@@ -100,6 +106,7 @@ public final class ReportHolder {
                         loop.when(
                             loop.offload(Executors.callable(task)), done -> {}, failure -> {})));
     runner = new ScanRunner(context, geography, buffers);
+    early = new EarlyScans(context, clock, tables, runner, likelyTerms);
     fetcher = new TableFetcher(context, peers, tables, runner, buffers);
     rulingFetcher = new RulingFetcher(context, peers, rulings);
     startedAt = loop.elapsedMillis();
@@ -132,6 +139,10 @@ public final class ReportHolder {
     fetcher.poll();
     rulingFetcher.poll();
     measureTables();
+    Map.Entry<Long, Tallier> next = held.higherEntry(decidedThrough);
+    if (lastDecision != null && next != null && next.getKey() > frozenThrough) {
+      early.poll(lastDecision, next.getValue().reports());
+    }
   }
 
   private void measureTables() {
@@ -217,6 +228,7 @@ public final class ReportHolder {
       return;
     }
     decidedThrough = decision.epoch();
+    lastDecision = decision;
     activity.onDecided();
     if (!decision.manifest().gap() && decision.manifest().totals() instanceof EpochTotals.V2) {
       unmeasuredShare = OptionalInt.of(decision.kept());

@@ -3,10 +3,11 @@ package throng.proxy.holding;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.model.Epochs;
@@ -41,10 +42,18 @@ final class ScanRunner {
   private final EpochScanner scanner;
   private PastShares past = PastShares.NONE;
 
+  /** The terms of the last {@link #prepare}. */
+  private @Nullable Terms guessed;
+
   private record Asked(long at, boolean tally) {}
 
   /** One shard's scan. */
   record Job(int shard, @Nullable TableRef base, long digest, List<HeldParcel> parcels) {
+    /** Of all the parcels that are held. */
+    static Job of(int shard, @Nullable TableRef base, HeldShard held) {
+      return new Job(shard, base, held.digest(), held.parcels());
+    }
+
     /** The name of the table that it makes, which says nothing about any phone. */
     long tableName(Terms terms) {
       long name = base == null ? 0 : base.name;
@@ -89,32 +98,88 @@ final class ScanRunner {
 
   /** The caller keeps the jobs' parcels until this completes; their tables are retained here. */
   CompletableFuture<EpochScanner.Output> run(Terms terms, List<Job> jobs, boolean tally) {
-    List<TableRef> bases = jobs.stream().flatMap(job -> Stream.ofNullable(job.base)).toList();
-    bases.forEach(TableRef::retain);
     Asked asked = new Asked(loop.runningMillis(), tally);
     underWay.add(asked);
+    long rows =
+        jobs.stream().flatMap(job -> job.parcels.stream()).mapToLong(HeldParcel::size).sum();
+    return inTurn(
+            tally ? terms : asGuessed(terms),
+            jobs,
+            (context, inputs) -> queue.run(rows, tally, () -> scan(context, inputs, tally)))
+        .whenComplete((output, failure) -> underWay.remove(asked));
+  }
+
+  /** See {@link EpochScanner#prepare}. The caller keeps the parcels until this completes. */
+  CompletableFuture<?> prepare(Terms terms, List<Job> jobs, long newRows, boolean ending) {
+    guessed = terms;
+    return inTurn(
+        terms,
+        jobs,
+        (context, inputs) -> loop.offload(() -> scanner.prepare(context, inputs, newRows, ending)));
+  }
+
+  /**
+   * Keeps some tables of a tally, since they are decided, once every attempt from the same ones has
+   * ended. The caller keeps their parcels until then.
+   */
+  CompletableFuture<?> keep(List<Job> jobs, CompletableFuture<List<PhoneTable>> made) {
     return CompletableFuture.allOf(
-            bases.stream().map(ref -> ref.table).toArray(CompletableFuture[]::new))
-        .thenCompose(made -> geography.get(terms.rules(), terms.catalog()))
+            bases(jobs).stream().map(TableRef::idle).distinct().toArray(CompletableFuture[]::new))
+        .thenCompose(idle -> made)
         .thenCompose(
-            known -> {
-              List<EpochScanner.Input> inputs = new ArrayList<>();
-              for (Job job : jobs) {
-                PhoneTable base = job.base == null ? null : job.base.table.join();
-                inputs.add(new EpochScanner.Input(job.shard, base, job.parcels));
-              }
-              ScanContext context = new ScanContext(geography.reached(terms), epochs, known, past);
-              long rows =
-                  jobs.stream()
-                      .flatMap(job -> job.parcels.stream())
-                      .mapToLong(HeldParcel::size)
-                      .sum();
-              return queue.run(rows, tally, () -> scanner.scan(context, inputs, tally));
-            })
-        .whenComplete(
-            (output, failure) -> {
-              underWay.remove(asked);
-              bases.forEach(TableRef::release);
-            });
+            tables -> loop.offload(Executors.callable(() -> tables.forEach(PhoneTable::keep))));
+  }
+
+  /** A standby scans only what is decided. */
+  private EpochScanner.Output scan(
+      ScanContext context, List<EpochScanner.Input> inputs, boolean tally) {
+    EpochScanner.Output output = scanner.scan(context, inputs, tally);
+    if (!tally) {
+      output.shards().forEach(shard -> shard.table().keep());
+    }
+    return output;
+  }
+
+  /** No decision states its least share, which changes no table. Another would waste early work. */
+  private Terms asGuessed(Terms decided) {
+    return guessed == null
+            || guessed.epoch() != decided.epoch()
+            || guessed.admitted() != decided.admitted()
+        ? decided
+        : new Terms(
+            decided.epoch(),
+            decided.rules(),
+            decided.catalog(),
+            decided.admitted(),
+            decided.failing(),
+            decided.forgetsVisitors(),
+            decided.keepsShed(),
+            guessed.leastAdmitted(),
+            false);
+  }
+
+  private <T> CompletableFuture<T> inTurn(
+      Terms terms,
+      List<Job> jobs,
+      BiFunction<ScanContext, List<EpochScanner.Input>, CompletableFuture<T>> work) {
+    return TableRef.inTurn(
+        bases(jobs),
+        () ->
+            geography
+                .get(terms.rules(), terms.catalog())
+                .thenCompose(
+                    known ->
+                        work.apply(
+                            new ScanContext(geography.reached(terms), epochs, known, past),
+                            jobs.stream().map(ScanRunner::input).toList())));
+  }
+
+  private static EpochScanner.Input input(Job job) {
+    return new EpochScanner.Input(
+        job.shard, job.base == null ? null : job.base.table.join(), job.parcels);
+  }
+
+  private static List<TableRef> bases(List<Job> jobs) {
+    return jobs.stream().flatMap(job -> Stream.ofNullable(job.base)).toList();
   }
 }

@@ -10,21 +10,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import throng.net.CallException;
+import throng.net.loop.Loop;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.phones.BufferPool;
 import throng.proxy.phones.PhoneTable;
+import throng.proxy.phones.TableImage;
 import throng.proxy.places.Visits;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.TablePart;
 import throng.proxy.wire.ProxyProtocol.TableRequest;
 
 /** Carries one phone table from a proxy to another, in parts. */
-record TableCopier(PeerClient peers, BufferPool pool) {
+record TableCopier(Loop loop, PeerClient peers, BufferPool pool) {
   /** A megabyte, so that copies of new reports don't wait long behind it. */
   private static final int BYTES_A_CALL = 1 << 20;
 
   /** About as many as one call carries. */
-  static final int PHONES_A_CALL = BYTES_A_CALL / 32;
+  static final int PHONES_A_CALL = BYTES_A_CALL / TableImage.PHONE_BYTES;
 
   /**
    * What came of asking for a table.
@@ -88,8 +90,9 @@ record TableCopier(PeerClient peers, BufferPool pool) {
                   .forEach(bytes -> chunks.add(arena.allocate(bytes.length).put(0, bytes)));
               part.visits().forEach(visits::add);
               if (part.last()) {
-                return completedFuture(
-                    Optional.of(new PhoneTable(part.epoch(), chunks, visits.finish(), arena)));
+                TableImage image =
+                    new TableImage(part.epoch(), part.tick(), chunks, visits.finish(), arena);
+                return loop.offload(() -> Optional.of(image.toTable(pool)));
               }
               int piece = request.firstPiece() + part.chunks().size() + part.visits().size();
               TableRequest next =
@@ -99,17 +102,18 @@ record TableCopier(PeerClient peers, BufferPool pool) {
   }
 
   /** The part of a table that begins with one of its pieces. */
-  static TablePart part(PhoneTable table, int first) {
+  static TablePart part(TableImage table, int first) {
     List<byte[]> chunks = new ArrayList<>();
     List<byte[]> visits = new ArrayList<>();
-    int pieces = table.chunks() + table.visits().parts();
+    int pieces = table.chunks().size() + table.visits().parts();
     int piece = first;
     for (long bytes = 0; piece < pieces && bytes < BYTES_A_CALL; piece++) {
-      boolean chunk = piece < table.chunks();
-      byte[] copy = chunk ? table.copyOfChunk(piece) : table.visits().part(piece - table.chunks());
+      boolean chunk = piece < table.chunks().size();
+      byte[] copy =
+          chunk ? table.copyOfChunk(piece) : table.visits().part(piece - table.chunks().size());
       (chunk ? chunks : visits).add(copy);
       bytes += copy.length;
     }
-    return new TablePart(true, table.epoch(), chunks, visits, piece == pieces);
+    return new TablePart(true, table.epoch(), table.tick(), chunks, visits, piece == pieces);
   }
 }

@@ -67,7 +67,7 @@ final class TableFetcher {
     this.runner = runner;
     this.peers = peers;
     this.tables = tables;
-    copier = new TableCopier(peers, pool);
+    copier = new TableCopier(context.loop(), peers, pool);
     self = context.self().name();
     loop = context.loop();
     loans = new TableLoans(loop, tables);
@@ -214,6 +214,6 @@ final class TableFetcher {
     if (rebuilding().contains(request.shard())) {
       throw new CallException(CallException.Code.UNAVAILABLE, "that table is yet to be made");
     }
-    return new TablePart(false, 0, List.of(), List.of(), true);
+    return new TablePart(false, 0, 0, List.of(), List.of(), true);
   }
 }

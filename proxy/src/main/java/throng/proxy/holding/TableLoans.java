@@ -1,15 +1,17 @@
 package throng.proxy.holding;
 
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import throng.net.loop.Loop;
+import throng.proxy.phones.TableImage;
 import throng.proxy.wire.ProxyProtocol.TablePart;
 import throng.proxy.wire.ProxyProtocol.TableRequest;
 
-/** Keeps each table that another proxy is copying, though later epochs replace it here. */
+/** Keeps an image of each table that another proxy is copying, while later epochs go on here. */
 final class TableLoans {
   /** A call for one part has failed by now, so its copy has ended. */
   private static final long IDLE_MILLIS = 20_000;
@@ -18,7 +20,15 @@ final class TableLoans {
   private final TableStore tables;
   private final Map<Long, Loan> byName = new HashMap<>();
 
-  private record Loan(TableRef table, long askedAt) {}
+  private static final class Loan {
+    final CompletableFuture<TableImage> image;
+    int readers;
+    long endsAt;
+
+    Loan(CompletableFuture<TableImage> image) {
+      this.image = image;
+    }
+  }
 
   TableLoans(Loop loop, TableStore tables) {
     this.loop = loop;
@@ -27,41 +37,38 @@ final class TableLoans {
 
   /** The part that is asked for, if its table is here. */
   Optional<CompletableFuture<TablePart>> part(TableRequest request) {
-    Loan earlier = byName.get(request.table());
-    Optional<TableRef> found =
-        earlier == null
-            ? tables.find(request.shard(), request.table())
-            : Optional.of(earlier.table);
-    return found.map(ref -> lend(ref, request.firstPiece()));
+    return Optional.ofNullable(byName.get(request.table()))
+        .or(() -> tables.find(request.shard(), request.table()).map(this::lend))
+        .map(loan -> read(loan, request.firstPiece()));
   }
 
   void endIdle() {
-    long idle = loop.elapsedMillis() - IDLE_MILLIS;
-    List.copyOf(byName.values()).stream()
-        .filter(loan -> loan.askedAt < idle)
-        .forEach(loan -> end(loan.table.name));
+    for (Iterator<Loan> loans = byName.values().iterator(); loans.hasNext(); ) {
+      Loan loan = loans.next();
+      if (loan.readers == 0 && loan.endsAt <= loop.elapsedMillis()) {
+        loans.remove();
+        loop.when(loan.image, TableImage::free, failure -> {});
+      }
+    }
   }
 
-  private CompletableFuture<TablePart> lend(TableRef ref, int firstPiece) {
-    if (byName.put(ref.name, new Loan(ref, loop.elapsedMillis())) == null) {
-      ref.retain();
-    }
-    ref.retain();
-    return ref.table
-        .thenCompose(table -> loop.offload(() -> TableCopier.part(table, firstPiece)))
+  private Loan lend(TableRef ref) {
+    Loan loan =
+        new Loan(TableRef.inTurn(List.of(ref), () -> loop.offload(ref.table.join()::image)));
+    byName.put(ref.name, loan);
+    return loan;
+  }
+
+  private CompletableFuture<TablePart> read(Loan loan, int firstPiece) {
+    loan.readers++;
+    return loan.image
+        .thenCompose(image -> loop.offload(() -> TableCopier.part(image, firstPiece)))
         .whenComplete(
             (part, failure) -> {
-              ref.release();
-              if (failure != null || part.last()) {
-                end(ref.name);
-              }
+              loan.readers--;
+              loan.endsAt =
+                  loop.elapsedMillis() + (failure != null || part.last() ? 0 : IDLE_MILLIS);
+              endIdle();
             });
-  }
-
-  private void end(long name) {
-    Loan loan = byName.remove(name);
-    if (loan != null) {
-      loan.table.release();
-    }
   }
 }

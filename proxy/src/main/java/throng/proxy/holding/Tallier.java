@@ -1,7 +1,9 @@
 package throng.proxy.holding;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -10,14 +12,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import throng.model.EpochTotals;
 import throng.model.VaguePhones;
 import throng.net.CallException;
 import throng.proxy.decisions.Decision;
 import throng.proxy.holding.ScanRunner.Job;
 import throng.proxy.phones.EpochScanner;
+import throng.proxy.phones.PhoneTable;
 import throng.proxy.phones.RowOutcomes;
-import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.Begun;
 import throng.proxy.wire.ProxyProtocol.Duty;
 import throng.proxy.wire.ProxyProtocol.Mirror;
@@ -52,7 +55,16 @@ final class Tallier {
 
   private boolean closed;
 
-  private record Scan(TableRef table, CompletableFuture<RowOutcomes> outcomes) {}
+  /**
+   * One shard's part of a scan.
+   *
+   * @param tally the tally that it belongs to, if any
+   */
+  private record Scan(
+      Job job,
+      @Nullable CompletableFuture<?> tally,
+      TableRef table,
+      CompletableFuture<RowOutcomes> outcomes) {}
 
   Tallier(
       String self, HeldEpoch reports, ParcelFetcher fetcher, TableStore tables, ScanRunner runner) {
@@ -120,23 +132,41 @@ final class Tallier {
             .ifPresent(jobs::add);
       }
     }
-    Terms terms = termsOf(decision);
-    int largest =
-        jobs.stream()
-            .mapToInt(job -> decision.shards().get(job.shard()).phones())
-            .reduce(1, Math::max);
-    Lists.partition(jobs, 1 + ProxyProtocol.TASK_PHONES / largest)
-        .forEach(batch -> start(terms, batch, false));
+    if (!jobs.isEmpty()) {
+      start(termsOf(decision), jobs, false);
+    }
 
     Map<Integer, CompletableFuture<RowOutcomes>> outcomes = new HashMap<>();
+    ListMultimap<CompletableFuture<?>, Scan> byTally =
+        MultimapBuilder.linkedHashKeys().arrayListValues().build();
     for (int shard : shards) {
       Scan scan = scans.remove(decision.shards().get(shard).table());
       if (scan != null) {
-        tables.put(shard, scan.table);
         outcomes.put(shard, scan.outcomes);
+        if (scan.tally == null) {
+          tables.put(shard, scan.table);
+        } else {
+          byTally.put(scan.tally, scan);
+        }
       }
     }
+    Multimaps.asMap(byTally).values().forEach(this::keep);
     return outcomes;
+  }
+
+  /** Stores the tables of a tally that has won. Each new reference takes over from the scan's. */
+  private void keep(List<Scan> won) {
+    CompletableFuture<List<PhoneTable>> made =
+        CompletableFuture.allOf(
+                won.stream().map(scan -> scan.table.table).toArray(CompletableFuture[]::new))
+            .thenApply(done -> won.stream().map(scan -> scan.table.table.join()).toList());
+    CompletableFuture<?> kept =
+        reports.retaining(() -> runner.keep(won.stream().map(Scan::job).toList(), made));
+    for (Scan scan : won) {
+      tables.put(
+          scan.job.shard(),
+          new TableRef(scan.table.name, kept.thenCompose(done -> scan.table.table)));
+    }
   }
 
   /** Terms that give the tables of a decision that is no gap. */
@@ -203,7 +233,7 @@ final class Tallier {
             : tables
                 .find(duty.shard(), duty.base())
                 .orElseThrow(() -> unavailable("that table is not here"));
-    return new Job(duty.shard(), base, held.digest(), held.parcels());
+    return Job.of(duty.shard(), base, held);
   }
 
   /** The scan that was decided, if this proxy has its very table and parcels. */
@@ -228,7 +258,13 @@ final class Tallier {
       TableRef table =
           new TableRef(jobs.get(i).tableName(terms), shard.thenApply(EpochScanner.Scanned::table));
       Scan earlier =
-          scans.put(table.name, new Scan(table, shard.thenApply(EpochScanner.Scanned::outcomes)));
+          scans.put(
+              table.name,
+              new Scan(
+                  jobs.get(i),
+                  tally ? output : null,
+                  table,
+                  shard.thenApply(EpochScanner.Scanned::outcomes)));
       if (earlier != null) {
         earlier.table.release();
       }

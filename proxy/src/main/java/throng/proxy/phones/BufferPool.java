@@ -1,12 +1,15 @@
 package throng.proxy.phones;
 
+import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +25,15 @@ public final class BufferPool {
   private static final int SMALL_BYTES = SLAB_BYTES / 8;
 
   /** The most slabs that are made ahead of need. A small pool keeps as many as it has in use. */
-  private static final int RESERVE = 128;
+  private static final int RESERVE = 512;
 
   private static final int BATCH = 16;
+  private static final int CACHE_LINE = 64;
 
+  /** The sizes of buffers under a slab's. They are too small to be counted as in use. */
+  private static final List<Integer> SCRAP_BYTES = List.of(1 << 10, 16 << 10);
+
+  private final Map<Integer, Deque<ByteBuffer>> scraps = new HashMap<>();
   private final Executor background;
   private final Deque<ByteBuffer> free = new ArrayDeque<>();
   private int used;
@@ -49,8 +57,7 @@ public final class BufferPool {
         return ByteBuffer.allocate(bytes);
       }
       if (bytes > filling.remaining()) {
-        ByteBuffer slab = take();
-        filling = slab == null ? newSlab() : slab.clear();
+        filling = slab();
         slabs.add(filling);
       }
       int at = filling.position();
@@ -72,24 +79,53 @@ public final class BufferPool {
     return (long) used * SLAB_BYTES;
   }
 
+  /** A buffer of up to a slab's size, to {@linkplain #giveBack give back}. */
+  ByteBuffer atLeast(int bytes) {
+    for (int size : SCRAP_BYTES) {
+      if (bytes <= size) {
+        return scrap(size);
+      }
+    }
+    return slab();
+  }
+
+  private synchronized ByteBuffer scrap(int bytes) {
+    ByteBuffer scrap = scrapsOf(bytes).poll();
+    return scrap == null ? ByteBuffer.allocateDirect(bytes) : scrap;
+  }
+
+  private Deque<ByteBuffer> scrapsOf(int bytes) {
+    return scraps.computeIfAbsent(bytes, unused -> new ArrayDeque<>());
+  }
+
+  private ByteBuffer slab() {
+    ByteBuffer slab = take();
+    return slab == null ? newSlabs(1).get(0) : slab.clear();
+  }
+
   private synchronized @Nullable ByteBuffer take() {
     used++;
     growAhead();
     return free.poll();
   }
 
-  private synchronized void giveBack(List<ByteBuffer> slabs) {
-    used -= slabs.size();
-    slabs.forEach(free::push);
+  synchronized void giveBack(List<ByteBuffer> buffers) {
+    for (ByteBuffer buffer : buffers) {
+      boolean slab = buffer.capacity() == SLAB_BYTES;
+      used -= slab ? 1 : 0;
+      (slab ? free : scrapsOf(buffer.capacity())).push(buffer);
+    }
   }
 
   /**
    * A virtual machine may take 5 ms to give a megabyte that it has never used, so not on the loop.
    */
   private synchronized void growAhead() {
-    if (!growing && free.size() + BATCH <= Math.min(used, RESERVE)) {
+    int reserve = Math.min(used, Ints.constrainToRange(used / 4, RESERVE / 4, RESERVE));
+    int batch = Math.max(BATCH, reserve / 4);
+    if (!growing && free.size() + batch <= reserve) {
       growing = true;
-      background.execute(() -> grown(Stream.generate(BufferPool::newSlab).limit(BATCH).toList()));
+      background.execute(() -> grown(newSlabs(batch)));
     }
   }
 
@@ -99,7 +135,12 @@ public final class BufferPool {
     growAhead();
   }
 
-  private static ByteBuffer newSlab() {
-    return ByteBuffer.allocateDirect(SLAB_BYTES);
+  /** In one block, so that huge pages can back them. */
+  private static List<ByteBuffer> newSlabs(int count) {
+    ByteBuffer block =
+        ByteBuffer.allocateDirect(count * SLAB_BYTES + CACHE_LINE - 1).alignedSlice(CACHE_LINE);
+    return IntStream.range(0, count)
+        .mapToObj(i -> block.slice(i * SLAB_BYTES, SLAB_BYTES))
+        .toList();
   }
 }

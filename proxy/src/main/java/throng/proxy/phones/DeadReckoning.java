@@ -1,7 +1,7 @@
 package throng.proxy.phones;
 
-import static throng.proxy.phones.SortedReports.high;
-import static throng.proxy.phones.SortedReports.pack;
+import static throng.proxy.phones.Halves.high;
+import static throng.proxy.phones.Halves.pack;
 
 import java.util.stream.IntStream;
 import throng.model.Grid;

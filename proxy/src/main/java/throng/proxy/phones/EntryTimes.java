@@ -1,51 +1,73 @@
 package throng.proxy.phones;
 
-/** Packs the last word of an entry of a {@link PhoneTable}, which gives its layout. */
-final class EntryTimes {
+/**
+ * The times of a phone's entry, in a long. They are milliseconds from an epoch's middle.
+ *
+ * <pre>
+ * the time of its position (25 bits) | of its newest report, with or without one (25)
+ *   | whether a row with no fix has come since (1)
+ *   | for how many more seconds it is expected back if it runs out (13)
+ * </pre>
+ */
+public final class EntryTimes {
   private static final int TIME_BITS = 25;
   private static final int LOW_BITS = Long.SIZE - 2 * TIME_BITS;
   private static final int FIXLESS = 1 << (LOW_BITS - 1);
   private static final int MAX_SECONDS = FIXLESS - 1;
 
   /** In place of a position's time: no position stands, and the entry's is only a rough one. */
-  static final int NO_FIX = -(1 << (TIME_BITS - 1));
+  public static final int NO_FIX = -(1 << (TIME_BITS - 1));
 
   /** In place of a position's time: it has run out, and stands for those that were evicted. */
-  static final int SAMPLED = NO_FIX + 1;
+  public static final int SAMPLED = NO_FIX + 1;
 
   /** In place of a position's time: it has run out, and is kept to see whether it comes back. */
-  static final int GONE = NO_FIX + 2;
+  public static final int GONE = NO_FIX + 2;
 
   /** In place of a position's time: it has run out, and its source may be to blame. */
-  static final int SILENT = NO_FIX + 3;
+  public static final int SILENT = NO_FIX + 3;
+
+  /** Of a phone of which the table has no report. */
+  static final long NONE = of(NO_FIX, NO_FIX, false, 0);
 
   private EntryTimes() {}
 
-  static long of(int fixTime, int heardTime, boolean fixless, int expectedSeconds) {
+  /** The same times as of a later epoch, which starts so many whole seconds later. */
+  public static long aged(long word, int millis, int seconds) {
+    int fixTime = fixTime(word);
+    int expected = Math.max(0, expectedSeconds(word) - seconds);
+    return of(
+        fixTime > SILENT ? fixTime - millis : fixTime,
+        heardTime(word) - millis,
+        fixless(word) && expected > 0,
+        expected);
+  }
+
+  public static long of(int fixTime, int heardTime, boolean fixless, int expectedSeconds) {
     return (long) fixTime << (TIME_BITS + LOW_BITS)
         | (heardTime & ((1L << TIME_BITS) - 1)) << LOW_BITS
         | (fixless ? FIXLESS : 0)
         | Math.min(expectedSeconds, MAX_SECONDS);
   }
 
-  static int fixTime(long word) {
+  public static int fixTime(long word) {
     return (int) (word >> (TIME_BITS + LOW_BITS));
   }
 
-  static int heardTime(long word) {
+  public static int heardTime(long word) {
     return (int) (word << TIME_BITS >> (TIME_BITS + LOW_BITS));
   }
 
-  static boolean fixless(long word) {
+  public static boolean fixless(long word) {
     return (word & FIXLESS) != 0;
   }
 
-  static int expectedSeconds(long word) {
+  public static int expectedSeconds(long word) {
     return (int) word & MAX_SECONDS;
   }
 
   /** Whether the entry's epoch had a standing report of the phone. */
-  static boolean stands(int fixTime) {
+  public static boolean stands(int fixTime) {
     return fixTime == NO_FIX || fixTime > SILENT;
   }
 }

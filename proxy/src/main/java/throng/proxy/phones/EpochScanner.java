@@ -1,30 +1,31 @@
 package throng.proxy.phones;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.Comparator;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import throng.cloak.CellTally;
 import throng.model.VaguePhones;
+import throng.proxy.phones.CountChanges.Dealt;
 import throng.proxy.places.PlaceTally;
 import throng.proxy.wire.SourceCount;
 
-/** Scans some shards of an epoch on the calling thread. Several threads may use it at once. */
+/**
+ * Makes some shards' next tables from their last ones and an epoch's parcels. Several threads may
+ * use it at once, for different shards.
+ */
 public final class EpochScanner {
-  private static final Comparator<HeldParcel> ORDER =
-      Comparator.comparingLong(HeldParcel::feed).thenComparingInt(HeldParcel::sequence);
-
   private final BufferPool pool;
 
-  /** As many as have scanned at once. They are too large to leave to the collector. */
-  private final Deque<Scratch> idle = new ConcurrentLinkedDeque<>();
-
-  private record Scratch(SortedReports reports, LongArrayList keys) {}
+  /** As many as have been in use at once. */
+  private final Deque<PhoneBatch> idle = new ConcurrentLinkedDeque<>();
 
   /** A shard's last table, if it has one, and its parcels in any order. */
   public record Input(int shard, @Nullable PhoneTable base, List<HeldParcel> parcels) {}
@@ -38,49 +39,141 @@ public final class EpochScanner {
   }
 
   /**
-   * What some shards come to.
+   * What some shards come to. Sources and tallies are there only if they were asked for.
    *
    * @param shards one for each input
-   * @param tallies by partition, of cells or of places; none unless they were asked for
+   * @param tallies by partition, of cells or of places
    */
   public record Output(
       List<Scanned> shards, List<SourceCount> sources, Map<Integer, byte[]> tallies) {}
+
+  /** The end of some work ahead of a scan. */
+  public record Prepared() {}
+
+  /** What a shard adds to a tally. */
+  private record Share(
+      SourceCounts news, SourceCounts standings, List<Dealt> cells, PlaceTally places) {}
+
+  private record Closed(Scanned scanned, CountChanges changes) {}
 
   public EpochScanner(BufferPool pool) {
     this.pool = pool;
   }
 
+  /**
+   * Does some of a scan's work ahead of it, with the parcels so far and a guess at its terms. That
+   * changes no result, and only saves the scan time if the guess is right.
+   *
+   * @param newRows about how many rows have come since the last call
+   * @param ending whether few more rows will come, so that phones with none are worth settling
+   */
+  public Prepared prepare(ScanContext context, List<Input> inputs, long newRows, boolean ending) {
+    Cores.forPhones(newRows)
+        .map(
+            inputs.size(),
+            index -> withBatch(batch -> prepare(context, inputs.get(index), ending, batch)));
+    return new Prepared();
+  }
+
+  private static Draft prepare(ScanContext context, Input input, boolean ending, PhoneBatch batch) {
+    Draft draft = Objects.requireNonNull(input.base).draft(context, input);
+    draft.settleRows(batch);
+    if (ending) {
+      draft.settleDue(batch);
+    }
+    return draft;
+  }
+
+  /** Scans some shards, and {@linkplain PhoneTable#keep keeps} the tables that it starts from. */
   public Output scan(ScanContext context, List<Input> inputs, boolean tally) {
-    Scratch scratch = idle.poll();
-    if (scratch == null) {
-      scratch = new Scratch(new SortedReports(), new LongArrayList());
+    Cores cores = Cores.forPhones(inputs.stream().mapToLong(EpochScanner::phones).sum());
+    List<Closed> closed =
+        cores.map(
+            inputs.size(), index -> withBatch(batch -> close(context, inputs.get(index), batch)));
+    List<Scanned> shards = closed.stream().map(Closed::scanned).toList();
+    return tally ? tally(context, inputs, closed, cores) : new Output(shards, List.of(), Map.of());
+  }
+
+  private Closed close(ScanContext context, Input input, PhoneBatch batch) {
+    PhoneTable base = input.base == null ? PhoneTable.empty(pool) : input.base;
+    Draft draft = base.draft(context, input);
+    PhoneTable table = draft.close(batch, context, input);
+    if (input.base == null) {
+      base.free();
     }
-    LongArrayList keys = scratch.keys;
-    keys.clear();
+    return new Closed(
+        new Scanned(table, draft.outcomes(), table.totals().vague()), draft.changes());
+  }
+
+  private static Output tally(
+      ScanContext context, List<Input> inputs, List<Closed> closed, Cores cores) {
+    Multiset<StandingSums> earlier = LinkedHashMultiset.create();
+    inputs.forEach(input -> sumsOf(input, context).ifPresent(earlier::add));
+    // Sums that have other shards too are of no use.
+    Set<StandingSums> whole =
+        Set.copyOf(Sets.filter(earlier.elementSet(), sums -> earlier.count(sums) == sums.shards()));
+    TilePartitions partitions =
+        earlier.stream()
+            .map(StandingSums::partitions)
+            .findAny()
+            .orElseGet(() -> new TilePartitions(context.geography().grid()));
+    List<Share> shares =
+        cores.map(
+            inputs.size(),
+            index -> share(context, inputs.get(index), closed.get(index), whole, partitions));
+
     SourceCounts sources = new SourceCounts();
-    List<Scanned> shards = new ArrayList<>();
-    for (Input input : inputs) {
-      List<HeldParcel> parcels = input.parcels.stream().sorted(ORDER).toList();
-      RowOutcomes outcomes = new RowOutcomes(input.shard, parcels);
-      Scanned shard =
-          new ShardScan(context, input, outcomes, pool, sources, tally ? keys : null)
-              .run(parcels, scratch.reports);
-      shards.add(
-          context.terms().forgetsVisitors()
-              ? new Scanned(shard.table.forgettingVisitors(), outcomes, shard.vague)
-              : shard);
+    for (Share share : shares) {
+      share.news.all().forEach(each -> sources.of(each.source).addNews(each));
+      share.standings.all().forEach(each -> sources.of(each.source).standing.add(each.standing));
     }
-    Map<Integer, byte[]> tallies = new HashMap<>();
-    if (tally) {
-      CellTally.byPartition(context.geography().grid(), keys.elements(), keys.size())
-          .forEach((partition, cells) -> tallies.put(partition, cells.bytes()));
-      PlaceTally places =
-          PlaceTally.sum(shards.stream().map(each -> each.table.visits().tally()).toList());
-      for (int partition : context.geography().places().partitions(context.epoch())) {
-        tallies.put(partition, places.partition(partition).encode());
-      }
+    List<Dealt> cells = shares.stream().flatMap(share -> share.cells.stream()).toList();
+    StandingSums sums = new StandingSums(inputs.size(), partitions, whole, sources, cells, cores);
+    List<Scanned> shards = closed.stream().map(Closed::scanned).toList();
+    shards.forEach(shard -> shard.table.setSums(sums));
+
+    Map<Integer, byte[]> tallies = sums.tallies();
+    PlaceTally places = PlaceTally.sum(shares.stream().map(Share::places).toList());
+    for (int partition : context.geography().places().partitions(context.epoch())) {
+      tallies.put(partition, places.partition(partition).encode());
     }
-    idle.push(scratch);
-    return new Output(shards, sources.toList(), tallies);
+    return new Output(shards, sums.sources(context), tallies);
+  }
+
+  /** A shard's changes if it is in some sums that go on, and otherwise all of it. */
+  private static Share share(
+      ScanContext context,
+      Input input,
+      Closed closed,
+      Set<StandingSums> goingOn,
+      TilePartitions partitions) {
+    PhoneTable table = closed.scanned.table;
+    SourceCounts news = closed.changes.sources();
+    long start = context.epochs().startMillis(context.epoch());
+    input.parcels.forEach(parcel -> news.addRows(parcel, start));
+    List<Dealt> cells = closed.changes.deal(partitions);
+    if (sumsOf(input, context).filter(goingOn::contains).isPresent()) {
+      return new Share(news, news, cells, table.visits().tally());
+    }
+    CountChanges all = table.countAll(context);
+    cells.removeIf(dealt -> !dealt.layer().carried());
+    cells.addAll(all.deal(partitions));
+    return new Share(news, all.sources(), cells, table.visits().tally());
+  }
+
+  private static Optional<StandingSums> sumsOf(Input input, ScanContext context) {
+    return Optional.ofNullable(input.base).map(base -> base.sumsFor(context));
+  }
+
+  private static long phones(Input input) {
+    long rows = input.parcels.stream().mapToLong(HeldParcel::size).sum();
+    return Math.max(rows, input.base == null ? 0 : input.base.size());
+  }
+
+  private <T> T withBatch(Function<PhoneBatch, T> work) {
+    PhoneBatch batch = Objects.requireNonNullElseGet(idle.poll(), PhoneBatch::new);
+    T result = work.apply(batch);
+    idle.push(batch);
+    return result;
   }
 }

@@ -1,5 +1,11 @@
 package throng.proxy.phones;
 
+import static throng.proxy.phones.PhoneEntries.STANDING;
+import static throng.proxy.phones.PhoneEntries.TIMES;
+
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
 /**
  * Which of a table's phones that have run out the next table has room for. Those that are expected
  * back come first, and then those that were heard last. Without a bound, a surge that has ended
@@ -7,7 +13,7 @@ package throng.proxy.phones;
  *
  * @param cutoff the first priority that is evicted
  */
-record Eviction(int cutoff) {
+public record Eviction(int cutoff) {
   private static final int STANDING_PER_KEPT = 4;
   private static final int ALWAYS_KEPT = 8;
   private static final int STEP_MILLIS = 10_000;
@@ -15,23 +21,26 @@ record Eviction(int cutoff) {
 
   static final Eviction NONE = new Eviction(Integer.MAX_VALUE);
 
-  static Eviction of(PhoneTable table) {
-    if (table.size() <= ALWAYS_KEPT) {
-      return NONE;
-    }
+  static Eviction of(Standing.Totals totals, PhoneEntries entries, TableAge age) {
+    int standing = totals.of(Standing.STANDS);
+    return totals.of(Standing.REMEMBERED) - standing <= room(standing)
+        ? NONE
+        : of(
+            standing,
+            IntStream.range(0, entries.size())
+                .filter(
+                    slot ->
+                        (entries.word(slot, STANDING) & (Standing.REMEMBERED | Standing.STANDS))
+                            == Standing.REMEMBERED)
+                .mapToLong(
+                    slot -> age.before(entries.word(slot, TIMES), entries.word(slot, STANDING))));
+  }
+
+  /** For a table in which so many phones stand, given the {@link EntryTimes} of the others. */
+  public static Eviction of(int standing, LongStream others) {
     int[] byPriority = new int[2 * STEPS];
-    int standing = 0;
-    for (PhoneTable.Cursor entry = table.cursor();
-        entry.words[entry.at + PhoneTable.RANK] != PhoneTable.Cursor.END;
-        entry.advance()) {
-      long times = entry.words[entry.at + PhoneTable.TIMES];
-      if (EntryTimes.stands(EntryTimes.fixTime(times))) {
-        standing++;
-      } else {
-        byPriority[priority(times)]++;
-      }
-    }
-    int room = ALWAYS_KEPT + standing / STANDING_PER_KEPT;
+    others.forEach(times -> byPriority[priority(times)]++);
+    int room = room(standing);
     for (int priority = 0; priority < byPriority.length; priority++) {
       room -= byPriority[priority];
       if (room < 0) {
@@ -42,8 +51,12 @@ record Eviction(int cutoff) {
   }
 
   /** Takes an entry's {@link EntryTimes}, as that table has them. */
-  boolean evicts(long times) {
+  public boolean evicts(long times) {
     return priority(times) >= cutoff;
+  }
+
+  private static int room(int standing) {
+    return ALWAYS_KEPT + standing / STANDING_PER_KEPT;
   }
 
   private static int priority(long times) {

@@ -2,11 +2,30 @@ package throng.proxy.phones;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Comparator;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
+import throng.client.wire.Shards;
 
 /** A {@link Parcel} as a holder keeps it. Its {@link Rows} are read in place, off the heap. */
 public record HeldParcel(long feed, int sequence, ByteBuffer rows) {
+  /** The order in which a phone's rows are taken. */
+  public static final Comparator<HeldParcel> ORDER =
+      (one, other) ->
+          one.feed == other.feed
+              ? Integer.compare(one.sequence, other.sequence)
+              : Long.compare(one.feed, other.feed);
+
+  /** A row is so many longs: its phone, its position, and its velocity and time. */
+  static final int WORDS = Rows.BYTES / Long.BYTES;
+
+  public static final int RANK_BITS = Long.SIZE - Shards.BITS;
+
+  /** A phone's number within its shard. No two phones of a shard have the same. */
+  public static long rank(long phone) {
+    return Shards.mix(phone) & ((1L << RANK_BITS) - 1);
+  }
+
   public static HeldParcel keep(Parcel parcel, BufferPool.Arena arena) {
     ByteBuffer rows = arena.allocate(parcel.rows().length).put(0, parcel.rows());
     return new HeldParcel(parcel.feed(), parcel.sequence(), rows.order(ByteOrder.LITTLE_ENDIAN));
@@ -22,31 +41,34 @@ public record HeldParcel(long feed, int sequence, ByteBuffer rows) {
     return rows.capacity() / Rows.BYTES;
   }
 
-  int source() {
+  public int source() {
     return Parcel.source(feed);
   }
 
-  long phone(int row) {
-    return rows.getLong(row * Rows.BYTES);
+  public long word(int row, int word) {
+    return rows.getLong(row * Rows.BYTES + word * Long.BYTES);
   }
 
-  int latitude(int row) {
-    return rows.getInt(row * Rows.BYTES + Rows.LATITUDE);
+  public int time(int row) {
+    return timeOf(word(row, 2));
   }
 
-  int longitude(int row) {
-    return rows.getInt(row * Rows.BYTES + Rows.LONGITUDE);
+  /** Copies out the words of the rows from one up to another. */
+  void read(int from, int end, long[] into) {
+    rows.asLongBuffer().get(from * WORDS, into, 0, (end - from) * WORDS);
   }
 
-  int speed(int row) {
-    return rows.getChar(row * Rows.BYTES + Rows.SPEED);
+  /** From a row's second word. The latitude is the high half. */
+  public static long positionOf(long second) {
+    return Long.rotateLeft(second, Integer.SIZE);
   }
 
-  int heading(int row) {
-    return rows.getChar(row * Rows.BYTES + Rows.HEADING);
+  /** From a row's third word. The speed is the high half. */
+  public static int velocityOf(long third) {
+    return Integer.rotateLeft((int) third, Short.SIZE);
   }
 
-  int time(int row) {
-    return rows.getInt(row * Rows.BYTES + Rows.TIME);
+  static int timeOf(long third) {
+    return Halves.high(third);
   }
 }

@@ -38,6 +38,10 @@ public final class PastShares {
     return new PastShares(ImmutableSortedMap.copyOfSorted(all.tailMap(oldest - 1, true)));
   }
 
+  boolean isEmpty() {
+    return shares.length == 0;
+  }
+
   /** Whether a phone left its table in some epoch from one on, and before another. */
   boolean dropped(long rank, long from, long before) {
     int level = Shedding.level(rank);

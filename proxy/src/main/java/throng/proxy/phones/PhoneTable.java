@@ -1,159 +1,184 @@
 package throng.proxy.phones;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.ArrayList;
-import java.util.List;
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import throng.model.Epochs;
 import throng.proxy.places.Visits;
 
 /**
- * The last report of each phone of one shard, as of one epoch. It never changes, so an attempt to
- * seal that loses leaves no trace. It is sorted, so making the next one reads and writes memory in
- * order. See {@code journal/phone-tables.md}.
- *
- * <pre>
- * An entry is four little-endian longs:
- * 0  the phone's rank ({@link SortedReports#rank})
- * 1  latitude (high half), longitude (low half)
- * 2  source (high half), speed (16 bits), heading (16 bits)
- * 3  the time of that position (high 25 bits), and of its newest report with or without one (25
- *    bits), in milliseconds from the epoch's middle; whether a row with no fix has come since (1 bit);
- *    for how many more seconds it is expected back if it runs out (13 bits)
- * </pre>
+ * The last report of each phone of one shard, as of one epoch. A table and those that follow it
+ * share one set of entries, which a {@link Draft} changes in place. So any number of next tables
+ * can be made from a table, until one of them is {@linkplain #keep kept}. That ends the others, and
+ * the table itself. One thread at a time may use tables that share their entries.
  */
 public final class PhoneTable {
   /** A phone that has run out is remembered for at most this long. */
   public static final int MISSING_MILLIS = 3_600_000;
 
-  static final int WORDS = 4;
-  static final int RANK = 0;
-  static final int POSITION = 1;
-  static final int MOTION = 2;
-  static final int TIMES = 3;
+  private final Shared shared;
+  private final State state;
 
-  private static final int CHUNK_WORDS = BufferPool.SLAB_BYTES / Long.BYTES;
+  /** Null if it is empty or copied. */
+  private final @Nullable ScanContext context;
 
-  private final long epoch;
-  private final List<ByteBuffer> chunks;
-  private final Visits visits;
-  private final BufferPool.Arena arena;
+  private final boolean stalePlaces;
 
-  /** It takes over the arena, which holds the chunks. */
-  public PhoneTable(long epoch, List<ByteBuffer> chunks, Visits visits, BufferPool.Arena arena) {
-    this.epoch = epoch;
-    this.chunks = List.copyOf(chunks);
-    this.visits = visits;
-    this.arena = arena;
+  /** How to make it again, until it is kept. */
+  private @Nullable Recipe recipe;
+
+  private @Nullable StandingSums sums;
+
+  /** What a table has besides its entries. */
+  record State(long epoch, int tick, Standing.Totals totals, Visits visits) {}
+
+  private record Recipe(PhoneTable base, ScanContext context, EpochScanner.Input input) {}
+
+  private static final class Shared {
+    final BufferPool pool;
+    final PhoneEntries entries;
+    final AtomicInteger tables = new AtomicInteger();
+    @Nullable PhoneTable kept;
+    @Nullable Draft draft;
+
+    /** The table that the draft was closed as. */
+    @Nullable PhoneTable drafted;
+
+    Shared(BufferPool pool, PhoneEntries entries) {
+      this.pool = pool;
+      this.entries = entries;
+    }
+  }
+
+  private PhoneTable(
+      Shared shared, State state, @Nullable ScanContext context, boolean stalePlaces) {
+    this.shared = shared;
+    this.state = state;
+    this.context = context;
+    this.stalePlaces = stalePlaces;
+    shared.tables.incrementAndGet();
+  }
+
+  static PhoneTable empty(BufferPool pool) {
+    return of(
+        pool,
+        new PhoneEntries(pool),
+        new State(Epochs.NONE, 0, new Standing.Totals(), Visits.NONE));
+  }
+
+  /** Takes over some entries. */
+  static PhoneTable of(BufferPool pool, PhoneEntries entries, State state) {
+    PhoneTable table = new PhoneTable(new Shared(pool, entries), state, null, true);
+    table.shared.kept = table;
+    return table;
   }
 
   public long epoch() {
-    return epoch;
+    return state.epoch;
   }
 
   public Visits visits() {
-    return visits;
+    return state.visits;
   }
 
-  /** The same table, with its visits {@linkplain Visits#afresh afresh}. It takes over the arena. */
-  PhoneTable forgettingVisitors() {
-    return new PhoneTable(epoch, chunks, visits.afresh(), arena);
-  }
-
-  public int chunks() {
-    return chunks.size();
-  }
-
-  public byte[] copyOfChunk(int index) {
-    byte[] bytes = new byte[chunks.get(index).capacity()];
-    chunks.get(index).get(0, bytes);
-    return bytes;
-  }
-
+  /** The phones of which it has a report, whether or not that stands. */
   public int size() {
-    return chunks.stream().mapToInt(chunk -> chunk.capacity() / Long.BYTES / WORDS).sum();
+    return state.totals.of(Standing.REMEMBERED);
   }
 
-  /** Gives its memory back. Nothing may read it afterwards. */
+  /**
+   * Makes this the shard's table. If another was made from the same one since, this one is made
+   * again, so its parcels must still be there.
+   */
+  public void keep() {
+    if (recipe == null) {
+      checkState(equals(shared.kept), "a later table has been kept");
+      return;
+    }
+    Draft draft = shared.draft;
+    if (draft == null || !equals(shared.drafted)) {
+      draft = recipe.base.draft(recipe.context, recipe.input);
+      draft.close(new PhoneBatch(), recipe.context, recipe.input).free();
+    }
+    draft.commit();
+    shared.kept = this;
+    shared.draft = null;
+    shared.drafted = null;
+    recipe = null;
+  }
+
+  /** Keeps this table, and gives a copy that later ones leave as it is. */
+  public TableImage image() {
+    keep();
+    return TableImage.of(state, shared.entries, shared.draft, shared.pool);
+  }
+
+  /** Ends its use. The last of those that share some entries gives their memory back. */
   public void free() {
-    arena.release();
-  }
-
-  /** Walks the entries of some chunks in order. The current one is {@code words[at..at + 3]}. */
-  static final class Cursor {
-    /** The rank after the last entry. */
-    static final long END = Long.MAX_VALUE;
-
-    final long[] words;
-    int at;
-
-    private final List<ByteBuffer> chunks;
-    private int nextChunk;
-    private int limit;
-
-    Cursor(List<ByteBuffer> chunks) {
-      this.chunks = chunks;
-      words = new long[chunks.isEmpty() ? WORDS : chunks.get(0).capacity() / Long.BYTES];
-      load();
-    }
-
-    void advance() {
-      at += WORDS;
-      if (at == limit) {
-        load();
+    if (shared.tables.decrementAndGet() == 0) {
+      if (shared.draft != null) {
+        shared.draft.free();
       }
-    }
-
-    private void load() {
-      at = 0;
-      if (nextChunk == chunks.size()) {
-        words[RANK] = END;
-      } else {
-        ByteBuffer chunk = chunks.get(nextChunk++).duplicate().order(ByteOrder.LITTLE_ENDIAN);
-        limit = chunk.capacity() / Long.BYTES;
-        chunk.asLongBuffer().get(words, 0, limit);
-      }
+      shared.entries.free();
     }
   }
 
-  Cursor cursor() {
-    return new Cursor(chunks);
+  /** Keeps this table, and gives a draft of the next: the one under way, if that is of use. */
+  Draft draft(ScanContext next, EpochScanner.Input input) {
+    keep();
+    if (shared.draft != null && shared.draft.extendTo(next, input.parcels())) {
+      return shared.draft;
+    }
+    if (shared.draft != null) {
+      shared.draft.rollBack();
+    }
+    shared.draft = null;
+    shared.drafted = null;
+    Draft draft = new Draft(this, shared.entries, next, input.shard(), shared.pool);
+    draft.extendTo(next, input.parcels());
+    shared.draft = draft;
+    return draft;
   }
 
-  /** Takes entries in rising order of rank. */
-  static final class Builder {
-    private final BufferPool.Arena arena;
-    private final List<ByteBuffer> chunks = new ArrayList<>();
-    private final long[] words;
-    private int size;
+  /** The table that its draft has been closed as. */
+  PhoneTable next(ScanContext made, EpochScanner.Input input, State next, boolean stale) {
+    PhoneTable table = new PhoneTable(shared, next, made, stale);
+    table.recipe = new Recipe(this, made, input);
+    shared.drafted = table;
+    return table;
+  }
 
-    Builder(BufferPool pool, int mostEntries) {
-      arena = pool.arena();
-      words = new long[(int) Math.min(CHUNK_WORDS, (long) WORDS * Math.max(1, mostEntries))];
-    }
+  /** All of a table that has just been made, as changes from nothing. */
+  CountChanges countAll(ScanContext made) {
+    checkState(equals(shared.drafted), "another table has been made");
+    CountChanges all = new CountChanges(made, true, shared.pool);
+    all.addAll(shared.entries);
+    return all;
+  }
 
-    void add(long rank, long position, long motion, long times) {
-      words[size + RANK] = rank;
-      words[size + POSITION] = position;
-      words[size + MOTION] = motion;
-      words[size + TIMES] = times;
-      size += WORDS;
-      if (size == words.length) {
-        flush();
-      }
-    }
+  int tick() {
+    return state.tick;
+  }
 
-    PhoneTable build(long epoch, Visits visits) {
-      if (size > 0) {
-        flush();
-      }
-      return new PhoneTable(epoch, chunks, visits, arena);
-    }
+  Standing.Totals totals() {
+    return state.totals;
+  }
 
-    private void flush() {
-      ByteBuffer chunk = arena.allocate(size * Long.BYTES);
-      chunk.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(words, 0, size);
-      chunks.add(chunk);
-      size = 0;
-    }
+  @Nullable ScanContext context() {
+    return context;
+  }
+
+  boolean hasStalePlaces() {
+    return stalePlaces;
+  }
+
+  /** The sums that it was tallied in, if a later epoch can go on from them. */
+  @Nullable StandingSums sumsFor(ScanContext later) {
+    return sums != null && sums.grid().equals(later.geography().grid()) ? sums : null;
+  }
+
+  void setSums(StandingSums tallied) {
+    sums = tallied;
   }
 }

@@ -1,7 +1,7 @@
 package throng.proxy.phones;
 
-import static throng.proxy.phones.SortedReports.high;
-import static throng.proxy.phones.SortedReports.pack;
+import static throng.proxy.phones.Halves.high;
+import static throng.proxy.phones.Halves.pack;
 
 import throng.client.wire.CoarseFix;
 import throng.client.wire.Rows;
@@ -16,35 +16,35 @@ import throng.proxy.wire.TileCounts;
  * Where a position puts its phone in one epoch: in a cell, outside the service area, or on excluded
  * ground. A position's high half is its latitude.
  */
-record PositionRule(Grid grid, ExcludedCells excluded) {
+public record PositionRule(Grid grid, ExcludedCells excluded) {
   /** The position of a phone that has left. No service area holds it, however it is widened. */
-  static final long LEFT = pack(Rows.NO_POSITION, 0);
+  public static final long LEFT = pack(Rows.NO_POSITION, 0);
 
   /** The position of a phone that is in the service area, and not even roughly anywhere. */
-  static final long NOWHERE = pack(Rows.NO_POSITION, 1);
+  public static final long NOWHERE = pack(Rows.NO_POSITION, 1);
 
   /** The position of a phone on excluded ground. Where on it is not kept. */
-  static final long HIDDEN = pack(Rows.NO_POSITION, 2);
+  public static final long HIDDEN = pack(Rows.NO_POSITION, 2);
 
   /** In place of a cell: the phone has left, and is not carried. */
-  static final long OUTSIDE = -1;
+  public static final long OUTSIDE = -1;
 
   /**
    * In place of a cell: the phone is in the rest object alone. It is carried there, or each of its
    * silences would show in the exact total, as no other phone's does.
    */
-  static final long EXCLUDED = -2;
+  public static final long EXCLUDED = -2;
 
   /** Even from a corner of the service area, 99 phones in 100 find a cell in so many draws. */
   private static final int MOST_DRAWS = 16;
 
   /** The cell, as {@link Grid#cellAt} numbers it, {@link #OUTSIDE} or {@link #EXCLUDED}. */
-  long cellOf(long position) {
+  public long cellOf(long position) {
     if (position == HIDDEN) {
       return EXCLUDED;
     }
     long cell = grid.cellAt((int) position, high(position));
-    return cell < 0 ? OUTSIDE : excluded.contains(cell) ? EXCLUDED : cell;
+    return cell < 0 ? OUTSIDE : !excluded.isEmpty() && excluded.contains(cell) ? EXCLUDED : cell;
   }
 
   /**
@@ -52,11 +52,11 @@ record PositionRule(Grid grid, ExcludedCells excluded) {
    * along its velocity. Only a report takes a phone out of the cells: the total would show the
    * service area's edge, and a guess is no visit to excluded ground.
    */
-  long at(long rank, long position, int word, int ageMillis) {
+  public long at(long rank, long position, int word, int ageMillis) {
     if (CoarseFix.is(word)) {
       return spread(rank, position, CoarseFix.ofPosition(word));
     }
-    if (ageMillis == 0 || speed(word) < Motions.STILL_BELOW_CM) {
+    if (speed(word) < Motions.STILL_BELOW_CM || ageMillis == 0) {
       return position;
     }
     long moved =
@@ -76,12 +76,12 @@ record PositionRule(Grid grid, ExcludedCells excluded) {
   }
 
   /** Whether a fix is too old or too coarse for a vector, and for the finest regions. */
-  static boolean inDoubt(int word, int ageMillis) {
+  public static boolean inDoubt(int word, int ageMillis) {
     return ageMillis > Doubt.FRESH_MILLIS || CoarseFix.is(word);
   }
 
   /** The tally's key for a fix from the {@code stated} cell, whose phone counts in another. */
-  long key(Motions motions, long rank, long stated, long cell, int word, int ageMillis) {
+  public long key(Motions motions, long rank, long stated, long cell, int word, int ageMillis) {
     return inDoubt(word, ageMillis)
         ? Doubt.key(grid, rank, stated, cell, CoarseFix.ofNewestFix(word), ageMillis)
         : CellTally.key(cell, motions.classify(speed(word), (char) word));
@@ -92,7 +92,7 @@ record PositionRule(Grid grid, ExcludedCells excluded) {
   }
 
   /** The point of a row with no position, from the words of its longitude and velocity. */
-  static long poorFix(int rough, int remainder) {
+  public static long poorFix(int rough, int remainder) {
     return rough == Rows.NOT_EVEN_ROUGHLY
         ? NOWHERE
         : pack(
@@ -100,7 +100,7 @@ record PositionRule(Grid grid, ExcludedCells excluded) {
             Rows.roughLongitude(rough) + (short) remainder);
   }
 
-  int nearestTile(long position) {
+  public int nearestTile(long position) {
     return position == NOWHERE
         ? TileCounts.NO_TILE
         : grid.nearestTileTo((int) position, high(position));

@@ -4,7 +4,7 @@ import throng.client.wire.CoarseFix;
 import throng.cloak.Doubt;
 
 /** What a coarse fix does to the older position that stands for its phone. */
-enum Renewal {
+public enum Renewal {
   /** The coarse fix takes its place. */
   REPLACES,
 
@@ -15,13 +15,13 @@ enum Renewal {
   CONFIRMS;
 
   /** A bit of an entry's velocity word, which no speed or accuracy needs. */
-  static final int EXTENDED = Integer.MIN_VALUE;
+  public static final int EXTENDED = Integer.MIN_VALUE;
 
   /** Nineteen fixes in twenty are within so many times their accuracy. */
   private static final double AGREES_WITHIN = 1.62;
 
   /** For a coarse fix's point and word, so long after the position's own fix. */
-  static Renewal of(
+  public static Renewal of(
       PositionRule rule, long position, int word, int sinceMillis, long point, int coarse) {
     int accuracy = CoarseFix.ofNewestFix(coarse);
     long cell = rule.cellOf(position);
@@ -44,16 +44,17 @@ enum Renewal {
   }
 
   /** A confirmed position loses its velocity, so it keeps the way that it has come. */
-  static long confirmedPosition(PositionRule rule, long position, int word, int sinceMillis) {
+  public static long confirmedPosition(
+      PositionRule rule, long position, int word, int sinceMillis) {
     return CoarseFix.is(word) ? position : rule.at(0, position, word, sinceMillis);
   }
 
-  static int confirmedWord(int word, int coarse) {
+  public static int confirmedWord(int word, int coarse) {
     return CoarseFix.word(CoarseFix.ofPosition(word), CoarseFix.ofNewestFix(coarse));
   }
 
   /** The time from which an entry's position stands for a carry. */
-  static int standsFrom(int word, int fixTime, int heardTime) {
+  public static int standsFrom(int word, int fixTime, int heardTime) {
     return (word & EXTENDED) == 0 ? fixTime : Math.min(heardTime, fixTime + Doubt.FRESH_MILLIS);
   }
 

@@ -20,26 +20,16 @@ public final class RowOutcomes {
   /** A tile, or the complement of a verdict's code. */
   private final int[] outcomes;
 
-  RowOutcomes(int shard, List<HeldParcel> parcels) {
+  /** Keeps the array. */
+  public RowOutcomes(int shard, List<HeldParcel> parcels, int[] outcomes) {
     this.shard = shard;
     this.parcels = parcels;
-    outcomes = new int[parcels.stream().mapToInt(HeldParcel::size).sum()];
+    this.outcomes = outcomes;
   }
 
-  int size() {
-    return outcomes.length;
-  }
-
-  void place(int row, int tile) {
-    outcomes[row] = tile;
-  }
-
-  void refuse(int row, Verdict verdict) {
-    outcomes[row] = ~verdict.code();
-  }
-
-  boolean refused(int row) {
-    return outcomes[row] < 0;
+  /** The outcome of a row that does not count. */
+  public static int of(Verdict verdict) {
+    return ~verdict.code();
   }
 
   /**

@@ -1,7 +1,10 @@
 package throng.proxy.phones;
 
+import java.util.Arrays;
+import throng.client.wire.Shedding;
 import throng.model.Epochs;
 import throng.proxy.catalog.Geography;
+import throng.proxy.places.Visits;
 import throng.proxy.wire.ProxyProtocol.Terms;
 
 /** All that an epoch's scan depends on, besides a shard's table and parcels. */
@@ -11,7 +14,42 @@ public record ScanContext(Terms terms, Epochs epochs, Geography geography, PastS
     this(terms, epochs, geography, PastShares.NONE);
   }
 
-  long epoch() {
+  public long epoch() {
     return terms.epoch();
+  }
+
+  long slot() {
+    return epochs.slot(epoch());
+  }
+
+  public ScanWindow window() {
+    return ScanWindow.of(terms, epochs.lengthMillis(), past);
+  }
+
+  public PositionRule positions() {
+    return new PositionRule(geography.grid(), geography.excluded().in(slot()));
+  }
+
+  /** Begins this epoch among the named places. */
+  public Visits.Step stepFrom(Visits before) {
+    Visits.Step step = before.step(epoch(), geography.places(), terms.rules().carryMillis());
+    if (terms.failing().length > 0 || terms.admitted() < Shedding.ALL) {
+      step.noteFault();
+    }
+    return step;
+  }
+
+  /** Whether another has the very same cells, places and excluded ground. */
+  boolean hasGroundOf(ScanContext other) {
+    return geography.equals(other.geography) && positions().equals(other.positions());
+  }
+
+  /** Whether another settles every phone as this one does. */
+  boolean settlesLike(ScanContext other) {
+    return hasGroundOf(other)
+        && window().equals(other.window())
+        && terms.rules().equals(other.terms.rules())
+        && terms.keepsShed() == other.terms.keepsShed()
+        && Arrays.equals(terms.failing(), other.terms.failing());
   }
 }

@@ -1,5 +1,8 @@
 package throng.proxy.phones;
 
+import org.jspecify.annotations.Nullable;
+import throng.client.Verdict;
+import throng.client.wire.Shards;
 import throng.client.wire.Shedding;
 import throng.model.Parameters;
 import throng.proxy.wire.ProxyProtocol.Terms;
@@ -14,9 +17,9 @@ import throng.proxy.wire.SourceCount;
  * @param admitted the share of phones that is not shed
  * @param leastAdmitted the least such share of the last carry
  */
-record ScanWindow(
+public record ScanWindow(
     long epoch, int start, int oldest, int end, int admitted, int leastAdmitted, PastShares past) {
-  static ScanWindow of(Terms terms, long epochMillis, PastShares past) {
+  public static ScanWindow of(Terms terms, long epochMillis, PastShares past) {
     int half = (int) (epochMillis / 2);
     return new ScanWindow(
         terms.epoch(),
@@ -28,12 +31,34 @@ record ScanWindow(
         past);
   }
 
+  /** Why a row of some shard's parcel can't count, if it can't. */
+  public @Nullable Verdict refusal(int shard, long phone, long time) {
+    if (Shards.of(phone) != shard || tooNew(time)) {
+      return Verdict.INVALID;
+    } else if (sheds(HeldParcel.rank(phone))) {
+      return Verdict.OVERLOADED;
+    } else if (time < oldest) {
+      return Verdict.LATE;
+    }
+    return mayHaveForgotten(HeldParcel.rank(phone), time) ? Verdict.OVERLOADED : null;
+  }
+
+  /** Whether a table of some age has nothing that is still remembered. */
+  public boolean forgetsAfter(long ageMillis) {
+    return ageMillis > PhoneTable.MISSING_MILLIS - oldest;
+  }
+
+  /** Whether some phones are admitted that an epoch of the last carry shed. */
+  public boolean eases() {
+    return leastAdmitted < admitted;
+  }
+
   /** A fast clock's report may be of the next epoch, and of none after that. */
-  boolean tooNew(long time) {
+  private boolean tooNew(long time) {
     return time >= 2L * end - start;
   }
 
-  boolean sheds(long rank) {
+  public boolean sheds(long rank) {
     return admitted < Shedding.ALL && Shedding.level(rank) >= admitted;
   }
 
@@ -41,36 +66,42 @@ record ScanWindow(
    * Whether a phone may have had a newer report, which the table forgot as it was shed. A fast
    * clock's may be as new as the end of the first epoch that shed it.
    */
-  boolean mayHaveForgotten(long rank, long time) {
-    return time < start && past.dropped(rank, epoch + Math.floorDiv(time - start, length()), epoch);
+  private boolean mayHaveForgotten(long rank, long time) {
+    return !past.isEmpty()
+        && time < start
+        && past.dropped(rank, epoch + Math.floorDiv(time - start, length()), epoch);
   }
 
   /** Whether no epoch of the last carry has shed a phone. */
-  boolean neverShed(long rank) {
+  public boolean neverShed(long rank) {
     return leastAdmitted == admitted || Shedding.level(rank) < leastAdmitted;
   }
 
   /** Whether a phone that reports now, and last did at some time, is {@link SourceCount#seldom}. */
-  boolean seldom(int time) {
-    return Parameters.isLongCarry(-oldest) && time < oldest / SourceCount.SELDOM_PARTS;
+  public boolean seldom(int time) {
+    return time < seldomBefore();
+  }
+
+  int seldomBefore() {
+    return Parameters.isLongCarry(-oldest) ? oldest / SourceCount.SELDOM_PARTS : Integer.MIN_VALUE;
   }
 
   /** How many epochs before this one hold some time, or a later one. */
-  int epochsSince(int time) {
+  public int epochsSince(int time) {
     return Math.max(0, -Math.floorDiv(time - start, length()));
   }
 
   /** In how many epochs before this one a report no longer stood. */
-  int epochsOut(int time) {
+  public int epochsOut(int time) {
     return Math.max(0, Math.floorDiv(oldest - time - 1, length()));
   }
 
-  int length() {
+  public int length() {
     return end - start;
   }
 
   /** Converts a row's time, which is from the epoch's start. */
-  long fromMiddle(int rowMillis) {
+  public long fromMiddle(int rowMillis) {
     return (long) rowMillis + start;
   }
 }

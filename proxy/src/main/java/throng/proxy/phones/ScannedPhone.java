@@ -2,16 +2,14 @@ package throng.proxy.phones;
 
 import static throng.proxy.phones.EntryTimes.NO_FIX;
 import static throng.proxy.phones.EntryTimes.SILENT;
-import static throng.proxy.phones.PhoneTable.MOTION;
-import static throng.proxy.phones.PhoneTable.POSITION;
-import static throng.proxy.phones.PhoneTable.TIMES;
+import static throng.proxy.phones.Halves.high;
+import static throng.proxy.phones.PhoneEntries.MOTION;
+import static throng.proxy.phones.PhoneEntries.POSITION;
 import static throng.proxy.phones.PositionRule.NOWHERE;
-import static throng.proxy.phones.SortedReports.high;
 
-import throng.cloak.Doubt;
-import throng.model.Motions;
+import java.util.Arrays;
 
-/** The phone that a {@link ShardScan} has come to. */
+/** The phone that a {@link PhoneRule} has come to. */
 final class ScannedPhone {
   long position;
   int velocity;
@@ -24,9 +22,6 @@ final class ScannedPhone {
 
   /** Its newest row had no fix. It is then expected for as long as that row would have stood. */
   boolean fixless;
-
-  /** Its {@link EntryTimes} in the table before. */
-  long oldTimes;
 
   /** Whether the table before had a standing report of it. */
   boolean stood;
@@ -48,10 +43,8 @@ final class ScannedPhone {
   long coarsePoint;
   int coarseWord;
 
-  /** Where it is counted, or last was; negative if in no cell. */
-  long cell;
-
-  boolean still;
+  /** Its {@link PhoneNews}. */
+  long news;
 
   void clear() {
     position = NOWHERE;
@@ -64,33 +57,32 @@ final class ScannedPhone {
     stood = false;
     firstTime = Integer.MAX_VALUE;
     rough = NOWHERE;
-    winner = ShardScan.NO_ROW;
+    winner = RowRule.NO_ROW;
+    news = 0;
     standsFrom = NO_FIX;
     coarseTime = Integer.MIN_VALUE;
   }
 
-  void load(long[] table, int at, int ageMillis, int ageSeconds) {
-    oldTimes = table[at + TIMES];
+  /** Takes an entry, and its times as of this epoch. */
+  void load(long[] table, int at, long times) {
     position = table[at + POSITION];
     source = high(table[at + MOTION]);
     velocity = (int) table[at + MOTION];
-    fixTime = EntryTimes.fixTime(oldTimes);
+    fixTime = EntryTimes.fixTime(times);
     stood = EntryTimes.stands(fixTime);
-    fixTime -= fixTime > SILENT ? ageMillis : 0;
-    heardTime = EntryTimes.heardTime(oldTimes) - ageMillis;
+    heardTime = EntryTimes.heardTime(times);
     standsFrom = Renewal.standsFrom(velocity, fixTime, heardTime);
-    expectedSeconds = Math.max(0, EntryTimes.expectedSeconds(oldTimes) - ageSeconds);
-    fixless = EntryTimes.fixless(oldTimes) && expectedSeconds > 0;
+    expectedSeconds = EntryTimes.expectedSeconds(times);
+    fixless = EntryTimes.fixless(times);
   }
 
-  /** Takes its key in the tally. */
-  void countAs(long key) {
-    cell = key >>> Motions.BITS;
-    still = Doubt.isStill((int) key & ((1 << Motions.BITS) - 1));
+  /** Whether it has run out while its source is one of some that are failing. */
+  boolean isAwaited(int[] failing) {
+    return fixTime == SILENT && Arrays.binarySearch(failing, source) >= 0;
   }
 
-  long times(int fix) {
-    return EntryTimes.of(fix, heardTime, fixless, expectedSeconds);
+  long times() {
+    return EntryTimes.of(fixTime, heardTime, fixless, expectedSeconds);
   }
 
   boolean reported() {

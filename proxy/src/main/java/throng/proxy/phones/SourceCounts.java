@@ -1,49 +1,69 @@
 package throng.proxy.phones;
 
+import static throng.proxy.phones.StandingCounts.byTile;
+
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import throng.client.wire.Rows;
+import org.jspecify.annotations.Nullable;
 import throng.proxy.wire.CarrySteps;
-import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.SourceCount;
-import throng.proxy.wire.TileCounts;
 
-/** Adds up a {@link SourceCount} for each source that some shards' scans meet. */
+/** Adds up an epoch's counts of each source that some shards' scans meet. */
 final class SourceCounts {
-  private final Int2ObjectMap<Counts> bySource = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Counts> bySource = new Int2ObjectOpenHashMap<>(2);
+  private final List<Counts> all = new ArrayList<>();
+  private @Nullable Counts last;
 
   /** One source's, with the meanings that {@link SourceCount} gives them. */
   static final class Counts {
+    final int source;
+
+    /** Its index in {@link #all}. */
+    final int number;
+
+    final StandingCounts standing = new StandingCounts();
+
+    // The rest is the news of one epoch.
     final Map<Long, SourceCount.Run> runs = new HashMap<>();
-    final PlotCounts.Builder census = new PlotCounts.Builder();
-    final PlotCounts.Builder absent = new PlotCounts.Builder();
-    final PlotCounts.Builder carriedUnshed = new PlotCounts.Builder();
-    final PlotCounts.Builder carriedBack = new PlotCounts.Builder();
-    final Int2IntOpenHashMap lapsed = new Int2IntOpenHashMap(0);
-    final Int2IntOpenHashMap unplaced = new Int2IntOpenHashMap(0);
-    final Int2IntOpenHashMap fixless = new Int2IntOpenHashMap(0);
-    final Int2IntOpenHashMap withoutVelocity = new Int2IntOpenHashMap(0);
-    long phones;
-    long neverShed;
-    long excluded;
+    final List<Int2IntOpenHashMap> reportingUnplaced = List.of(byTile(), byTile());
+    final long[] absentEpochs = new long[CarrySteps.COUNT];
     long reporting;
     long newcomers;
     long seldom;
     long lateEpochs;
     long ranOut;
-    long gone;
     long moved;
     long returned;
-    final long[] absentEpochs = new long[CarrySteps.COUNT];
 
-    void addVelocity(int velocity, int tile) {
-      if (velocity == Rows.NO_VELOCITY) {
-        withoutVelocity.addTo(tile, 1);
+    Counts(int source, int number) {
+      this.source = source;
+      this.number = number;
+    }
+
+    /** Adds the news of another's phones. */
+    void addNews(Counts other) {
+      other.runs.forEach((feed, run) -> runs.merge(feed, run, SourceCount.Run::plus));
+      for (int side = 0; side < reportingUnplaced.size(); side++) {
+        StandingCounts.add(reportingUnplaced.get(side), other.reportingUnplaced.get(side), 1);
       }
+      Arrays.setAll(absentEpochs, step -> absentEpochs[step] + other.absentEpochs[step]);
+      reporting += other.reporting;
+      newcomers += other.newcomers;
+      seldom += other.seldom;
+      lateEpochs += other.lateEpochs;
+      ranOut += other.ranOut;
+      moved += other.moved;
+      returned += other.returned;
+    }
+
+    boolean isEmpty() {
+      return runs.isEmpty() && standing.isEmpty() && moved == 0 && returned == 0;
     }
   }
 
@@ -55,46 +75,22 @@ final class SourceCounts {
         .merge(parcel.feed(), new SourceCount.Run(parcel.size(), newest), SourceCount.Run::plus);
   }
 
-  /** Takes a phone that stood, before its first new report. */
-  void noteSilence(ScannedPhone phone, ScanWindow window) {
-    if (window.seldom(phone.heardTime)) {
-      of(phone.source).seldom++;
-    }
-  }
-
   Counts of(int source) {
-    return bySource.computeIfAbsent(source, (int unused) -> new Counts());
+    return last != null && last.source == source ? last : find(source);
   }
 
-  List<SourceCount> toList() {
-    return bySource.int2ObjectEntrySet().stream()
-        .map(
-            each -> {
-              Counts counts = each.getValue();
-              return new SourceCount(
-                  each.getIntKey(),
-                  counts.runs,
-                  counts.phones,
-                  counts.neverShed,
-                  counts.excluded,
-                  counts.reporting,
-                  counts.newcomers,
-                  counts.seldom,
-                  counts.lateEpochs,
-                  counts.ranOut,
-                  counts.gone,
-                  counts.moved,
-                  counts.returned,
-                  counts.absentEpochs,
-                  counts.census.build(),
-                  counts.absent.build(),
-                  counts.carriedUnshed.build(),
-                  counts.carriedBack.build(),
-                  TileCounts.of(counts.lapsed),
-                  TileCounts.of(counts.fixless),
-                  TileCounts.of(counts.unplaced),
-                  TileCounts.of(counts.withoutVelocity));
-            })
-        .toList();
+  List<Counts> all() {
+    return all;
+  }
+
+  private Counts find(int source) {
+    Counts counts = bySource.get(source);
+    if (counts == null) {
+      counts = new Counts(source, all.size());
+      bySource.put(source, counts);
+      all.add(counts);
+    }
+    last = counts;
+    return counts;
   }
 }

@@ -3,8 +3,11 @@ package throng.proxy.places;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.locationtech.jts.geom.Envelope;
 import throng.model.Epochs;
 import throng.model.Parameters;
@@ -31,6 +34,7 @@ public final class PlaceIndex {
 
   private final long[] minStayMillis;
   private final long[] fromSlots;
+  private final NavigableSet<Long> changingSlots = new TreeSet<>();
   private final ImmutableListMultimap<Integer, Place> byPartition;
   private final ImmutableListMultimap<Integer, Depth> depths;
 
@@ -62,6 +66,7 @@ public final class PlaceIndex {
     places.forEach(place -> minStayMillis[place.id()] = place.minStayMillis());
     fromSlots = new long[minStayMillis.length];
     places.forEach(place -> fromSlots[place.id()] = place.fromSlot());
+    places.forEach(place -> Collections.addAll(changingSlots, place.fromSlot(), place.untilSlot()));
     byPartition =
         Multimaps.index(
             places.stream().sorted(Comparator.comparingInt(Place::id)).iterator(),
@@ -82,6 +87,11 @@ public final class PlaceIndex {
     return byPartition.keySet().stream()
         .filter(each -> byPartition.get(each).stream().anyMatch(place -> place.countedIn(slot)))
         .toList();
+  }
+
+  /** Whether any place begins or ends after one slot, and by another. */
+  public boolean changes(long after, long through) {
+    return !changingSlots.subSet(after, false, through, true).isEmpty();
   }
 
   Epochs epochs() {
@@ -128,6 +138,16 @@ public final class PlaceIndex {
   /** True for every position in or near a place. */
   boolean watches(int longitudeE7, int latitudeE7) {
     return watched.holds(longitudeE7, latitudeE7);
+  }
+
+  /** See {@link SquareSet#find}. */
+  void findWatched(long[] positions, int count, int[] into) {
+    watched.find(positions, count, into);
+  }
+
+  /** See {@link PlaceLocator#fetch}. */
+  void fetch(long[] positions, int count, int[] spare) {
+    locator.fetch(positions, count, spare);
   }
 
   /** See {@link PlaceLocator#at}. */

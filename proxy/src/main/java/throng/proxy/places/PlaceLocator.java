@@ -1,13 +1,14 @@
 package throng.proxy.places;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.doubles.DoubleList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
@@ -17,10 +18,10 @@ import throng.model.Place;
 /**
  * Finds the places that hold a position. A scan asks about thousands of places in no order, so the
  * time goes into cache misses: a tree of boxes and a tree of edges for each took a quarter of the
- * whole scan. Here a hash of the position's square leads to each candidate as one flat array.
+ * whole scan. Here a hash of the position's square leads to its candidates in one flat array.
  *
  * <pre>
- * id | its index among the shapes | first slot | end slot | west | south | east | north | rings
+ * id | its index among the shapes | first slot | end slot | west | south | east | north | its length | rings
  * </pre>
  *
  * <p>A ring is its points, and then two NaNs. A place with many points has no rings here.
@@ -37,7 +38,8 @@ final class PlaceLocator {
   private static final int SOUTH = 5;
   private static final int EAST = 6;
   private static final int NORTH = 7;
-  private static final int RINGS = 8;
+  private static final int LENGTH = 8;
+  private static final int RINGS = 9;
 
   private static final int MAX_FLAT_POINTS = 64;
 
@@ -48,16 +50,72 @@ final class PlaceLocator {
   private static final int MAX_SQUARES_ACROSS = 8;
 
   private final List<PlaceShapes.Shape> shapes;
-  private final Long2ObjectMap<double[][]> bySquare = new Long2ObjectOpenHashMap<>();
+  private final double[] flat;
+
+  /** Where each candidate begins in {@link #flat}, by the hash of its square. */
+  private final int[] candidates;
+
+  /** Where each hash's candidates begin, and where the last one's end. */
+  private final int[] firsts;
+
   private final int[] shifts;
 
   PlaceLocator(List<PlaceShapes.Shape> shapes) {
     this.shapes = shapes;
     IntSortedSet used = new IntRBTreeSet();
+    DoubleList all = new DoubleArrayList();
+    LongArrayList squares = new LongArrayList();
+    IntArrayList starts = new IntArrayList();
     for (int i = 0; i < shapes.size(); i++) {
-      used.add(add(flatten(i)));
+      double[] place = flatten(i);
+      used.add(addSquares(place, squares));
+      while (starts.size() < squares.size()) {
+        starts.add(all.size());
+      }
+      all.addElements(all.size(), place);
     }
     shifts = used.toIntArray();
+    all.size(all.size() + 3 * RINGS);
+    flat = all.toDoubleArray();
+    firsts = new int[HashCommon.nextPowerOfTwo(2 * squares.size() + 1) + 1];
+    long[] sorted =
+        IntStream.range(0, squares.size())
+            .mapToLong(i -> (long) hash(squares.getLong(i)) << Integer.SIZE | starts.getInt(i))
+            .sorted()
+            .distinct()
+            .toArray();
+    candidates = new int[sorted.length + 1];
+    for (int i = 0; i < sorted.length; i++) {
+      candidates[i] = (int) sorted[i];
+      firsts[(int) (sorted[i] >>> Integer.SIZE) + 1]++;
+    }
+    for (int hash = 1; hash < firsts.length; hash++) {
+      firsts[hash] += firsts[hash - 1];
+    }
+  }
+
+  /**
+   * Brings the first candidate for each of so many positions into the cache, in loops whose misses
+   * overlap. A high half is a latitude.
+   */
+  void fetch(long[] positions, int count, int[] spare) {
+    for (int shift : shifts) {
+      for (int i = 0; i < count; i++) {
+        spare[i] =
+            firsts[
+                hash(
+                    key(
+                        shift,
+                        (int) positions[i] >> shift,
+                        (int) (positions[i] >> (Integer.SIZE + shift))))];
+      }
+      for (int i = 0; i < count; i++) {
+        spare[i] = candidates[spare[i]];
+      }
+      for (int i = 0; i < count; i++) {
+        spare[i] = (int) (flat[spare[i]] + flat[spare[i] + LENGTH] + flat[spare[i] + 2 * LENGTH]);
+      }
+    }
   }
 
   /** The ids of the places that hold a position during a slot, the lowest in the lowest bits. */
@@ -67,30 +125,33 @@ final class PlaceLocator {
     double y = (latitudeE7 + 0.5) / Grid.UNITS_PER_DEGREE;
     long ids = 0;
     for (int shift : shifts) {
-      double[][] candidates = bySquare.get(key(shift, longitudeE7 >> shift, latitudeE7 >> shift));
-      for (int i = 0; candidates != null && i < candidates.length; i++) {
-        double[] place = candidates[i];
-        if (place[FROM] <= slot && slot < place[UNTIL] && holds(place, x, y)) {
-          ids = inserted(ids, (int) place[ID]);
+      int hash = hash(key(shift, longitudeE7 >> shift, latitudeE7 >> shift));
+      for (int i = firsts[hash]; i < firsts[hash + 1]; i++) {
+        int at = candidates[i];
+        if (flat[at + FROM] <= slot && slot < flat[at + UNTIL] && holds(at, x, y)) {
+          ids = inserted(ids, (int) flat[at + ID]);
         }
       }
     }
     return ids;
   }
 
-  private boolean holds(double[] place, double x, double y) {
-    if (x < place[WEST] || x > place[EAST] || y < place[SOUTH] || y > place[NORTH]) {
+  private boolean holds(int at, double x, double y) {
+    if (x < flat[at + WEST]
+        || x > flat[at + EAST]
+        || y < flat[at + SOUTH]
+        || y > flat[at + NORTH]) {
       return false;
     }
-    if (place.length == RINGS) {
-      return shapes.get((int) place[SHAPE]).holds(new Coordinate(x, y));
+    if (flat[at + LENGTH] == RINGS) {
+      return shapes.get((int) flat[at + SHAPE]).holds(new Coordinate(x, y));
     }
     // Counts the edges to the east. One with a NaN for an end fails the last comparison.
     boolean inside = false;
-    for (int i = RINGS; i + 3 < place.length; i += 2) {
-      if (place[i + 1] > y != place[i + 3] > y) {
-        double along = (y - place[i + 1]) / (place[i + 3] - place[i + 1]);
-        inside ^= x < place[i] + along * (place[i + 2] - place[i]);
+    for (int i = at + RINGS, end = at + (int) flat[at + LENGTH]; i + 3 < end; i += 2) {
+      if (flat[i + 1] > y != flat[i + 3] > y) {
+        double along = (y - flat[i + 1]) / (flat[i + 3] - flat[i + 1]);
+        inside ^= x < flat[i] + along * (flat[i + 2] - flat[i]);
       }
     }
     return inside;
@@ -101,6 +162,10 @@ final class PlaceLocator {
     int bits = 0;
     while (ids >>> bits != 0 && (ids >>> bits & Place.MAX_ID) < id) {
       bits += ID_BITS;
+    }
+    if ((ids >>> bits & Place.MAX_ID) == id) {
+      // Squares of two sizes may have one hash.
+      return ids;
     }
     long all = (ids & ((1L << bits) - 1)) | (ids >>> bits << ID_BITS | id) << bits;
     return all & ((1L << (Place.MAX_DEPTH * ID_BITS)) - 1);
@@ -113,7 +178,7 @@ final class PlaceLocator {
     DoubleList flat =
         DoubleArrayList.of(
             place.id(), index, (double) place.fromSlot(), (double) place.untilSlot());
-    flat.addAll(DoubleList.of(box.getMinX(), box.getMinY(), box.getMaxX(), box.getMaxY()));
+    flat.addAll(DoubleList.of(box.getMinX(), box.getMinY(), box.getMaxX(), box.getMaxY(), 0));
     if (shape.outline().getNumPoints() <= MAX_FLAT_POINTS) {
       Geometry rings = shape.outline().getBoundary();
       for (int ring = 0; ring < rings.getNumGeometries(); ring++) {
@@ -123,11 +188,12 @@ final class PlaceLocator {
         flat.addAll(DoubleList.of(Double.NaN, Double.NaN));
       }
     }
+    flat.set(LENGTH, flat.size());
     return flat.toDoubleArray();
   }
 
-  /** Gives the shift of its squares. */
-  private int add(double[] place) {
+  /** Adds the keys of its squares, and gives their shift. */
+  private static int addSquares(double[] place, LongArrayList keys) {
     double side = Math.max(place[EAST] - place[WEST], place[NORTH] - place[SOUTH]);
     int shift = FINEST_SHIFT;
     while (side * Grid.UNITS_PER_DEGREE > (long) MAX_SQUARES_ACROSS << shift) {
@@ -135,13 +201,14 @@ final class PlaceLocator {
     }
     for (int y = square(place[SOUTH], shift); y <= square(place[NORTH], shift); y++) {
       for (int x = square(place[WEST], shift); x <= square(place[EAST], shift); x++) {
-        double[][] others = bySquare.getOrDefault(key(shift, x, y), new double[0][]);
-        double[][] all = Arrays.copyOf(others, others.length + 1);
-        all[others.length] = place;
-        bySquare.put(key(shift, x, y), all);
+        keys.add(key(shift, x, y));
       }
     }
     return shift;
+  }
+
+  private int hash(long key) {
+    return (int) HashCommon.mix(key) & (firsts.length - 2);
   }
 
   private static long key(int shift, int x, int y) {

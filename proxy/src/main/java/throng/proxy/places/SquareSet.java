@@ -1,6 +1,8 @@
 package throng.proxy.places;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.locationtech.jts.geom.Envelope;
 
@@ -23,7 +25,11 @@ final class SquareSet {
   private final int south;
   private final int columns;
   private final int rows;
-  private final long[][] pages;
+
+  /** Where each page begins among the bits, and last where an empty one does. */
+  private final int[] starts;
+
+  private final long[] bits;
 
   /** The boxes are in degrees. */
   SquareSet(List<Envelope> boxes) {
@@ -33,22 +39,48 @@ final class SquareSet {
     south = square(all.getMinY());
     columns = ((square(all.getMaxX()) - west) >> PAGE_BITS) + 1;
     rows = ((square(all.getMaxY()) - south) >> PAGE_BITS) + 1;
-    pages = new long[columns * rows][];
+    long[][] pages = new long[columns * rows + 1][];
     Arrays.fill(pages, EMPTY);
-    boxes.forEach(this::add);
+    boxes.forEach(box -> add(pages, box));
+    LongArrayList joined = new LongArrayList();
+    IdentityHashMap<long[], Integer> placed = new IdentityHashMap<>();
+    starts = new int[pages.length];
+    for (int page = 0; page < pages.length; page++) {
+      starts[page] = placed.computeIfAbsent(pages[page], unused -> joined.size());
+      if (starts[page] == joined.size()) {
+        joined.addElements(joined.size(), pages[page]);
+      }
+    }
+    bits = joined.toLongArray();
   }
 
   boolean holds(int longitudeE7, int latitudeE7) {
-    int x = (longitudeE7 >> SQUARE_BITS) - west;
-    int y = (latitudeE7 >> SQUARE_BITS) - south;
-    if (x >>> PAGE_BITS >= columns || y >>> PAGE_BITS >= rows) {
-      return false;
-    }
-    long[] page = pages[(y >> PAGE_BITS) * columns + (x >> PAGE_BITS)];
-    return (page[y & PAGE_MASK] >>> x & 1) != 0;
+    return bit(wordOf(longitudeE7, latitudeE7), longitudeE7) == 1;
   }
 
-  private void add(Envelope box) {
+  /** Gives 1 for each of so many positions that it holds, and otherwise 0. The misses overlap. */
+  void find(long[] positions, int count, int[] into) {
+    for (int i = 0; i < count; i++) {
+      into[i] = wordOf((int) positions[i], (int) (positions[i] >> Integer.SIZE));
+    }
+    for (int i = 0; i < count; i++) {
+      into[i] = bit(into[i], (int) positions[i]);
+    }
+  }
+
+  private int wordOf(int longitudeE7, int latitudeE7) {
+    int y = (latitudeE7 >> SQUARE_BITS) - south;
+    int column = ((longitudeE7 >> SQUARE_BITS) - west) >>> PAGE_BITS;
+    int row = y >>> PAGE_BITS;
+    return starts[column < columns && row < rows ? row * columns + column : starts.length - 1]
+        + (y & PAGE_MASK);
+  }
+
+  private int bit(int word, int longitudeE7) {
+    return (int) (bits[word] >>> ((longitudeE7 >> SQUARE_BITS) - west)) & 1;
+  }
+
+  private void add(long[][] pages, Envelope box) {
     int left = square(box.getMinX()) - west;
     int right = square(box.getMaxX()) - west;
     int bottom = square(box.getMinY()) - south;

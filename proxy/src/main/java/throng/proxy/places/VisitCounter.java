@@ -6,8 +6,8 @@ import throng.model.PlaceNotes;
 import throng.model.VisitorLadder;
 
 /**
- * Takes one step's entries and exits, by rising phone and place, into a shard's log and counts.
- * Entries are rationed, since each one that is counted tells an observer a little about its phone.
+ * Takes one step's entries and exits into a shard's log and counts. Entries are rationed, since
+ * each one that is counted tells an observer a little about its phone.
  */
 final class VisitCounter {
   /** A phone may enter a place this often at once. */
@@ -183,7 +183,7 @@ final class VisitCounter {
 
   /** Old records are dropped once an hour. */
   VisitorLog nextLog() {
-    VisitorLog next = log.with(changed.toLongArray());
+    VisitorLog next = log.with(VisitorLog.runOf(changed));
     boolean due =
         Math.floorDiv(slot, VisitorLadder.HOUR) != Math.floorDiv(previousSlot, VisitorLadder.HOUR);
     return due ? next.expired(slot) : next;

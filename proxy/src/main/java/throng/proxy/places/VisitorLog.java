@@ -1,7 +1,9 @@
 package throng.proxy.places;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import throng.model.VisitorLadder;
 
@@ -16,6 +18,8 @@ final class VisitorLog {
 
   /** A run is at least so many times as long as the next newer one. */
   private static final int GROWTH = 4;
+
+  private static final int MOST_GUESSES = 8;
 
   /** The newest first. */
   private final List<long[]> runs;
@@ -42,8 +46,17 @@ final class VisitorLog {
     for (long[] run : runs) {
       int low = 0;
       int high = run.length / 2 - 1;
+      // Phones are hashes, so each guess tells how far off the phone is. That takes three cache
+      // misses where halving takes twenty, and halving takes over if they are not evenly spread.
+      double perPhone = (high + 1.0) / (run[2 * high] + 1.0);
+      long guess = (long) (phone * perPhone);
+      int guesses = 0;
       while (low <= high) {
-        int middle = (low + high) >>> 1;
+        int middle =
+            guesses++ < MOST_GUESSES
+                ? (int) Math.max(low, Math.min(high, guess))
+                : (low + high) >>> 1;
+        guess = middle + (long) ((phone - run[2 * middle]) * perPhone);
         int order = compare(run, 2 * middle, phone, place);
         if (order == 0) {
           return run[2 * middle + 1];
@@ -55,6 +68,19 @@ final class VisitorLog {
       }
     }
     return VisitorRecord.NONE;
+  }
+
+  /** A run of some pairs. A record's highest bits are its place, so they sort by that. */
+  static long[] runOf(LongArrayList pairs) {
+    int size = pairs.size() / 2;
+    long[] phones = new long[size];
+    long[] records = new long[size];
+    Arrays.setAll(phones, i -> pairs.getLong(2 * i));
+    Arrays.setAll(records, i -> pairs.getLong(2 * i + 1));
+    LongArrays.radixSort(phones, records);
+    long[] run = new long[2 * size];
+    Arrays.setAll(run, i -> i % 2 == 0 ? phones[i / 2] : records[i / 2]);
+    return run;
   }
 
   /** With a run of new or changed records. */

@@ -1,16 +1,12 @@
 package throng.proxy.places;
 
 import com.google.common.base.Preconditions;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.model.Epochs;
 import throng.model.Input;
@@ -19,9 +15,9 @@ import throng.model.Place;
 import throng.model.VisitorLadder;
 
 /**
- * What one shard remembers of named places after an epoch: the phones in or near one, and who has
- * visited in the last 25 hours. It never changes, and the same steps give the same bytes on every
- * proxy. It takes 16 to 32 bytes for each watched phone, and 16 for each visitor of each place.
+ * What one shard remembers of named places after an epoch: their counts, and who has visited in the
+ * last 25 hours. It never changes, and the same steps give the same bytes on every proxy. It takes
+ * 16 bytes for each visitor of each place. Each {@link WatchedPhone} is kept by the caller.
  */
 public final class Visits {
   /** A new shard, or one whose memory was lost. It counts from its first step. */
@@ -31,7 +27,6 @@ public final class Visits {
           UnprovedStays.NONE,
           Epochs.NONE,
           Epochs.NONE,
-          new long[0],
           VisitorLog.EMPTY,
           PlaceCounters.EMPTY);
 
@@ -45,7 +40,6 @@ public final class Visits {
   /** If the epoch is the last of its slot, the next slot; otherwise {@link Epochs#NONE}. */
   private final long ladderEnd;
 
-  private final long[] watched;
   private final VisitorLog log;
   private final PlaceCounters counters;
 
@@ -54,27 +48,20 @@ public final class Visits {
       UnprovedStays unproved,
       long epoch,
       long ladderEnd,
-      long[] watched,
       VisitorLog log,
       PlaceCounters counters) {
     this.since = since;
     this.unproved = unproved;
     this.epoch = epoch;
     this.ladderEnd = ladderEnd;
-    this.watched = watched;
     this.log = log;
     this.counters = counters;
   }
 
   /** Starts on a later epoch. Those between are gaps. */
   public Step step(long next, PlaceIndex index, long carryMillis) {
-    return step(next, index, carryMillis, phone -> false);
-  }
-
-  /** Starts on one that sheds some phones. They are not present, since answers make up for them. */
-  public Step step(long next, PlaceIndex index, long carryMillis, LongPredicate shed) {
     Preconditions.checkArgument(next > epoch, "epoch %s is not after %s", next, epoch);
-    return new Step(this, next, index, carryMillis, shed);
+    return new Step(this, next, index, carryMillis);
   }
 
   /** The epoch's counts. In a slot's last epoch this reads every record. */
@@ -88,18 +75,17 @@ public final class Visits {
 
   /** Remembers only those who are present, as if they had all come in this epoch. */
   public Visits afresh() {
-    return new Visits(
-        epoch, unproved, epoch, ladderEnd, watched, log.onlyPresent(), counters.afresh());
+    return new Visits(epoch, unproved, epoch, ladderEnd, log.onlyPresent(), counters.afresh());
   }
 
-  /** What its phones take of the heap. */
+  /** What its visitors take of the heap. */
   public long heapBytes() {
-    return arrays().stream().mapToLong(array -> (long) array.length * Long.BYTES).sum();
+    return log.runs().stream().mapToLong(array -> (long) array.length * Long.BYTES).sum();
   }
 
   /** How many parts a {@link Copy} needs. */
   public int parts() {
-    return 1 + slices(arrays()).size();
+    return 1 + slices(log.runs()).size();
   }
 
   /** The first part has the counts and the arrays' lengths, and each other a slice of an array. */
@@ -108,17 +94,13 @@ public final class Visits {
       Output out = new Output().signed(since).signed(epoch).signed(ladderEnd);
       unproved.write(out);
       counters.write(out);
-      arrays().forEach(array -> out.unsigned(array.length));
+      log.runs().forEach(array -> out.unsigned(array.length));
       return out.toByteArray();
     }
-    LongBuffer slice = slices(arrays()).get(index - 1);
+    LongBuffer slice = slices(log.runs()).get(index - 1);
     ByteBuffer bytes = ByteBuffer.allocate(slice.remaining() * Long.BYTES);
     bytes.asLongBuffer().put(slice);
     return bytes.array();
-  }
-
-  private List<long[]> arrays() {
-    return Stream.concat(Stream.of(watched), log.runs().stream()).toList();
   }
 
   private static List<LongBuffer> slices(List<long[]> arrays) {
@@ -172,8 +154,8 @@ public final class Visits {
       while (in.remaining() > 0) {
         arrays.add(new long[in.upTo(Integer.MAX_VALUE)]);
       }
-      VisitorLog log = new VisitorLog(List.copyOf(arrays.subList(1, arrays.size())));
-      visits = new Visits(since, unproved, epoch, ladderEnd, arrays.get(0), log, counters);
+      VisitorLog log = new VisitorLog(List.copyOf(arrays));
+      visits = new Visits(since, unproved, epoch, ladderEnd, log, counters);
       unfilled.addAll(slices(arrays));
     }
 
@@ -185,38 +167,31 @@ public final class Visits {
     }
   }
 
-  /** One epoch's scan. Its time goes with the phones near places, not with the day's visitors. */
+  /**
+   * One epoch's scan. It takes phones in any order, as the longs of a {@link WatchedPhone}, which
+   * it changes. Each call gives the epochs until the same call could next change anything, or
+   * {@link #NOT_YET}. A watched phone must be given again by then.
+   */
   public static final class Step {
+    /**
+     * The phone would change a count, and is left as it was. Give it again once counting starts.
+     */
+    public static final int NOT_YET = 0;
+
+    private static final int NEVER = Integer.MAX_VALUE;
+
     private final Visits before;
     private final long epoch;
     private final PlaceIndex index;
-    private final LongPredicate shed;
     private final VisitCounter counter;
     private final WatchedPhone current;
-    private final LongArrayList watched;
-    private final SightingBatch batch = new SightingBatch();
-
-    /** The first of the watched phones that the scan has yet to reach, and its row. */
-    private long nextPhone;
-
-    private int nextRow;
-
-    /**
-     * The rows of the watched phones that are awaited or removed, and the first that may yet be.
-     */
-    private final BitSet awaited = new BitSet();
-
-    private final BitSet removed = new BitSet();
-    private int markedRow;
-
+    private final int untilNextSlot;
     private UnprovedStays unproved;
 
     /** The earliest start of a fault that is first noted now: carried reports hid it until then. */
     private final long carriedFrom;
 
-    private Step(
-        Visits before, long epoch, PlaceIndex index, long carryMillis, LongPredicate shed) {
-      this.shed = shed;
+    private Step(Visits before, long epoch, PlaceIndex index, long carryMillis) {
       this.before = before;
       this.epoch = epoch;
       this.index = index;
@@ -237,21 +212,12 @@ public final class Visits {
               slot != epochs.slot(previous),
               (epoch - previous) * epochs.lengthMillis() / 1000,
               Place.silentMillis(carryMillis) / 1000);
-      watched = new LongArrayList(before.watched.length + before.watched.length / 16);
-      reach(0);
+      untilNextSlot = (int) ((slot + 1) * epochs.perSlot() - epoch);
     }
 
-    /**
-     * Takes each phone that has a position in the epoch, in rising order.
-     *
-     * @param phone from 0 to under 2<sup>57</sup>
-     * @param moving whether its report has a vector
-     * @param fresh whether no earlier step had that report
-     */
-    public void see(long phone, int longitudeE7, int latitudeE7, boolean moving, boolean fresh) {
-      if (batch.add(phone, longitudeE7, latitudeE7, moving, fresh)) {
-        batch.drain(index, this::watch);
-      }
+    /** From now on calls change the counts, so no phone may be given twice. */
+    public void startCounting() {
+      current.startCounting();
     }
 
     /** Notes that overload or a failing source keeps some phones out of this epoch, anywhere. */
@@ -259,29 +225,75 @@ public final class Visits {
       unproved = unproved.withFault(carriedFrom, epoch);
     }
 
-    /** Takes each phone whose silence may be its source's fault, in the same rising order. */
-    public void await(long phone) {
-      mark(phone, awaited);
+    /** True for every position in or near a place. */
+    public boolean isNear(int longitudeE7, int latitudeE7) {
+      return index.watches(longitudeE7, latitudeE7);
     }
 
-    /** Takes each phone that is in no place from this epoch on, in the same rising order. */
-    public void remove(long phone) {
-      mark(phone, removed);
+    /** The same as 1 or 0, for so many positions at once. A high half is a latitude. */
+    public void findNear(long[] positions, int count, int[] into) {
+      index.findWatched(positions, count, into);
     }
 
-    private void mark(long phone, BitSet marks) {
-      long[] rows = before.watched;
-      while (markedRow < rows.length && WatchedPhone.phone(rows, markedRow) < phone) {
-        markedRow += WatchedPhone.length(rows, markedRow);
+    /** Brings the places around so many positions into the cache, for phones that will be seen. */
+    public void fetch(long[] positions, int count, int[] spare) {
+      index.fetch(positions, count, spare);
+    }
+
+    /**
+     * Takes a phone that has a position in the epoch, and is watched or {@linkplain #isNear near}.
+     *
+     * @param moving whether its report has a vector
+     * @param fresh whether no earlier step had that report
+     */
+    public int see(
+        long[] words,
+        int at,
+        int longitudeE7,
+        int latitudeE7,
+        boolean moving,
+        boolean fresh,
+        boolean near) {
+      current.load(words, at);
+      if (WatchedPhone.watched(words[at]) == 0) {
+        current.appear(longitudeE7, latitudeE7, moving);
+      } else {
+        current.see(longitudeE7, latitudeE7, moving, fresh);
       }
-      if (markedRow < rows.length && WatchedPhone.phone(rows, markedRow) == phone) {
-        marks.set(markedRow);
+      return end(words, at, near || current.inPlace(), current.epochsAtRest(untilNextSlot));
+    }
+
+    /**
+     * Takes a watched phone that has no position.
+     *
+     * @param shed then it is not present, since answers make up for it
+     * @param awaited its silence may be its source's fault
+     */
+    public int miss(long[] words, int at, boolean shed, boolean awaited) {
+      current.load(words, at);
+      boolean watched = current.miss(shed, awaited);
+      return end(words, at, watched, (shed || awaited) && current.isAsSaved(words, at) ? NEVER : 1);
+    }
+
+    /** Takes a watched phone that is in no place from this epoch on. */
+    public int remove(long[] words, int at) {
+      current.load(words, at);
+      current.leave();
+      return end(words, at, false, NEVER);
+    }
+
+    private int end(long[] words, int at, boolean watched, int epochs) {
+      if (current.stoppedShort()) {
+        return NOT_YET;
+      } else if (watched) {
+        current.save(words, at);
+        return epochs;
       }
+      current.forget(words, at);
+      return NEVER;
     }
 
     public Visits finish() {
-      batch.drain(index, this::watch);
-      missUpTo(Long.MAX_VALUE);
       Epochs epochs = index.epochs();
       long end = epochs.slot(epoch + 1);
       unproved = unproved.withWaiting(counter.waiting());
@@ -290,48 +302,8 @@ public final class Visits {
           unproved,
           epoch,
           end == epochs.slot(epoch) ? Epochs.NONE : end,
-          watched.toLongArray(),
           counter.nextLog(),
           counter.nextCounters(before.counters, unproved.overdue(epoch, index)));
-    }
-
-    private void watch(
-        long phone, int longitudeE7, int latitudeE7, boolean moving, boolean fresh, boolean near) {
-      missUpTo(phone);
-      if (phone == nextPhone) {
-        current.load(before.watched, nextRow);
-        advance();
-        current.see(longitudeE7, latitudeE7, moving, fresh);
-        if (near || current.inPlace()) {
-          current.save(watched);
-        }
-      } else if (near) {
-        current.appear(phone, longitudeE7, latitudeE7, moving);
-        current.save(watched);
-      }
-    }
-
-    private void missUpTo(long phone) {
-      for (; nextPhone < phone; advance()) {
-        current.load(before.watched, nextRow);
-        if (removed.get(nextRow)) {
-          current.leave();
-        } else if (current.miss(shed.test(nextPhone), awaited.get(nextRow))) {
-          current.save(watched);
-        }
-      }
-    }
-
-    private void advance() {
-      reach(nextRow + WatchedPhone.length(before.watched, nextRow));
-    }
-
-    private void reach(int row) {
-      nextRow = row;
-      nextPhone =
-          nextRow < before.watched.length
-              ? WatchedPhone.phone(before.watched, nextRow)
-              : Long.MAX_VALUE;
     }
   }
 }

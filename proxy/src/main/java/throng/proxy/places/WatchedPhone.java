@@ -1,24 +1,28 @@
 package throng.proxy.places;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import throng.model.Grid;
 import throng.model.Place;
 import throng.model.Wgs84;
 
 /**
- * One phone in or near a place, loaded from and saved to two to four longs. It is in the places
- * that hold its <em>anchor</em>, which follows its position only when it has really moved.
+ * One phone in or near a place, loaded from and saved to four longs of its entry. It is in the
+ * places that hold its <em>anchor</em>, which follows its position only when it has really moved.
  * Otherwise GPS error would flick someone who lives on an outline in and out, and give them away.
  *
  * <pre>
- * phone (57 bits) | the longs after the second (2) | whether its last three reports were away (3)
+ * phone (57 bits) | whether it is watched (1) | whether its last three reports were away (3)
  * the anchor's longitude (32) | latitude (32)
- * seconds of silence (16) | three places (16 each), unless all are 0
- * their stays (21 each), unless all are counted
+ * seconds of silence (16) | three places (16 each)
+ * their stays (21 each); or any negative number, if all are counted
  * </pre>
  */
-final class WatchedPhone {
+public final class WatchedPhone {
+  public static final int WORDS = 4;
+
+  /** The long of the stays. Before counting starts, only phones that need none are saved. */
+  public static final int STAYS = 3;
 
   /** A report is away if it is moving, or further than this from the anchor. */
   private static final double AWAY_METRES = 30;
@@ -32,6 +36,9 @@ final class WatchedPhone {
   private static final double METRES_PER_UNIT =
       Math.toRadians(Wgs84.EQUATORIAL_RADIUS) / Grid.UNITS_PER_DEGREE;
 
+  /** A position this near to the anchor is not away, even on the equator. */
+  private static final long AT_ANCHOR_UNITS = (long) (AWAY_METRES / METRES_PER_UNIT);
+
   /** The cosines of latitudes, in steps of about a tenth of a degree. */
   private static final int COSINE_SHIFT = 20;
 
@@ -44,7 +51,7 @@ final class WatchedPhone {
   private static final int AWAY_BITS = 3;
   private static final int AWAY_MASK = (1 << AWAY_BITS) - 1;
   private static final int TWO_AWAY = 0b11;
-  private static final int PHONE_SHIFT = AWAY_BITS + 2;
+  private static final int PHONE_SHIFT = AWAY_BITS + 1;
   private static final int SILENCE_SHIFT = Place.MAX_DEPTH * PlaceLocator.ID_BITS;
   private static final int STAY_BITS = 21;
 
@@ -99,6 +106,12 @@ final class WatchedPhone {
   /** Whether it was silent for longer than a stay outlasts, which a gap can make it. */
   private boolean unseen;
 
+  /** Whether it may call the counter yet. */
+  private boolean counting;
+
+  /** Whether this step had to stop short for that reason. */
+  private boolean stopped;
+
   WatchedPhone(
       PlaceIndex index,
       VisitCounter counter,
@@ -115,56 +128,105 @@ final class WatchedPhone {
     this.elapsedSeconds = (int) Math.min(RATIONED, elapsedSeconds);
   }
 
-  static long phone(long[] rows, int at) {
-    return rows[at] >>> PHONE_SHIFT;
+  /** The first long of a phone that is not watched, whose others are 0. */
+  public static long unwatched(long phone) {
+    return phone << PHONE_SHIFT;
   }
 
-  /** In longs. */
-  static int length(long[] rows, int at) {
-    return 2 + ((int) rows[at] >>> AWAY_BITS & 3);
+  public static long phone(long first) {
+    return first >>> PHONE_SHIFT;
+  }
+
+  /** 1 if it is watched and 0 if not, which a loop can add up without a branch. */
+  public static int watched(long first) {
+    return (int) first >>> AWAY_BITS & 1;
+  }
+
+  /**
+   * 1 if a new report surely changes nothing, for a phone that had a position in the last step;
+   * otherwise 0. The position's high half is its latitude, and the others are 1 or 0.
+   */
+  public static int isUnmoved(long[] rows, int at, long position, int still, int near) {
+    long east = (long) (int) position - (rows[at + 1] >> Integer.SIZE);
+    long north = (position >> Integer.SIZE) - (int) rows[at + 1];
+    // Each of these is negative if all is well.
+    long atAnchor = east * east + north * north - AT_ANCHOR_UNITS * AT_ANCHOR_UNITS;
+    long neverAway = (rows[at] & AWAY_MASK) - 1;
+    long stillWatched = -(rows[at + 2] | near);
+    int rests = (int) ((atAnchor & neverAway & stillWatched & rows[at + STAYS]) >>> 63);
+    int watched = watched(rows[at]);
+    return (watched & still & rests) | ((watched | near) ^ 1);
+  }
+
+  void startCounting() {
+    counting = true;
+  }
+
+  /** Whether its step would have called the counter too soon. It must then not be saved. */
+  boolean stoppedShort() {
+    return stopped;
   }
 
   void load(long[] rows, int at) {
-    phone = phone(rows, at);
+    phone = phone(rows[at]);
     away = (int) rows[at] & AWAY_MASK;
     longitude = (int) (rows[at + 1] >> Integer.SIZE);
     latitude = (int) rows[at + 1];
-    int length = length(rows, at);
-    long third = length > 2 ? rows[at + 2] : 0;
-    silentSeconds = third >>> SILENCE_SHIFT;
-    places = third & ((1L << SILENCE_SHIFT) - 1);
-    stays = length > 3 ? rows[at + 3] : allCounted();
+    silentSeconds = rows[at + 2] >>> SILENCE_SHIFT;
+    places = rows[at + 2] & ((1L << SILENCE_SHIFT) - 1);
+    stays = savedStays(rows, at);
     driven = false;
     unseen = false;
+    stopped = false;
   }
 
-  void save(LongArrayList rows) {
-    long third = silentSeconds << SILENCE_SHIFT | places;
-    int more = stays != allCounted() ? 2 : third != 0 ? 1 : 0;
-    rows.add(phone << PHONE_SHIFT | more << AWAY_BITS | away);
-    rows.add((long) longitude << Integer.SIZE | Integer.toUnsignedLong(latitude));
-    if (more > 0) {
-      rows.add(third);
+  void save(long[] rows, int at) {
+    rows[at] = unwatched(phone) | 1 << AWAY_BITS | away;
+    rows[at + 1] = (long) longitude << Integer.SIZE | Integer.toUnsignedLong(latitude);
+    rows[at + 2] = silentSeconds << SILENCE_SHIFT | places;
+    rows[at + STAYS] = stays == allCounted() ? -1 : stays;
+  }
+
+  /** Whether a step with no position has left it as it was. */
+  boolean isAsSaved(long[] rows, int at) {
+    return rows[at + 2] == (silentSeconds << SILENCE_SHIFT | places)
+        && savedStays(rows, at) == stays;
+  }
+
+  private long savedStays(long[] rows, int at) {
+    return rows[at + STAYS] < 0 ? allCounted() : rows[at + STAYS];
+  }
+
+  void forget(long[] rows, int at) {
+    rows[at] = unwatched(phone);
+    Arrays.fill(rows, at + 1, at + WORDS, 0);
+  }
+
+  /** After it is seen at rest: in how many epochs the same sight could next change anything. */
+  int epochsAtRest(int untilNextSlot) {
+    int epochs = Integer.MAX_VALUE;
+    if (stays != allCounted()) {
+      long rest = stays;
+      for (long ids = places; ids != 0; ids >>>= PlaceLocator.ID_BITS, rest >>>= STAY_BITS) {
+        int stay = (int) rest & COUNTED;
+        if (stay <= RATIONED) {
+          epochs = Math.min(epochs, stay == RATIONED ? untilNextSlot : 1);
+        }
+      }
     }
-    if (more > 1) {
-      rows.add(stays);
-    }
+    return epochs;
   }
 
   boolean inPlace() {
     return places != 0;
   }
 
-  /** Becomes a phone that was not watched before. */
-  void appear(long phone, int longitudeE7, int latitudeE7, boolean moving) {
-    this.phone = phone;
+  /** Sees a phone that was not watched before. */
+  void appear(int longitudeE7, int latitudeE7, boolean moving) {
     away = moving ? AWAY_MASK : 0;
     driven = moving;
     longitude = longitudeE7;
     latitude = latitudeE7;
-    silentSeconds = 0;
-    places = 0;
-    stays = 0;
     moveTo(index.at(longitude, latitude, slot), Sign.SHOWN);
   }
 
@@ -227,11 +289,18 @@ final class WatchedPhone {
     return (1L << ((bits + PlaceLocator.ID_BITS - 1) / PlaceLocator.ID_BITS * STAY_BITS)) - 1;
   }
 
-  /** Ends, continues and begins stays, in the order of their places. */
   private void moveTo(long now, Sign sign) {
-    if (now == places && stays == allCounted() && sign != Sign.SHED && sign != Sign.AWAITED) {
-      return;
+    boolean interrupted = (sign == Sign.SHED || sign == Sign.AWAITED) && places != 0;
+    if (now != places || stays != allCounted() || interrupted) {
+      stopped = !counting;
+      if (counting) {
+        changeStays(now, sign);
+      }
     }
+  }
+
+  /** Ends, continues and begins stays, in the order of their places. */
+  private void changeStays(long now, Sign sign) {
     long before = places;
     long beforeStays = stays;
     places = now;

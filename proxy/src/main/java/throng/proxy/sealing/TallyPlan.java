@@ -1,7 +1,6 @@
 package throng.proxy.sealing;
 
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,7 +14,6 @@ import throng.client.wire.Shards;
 import throng.model.Node;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerState;
-import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.Begun;
 import throng.proxy.wire.ProxyProtocol.Duty;
 import throng.proxy.wire.ProxyProtocol.Inventory;
@@ -194,17 +192,14 @@ final class TallyPlan {
 
   private void dealTheRest() {
     ListMultimap<String, Integer> fresh = MultimapBuilder.treeKeys().arrayListValues().build();
-    int largest = 1;
     for (int shard = 0; shard < Shards.COUNT && !inventories.isEmpty(); shard++) {
       Candidate best = candidates.get(shard).get(0);
-      largest = Math.max(largest, Math.max(best.rows, state.shard(shard).phones()));
       if (!dealt.contains(shard)) {
         fresh.put(best.proxy, shard);
       }
     }
     for (String proxy : fresh.keySet()) {
-      Lists.partition(fresh.get(proxy), 1 + ProxyProtocol.TASK_PHONES / largest)
-          .forEach(some -> deal(task(proxy, some)));
+      deal(task(proxy, fresh.get(proxy)));
     }
   }
 

@@ -5,10 +5,10 @@ import java.util.stream.LongStream;
 /** How many reports of one epoch a proxy has room for, second copies included. */
 public final class Capacity {
   /**
-   * A phone's entry in its table is 32 bytes and its row 24. The first epoch of a twofold overload
-   * brings nearly two rows for each phone that is kept.
+   * A row is 24 bytes, and 100 more until its epoch is decided. The first epoch of a twofold
+   * overload brings nearly two rows for each phone that is kept.
    */
-  private static final int BYTES_PER_REPORT = 80;
+  private static final int BYTES_PER_REPORT = 160;
 
   /** A tally of so few is not slow because of its size, and shedding would not speed it up. */
   private static final long FEW_REPORTS = 100_000;
@@ -54,10 +54,7 @@ public final class Capacity {
     return maxBytes;
   }
 
-  /**
-   * The most phones in its tables. A scan builds the next table beside the last, so they then take
-   * two fifths more than {@link #bytes}.
-   */
+  /** The most phones in its tables. At about 80 bytes each, they take nearly {@link #bytes}. */
   long phones() {
     return maxBytes / BYTES_PER_REPORT * 7 / 4;
   }

@@ -236,7 +236,12 @@ public final class ProxyProtocol {
 
   /** Some pieces of a table, which are its chunks and then the parts of its visits. */
   public record TablePart(
-      boolean found, long epoch, List<byte[]> chunks, List<byte[]> visits, boolean last) {}
+      boolean found,
+      long epoch,
+      int tick,
+      List<byte[]> chunks,
+      List<byte[]> visits,
+      boolean last) {}
 
   public static final RpcMethod<TableRequest, TablePart> FETCH_TABLE =
       cbor(126, "fetch-table", TableRequest.class, TablePart.class);

@@ -170,7 +170,7 @@ class CoarseFixesTest {
 
   private static long doubtful(int east, int accuracy, int seconds) {
     return Doubt.key(
-        GRID, SortedReports.rank(PHONES[0]), cell(0), cell(east), accuracy, 1000 * seconds);
+        GRID, HeldParcel.rank(PHONES[0]), cell(0), cell(east), accuracy, 1000 * seconds);
   }
 
   private static double east(long key) {

@@ -1,8 +1,8 @@
 package throng.proxy.phones;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static throng.proxy.phones.SortedReports.high;
-import static throng.proxy.phones.SortedReports.pack;
+import static throng.proxy.phones.Halves.high;
+import static throng.proxy.phones.Halves.pack;
 
 import java.util.Random;
 import org.junit.jupiter.api.Test;

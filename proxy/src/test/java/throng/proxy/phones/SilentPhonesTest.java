@@ -133,7 +133,7 @@ class SilentPhonesTest {
                 new PlaceIndex(PARAMETERS.epochs(), places)));
     EpochScanner.Output output =
         new EpochScanner(pool)
-            .scan(context, List.of(new EpochScanner.Input(SHARD, table, parcels)), false);
+            .scan(context, List.of(new EpochScanner.Input(SHARD, table, parcels)), true);
     table = output.shards().get(0).table();
     return new Found(
         output.shards().get(0).phones(),

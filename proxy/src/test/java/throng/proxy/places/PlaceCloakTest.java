@@ -36,7 +36,7 @@ class PlaceCloakTest {
   @ValueSource(ints = {1, 3})
   void everyNumberIsShortByItsOwnSecretHoldback(int depth) {
     PlaceIndex index = nested(depth);
-    PlaceTally tally = crowd(Visits.NONE, index, END_OF_SLOT, 1000).tally();
+    PlaceTally tally = crowd(Watched.NONE, index, END_OF_SLOT, 1000).tally();
     List<StatsAccumulator> held =
         IntStream.range(0, 3).mapToObj(i -> new StatsAccumulator()).toList();
     PairedStatsAccumulator neighbours = new PairedStatsAccumulator();
@@ -73,7 +73,7 @@ class PlaceCloakTest {
 
   private static PlaceBlock crowdOver(double metres) {
     PlaceIndex index = new PlaceIndex(new Epochs(10_000), List.of(VisitsTest.place(1, 0, 300, 0)));
-    Visits.Step step = Visits.NONE.step(29, index, 30_000);
+    Watched.Step step = Watched.NONE.step(29, index, 30_000);
     for (int phone = 0; phone < 500; phone++) {
       step.see(phone, VisitsTest.units(metres * phone / 500), 0, false, true);
     }
@@ -87,9 +87,9 @@ class PlaceCloakTest {
     Epochs epochs = new Epochs(10_000);
     PlaceIndex index = new PlaceIndex(epochs, List.of(VisitsTest.place(1, 0, 300, 60_000)));
     Holdback holdback = new Holdback(new byte[] {1}, 1);
-    Visits visits = Visits.NONE;
+    Watched visits = Watched.NONE;
     for (int epoch = 0; epoch < 50; epoch++) {
-      Visits.Step step = visits.step(epoch, index, 30_000);
+      Watched.Step step = visits.step(epoch, index, 30_000);
       // Each epoch's phones are new, so that 500 are always waiting.
       for (int phone = 0; phone < 500; phone++) {
         step.see(500L * epoch + phone, VisitsTest.units(100), 0, true, true);
@@ -119,7 +119,7 @@ class PlaceCloakTest {
   @ValueSource(ints = {0, 300})
   void thoseWhoCameInAGapAreStatedOnlyOnceTheyMayBeDue(int cameInEpoch90) {
     PlaceIndex index = new PlaceIndex(EPOCHS, List.of(place(1, 0, 300, 300_000)));
-    Visits visits = Visits.NONE;
+    Watched visits = Watched.NONE;
     for (int epoch = 0; epoch < 150; epoch += epoch == 99 ? 21 : 1) {
       int before = 500 + (epoch < 90 ? 0 : cameInEpoch90);
       visits = crowd(visits, index, epoch, before + (epoch < 100 ? 0 : 2500));
@@ -135,7 +135,7 @@ class PlaceCloakTest {
   @Test
   void visitsAtTheEdgeAreStatedOnTopOfAllVisits() {
     PlaceIndex index = nested(1);
-    Visits passing = passing(index, 30);
+    Watched passing = passing(index, 30);
     PlaceTally after = crowd(passing, index, MORNING + 1, 0).tally();
 
     assertThat(release(index, MORNING, passing.tally(), 1, 0).entries().get(0).notes().withAtEdge())
@@ -148,11 +148,11 @@ class PlaceCloakTest {
   @ValueSource(ints = {0, 1, K - 1, K})
   void withNoHoldbackFewerThanKAtTheEdgeLookLikeNone(int phones) {
     PlaceIndex index = nested(1);
-    Visits passing = passing(index, phones);
+    Watched passing = passing(index, phones);
     int stated = 500 + (phones < K ? K - 1 : K);
 
     assertThat(bare(index, MORNING, passing).notes().withAtEdge()).isEqualTo(stated);
-    Visits after = crowd(passing, index, MORNING + 1, 0);
+    Watched after = crowd(passing, index, MORNING + 1, 0);
     assertThat(bare(index, MORNING + 1, after).notes().withEdgeVisits()).isEqualTo(stated);
   }
 
@@ -161,9 +161,9 @@ class PlaceCloakTest {
   @ValueSource(ints = {0, 1, K - 1, K})
   void withNoHoldbackManyVisitsOfFewerThanKPhonesLookLikeNone(int phones) {
     PlaceIndex index = nested(1);
-    Visits visits = Visits.NONE;
+    Watched visits = Watched.NONE;
     for (int age = 0; age <= 20; age++) {
-      Visits.Step step = visits.step(MORNING + age, index, 0);
+      Watched.Step step = visits.step(MORNING + age, index, 0);
       for (int phone = 0; phone < 500; phone++) {
         boolean walks = phone < phones;
         int metres = !walks ? 100 : age < 14 && age % 2 == 1 ? -5 : 5;
@@ -184,9 +184,9 @@ class PlaceCloakTest {
   @Test
   void aPhoneThatSkirtsAPlaceIsCountedOnceOnEachDay() {
     PlaceIndex index = nested(1);
-    Visits visits = Visits.NONE;
+    Watched visits = Watched.NONE;
     for (long epoch : new long[] {MORNING, AFTERNOON, MORNING + 24 * 360, AFTERNOON + 24 * 360}) {
-      Visits.Step step = visits.step(epoch, index, 0);
+      Watched.Step step = visits.step(epoch, index, 0);
       step.see(0, units(5), 0, true, true);
       visits = crowd(step.finish(), index, epoch + 1, 0);
 
@@ -208,7 +208,7 @@ class PlaceCloakTest {
             minCell,
             30_000,
             List.of(new Place(1, "Yard", shape, Place.ALWAYS, Place.FOREVER)));
-    Visits.Step step = Visits.NONE.step(MORNING, index, 0);
+    Watched.Step step = Watched.NONE.step(MORNING, index, 0);
     for (int east = 1; east < side; east += 2) {
       for (int north = 1; north < side; north += 2) {
         step.see((long) east * side + north, units(east), units(north), true, true);
@@ -218,13 +218,13 @@ class PlaceCloakTest {
     assertThat(4.0 * step.finish().tally().atEdge(1) / minCell / minCell).isBetween(0.97, 1.1);
   }
 
-  private static PlaceBlock.Entry bare(PlaceIndex index, long epoch, Visits visits) {
+  private static PlaceBlock.Entry bare(PlaceIndex index, long epoch, Watched visits) {
     return release(index, epoch, visits.tally(), 1, 0).entries().get(0);
   }
 
   /** 500 moving phones, of which some are 5 m inside. */
-  private static Visits passing(PlaceIndex index, int atEdge) {
-    Visits.Step step = Visits.NONE.step(MORNING, index, 0);
+  private static Watched passing(PlaceIndex index, int atEdge) {
+    Watched.Step step = Watched.NONE.step(MORNING, index, 0);
     for (int phone = 0; phone < 500; phone++) {
       step.see(phone, units(phone < atEdge ? 5 : 100), 0, true, true);
     }
@@ -234,7 +234,7 @@ class PlaceCloakTest {
   @Test
   void aSecondFaultHidesNobodyWhoCameInTheFirst() {
     PlaceIndex index = new PlaceIndex(EPOCHS, List.of(place(1, 0, 300, 300_000)));
-    Visits visits = Visits.NONE;
+    Watched visits = Watched.NONE;
     for (int epoch = 0; epoch < 100; epoch++) {
       visits = crowd(visits, index, epoch, 0);
     }
@@ -247,7 +247,7 @@ class PlaceCloakTest {
   @Test
   void theUncountedAreAddedToAStoredNumberAndNotToAnExactOne() {
     PlaceIndex index = nested(1);
-    PlaceTally tally = crowd(Visits.NONE, index, MORNING, 1000).tally();
+    PlaceTally tally = crowd(Watched.NONE, index, MORNING, 1000).tally();
     PairedStatsAccumulator held = new PairedStatsAccumulator();
     for (int secret = 0; secret < 1000; secret++) {
       PlaceBlock.Entry entry = release(index, MORNING, tally, secret, 1).entries().get(0);
@@ -265,7 +265,7 @@ class PlaceCloakTest {
   void withNoHoldbackACountUnderKIsBlank() {
     PlaceIndex index = nested(1);
     for (int phones : new int[] {K - 1, K}) {
-      PlaceTally tally = crowd(Visits.NONE, index, END_OF_SLOT, phones).tally();
+      PlaceTally tally = crowd(Watched.NONE, index, END_OF_SLOT, phones).tally();
       PlaceBlock.Entry entry = release(index, END_OF_SLOT, tally, 1, 0).entries().get(0);
       assertThat(
               Ints.concat(new int[] {entry.present(), entry.visits()}, entry.visitors().toArray()))
@@ -276,7 +276,7 @@ class PlaceCloakTest {
   @Test
   void manyVisitsOfAFewPhonesStayBlank() {
     PlaceIndex index = nested(1);
-    Visits visits = Visits.NONE;
+    Watched visits = Watched.NONE;
     for (int i = 11; i >= 0; i--) {
       visits = crowd(visits, index, END_OF_SLOT - i, i % 2 * (K - 1));
     }
@@ -319,9 +319,9 @@ class PlaceCloakTest {
   private static List<PlaceTally> trickle(long first) {
     PlaceIndex index = nested(1);
     List<PlaceTally> tallies = new ArrayList<>();
-    Visits visits = Visits.NONE;
+    Watched visits = Watched.NONE;
     for (int age = 0; age < 220 * EPOCHS_PER_VISITOR; age++) {
-      Visits.Step step = visits.step(first + age, index, 0);
+      Watched.Step step = visits.step(first + age, index, 0);
       int turn = age % EPOCHS_PER_VISITOR;
       step.see(
           age / EPOCHS_PER_VISITOR, units(turn == 0 || turn == 2 ? 100 : 1000), 0, false, true);
@@ -346,7 +346,7 @@ class PlaceCloakTest {
   @Test
   void aLostShardShowsInTheBlock() {
     PlaceIndex index = nested(1);
-    Visits kept = crowd(crowd(Visits.NONE, index, 5, 100), index, 9, 100);
+    Watched kept = crowd(crowd(Watched.NONE, index, 5, 100), index, 9, 100);
 
     assertThat(release(index, 9, kept.tally(), 1, 1).since()).isEqualTo(5);
     PlaceTally sum = PlaceTally.sum(List.of(kept.tally(), PlaceTally.lost(9)));
@@ -358,8 +358,8 @@ class PlaceCloakTest {
         EPOCHS, IntStream.rangeClosed(1, depth).mapToObj(id -> place(id, 0, 300, 0)).toList());
   }
 
-  private static Visits crowd(Visits before, PlaceIndex index, long epoch, int phones) {
-    Visits.Step step = before.step(epoch, index, 0);
+  private static Watched crowd(Watched before, PlaceIndex index, long epoch, int phones) {
+    Watched.Step step = before.step(epoch, index, 0);
     for (int phone = 0; phone < phones; phone++) {
       step.see(phone, units(100), 0, false, true);
     }

@@ -19,17 +19,17 @@ class VisitorMemoryTest {
 
   @Test
   void aShardsVisitorsAreCopiedInPartsThatEachFitACall() {
-    Visits visits = passing(PLACES);
+    Watched visits = passing(PLACES);
 
     assertThat(visits.heapBytes()).isGreaterThan(Frames.maxBody(Role.PROXY, Role.PROXY));
     assertThat(Arrays.stream(VisitsTest.parts(visits))).allMatch(part -> part.length < 1 << 20);
-    Visits copy = VisitsTest.copyOf(visits);
+    Watched copy = VisitsTest.copyOf(visits);
     assertThat(Arrays.deepEquals(VisitsTest.parts(copy), VisitsTest.parts(visits))).isTrue();
   }
 
   @Test
   void countingAfreshKeepsThoseWhoArePresentAndNobodyElse() {
-    Visits visits = passing(29).afresh();
+    Watched visits = passing(29).afresh();
 
     PlaceTally tally = visits.tally();
     assertThat(tally.since()).isEqualTo(29);
@@ -42,16 +42,16 @@ class VisitorMemoryTest {
   }
 
   /** After all phones have been in each of so many places, for an epoch. */
-  private static Visits passing(int places) {
+  private static Watched passing(int places) {
     PlaceIndex index =
         new PlaceIndex(
             new Epochs(10_000),
             IntStream.rangeClosed(1, PLACES)
                 .mapToObj(id -> place(id, id * APART_METRES, id * APART_METRES + 200, 0))
                 .toList());
-    Visits visits = Visits.NONE;
+    Watched visits = Watched.NONE;
     for (int id = 1; id <= places; id++) {
-      Visits.Step step = visits.step(id, index, 0);
+      Watched.Step step = visits.step(id, index, 0);
       for (int phone = 0; phone < PHONES; phone++) {
         step.see(phone, units(id * APART_METRES + 100), 0, false, true);
       }

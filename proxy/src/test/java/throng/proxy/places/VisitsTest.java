@@ -26,7 +26,7 @@ class VisitsTest {
   private static final Place HALL = place(1, 0, 300, 0);
 
   private PlaceIndex index = new PlaceIndex(EPOCHS, List.of(HALL));
-  private Visits visits = Visits.NONE;
+  private Watched visits = Watched.NONE;
   private long epoch = 180_000_000;
 
   @Test
@@ -265,7 +265,7 @@ class VisitsTest {
   @Test
   void aCarWithOneFixJustInsideMakesAVisitAtTheEdge() {
     for (int i = 0; i < 5; i++) {
-      Visits.Step step = visits.step(++epoch, index, CARRY);
+      Watched.Step step = visits.step(++epoch, index, CARRY);
       step.see(42, units(i == 2 ? 4 : -6), units(120 * (i - 2)), true, true);
       visits = step.finish();
       assertThat(visits.tally().atEdge(1)).isEqualTo(i == 2 ? 1 : 0);
@@ -337,7 +337,7 @@ class VisitsTest {
 
   @Test
   void aVisitorIsForgottenAfterTwentySixHours() {
-    long empty = Visits.NONE.step(epoch, index, CARRY).finish().heapBytes();
+    long empty = Watched.NONE.step(epoch, index, CARRY).finish().heapBytes();
     report(100, false);
     report(5000, true);
     assertThat(visits.heapBytes()).isGreaterThanOrEqualTo(empty + 16);
@@ -361,10 +361,10 @@ class VisitsTest {
     Map<Long, Integer> where = new TreeMap<>();
     random.longs(150, 0, 1L << 57).forEach(phone -> where.put(phone, 9000));
     Map<List<Long>, Replay> replays = new HashMap<>();
-    Visits copy = Visits.NONE;
+    Watched copy = Watched.NONE;
     for (long end = epoch + 3 * 864; epoch < end; epoch += random.nextInt(50) == 0 ? 20 : 1) {
-      Visits.Step step = visits.step(epoch, index, 0);
-      Visits.Step twin = copy.step(epoch, index, 0);
+      Watched.Step step = visits.step(epoch, index, 0);
+      Watched.Step twin = copy.step(epoch, index, 0);
       for (Map.Entry<Long, Integer> phone : where.entrySet()) {
         if (random.nextInt(phone.getKey() % 3 == 0 ? 4 : 400) == 0) {
           phone.setValue(choices[random.nextInt(choices.length)]);
@@ -387,14 +387,15 @@ class VisitsTest {
     assertThat(parts(copy)).isDeepEqualTo(parts(visits));
   }
 
-  static byte[][] parts(Visits visits) {
+  static byte[][] parts(Watched watched) {
+    Visits visits = watched.visits();
     return IntStream.range(0, visits.parts()).mapToObj(visits::part).toArray(byte[][]::new);
   }
 
-  static Visits copyOf(Visits visits) {
+  static Watched copyOf(Watched visits) {
     Visits.Copy copy = new Visits.Copy();
     Arrays.stream(parts(visits)).forEach(copy::add);
-    return copy.finish();
+    return new Watched(copy.finish(), visits.phones());
   }
 
   private void check(PlaceTally whole, Place place, List<Replay> phones) {
@@ -419,7 +420,7 @@ class VisitsTest {
   }
 
   private PlaceTally report(double metres, boolean moving) {
-    Visits.Step step = visits.step(++epoch, index, CARRY);
+    Watched.Step step = visits.step(++epoch, index, CARRY);
     step.see(42, units(metres), 0, moving, true);
     visits = step.finish();
     return visits.tally();

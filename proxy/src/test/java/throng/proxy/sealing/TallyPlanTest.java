@@ -28,13 +28,13 @@ class TallyPlanTest {
   private static final List<Node> PROXIES = List.of(proxy("a"), proxy("b"));
 
   @Test
-  void aLargeEpochIsTalliedInSeveralTasksAProxyAndEachShardInOne() {
+  void aLargeEpochIsTalliedInOneTaskAProxyAndEachShardInOne() {
     assertThat(tallies(15_000, List.of(), "a", "b"))
         .extracting(Task::proxy)
         .containsExactly("a", "b");
 
     List<Task> large = tallies(800_000, List.of(), "a", "b");
-    assertThat(large).hasSizeGreaterThan(10);
+    assertThat(large).extracting(Task::proxy).containsExactly("a", "b");
     assertThat(large.stream().flatMap(task -> task.duties().stream()).map(Duty::shard))
         .containsExactlyInAnyOrderElementsOf(IntStream.range(0, Shards.COUNT).boxed().toList());
   }

@@ -22,7 +22,7 @@ import throng.model.Place;
 import throng.proxy.places.PlaceIndex;
 import throng.proxy.places.PlaceShapes;
 import throng.proxy.places.PlaceTally;
-import throng.proxy.places.Visits;
+import throng.rivals.tables.SortedVisits;
 
 /**
  * Two match days of rough phones at the {@link StudyPlaces}: what the proxies' own classes count in
@@ -187,9 +187,9 @@ record PlaceRecording(List<PlaceTally> everyone, List<PlaceTally> stayers, List<
       }
       PlaceIndex index = new PlaceIndex(EPOCHS, counted);
       List<PlaceTally> tallies = new ArrayList<>();
-      Visits visits = Visits.NONE;
+      SortedVisits visits = SortedVisits.NONE;
       for (int i = 0; i < LENGTH; i++) {
-        Visits.Step step = visits.step(FIRST + i, index, parameters.carryMillis());
+        SortedVisits.Step step = visits.step(FIRST + i, index, parameters.carryMillis());
         int[] seen = sightings.get(i).elements();
         for (int at = 0; at < sightings.get(i).size(); at += 3) {
           int first = seen[at];

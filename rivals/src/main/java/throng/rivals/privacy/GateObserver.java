@@ -10,7 +10,7 @@ import throng.model.PlaceBlock;
 import throng.model.PlaceHoldback;
 import throng.proxy.places.PlaceIndex;
 import throng.proxy.places.PlaceTally;
-import throng.proxy.places.Visits;
+import throng.rivals.tables.SortedVisits;
 
 /**
  * Watches {@code visits} leave blank in quiet places, as the day's different phones pass its secret
@@ -149,15 +149,15 @@ final class GateObserver {
   }
 
   private interface Shard {
-    void scan(int step, int site, Visits.Step scan);
+    void scan(int step, int site, SortedVisits.Step scan);
   }
 
   private List<PlaceTally> record(boolean restarts, Shard shard) {
     List<PlaceTally> tallies = new ArrayList<>();
-    Visits state = Visits.NONE;
+    SortedVisits state = SortedVisits.NONE;
     for (int step = 0; step < 2 * HALF_DAY_STEPS; step++) {
-      Visits before = restarts && step == HALF_DAY_STEPS ? Visits.NONE : state;
-      Visits.Step scan = before.step(epoch(step), index, phones.parameters.carryMillis());
+      SortedVisits before = restarts && step == HALF_DAY_STEPS ? SortedVisits.NONE : state;
+      SortedVisits.Step scan = before.step(epoch(step), index, phones.parameters.carryMillis());
       for (int site = 0; site < PLACES; site++) {
         shard.scan(step, site, scan);
       }
@@ -167,7 +167,7 @@ final class GateObserver {
     return tallies;
   }
 
-  private void seeOthers(int step, int site, Visits.Step scan) {
+  private void seeOthers(int step, int site, SortedVisits.Step scan) {
     for (int came = Math.max(0, step - VISITOR_STEPS + 1); came <= step; came++) {
       if (arrives[site][came]) {
         see(scan, site, came, (step - came) % 2 == 0);
@@ -175,14 +175,14 @@ final class GateObserver {
     }
   }
 
-  private void seeStays(int step, int site, Visits.Step scan) {
+  private void seeStays(int step, int site, SortedVisits.Step scan) {
     int since = step - HALF_DAY_STEPS - 1;
     if (since >= 0 && since <= STAY_STEPS) {
       see(scan, site, 0, since < STAY_STEPS);
     }
   }
 
-  private static void see(Visits.Step scan, int site, int phone, boolean inside) {
+  private static void see(SortedVisits.Step scan, int site, int phone, boolean inside) {
     long name = (long) site << PHONE_BITS | phone;
     scan.see(name, Phones.units(Squares.longitude(site)), inside ? 0 : AWAY, false, true);
   }

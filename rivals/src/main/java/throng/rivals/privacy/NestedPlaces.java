@@ -12,7 +12,7 @@ import throng.city.RoughPhones;
 import throng.model.Place;
 import throng.proxy.places.PlaceIndex;
 import throng.proxy.places.PlaceTally;
-import throng.proxy.places.Visits;
+import throng.rivals.tables.SortedVisits;
 
 /**
  * Nests of three places, one inside another, and their exact counts for two days by the shipped
@@ -102,26 +102,27 @@ final class NestedPlaces {
   }
 
   private interface Shard {
-    void scan(int step, Visits.Step scan);
+    void scan(int step, SortedVisits.Step scan);
   }
 
   private void record(List<PlaceTally> tallies, Shard shard) {
-    Visits state = Visits.NONE;
+    SortedVisits state = SortedVisits.NONE;
     for (int step = 0; step < STEPS; step++) {
-      Visits.Step scan = state.step(phones.epoch(step), index, phones.parameters.carryMillis());
+      SortedVisits.Step scan =
+          state.step(phones.epoch(step), index, phones.parameters.carryMillis());
       shard.scan(step, scan);
       state = scan.finish();
       tallies.add(state.tally());
     }
   }
 
-  private void seeResidents(int step, Visits.Step scan) {
+  private void seeResidents(int step, SortedVisits.Step scan) {
     for (int phone = 0; phone < RESIDENTS * visits.size(); phone++) {
       scan.see(phone, Phones.units(longitude(phone / RESIDENTS)), 0, false, true);
     }
   }
 
-  private void seeVisitors(int step, Visits.Step scan, boolean asClaimed) {
+  private void seeVisitors(int step, SortedVisits.Step scan, boolean asClaimed) {
     for (int nest = 0; nest < visits.size(); nest++) {
       Visit visit = visits.get(nest);
       Visitor visitor = visitors.get(nest);

@@ -12,7 +12,7 @@ import throng.model.Motions;
 import throng.model.PlaceHoldback;
 import throng.proxy.places.PlaceIndex;
 import throng.proxy.places.PlaceTally;
-import throng.proxy.places.Visits;
+import throng.rivals.tables.SortedVisits;
 
 /**
  * Tests a stay in a thin tile under a {@link Refusal}, from the tile's objects and the {@code
@@ -132,7 +132,7 @@ final class RefusalObserver implements RefusalStudy.Observer {
 
   /** So many phones in the middle of the places. */
   static PlaceTally tally(PlaceIndex index, int users) {
-    Visits.Step scan = Visits.NONE.step(0, index, 0);
+    SortedVisits.Step scan = SortedVisits.NONE.step(0, index, 0);
     for (int phone = 0; phone < users; phone++) {
       scan.see(phone, 0, 0, false, true);
     }

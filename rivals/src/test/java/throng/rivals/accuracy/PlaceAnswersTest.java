@@ -26,7 +26,7 @@ import throng.model.PlaceBlock;
 import throng.proxy.places.PlaceCloak;
 import throng.proxy.places.PlaceIndex;
 import throng.proxy.places.PlaceTally;
-import throng.proxy.places.Visits;
+import throng.rivals.tables.SortedVisits;
 
 /** Random visitors go through the proxies' classes, and answers are checked against their stays. */
 class PlaceAnswersTest {
@@ -110,17 +110,17 @@ class PlaceAnswersTest {
         }
       }
     }
-    Visits[] shards = {Visits.NONE, Visits.NONE};
+    SortedVisits[] shards = {SortedVisits.NONE, SortedVisits.NONE};
     for (int i = 0; i < LENGTH; i++) {
       if (faults && (random.nextInt(8) == 0 || i % 1000 > 930)) {
         present.get(i).clear();
         continue;
       }
       if (faults && i % 1111 == 0) {
-        shards[0] = Visits.NONE;
+        shards[0] = SortedVisits.NONE;
       }
       for (int shard = 0; shard < shards.length; shard++) {
-        Visits.Step step = shards[shard].step(FIRST + i, INDEX, 0);
+        SortedVisits.Step step = shards[shard].step(FIRST + i, INDEX, 0);
         for (int phone : present.get(i)) {
           if (phone % shards.length == shard) {
             step.see(phone, 500, 500, false, true);
@@ -128,7 +128,7 @@ class PlaceAnswersTest {
         }
         shards[shard] = step.finish();
       }
-      List<PlaceTally> tallies = Arrays.stream(shards).map(Visits::tally).toList();
+      List<PlaceTally> tallies = Arrays.stream(shards).map(SortedVisits::tally).toList();
       PlaceBlock block =
           PlaceCloak.apply(K, holdback, FIRST + i, PlaceBlock.FIRST_PARTITION, INDEX, tallies);
       stored.put(

@@ -1,24 +1,27 @@
-package throng.proxy.phones;
+package throng.rivals.tables;
 
 import static it.unimi.dsi.fastutil.Arrays.mergeSort;
-import static throng.proxy.phones.PhoneTable.MOTION;
-import static throng.proxy.phones.PhoneTable.POSITION;
-import static throng.proxy.phones.PhoneTable.RANK;
-import static throng.proxy.phones.PhoneTable.TIMES;
-import static throng.proxy.phones.PhoneTable.WORDS;
+import static throng.proxy.phones.Halves.pack;
+import static throng.proxy.phones.HeldParcel.RANK_BITS;
+import static throng.proxy.phones.HeldParcel.rank;
+import static throng.rivals.tables.SortedTable.MOTION;
+import static throng.rivals.tables.SortedTable.POSITION;
+import static throng.rivals.tables.SortedTable.RANK;
+import static throng.rivals.tables.SortedTable.TIMES;
+import static throng.rivals.tables.SortedTable.WORDS;
 
 import java.util.Arrays;
 import java.util.List;
 import throng.client.Verdict;
-import throng.client.wire.Shards;
+import throng.proxy.phones.HeldParcel;
+import throng.proxy.phones.ScanWindow;
 
 /**
- * One shard's new reports, in the order of a {@link PhoneTable} and nearly in its layout: the low
+ * One shard's new reports, in the order of a {@link SortedTable} and nearly in its layout: the low
  * half of the last word is the report's number. A phone's reports stay in the order given. One
  * instance serves shard after shard, on one thread.
  */
 final class SortedReports {
-  private static final int RANK_BITS = Long.SIZE - Shards.BITS;
 
   /** Reports are first dealt into runs of about this many, each of which is sorted in the cache. */
   private static final int RUN_REPORTS = 4096;
@@ -26,20 +29,15 @@ final class SortedReports {
   /** Ranks are hashes, so a bucket has a few reports unless some phone sent many. */
   private static final int MAX_INSERTED = 32;
 
-  /** The reports, and after them one whose rank is {@link PhoneTable.Cursor#END}. */
+  /** The reports, and after them one whose rank is {@link SortedTable.Cursor#END}. */
   long[] words = new long[WORDS];
 
   private int[] ends = new int[0];
   private long[] run = new long[0];
   private int[] bucketEnds = new int[0];
 
-  /** A phone's place in its shard's order. No two phones of a shard have the same. */
-  static long rank(long phone) {
-    return Shards.mix(phone) & ((1L << RANK_BITS) - 1);
-  }
-
   /** Sorts the rows that may count, and notes why the others don't. */
-  void sort(int shard, List<HeldParcel> parcels, ScanWindow window, RowOutcomes outcomes) {
+  void sort(int shard, List<HeldParcel> parcels, ScanWindow window, Outcomes outcomes) {
     int bits = bitsFor(outcomes.size() / RUN_REPORTS);
     int shift = RANK_BITS - bits;
     int runs = 1 << bits;
@@ -52,7 +50,7 @@ final class SortedReports {
     accumulate(ends, runs);
     int size = ends[runs];
     words = words.length > size * WORDS ? words : new long[(size + size / 8 + 1) * WORDS];
-    words[size * WORDS + RANK] = PhoneTable.Cursor.END;
+    words[size * WORDS + RANK] = SortedTable.Cursor.END;
     number = 0;
     for (HeldParcel parcel : parcels) {
       scatter(parcel, number, shift, window, outcomes);
@@ -109,18 +107,13 @@ final class SortedReports {
   }
 
   private void count(
-      int shard, HeldParcel parcel, int first, int shift, ScanWindow window, RowOutcomes outcomes) {
+      int shard, HeldParcel parcel, int first, int shift, ScanWindow window, Outcomes outcomes) {
     for (int row = 0, size = parcel.size(); row < size; row++) {
-      long phone = parcel.phone(row);
+      long phone = parcel.word(row, 0);
       long time = window.fromMiddle(parcel.time(row));
-      if (Shards.of(phone) != shard || window.tooNew(time)) {
-        outcomes.refuse(first + row, Verdict.INVALID);
-      } else if (window.sheds(rank(phone))) {
-        outcomes.refuse(first + row, Verdict.OVERLOADED);
-      } else if (time < window.oldest()) {
-        outcomes.refuse(first + row, Verdict.LATE);
-      } else if (window.mayHaveForgotten(rank(phone), time)) {
-        outcomes.refuse(first + row, Verdict.OVERLOADED);
+      Verdict refusal = window.refusal(shard, phone, time);
+      if (refusal != null) {
+        outcomes.refuse(first + row, refusal);
       } else {
         ends[(int) (rank(phone) >>> shift) + 1]++;
       }
@@ -128,26 +121,19 @@ final class SortedReports {
   }
 
   private void scatter(
-      HeldParcel parcel, int first, int shift, ScanWindow window, RowOutcomes outcomes) {
+      HeldParcel parcel, int first, int shift, ScanWindow window, Outcomes outcomes) {
     long source = (long) parcel.source() << Integer.SIZE;
     for (int row = 0, size = parcel.size(); row < size; row++) {
       if (!outcomes.refused(first + row)) {
-        long rank = rank(parcel.phone(row));
+        long rank = rank(parcel.word(row, 0));
         int at = WORDS * ends[(int) (rank >>> shift)]++;
         words[at + RANK] = rank;
-        words[at + POSITION] = pack(parcel.latitude(row), parcel.longitude(row));
-        words[at + MOTION] = source | (long) parcel.speed(row) << Short.SIZE | parcel.heading(row);
+        words[at + POSITION] = HeldParcel.positionOf(parcel.word(row, 1));
+        words[at + MOTION] =
+            source | Integer.toUnsignedLong(HeldParcel.velocityOf(parcel.word(row, 2)));
         words[at + TIMES] = pack((int) window.fromMiddle(parcel.time(row)), first + row);
       }
     }
-  }
-
-  static long pack(int high, int low) {
-    return (long) high << Integer.SIZE | Integer.toUnsignedLong(low);
-  }
-
-  static int high(long word) {
-    return (int) (word >> Integer.SIZE);
   }
 
   private void sortBucket(int from, int to) {

@@ -1,4 +1,4 @@
-package throng.rivals;
+package throng.rivals.tables;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;

@@ -1,4 +1,6 @@
-package throng.proxy.places;
+package throng.rivals.tables;
+
+import throng.proxy.places.Visits;
 
 /**
  * Some of a scan's phones, held so that all can be looked up among the places at once. Each lookup
@@ -31,9 +33,9 @@ final class SightingBatch {
   }
 
   /** Hands the phones over in order, each with whether it is in or near a place. */
-  void drain(PlaceIndex index, Watcher watcher) {
+  void drain(Visits.Step step, Watcher watcher) {
     for (int i = 0; i < size; i++) {
-      near[i] = index.watches(longitudes[i], latitudes[i]);
+      near[i] = step.isNear(longitudes[i], latitudes[i]);
     }
     for (int i = 0; i < size; i++) {
       watcher.watch(phones[i], longitudes[i], latitudes[i], moving[i], fresh[i], near[i]);

@@ -1,33 +1,40 @@
-package throng.proxy.phones;
+package throng.rivals.tables;
 
 import static throng.proxy.phones.EntryTimes.GONE;
 import static throng.proxy.phones.EntryTimes.NO_FIX;
 import static throng.proxy.phones.EntryTimes.SAMPLED;
 import static throng.proxy.phones.EntryTimes.SILENT;
+import static throng.proxy.phones.Halves.high;
+import static throng.proxy.phones.Halves.pack;
 import static throng.proxy.phones.PhoneTable.MISSING_MILLIS;
-import static throng.proxy.phones.PhoneTable.MOTION;
-import static throng.proxy.phones.PhoneTable.POSITION;
-import static throng.proxy.phones.PhoneTable.RANK;
-import static throng.proxy.phones.PhoneTable.TIMES;
-import static throng.proxy.phones.PhoneTable.WORDS;
 import static throng.proxy.phones.PositionRule.LEFT;
 import static throng.proxy.phones.PositionRule.NOWHERE;
 import static throng.proxy.phones.PositionRule.poorFix;
-import static throng.proxy.phones.SortedReports.high;
-import static throng.proxy.phones.SortedReports.pack;
+import static throng.rivals.tables.SortedTable.MOTION;
+import static throng.rivals.tables.SortedTable.POSITION;
+import static throng.rivals.tables.SortedTable.RANK;
+import static throng.rivals.tables.SortedTable.TIMES;
+import static throng.rivals.tables.SortedTable.WORDS;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.Verdict;
 import throng.client.wire.CoarseFix;
 import throng.client.wire.Rows;
-import throng.client.wire.Shedding;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.model.VaguePhones;
-import throng.proxy.places.Visits;
+import throng.proxy.phones.BufferPool;
+import throng.proxy.phones.Eviction;
+import throng.proxy.phones.HeldParcel;
+import throng.proxy.phones.PositionRule;
+import throng.proxy.phones.Renewal;
+import throng.proxy.phones.RowOutcomes;
+import throng.proxy.phones.ScanContext;
+import throng.proxy.phones.ScanWindow;
 import throng.proxy.wire.CarrySteps;
 import throng.proxy.wire.PlotCounts;
 
@@ -51,18 +58,18 @@ final class ShardScan {
   static final int NO_ROW = -1;
 
   private final ScanContext context;
-  private final EpochScanner.Input input;
+  private final SortedScanner.Input input;
   private final Grid grid;
   private final PositionRule positions;
   private final Motions motions;
   private final ScanWindow window;
   private final int[] failing;
   private final Eviction eviction;
-  private final RowOutcomes outcomes;
-  private final SourceCounts sources;
+  private final Outcomes outcomes;
+  private final SourceSums sources;
   private final @Nullable LongArrayList keys;
-  private final Visits.Step visits;
-  private final PhoneTable.Builder next;
+  private final SortedVisits.Step visits;
+  private final SortedTable.Builder next;
   private int phones;
   private int withoutPosition;
   private int withoutVelocity;
@@ -72,36 +79,29 @@ final class ShardScan {
    */
   ShardScan(
       ScanContext context,
-      EpochScanner.Input input,
-      RowOutcomes outcomes,
+      SortedScanner.Input input,
+      Outcomes outcomes,
       BufferPool pool,
-      SourceCounts sources,
+      SourceSums sources,
       @Nullable LongArrayList keys) {
     this.context = context;
     this.input = input;
-    PhoneTable base = input.base();
+    SortedTable base = input.base();
     this.outcomes = outcomes;
     this.sources = sources;
     this.keys = keys;
     grid = context.geography().grid();
-    positions =
-        new PositionRule(
-            grid, context.geography().excluded().in(context.epochs().slot(context.epoch())));
+    positions = context.positions();
     motions = context.geography().motions();
-    long carryMillis = context.terms().rules().carryMillis();
     window = ScanWindow.of(context.terms(), context.epochs().lengthMillis(), context.past());
     failing = context.terms().failing();
-    eviction = base == null ? Eviction.NONE : Eviction.of(base);
-    Visits before = base == null ? Visits.NONE : base.visits();
-    visits = before.step(context.epoch(), context.geography().places(), carryMillis, window::sheds);
-    if (failing.length > 0 || window.admitted() < Shedding.ALL) {
-      visits.noteFault();
-    }
-    next = new PhoneTable.Builder(pool, outcomes.size() + (base == null ? 0 : base.size()));
+    eviction = base == null ? Eviction.of(0, LongStream.empty()) : base.eviction();
+    visits = (base == null ? SortedVisits.NONE : base.visits()).step(context);
+    next = new SortedTable.Builder(pool, outcomes.size() + (base == null ? 0 : base.size()));
   }
 
-  EpochScanner.Scanned run(List<HeldParcel> parcels, SortedReports reports) {
-    PhoneTable base = input.base();
+  SortedScanner.Scanned run(List<HeldParcel> parcels, SortedReports reports) {
+    SortedTable base = input.base();
     parcels.forEach(
         parcel -> sources.addRows(parcel, context.epochs().startMillis(context.epoch())));
     reports.sort(input.shard(), parcels, window, outcomes);
@@ -110,24 +110,24 @@ final class ShardScan {
             ? Long.MAX_VALUE
             : context.epochs().startMillis(context.epoch() - base.epoch());
     if (base == null || age > MISSING_MILLIS - window.oldest()) {
-      merge(new PhoneTable.Cursor(List.of()), 0, reports.words);
+      merge(new SortedTable.Cursor(List.of()), 0, reports.words);
     } else {
       merge(base.cursor(), (int) age, reports.words);
     }
-    return new EpochScanner.Scanned(
+    return new SortedScanner.Scanned(
         next.build(context.epoch(), visits.finish()),
-        outcomes,
+        new RowOutcomes(input.shard(), parcels, outcomes.byRow()),
         new VaguePhones(phones, withoutPosition, withoutVelocity));
   }
 
-  private void merge(PhoneTable.Cursor old, int ageMillis, long[] reports) {
+  private void merge(SortedTable.Cursor old, int ageMillis, long[] reports) {
     long[] table = old.words;
     long now = context.epochs().startMillis(context.epoch());
     int ageSeconds = (int) (now / 1000 - (now - ageMillis) / 1000);
-    ScannedPhone phone = new ScannedPhone();
+    MergedPhone phone = new MergedPhone();
     int at = 0;
     for (long rank;
-        (rank = Math.min(table[old.at + RANK], reports[at + RANK])) != PhoneTable.Cursor.END; ) {
+        (rank = Math.min(table[old.at + RANK], reports[at + RANK])) != SortedTable.Cursor.END; ) {
       if (window.sheds(rank)) {
         // Its new reports were not sorted, so this is the table's entry.
         if (context.terms().keepsShed()) {
@@ -150,7 +150,7 @@ final class ShardScan {
   }
 
   /** Keeps a shed phone for as long as its report stands. It is in no count meanwhile. */
-  private void keepShed(long rank, ScannedPhone phone) {
+  private void keepShed(long rank, MergedPhone phone) {
     if (phone.stood && phone.heardTime >= window.oldest()) {
       next.add(
           rank, phone.position, pack(phone.source, phone.velocity), phone.times(phone.fixTime));
@@ -158,7 +158,7 @@ final class ShardScan {
   }
 
   /** Takes a phone's new rows, and returns where the next phone's begin. */
-  private int takeAll(long rank, ScannedPhone phone, long[] reports, int first) {
+  private int takeAll(long rank, MergedPhone phone, long[] reports, int first) {
     int from = phone.source;
     boolean followed = phone.stood || phone.fixTime == SILENT;
     int stoodFrom = phone.standsFrom;
@@ -184,7 +184,7 @@ final class ShardScan {
   }
 
   /** Such a row is no report, since its phone may be anywhere. It only shows that it is on. */
-  private void takeWithoutFix(ScannedPhone phone, long[] reports, int at) {
+  private void takeWithoutFix(MergedPhone phone, long[] reports, int at) {
     int time = high(reports[at + TIMES]);
     outcomes.refuse((int) reports[at + TIMES], Verdict.INACCURATE);
     if (time <= phone.heardTime) {
@@ -201,15 +201,15 @@ final class ShardScan {
   }
 
   /** An absence is put down to the source that the phone left, whichever it comes back through. */
-  private void noteReturn(ScannedPhone phone) {
+  private void noteReturn(MergedPhone phone) {
     if (phone.fixless) {
       return;
     }
     if (phone.stood) {
-      sources.noteSilence(phone, window);
+      sources.of(phone.source).seldom += window.seldom(phone.heardTime) ? 1 : 0;
       phone.expectedSeconds = (int) (STILL_EXPECTED * phone.expectedSeconds);
     } else if (phone.heardTime != Integer.MIN_VALUE) {
-      SourceCounts.Counts counts = sources.of(phone.source);
+      SourceSums.Counts counts = sources.of(phone.source);
       long weight = phone.fixTime == SAMPLED ? SAMPLE : 1;
       counts.returned += weight;
       counts.absentEpochs[CarrySteps.covering(-phone.heardTime - window.length())] +=
@@ -222,7 +222,7 @@ final class ShardScan {
     }
   }
 
-  private void take(ScannedPhone phone, int stoodFrom, long[] reports, int at) {
+  private void take(MergedPhone phone, int stoodFrom, long[] reports, int at) {
     int time = high(reports[at + TIMES]);
     int row = (int) reports[at + TIMES];
     boolean newest = time > phone.heardTime;
@@ -263,7 +263,7 @@ final class ShardScan {
     }
   }
 
-  private void takeCoarse(ScannedPhone phone, boolean positionStands) {
+  private void takeCoarse(MergedPhone phone, boolean positionStands) {
     int since = phone.coarseTime - phone.fixTime;
     Renewal renewal =
         positionStands
@@ -291,7 +291,7 @@ final class ShardScan {
     }
   }
 
-  private void settle(long rank, ScannedPhone phone) {
+  private void settle(long rank, MergedPhone phone) {
     long motion = pack(phone.source, phone.velocity);
     if (phone.standsFrom >= window.oldest()) {
       next.add(rank, locate(rank, phone), motion, phone.times(phone.fixTime));
@@ -311,7 +311,7 @@ final class ShardScan {
   }
 
   /** Counts a phone where its report puts it, and returns the position that the table keeps. */
-  private long locate(long rank, ScannedPhone phone) {
+  private long locate(long rank, MergedPhone phone) {
     int velocity = phone.velocity;
     int row = phone.winner;
     long position = phone.position;
@@ -344,7 +344,7 @@ final class ShardScan {
   }
 
   /** Adds a phone to the epoch's total alone. Any count by tile or by kind would show the crowd. */
-  private long exclude(long rank, ScannedPhone phone) {
+  private long exclude(long rank, MergedPhone phone) {
     phones++;
     sources.of(phone.source).excluded += window.neverShed(rank) ? 1 : 0;
     visits.remove(rank);
@@ -352,9 +352,9 @@ final class ShardScan {
   }
 
   /** Adds a phone to the epoch's total, and to its source's. */
-  private SourceCounts.Counts count(long rank, ScannedPhone phone, long position) {
+  private SourceSums.Counts count(long rank, MergedPhone phone, long position) {
     phones++;
-    SourceCounts.Counts counts = sources.of(phone.source);
+    SourceSums.Counts counts = sources.of(phone.source);
     counts.phones++;
     if (context.terms().census()) {
       addTo(counts.census, phone, position);
@@ -372,7 +372,7 @@ final class ShardScan {
     return counts;
   }
 
-  private void addTo(PlotCounts.Builder counts, ScannedPhone phone, long position) {
+  private void addTo(PlotCounts.Builder counts, MergedPhone phone, long position) {
     if (phone.cell < 0) {
       counts.addToTile(positions.nearestTile(position));
     } else {
@@ -381,7 +381,7 @@ final class ShardScan {
   }
 
   /** Where a phone with no standing position last said that it was. */
-  private static long roughPosition(ScannedPhone phone) {
+  private static long roughPosition(MergedPhone phone) {
     if (phone.rough != NOWHERE) {
       return phone.rough;
     }
@@ -393,7 +393,7 @@ final class ShardScan {
    * only the sealer knows whether it is, and only after the scan. Its stay at a place is kept open
    * meanwhile.
    */
-  private void runOut(long rank, ScannedPhone phone) {
+  private void runOut(long rank, MergedPhone phone) {
     if (phone.position == LEFT || phone.heardTime < window.oldest() - MISSING_MILLIS) {
       return;
     }
@@ -410,7 +410,7 @@ final class ShardScan {
     if (evicted && !sampled(rank)) {
       return;
     }
-    SourceCounts.Counts counts = sources.of(phone.source);
+    SourceSums.Counts counts = sources.of(phone.source);
     counts.gone += evicted ? SAMPLE : 1;
     boolean expected = phone.expectedSeconds > 0;
     if (expected) {
@@ -430,7 +430,7 @@ final class ShardScan {
   }
 
   /** A missing phone is missed where its last fix put it. */
-  private void placeAsReported(long rank, ScannedPhone phone) {
+  private void placeAsReported(long rank, MergedPhone phone) {
     phone.cell = positions.cellOf(phone.position);
     if (phone.cell >= 0) {
       long cell = positions.cellOf(positions.at(rank, phone.position, phone.velocity, 0));
@@ -439,7 +439,7 @@ final class ShardScan {
   }
 
   /** Whether it has run out while its source is failing. */
-  private boolean awaited(ScannedPhone phone) {
+  private boolean awaited(MergedPhone phone) {
     return phone.fixTime == SILENT && Arrays.binarySearch(failing, phone.source) >= 0;
   }
 

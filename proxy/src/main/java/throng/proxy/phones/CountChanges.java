@@ -1,0 +1,230 @@
+package throng.proxy.phones;
+
+import static throng.proxy.phones.Halves.high;
+import static throng.proxy.phones.PhoneEntries.MOTION;
+import static throng.proxy.phones.PhoneEntries.POSITION;
+import static throng.proxy.phones.PhoneEntries.STANDING;
+import static throng.proxy.phones.PhoneEntries.WORDS;
+import static throng.proxy.phones.Standing.has;
+
+import java.util.ArrayList;
+import java.util.List;
+import throng.cloak.CellTally;
+import throng.cloak.TallyChanges;
+import throng.model.Grid;
+
+/** What one shard's epoch adds to the {@link StandingSums}, and takes from them. */
+final class CountChanges {
+  private static final int LAYER_SHIFT = Standing.KEY_BITS + 1;
+
+  private final Grid grid;
+  private final PositionRule positions;
+  private final boolean followsStandings;
+
+  /** Whether the sealer needs to know where the phones are that have no new report. */
+  private final boolean easing;
+
+  private final SourceCounts sources = new SourceCounts();
+
+  /** Each is a layer's number, and one of {@link TallyChanges}. */
+  private final Pages cells;
+
+  private int size;
+
+  /**
+   * The phones in cells of one source and side.
+   *
+   * @param carried only those with no new report. Its changes are from the whole of the same epoch.
+   */
+  record Layer(int source, int side, boolean carried) {}
+
+  /** A layer's changes of one partition. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Dealt(Layer layer, int partition, long[] changes) {}
+
+  /** Unless it {@code followsStandings}, it has only the phones' news. */
+  CountChanges(ScanContext context, boolean followsStandings, BufferPool pool) {
+    this.followsStandings = followsStandings;
+    grid = context.geography().grid();
+    positions = context.positions();
+    easing = context.window().eases();
+    cells = new Pages(pool);
+  }
+
+  SourceCounts sources() {
+    return sources;
+  }
+
+  /** Takes some phones that have been settled. */
+  void add(PhoneBatch batch) {
+    long[] entries = batch.entries;
+    int count = 0;
+    for (int i = 0; i < batch.size; i++) {
+      int at = i * WORDS;
+      addNews(batch.news[i], batch.baseSources[i], entries, at, 1);
+      long standing = entries[at + STANDING];
+      long differs =
+          ((standing ^ batch.oldStandings[i]) & (Standing.FLAGS | Standing.KEY))
+              | (standing & Standing.BY_POSITION)
+              | Integer.toUnsignedLong(high(entries[at + MOTION]) ^ batch.oldSources[i]);
+      batch.chosen[count] = i;
+      count += (int) (-differs >>> 63);
+    }
+    for (int each = 0; each < count && followsStandings; each++) {
+      int i = batch.chosen[each];
+      int at = i * WORDS;
+      long old = batch.oldStandings[i];
+      long standing = entries[at + STANDING];
+      int source = high(entries[at + MOTION]);
+      // Most changes leave a phone in its tile, whose count is a cache miss away.
+      long same =
+          has(old & standing, Standing.WITHOUT_VELOCITY)
+                  && source == batch.oldSources[i]
+                  && tile(old) == tile(standing)
+              ? Standing.WITHOUT_VELOCITY
+              : 0;
+      addStanding(batch.oldSources[i], old & ~same, batch.oldPositions[i], -1);
+      addStanding(source, standing & ~same, entries[at + POSITION], 1);
+    }
+  }
+
+  /** Takes the chosen phones of some {@link PlainReports}, before they are applied. */
+  void addPlain(PhoneBatch batch, int count, boolean first) {
+    long[] entries = batch.entries;
+    int changed = 0;
+    for (int each = 0; each < count; each++) {
+      int i = batch.chosen[each];
+      SourceCounts.Counts counts = sources.of(high(entries[i * WORDS + MOTION]));
+      counts.reporting += first ? 1 : 0;
+      long old = entries[i * WORDS + STANDING] & Standing.KEY;
+      batch.spare[changed] = cell(counts, old, false, -1);
+      batch.spare[changed + 1] = cell(counts, batch.keys[i], false, 1);
+      changed += 2 * Long.signum(old ^ batch.keys[i]);
+    }
+    if (followsStandings) {
+      cells.put(size, batch.spare, changed);
+      size += changed;
+    }
+  }
+
+  void addAll(PhoneEntries entries) {
+    for (int slot = 0; slot < entries.size(); slot++) {
+      addStanding(
+          high(entries.word(slot, MOTION)),
+          entries.word(slot, STANDING),
+          entries.word(slot, POSITION),
+          1);
+    }
+  }
+
+  /** Adds the news of a phone whose entry is settled, or takes it back. */
+  void addNews(long news, int baseSource, long[] entries, int at, int sign) {
+    if ((news & ~PhoneNews.PLAIN) == PhoneNews.REPORTING && !easing) {
+      sources.of(high(entries[at + MOTION])).reporting += sign;
+    } else if (news != 0) {
+      addRareNews(news, baseSource, entries, at, sign);
+    }
+  }
+
+  private void addRareNews(long news, int baseSource, long[] entries, int at, int sign) {
+    SourceCounts.Counts had = sources.of(baseSource);
+    SourceCounts.Counts counts = sources.of(high(entries[at + MOTION]));
+    PhoneNews.addTo(had, counts, news, sign);
+    long standing = entries[at + STANDING];
+    if (easing && (news & PhoneNews.REPORTING) != 0) {
+      if (has(standing, Standing.IN_CELL)) {
+        addCell(counts, standing, true, -sign);
+      } else {
+        counts
+            .reportingUnplaced
+            .get(side(standing))
+            .addTo(positions.nearestTile(entries[at + POSITION]), sign);
+      }
+    }
+  }
+
+  private void addStanding(int source, long standing, long position, int sign) {
+    SourceCounts.Counts all = sources.of(source);
+    StandingCounts counts = all.standing;
+    int side = side(standing);
+    if (has(standing, Standing.IN_CELL)) {
+      counts.phones[side] += sign;
+      addCell(all, standing, false, sign);
+      if (has(standing, Standing.WITHOUT_VELOCITY)) {
+        counts.withoutVelocity.addTo(tile(standing), sign);
+      }
+    } else if (has(standing, Standing.UNPLACED)) {
+      counts.phones[side] += sign;
+      counts.unplaced.get(side).addTo(positions.nearestTile(position), sign);
+    } else if (has(standing, Standing.EXCLUDED)) {
+      counts.excluded[side] += sign;
+    } else if (has(standing, Standing.GONE)) {
+      addGone(counts, standing, positions.nearestTile(position), sign);
+    }
+  }
+
+  private static void addGone(StandingCounts counts, long standing, int tile, int sign) {
+    counts.gone += has(standing, Standing.SAMPLED) ? (long) PhoneRule.SAMPLE * sign : sign;
+    if (has(standing, Standing.LAPSED | Standing.FIXLESS)) {
+      (has(standing, Standing.LAPSED) ? counts.lapsed : counts.fixless).addTo(tile, sign);
+    }
+    if (has(standing, Standing.ABSENT) && (standing & Standing.KEY) == Standing.KEY) {
+      counts.absentByTile.addTo(tile, sign);
+    } else if (has(standing, Standing.ABSENT)) {
+      counts.absentByKey.addTo(standing & Standing.KEY, sign);
+    }
+  }
+
+  private void addCell(SourceCounts.Counts counts, long standing, boolean carried, int sign) {
+    cells.reserve(size + 1);
+    cells.set(size++, cell(counts, standing, carried, sign));
+  }
+
+  private static long cell(SourceCounts.Counts counts, long standing, boolean carried, int sign) {
+    long layer = (long) counts.number << 2 | side(standing) << 1 | (carried ? 1 : 0);
+    return layer << LAYER_SHIFT | TallyChanges.of(standing & Standing.KEY, sign);
+  }
+
+  /** Its changes of cells by layer and partition. It then has none left. */
+  List<Dealt> deal(TilePartitions partitions) {
+    int[] bins = new int[size];
+    int[] sizes = new int[size == 0 ? 0 : 4 * sources.all().size() * partitions.count()];
+    for (int i = 0; i < size; i++) {
+      long cell = cells.get(i);
+      bins[i] =
+          (int) (cell >>> LAYER_SHIFT) * partitions.count() + partitions.indexOf(tile(cell >>> 1));
+      sizes[bins[i]]++;
+    }
+    long[][] byBin = new long[sizes.length][];
+    List<Dealt> dealt = new ArrayList<>();
+    for (int bin = 0; bin < sizes.length; bin++) {
+      if (sizes[bin] > 0) {
+        int layer = bin / partitions.count();
+        byBin[bin] = new long[sizes[bin]];
+        dealt.add(
+            new Dealt(
+                new Layer(sources.all().get(layer >> 2).source, layer >> 1 & 1, (layer & 1) != 0),
+                bin % partitions.count(),
+                byBin[bin]));
+      }
+    }
+    for (int i = 0; i < size; i++) {
+      byBin[bins[i]][--sizes[bins[i]]] = cells.get(i) & ((1L << LAYER_SHIFT) - 1);
+    }
+    free();
+    return dealt;
+  }
+
+  void free() {
+    size = 0;
+    cells.trim(0);
+  }
+
+  private int tile(long standing) {
+    return CellTally.tile(grid, standing & Standing.KEY);
+  }
+
+  private static int side(long standing) {
+    return has(standing, Standing.ONCE_SHED) ? StandingCounts.ONCE_SHED : StandingCounts.NEVER_SHED;
+  }
+}

@@ -1,0 +1,118 @@
+package throng.proxy.phones;
+
+import static throng.proxy.phones.PhoneEntries.STANDING;
+import static throng.proxy.phones.PhoneEntries.TIMES;
+
+import java.util.Arrays;
+import java.util.Objects;
+import throng.client.wire.Shedding;
+import throng.model.Place;
+import throng.proxy.wire.ProxyProtocol.Terms;
+
+/**
+ * Finds the phones that an epoch must settle though they have no row: those whose {@link Alarms}
+ * ring, and those that a change of terms may touch. To settle any other phone changes nothing.
+ */
+final class DuePhones {
+  private final int baseTick;
+  private final TableAge age;
+  private final Eviction eviction;
+
+  /** Alarms ring up to so many ticks after the last table's. */
+  private final int ticks;
+
+  /** Those whose phones are shed or admitted anew, or whose shed phones are treated otherwise. */
+  private final Levels shed;
+
+  private final Levels onceShed;
+  private final boolean failingChanged;
+  private final boolean placesStale;
+  private final boolean plain;
+
+  /** Some levels of shedding. */
+  private record Levels(int from, int until) {
+    static Levels between(int one, int other) {
+      return new Levels(Math.min(one, other), Math.max(one, other));
+    }
+
+    boolean mayHold(Alarms alarms, int slot) {
+      return alarms.mayHaveLevel(slot, from, until);
+    }
+
+    boolean isEmpty() {
+      return from == until;
+    }
+  }
+
+  DuePhones(PhoneTable base, ScanContext context, TableAge age, Eviction eviction) {
+    this.age = age;
+    this.eviction = eviction;
+    baseTick = base.tick();
+    ScanContext last = Objects.requireNonNullElse(base.context(), context);
+    Terms before = last.terms();
+    Terms terms = context.terms();
+    boolean sameGround = base.context() != null && context.hasGroundOf(last);
+
+    // A phone at rest looks its places up as a slot begins, and only then.
+    boolean newSlot = context.slot() != context.epochs().slot(base.epoch());
+    boolean placesChanged =
+        base.hasStalePlaces() || context.geography().places().changes(last.slot(), context.slot());
+    placesStale = !newSlot && (placesChanged || !sameGround);
+
+    long carry = terms.rules().carryMillis();
+    long carryBefore = before.rules().carryMillis();
+    boolean all =
+        !sameGround
+            || (newSlot && placesChanged)
+            || carry < carryBefore
+            || Place.silentMillis(carry) != Place.silentMillis(carryBefore)
+            || context.window().forgetsAfter(age.millis());
+    ticks = all ? Alarms.TICK_MASK : age.ticks();
+    plain = !all && age.ticks() < Alarms.LONGEST && !context.window().eases();
+
+    shed =
+        terms.keepsShed() != before.keepsShed() || age.ticks() > 1
+            ? new Levels(Math.min(before.admitted(), terms.admitted()), Shedding.ALL)
+            : Levels.between(before.admitted(), terms.admitted());
+    onceShed = Levels.between(before.leastAdmitted(), terms.leastAdmitted());
+    failingChanged =
+        before.failing().length > 0 && !Arrays.equals(before.failing(), terms.failing());
+  }
+
+  /** Whether {@link PlainReports} may take the terms to mean what they did for any phone. */
+  boolean allowsPlainReports() {
+    return plain;
+  }
+
+  /** Whether places have changed since phones at rest last looked theirs up. */
+  boolean leavesPlacesStale() {
+    return placesStale;
+  }
+
+  /** Fills a batch with the due ones of some slots, and gives the first that it did not reach. */
+  int find(PhoneEntries entries, int from, int end, PhoneBatch batch) {
+    Alarms alarms = entries.alarms();
+    boolean byLevel = !shed.isEmpty() || !onceShed.isEmpty();
+    boolean byEntry = failingChanged || !eviction.equals(Eviction.NONE);
+    int size = 0;
+    int slot = from;
+    for (; slot < end && size < PhoneBatch.SIZE; slot++) {
+      batch.slots[size] = slot;
+      boolean touched =
+          (byLevel && (shed.mayHold(alarms, slot) || onceShed.mayHold(alarms, slot)))
+              || (byEntry && isDue(entries, slot));
+      size += touched ? 1 : alarms.rings(slot, baseTick, ticks);
+    }
+    batch.size = size;
+    return slot;
+  }
+
+  private boolean isDue(PhoneEntries entries, int slot) {
+    long standing = entries.word(slot, STANDING);
+    if (Standing.has(standing, Standing.ABSENT)) {
+      return failingChanged;
+    }
+    return (standing & (Standing.GONE | Standing.SAMPLED)) == Standing.GONE
+        && eviction.evicts(age.before(entries.word(slot, TIMES), standing));
+  }
+}

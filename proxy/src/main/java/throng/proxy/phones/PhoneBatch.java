@@ -1,0 +1,108 @@
+package throng.proxy.phones;
+
+import throng.client.Verdict;
+
+/**
+ * Some phones that are settled together, a stage at a time. Each stage is a short loop, in which
+ * cache misses overlap. One instance serves shard after shard, on one thread.
+ */
+final class PhoneBatch {
+  static final int SIZE = 256;
+
+  // A row is four longs. The first two are as in an entry.
+  static final int ROW_WORDS = 4;
+  static final int ROW_POSITION = 0;
+  static final int ROW_MOTION = 1;
+
+  /** Its time from the epoch's middle (high half), and its outcome (low half). */
+  static final int ROW_TIME = 2;
+
+  /** Its name in the {@link DraftRows}. */
+  static final int ROW_NAME = 3;
+
+  // What named places are told of a phone.
+  static final int SEEN = 1;
+  static final int MOVING = 2;
+  static final int FRESH = 4;
+  static final int SHED = 8;
+  static final int AWAITED = 16;
+  static final int REMOVED = 32;
+  static final int NEAR = 64;
+
+  int size;
+  final long[] ranks = new long[SIZE];
+  final int[] slots = new int[SIZE];
+
+  /** Each phone's number in its {@link Draft}. */
+  final int[] numbers = new int[SIZE];
+
+  /** The entries, first as the last table has them, and then as they are settled. */
+  final long[] entries = new long[SIZE * PhoneEntries.WORDS];
+
+  /** The phones' rows, in the order in which they are taken. */
+  long[] rows = new long[SIZE * ROW_WORDS];
+
+  // Where each phone's rows begin and end.
+  final int[] firstRows = new int[SIZE];
+  final int[] endRows = new int[SIZE];
+
+  // What the counts have of each phone so far.
+  final long[] oldStandings = new long[SIZE];
+  final long[] oldPositions = new long[SIZE];
+  final int[] oldSources = new int[SIZE];
+
+  /** Each phone's source in the last table. */
+  final int[] baseSources = new int[SIZE];
+
+  final long[] news = new long[SIZE];
+
+  /** In how many epochs each is due. */
+  final int[] sleeps = new int[SIZE];
+
+  final int[] signs = new int[SIZE];
+  final long[] keys = new long[SIZE];
+  final long[] seenAt = new long[SIZE];
+
+  /** For any stage's own use. */
+  final long[] spare = new long[3 * SIZE];
+
+  final int[] others = new int[SIZE + 1];
+  final int[] chosen = new int[SIZE + 1];
+
+  /** Notes that the counts have its phones as their entries are now. */
+  void noteCounted() {
+    for (int i = 0; i < size; i++) {
+      int at = i * PhoneEntries.WORDS;
+      oldStandings[i] = entries[at + PhoneEntries.STANDING];
+      oldPositions[i] = entries[at + PhoneEntries.POSITION];
+      oldSources[i] = Halves.high(entries[at + PhoneEntries.MOTION]);
+    }
+  }
+
+  /** Keeps only so many of its phones, which are given in rising order, before they are settled. */
+  void retain(int[] phones, int count) {
+    for (size = 0; size < count; size++) {
+      int i = phones[size];
+      slots[size] = slots[i];
+      numbers[size] = numbers[i];
+      firstRows[size] = firstRows[i];
+      endRows[size] = endRows[i];
+      System.arraycopy(
+          entries, i * PhoneEntries.WORDS, entries, size * PhoneEntries.WORDS, PhoneEntries.WORDS);
+    }
+  }
+
+  /** Gives a phone one row. */
+  void setRow(int phone, int row) {
+    firstRows[phone] = row;
+    endRows[phone] = row + ROW_WORDS;
+  }
+
+  static void refuse(long[] rows, int row, Verdict verdict) {
+    setOutcome(rows, row, RowOutcomes.of(verdict));
+  }
+
+  static void setOutcome(long[] rows, int row, int outcome) {
+    rows[row + ROW_TIME] = Halves.pack(Halves.high(rows[row + ROW_TIME]), outcome);
+  }
+}

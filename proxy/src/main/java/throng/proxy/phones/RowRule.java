@@ -1,0 +1,172 @@
+package throng.proxy.phones;
+
+import static throng.proxy.phones.EntryTimes.GONE;
+import static throng.proxy.phones.EntryTimes.SAMPLED;
+import static throng.proxy.phones.EntryTimes.SILENT;
+import static throng.proxy.phones.Halves.high;
+import static throng.proxy.phones.Halves.pack;
+import static throng.proxy.phones.PhoneBatch.ROW_MOTION;
+import static throng.proxy.phones.PhoneBatch.ROW_POSITION;
+import static throng.proxy.phones.PhoneBatch.ROW_TIME;
+import static throng.proxy.phones.PhoneBatch.ROW_WORDS;
+import static throng.proxy.phones.PositionRule.poorFix;
+
+import throng.client.Verdict;
+import throng.client.wire.CoarseFix;
+import throng.client.wire.Rows;
+import throng.proxy.wire.CarrySteps;
+
+/** What a phone's new rows do to it. The newest report wins. */
+final class RowRule {
+  static final int NO_ROW = -1;
+
+  private static final long WITHOUT_FIX = pack(Rows.NO_POSITION, Rows.NO_FIX);
+
+  /** A phone that comes back after running out is expected again for so many such silences. */
+  private static final int EXPECTED_SILENCES = 4;
+
+  /** Each epoch in which it reports in good time leaves this share of that. */
+  private static final double STILL_EXPECTED = 0.75;
+
+  private final ScanWindow window;
+  private final PositionRule positions;
+  private final int[] failing;
+
+  RowRule(ScanWindow window, PositionRule positions, int[] failing) {
+    this.window = window;
+    this.positions = positions;
+    this.failing = failing;
+  }
+
+  /** Takes some rows of a {@link PhoneBatch}, and gives all but the winner their outcomes. */
+  void takeAll(ScannedPhone phone, long[] reports, int first, int end) {
+    int from = phone.source;
+    boolean followed = phone.stood || phone.fixTime == SILENT;
+    int stoodFrom = phone.standsFrom;
+    for (int at = first; at < end; at += ROW_WORDS) {
+      if (reports[at + ROW_POSITION] == WITHOUT_FIX) {
+        takeWithoutFix(phone, reports, at);
+        continue;
+      }
+      if (!phone.reported()) {
+        noteReturn(phone);
+      }
+      take(phone, stoodFrom, reports, at);
+    }
+    if (phone.coarseTime > phone.fixTime) {
+      takeCoarse(phone, Math.max(stoodFrom, phone.fixTime) >= window.oldest());
+    }
+    if (followed && phone.source != from) {
+      phone.news |= PhoneNews.MOVED;
+    }
+  }
+
+  /** Such a row is no report, since its phone may be anywhere. It only shows that it is on. */
+  private void takeWithoutFix(ScannedPhone phone, long[] reports, int at) {
+    int time = high(reports[at + ROW_TIME]);
+    PhoneBatch.refuse(reports, at, Verdict.INACCURATE);
+    if (time <= phone.heardTime) {
+      return;
+    }
+    int seconds = (time - window.oldest()) / 1000 + 1;
+    phone.expectedSeconds = Math.max(phone.fixless ? phone.expectedSeconds : 0, seconds);
+    phone.fixless = true;
+    phone.heardTime = Math.max(phone.heardTime, window.oldest() - 1);
+    if (!phone.stood && !phone.reported() && phone.fixTime != SILENT) {
+      phone.fixTime = GONE;
+      phone.source = high(reports[at + ROW_MOTION]);
+    }
+  }
+
+  /** An absence is put down to the source that the phone left, whichever it comes back through. */
+  private void noteReturn(ScannedPhone phone) {
+    if (phone.fixless) {
+      return;
+    }
+    if (phone.stood) {
+      phone.news |= window.seldom(phone.heardTime) ? PhoneNews.SELDOM : 0;
+      phone.expectedSeconds = (int) (STILL_EXPECTED * phone.expectedSeconds);
+    } else if (phone.heardTime != Integer.MIN_VALUE) {
+      phone.news |=
+          PhoneNews.returned(
+              phone.fixTime == SAMPLED ? PhoneRule.SAMPLE : 1,
+              CarrySteps.covering(-phone.heardTime - window.length()),
+              window.epochsOut(phone.heardTime));
+      // Its source's outage says nothing of how often a phone reports.
+      if (phone.expectedSeconds > 0 || !phone.isAwaited(failing)) {
+        phone.expectedSeconds =
+            Math.max(phone.expectedSeconds, EXPECTED_SILENCES * -phone.heardTime / 1000);
+      }
+    }
+  }
+
+  private void take(ScannedPhone phone, int stoodFrom, long[] reports, int at) {
+    int time = high(reports[at + ROW_TIME]);
+    boolean newest = time > phone.heardTime;
+    phone.firstTime = Math.min(phone.firstTime, time);
+    if (newest) {
+      phone.heardTime = time;
+      phone.expectedSeconds = phone.fixless ? 0 : phone.expectedSeconds;
+      phone.fixless = false;
+      phone.source = high(reports[at + ROW_MOTION]);
+    }
+    if (high(reports[at + ROW_POSITION]) == Rows.NO_POSITION) {
+      PhoneBatch.refuse(reports, at, Verdict.INACCURATE);
+      phone.rough =
+          newest
+              ? poorFix((int) reports[at + ROW_POSITION], (int) reports[at + ROW_MOTION])
+              : phone.rough;
+      return;
+    }
+    boolean wins = time > phone.standsFrom;
+    int loser = wins ? phone.winner : at;
+    if (loser != NO_ROW) {
+      PhoneBatch.refuse(reports, loser, Verdict.DUPLICATE);
+    }
+    if (wins) {
+      phone.winner = at;
+      phone.standsFrom = time;
+    }
+    int word = (int) reports[at + ROW_MOTION] & ~Renewal.EXTENDED;
+    if (!CoarseFix.is(word)) {
+      // A fine fix that loses to a coarse one of this epoch is what that one renews.
+      if (time > Math.max(phone.fixTime, stoodFrom)) {
+        phone.fixTime = time;
+        phone.position = reports[at + ROW_POSITION];
+        phone.velocity = word;
+      }
+    } else if (wins) {
+      phone.coarseTime = time;
+      phone.coarsePoint = reports[at + ROW_POSITION];
+      phone.coarseWord = word;
+    }
+  }
+
+  private void takeCoarse(ScannedPhone phone, boolean positionStands) {
+    int since = phone.coarseTime - phone.fixTime;
+    Renewal renewal =
+        positionStands
+            ? Renewal.of(
+                positions,
+                phone.position,
+                phone.velocity,
+                since,
+                phone.coarsePoint,
+                phone.coarseWord)
+            : Renewal.REPLACES;
+    switch (renewal) {
+      case EXTENDS -> phone.velocity |= Renewal.EXTENDED;
+      case CONFIRMS -> {
+        phone.position =
+            Renewal.confirmedPosition(positions, phone.position, phone.velocity, since);
+        phone.velocity = Renewal.confirmedWord(phone.velocity, phone.coarseWord);
+        phone.fixTime = phone.coarseTime;
+      }
+      case REPLACES -> {
+        phone.position = phone.coarsePoint;
+        phone.velocity = phone.coarseWord;
+        phone.fixTime = phone.coarseTime;
+      }
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package throng.proxy.phones;
+
+import static throng.proxy.phones.PhoneEntries.STANDING;
+import static throng.proxy.phones.PhoneEntries.WORDS;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import throng.proxy.places.Visits;
+import throng.proxy.places.WatchedPhone;
+
+/**
+ * A copy of a {@link PhoneTable} that never changes, as it goes from one proxy to another.
+ *
+ * @param chunks the entries, in little-endian longs
+ * @param arena holds the chunks
+ */
+public record TableImage(
+    long epoch, int tick, List<ByteBuffer> chunks, Visits visits, BufferPool.Arena arena) {
+  public static final int PHONE_BYTES = WORDS * Long.BYTES;
+
+  private static final int CHUNK_PHONES = BufferPool.SLAB_BYTES / PHONE_BYTES;
+
+  /** Of the table from which a draft was begun, if there is one. */
+  static TableImage of(
+      PhoneTable.State state, PhoneEntries entries, @Nullable Draft draft, BufferPool pool) {
+    BufferPool.Arena arena = pool.arena();
+    List<ByteBuffer> chunks = new ArrayList<>();
+    int size = draft == null ? entries.size() : draft.baseSize();
+    long[] words = new long[Math.min(size, CHUNK_PHONES) * WORDS];
+    for (int first = 0; first < size; first += CHUNK_PHONES) {
+      int count = Math.min(CHUNK_PHONES, size - first);
+      for (int i = 0; i < count; i++) {
+        entries.read(first + i, words, i * WORDS);
+      }
+      ByteBuffer chunk = arena.allocate(count * PHONE_BYTES);
+      longs(chunk).put(words, 0, count * WORDS);
+      chunks.add(chunk);
+    }
+    for (int number = 0; draft != null && number < draft.log().size(); number++) {
+      int slot = draft.log().slot(number);
+      if (slot < size) {
+        draft.log().read(number, words, 0);
+        longs(chunks.get(slot / CHUNK_PHONES)).put(slot % CHUNK_PHONES * WORDS, words, 0, WORDS);
+      }
+    }
+    return new TableImage(state.epoch(), state.tick(), chunks, state.visits(), arena);
+  }
+
+  public byte[] copyOfChunk(int index) {
+    byte[] bytes = new byte[chunks.get(index).capacity()];
+    chunks.get(index).get(0, bytes);
+    return bytes;
+  }
+
+  /** Makes the table, and {@linkplain #free frees} this image. */
+  public PhoneTable toTable(BufferPool pool) {
+    PhoneEntries entries = new PhoneEntries(pool);
+    Standing.Totals totals = new Standing.Totals();
+    for (ByteBuffer chunk : chunks) {
+      int count = chunk.capacity() / PHONE_BYTES;
+      long[] words = new long[count * WORDS];
+      longs(chunk).get(words);
+      long[] ranks = new long[count];
+      Arrays.setAll(ranks, i -> WatchedPhone.phone(words[i * WORDS]));
+      int[] slots = new int[count];
+      entries.findOrAdd(ranks, count, slots, 0);
+      for (int i = 0; i < count; i++) {
+        entries.writeWatch(slots[i], words, i * WORDS);
+        entries.writeReport(slots[i], words, i * WORDS, tick + 1);
+        totals.change(0, words[i * WORDS + STANDING]);
+      }
+    }
+    free();
+    return PhoneTable.of(pool, entries, new PhoneTable.State(epoch, tick, totals, visits));
+  }
+
+  /** Gives its memory back. Nothing may read it afterwards. */
+  public void free() {
+    arena.release();
+  }
+
+  private static LongBuffer longs(ByteBuffer chunk) {
+    return chunk.duplicate().order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
+  }
+}

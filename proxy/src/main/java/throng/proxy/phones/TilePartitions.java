@@ -1,0 +1,49 @@
+package throng.proxy.phones;
+
+import java.util.List;
+import throng.model.Grid;
+import throng.model.Partitions;
+
+/** Remembers each tile's partition, which takes several divisions to find. Threads may share it. */
+final class TilePartitions {
+  /** Enough for a country's tiles. In a larger grid, several share a place. */
+  private static final int MOST_BITS = 19;
+
+  private final Grid grid;
+  private final List<Integer> partitions;
+  private final int bits;
+
+  /** By a tile's low bits: its high bits plus one, and then a byte of its partition's index. */
+  private final char[] known;
+
+  TilePartitions(Grid grid) {
+    this.grid = grid;
+    partitions = Partitions.cells(grid);
+    bits = Math.min(MOST_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(grid.tiles()));
+    known = new char[1 << bits];
+  }
+
+  Grid grid() {
+    return grid;
+  }
+
+  int count() {
+    return partitions.size();
+  }
+
+  int partition(int index) {
+    return partitions.get(index);
+  }
+
+  /** From 0 to under {@link #count}. */
+  int indexOf(int tile) {
+    int at = tile & (known.length - 1);
+    int tag = (tile >>> bits) + 1;
+    int found = known[at];
+    if (found >>> Byte.SIZE != tag) {
+      found = tag << Byte.SIZE | (Partitions.ofTile(grid, tile) - partition(0));
+      known[at] = (char) found;
+    }
+    return found & 0xff;
+  }
+}

@@ -1,0 +1,205 @@
+package throng.rivals.tables;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import throng.city.City;
+import throng.city.NetworkEvents;
+import throng.city.NetworkPlan;
+import throng.city.Reports;
+import throng.city.RoughPhones;
+import throng.city.Scenario;
+import throng.city.Simulation;
+import throng.client.wire.Shedding;
+import throng.model.ClockSource;
+import throng.model.Epochs;
+import throng.model.Parameters;
+import throng.model.Rules;
+import throng.proxy.catalog.Geography;
+import throng.proxy.phones.BufferPool;
+import throng.proxy.phones.EpochScanner;
+import throng.proxy.phones.HeldParcel;
+import throng.proxy.phones.PhoneTable;
+import throng.proxy.phones.ScanContext;
+import throng.proxy.places.PlaceIndex;
+import throng.proxy.wire.ProxyProtocol.Terms;
+
+/**
+ * What each kind of holder spends on a report. Arguments: a city, its phones, how many shards to
+ * take, the epochs, {@code gps} or {@code network}, and any of {@code tallier}, {@code standby},
+ * {@code sorted} and {@code bare}. Times are the process's CPU, as means over the second half of
+ * the epochs.
+ */
+public final class ScanBenchmark {
+  private static final long START_MILLIS = 1_800_000_000_000L;
+
+  /** As many as a proxy makes in an epoch. */
+  private static final int PASSES = 40;
+
+  private final Map<String, Long> nanos = new LinkedHashMap<>();
+  private final Map<String, BufferPool> pools = new LinkedHashMap<>();
+  private final Map<String, Long> mostBytes = new LinkedHashMap<>();
+
+  private interface Holder {
+    void take(ScanContext context, List<List<HeldParcel>> parcels);
+  }
+
+  private ScanBenchmark() {}
+
+  public static void main(String[] args) {
+    new ScanBenchmark().run(args);
+  }
+
+  private void run(String[] args) {
+    City city = City.valueOf(args[0].toUpperCase(Locale.ROOT));
+    int phones = Integer.parseInt(args[1]);
+    int shards = Integer.parseInt(args[2]);
+    int count = Integer.parseInt(args[3]);
+    boolean network = args[4].equals("network");
+    Parameters defaults = Parameters.defaults(city.bounds(), ClockSource.WALL);
+    Parameters parameters = network ? defaults.withCarry(Parameters.MAX_CARRY_MILLIS) : defaults;
+    Epochs epochs = parameters.epochs();
+    Rules rules = parameters.initialRules();
+    Geography geography =
+        new Geography(
+            rules,
+            parameters.grid(rules),
+            parameters.motions(),
+            new PlaceIndex(epochs, city.places()));
+    Simulation simulation = new Simulation(city, Scenario.RUSH, 1, phones, START_MILLIS);
+    Reports reports =
+        network
+            ? new NetworkEvents(simulation, NetworkPlan.USUAL, START_MILLIS)
+            : new RoughPhones(simulation, epochs);
+    Traffic traffic = Traffic.of(reports, epochs, shards);
+    List<Holder> holders = Arrays.stream(args).skip(5).map(name -> holder(name, traffic)).toList();
+
+    LongUnaryOperator take =
+        epoch -> {
+          List<List<HeldParcel>> parcels = traffic.parcels(epoch);
+          ScanContext context =
+              new ScanContext(
+                  new Terms(epoch, rules, 1, Shedding.ALL, new int[0]), epochs, geography);
+          holders.forEach(holder -> holder.take(context, parcels));
+          return parcels.stream().flatMap(List::stream).mapToLong(HeldParcel::size).sum();
+        };
+    long first = epochs.at(START_MILLIS);
+    LongStream.range(first, first + count / 2).map(take).forEach(rows -> {});
+    measure(traffic, LongStream.range(first + count / 2, first + count).map(take));
+  }
+
+  private void measure(Traffic traffic, LongStream rowsByEpoch) {
+    nanos.clear();
+    mostBytes.clear();
+    LongSummaryStatistics epochs = rowsByEpoch.summaryStatistics();
+    long rows = epochs.getSum();
+    double held = traffic.members().stream().mapToLong(each -> each.length).sum();
+    System.out.printf("%.3f reports a phone and epoch%n", epochs.getAverage() / held);
+    for (Map.Entry<String, Long> stage : nanos.entrySet()) {
+      System.out.printf(
+          "%-32s %6.1f ns a report%n", stage.getKey(), (double) stage.getValue() / rows);
+    }
+    mostBytes.forEach(
+        (name, bytes) -> System.out.printf("%-32s %6.1f bytes a phone%n", name, bytes / held));
+  }
+
+  private Holder holder(String name, Traffic traffic) {
+    int shards = traffic.members().size();
+    BufferPool pool = new BufferPool(Runnable::run);
+    pools.put(name, pool);
+    return switch (name) {
+      case "tallier", "standby" -> inPlace(name, new EpochScanner(pool), new PhoneTable[shards]);
+      case "sorted" -> sorted(new SortedScanner(pool), new SortedTable[shards]);
+      case "bare" ->
+          bare(traffic.members().stream().map(each -> new PhoneHashTable(each.length)).toList());
+      default -> throw new IllegalArgumentException("no holder is called " + name);
+    };
+  }
+
+  private Holder inPlace(String name, EpochScanner scanner, PhoneTable[] tables) {
+    boolean tally = name.equals("tallier");
+    return (context, parcels) -> {
+      int passes = tables[0] == null ? 0 : PASSES - (tally ? 1 : 3);
+      time(
+          name + ", before the close",
+          () -> {
+            for (int pass = 1; pass <= passes; pass++) {
+              scanner.prepare(context, inputs(tables, parcels, pass), 0, pass > PASSES - 3);
+            }
+            return passes;
+          });
+      EpochScanner.Output output =
+          time(
+              name + ", after it",
+              () -> scanner.scan(context, inputs(tables, parcels, PASSES), tally));
+      time(
+          name + ", keeping",
+          () -> {
+            output.shards().forEach(shard -> shard.table().keep());
+            return output;
+          });
+      Arrays.stream(tables).filter(Objects::nonNull).forEach(PhoneTable::free);
+      Arrays.setAll(tables, shard -> output.shards().get(shard).table());
+    };
+  }
+
+  private static List<EpochScanner.Input> inputs(
+      PhoneTable[] tables, List<List<HeldParcel>> parcels, int pass) {
+    return IntStream.range(0, tables.length)
+        .mapToObj(
+            shard ->
+                new EpochScanner.Input(
+                    shard,
+                    tables[shard],
+                    parcels.get(shard).subList(0, parcels.get(shard).size() * pass / PASSES)))
+        .toList();
+  }
+
+  private Holder sorted(SortedScanner scanner, SortedTable[] tables) {
+    return (context, parcels) -> {
+      List<SortedScanner.Input> inputs =
+          IntStream.range(0, tables.length)
+              .mapToObj(shard -> new SortedScanner.Input(shard, tables[shard], parcels.get(shard)))
+              .toList();
+      time("sorted, as standby", () -> scanner.scan(context, inputs, false))
+          .shards()
+          .forEach(shard -> shard.table().free());
+      SortedScanner.Output output =
+          time("sorted, as tallier", () -> scanner.scan(context, inputs, true));
+      Arrays.stream(tables).filter(Objects::nonNull).forEach(SortedTable::free);
+      Arrays.setAll(tables, shard -> output.shards().get(shard).table());
+    };
+  }
+
+  private Holder bare(List<PhoneHashTable> tables) {
+    return (context, parcels) ->
+        time(
+            "bare, newest reports alone",
+            () -> {
+              long start = context.epochs().startMillis(context.epoch()) - START_MILLIS;
+              for (int shard = 0; shard < tables.size(); shard++) {
+                tables.get(shard).update(start, parcels.get(shard));
+              }
+              return tables;
+            });
+  }
+
+  private <T> T time(String stage, Supplier<T> work) {
+    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    long start = system.getProcessCpuTime();
+    T result = work.get();
+    nanos.merge(stage, system.getProcessCpuTime() - start, Long::sum);
+    pools.forEach((name, pool) -> mostBytes.merge(name, pool.usedBytes(), Math::max));
+    return result;
+  }
+}

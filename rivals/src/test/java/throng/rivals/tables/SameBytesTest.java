@@ -1,0 +1,180 @@
+package throng.rivals.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static throng.rivals.tables.RandomEpochs.SHARDS;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import throng.client.Verdict;
+import throng.proxy.phones.BufferPool;
+import throng.proxy.phones.EpochScanner;
+import throng.proxy.phones.HeldParcel;
+import throng.proxy.phones.PhoneTable;
+import throng.proxy.phones.RowOutcomes;
+import throng.proxy.phones.ScanContext;
+import throng.proxy.wire.SourceCount;
+
+/**
+ * Holds the product's tables, which settle only the phones that are due, to the sorted scan, which
+ * settles them all. Two holders take each epoch in their own ways: ahead of the close or not, as
+ * tallier or standby, with attempts that lose, and from each other's copies.
+ */
+class SameBytesTest {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private final BufferPool pool = new BufferPool(Runnable::run);
+  private final EpochScanner scanner = new EpochScanner(pool);
+  private final SortedScanner reference = new SortedScanner(pool);
+  private final SortedTable[] sorted = new SortedTable[SHARDS];
+  private final PhoneTable[][] holders = new PhoneTable[2][SHARDS];
+  private Random random;
+  private RandomEpochs epochs;
+
+  static LongStream seeds() {
+    Long seed = Long.getLong("seed");
+    return seed == null ? LongStream.range(0, Long.getLong("seeds", 60)) : LongStream.of(seed);
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void talliesCountsAndVerdictsAreTheSortedScans(long seed) {
+    random = new Random(HashCommon.murmurHash3(seed));
+    boolean large = seed % 30 == 0;
+    epochs =
+        new RandomEpochs(random, large ? 20_000 : 1 + random.nextInt(seed % 3 == 1 ? 60 : 600));
+    List<List<List<Integer>>> tasks = new ArrayList<>(List.of(tasks(), tasks()));
+    for (int left = large ? 25 : seed % 3 == 1 ? 1100 : 120; left > 0; left--) {
+      ScanContext context = epochs.next();
+      List<List<HeldParcel>> parcels =
+          IntStream.range(0, SHARDS).mapToObj(epochs::parcels).toList();
+      for (int holder = 0; holder < holders.length; holder++) {
+        if (random.nextInt(10) == 0) {
+          tasks.set(holder, tasks());
+        }
+        for (List<Integer> task : tasks.get(holder)) {
+          take(holder, task, context, parcels);
+        }
+      }
+      List<Integer> all = IntStream.range(0, SHARDS).boxed().toList();
+      SortedScanner.Output next = expected(context, all, parcels);
+      Arrays.stream(sorted).filter(Objects::nonNull).forEach(SortedTable::free);
+      Arrays.setAll(sorted, shard -> next.shards().get(shard).table());
+    }
+    Arrays.stream(sorted).forEach(SortedTable::free);
+    Arrays.stream(holders).flatMap(Arrays::stream).forEach(PhoneTable::free);
+    assertThat(pool.usedBytes()).isZero();
+  }
+
+  private List<List<Integer>> tasks() {
+    List<Integer> shards = new ArrayList<>(IntStream.range(0, SHARDS).boxed().toList());
+    Collections.shuffle(shards, random);
+    return Lists.partition(shards, 1 + random.nextInt(SHARDS));
+  }
+
+  private void take(
+      int holder, List<Integer> task, ScanContext context, List<List<HeldParcel>> parcels) {
+    PhoneTable[] tables = holders[holder];
+    if (task.stream().allMatch(shard -> tables[shard] != null)) {
+      workAhead(tables, task, context, parcels);
+      if (holder == 0 && random.nextInt(200) == 0) {
+        holders[1][task.get(0)].free();
+        holders[1][task.get(0)] = tables[task.get(0)].image().toTable(pool);
+      }
+    }
+    perhapsLose(tables, task, context);
+    boolean tally = holder == 0 || random.nextInt(3) > 0;
+    EpochScanner.Output found = scanner.scan(context, inputs(tables, task, parcels::get), tally);
+    perhapsLose(tables, task, context);
+
+    SortedScanner.Output expected = expected(context, task, parcels);
+    for (int i = 0; i < task.size(); i++) {
+      EpochScanner.Scanned shard = found.shards().get(i);
+      SortedScanner.Scanned model = expected.shards().get(i);
+      assertThat(shard.vague()).isEqualTo(model.vague());
+      assertThat(shard.table().size()).isEqualTo(model.table().size());
+      assertThat(verdicts(shard.outcomes())).isEqualTo(verdicts(model.outcomes()));
+      model.table().free();
+      shard.table().keep();
+      if (tables[task.get(i)] != null) {
+        tables[task.get(i)].free();
+      }
+      tables[task.get(i)] = shard.table();
+    }
+    if (tally) {
+      assertThat(Maps.transformValues(found.tallies(), ByteBuffer::wrap))
+          .isEqualTo(Maps.transformValues(expected.tallies(), ByteBuffer::wrap));
+      assertThat(bySource(found.sources())).isEqualTo(bySource(expected.sources()));
+    }
+  }
+
+  private void workAhead(
+      PhoneTable[] tables,
+      List<Integer> task,
+      ScanContext context,
+      List<List<HeldParcel>> parcels) {
+    for (double share : random.doubles(random.nextInt(4)).sorted().toArray()) {
+      IntFunction<List<HeldParcel>> soFar =
+          random.nextInt(30) == 0
+              ? epochs::parcels
+              : shard ->
+                  Lists.reverse(parcels.get(shard))
+                      .subList(0, (int) (share * parcels.get(shard).size()));
+      ScanContext guess = random.nextInt(30) == 0 ? epochs.otherTerms() : context;
+      scanner.prepare(guess, inputs(tables, task, soFar), 0, random.nextInt(3) == 0);
+    }
+  }
+
+  private void perhapsLose(PhoneTable[] tables, List<Integer> task, ScanContext context) {
+    if (random.nextInt(30) == 0) {
+      ScanContext terms = random.nextBoolean() ? context : epochs.otherTerms();
+      scanner
+          .scan(terms, inputs(tables, task, epochs::parcels), true)
+          .shards()
+          .forEach(shard -> shard.table().free());
+    }
+  }
+
+  private static List<EpochScanner.Input> inputs(
+      PhoneTable[] tables, List<Integer> task, IntFunction<List<HeldParcel>> parcels) {
+    return task.stream()
+        .map(shard -> new EpochScanner.Input(shard, tables[shard], parcels.apply(shard)))
+        .toList();
+  }
+
+  private SortedScanner.Output expected(
+      ScanContext context, List<Integer> task, List<List<HeldParcel>> parcels) {
+    return reference.scan(
+        context,
+        task.stream()
+            .map(shard -> new SortedScanner.Input(shard, sorted[shard], parcels.get(shard)))
+            .toList(),
+        true);
+  }
+
+  /** Every other tile is dense, so a verdict shows its row's tile. */
+  private static Object verdicts(RowOutcomes outcomes) {
+    BitSet dense =
+        BitSet.valueOf(LongStream.generate(() -> 0x5555555555555555L).limit(8).toArray());
+    return JSON.valueToTree(outcomes.rule(dense, new long[Verdict.values().length]));
+  }
+
+  /** As a tree, since records compare their arrays by identity. */
+  private static Object bySource(List<SourceCount> sources) {
+    return JSON.valueToTree(Maps.uniqueIndex(sources, SourceCount::source));
+  }
+}
