@@ -1,5 +1,13 @@
 package throng.rivals.reads;
 
+import throng.model.Place;
+import throng.cluster.NodeProcess;
+import com.google.common.collect.Lists;
+import throng.net.Settings;
+import throng.net.node.NodeStatus;
+import throng.net.rpc.Empty;
+import throng.model.Role;
+import throng.bench.history.ClusterWaiter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,9 +27,13 @@ import throng.cluster.partner.GatewayClient;
 import throng.model.Json;
 
 /**
- * Times long questions on each route, over HTTP, on a running cluster with 90 days of Halvern.
+ * Times long questions on each route, over HTTP. It starts the storage servers and the gateway of a
+ * cluster with 90 days of Halvern, unless they run.
  *
- * <pre>./study ReadBenchmark FOLDER [SEED [PATTERN]]</pre>
+ * <pre>
+ * ./throng bench --rough --history 90d --places 300 --write-only FOLDER
+ * ./study ReadBenchmark FOLDER [SEED [PATTERN]]
+ * </pre>
  *
  * For each kind whose name matches, it prints the milliseconds of the first question, the median
  * and the slowest of four more that are all new, and the median when each is asked a second time.
@@ -32,25 +44,21 @@ public final class ReadBenchmark {
 
   private ReadBenchmark() {}
 
-  public static void main(String[] arguments) throws IOException {
-    try (LocalCluster cluster = LocalCluster.open(Path.of(arguments[0]))) {
-      run(
-          cluster.partner(),
+  public static void main(String[] arguments) throws IOException, InterruptedException { try (LocalCluster cluster = LocalCluster.open(Path.of(arguments[0]))) {
+      cluster.tether();
+for (Role role : List.of(Role.STORAGE, Role.GATEWAY)) { new ClusterWaiter(cluster, progress -> {}).start(cluster.nodes(role).stream().filter(node -> node.handle().isEmpty()).toList()); }
+run(cluster,
           arguments.length > 1 ? Long.parseLong(arguments[1]) : 1,
           arguments.length > 2 ? arguments[2] : ".*");
     }
   }
 
-  private static void run(GatewayClient gateway, long seed, String pattern) throws IOException {
-    JsonNode board =
-        Json.MAPPER
-            .readTree(
-                gateway.export(
-                    "/v1/counts", "json", Json.MAPPER.createObjectNode().put("places", "*")))
-            .path("answers");
-    ReadQuestions questions =
-        new ReadQuestions(
-            seed, Instant.parse(board.at("/0/to").asText()), board.findValuesAsText("id"));
+  private static void run(LocalCluster cluster, long seed, String pattern) throws IOException {
+    NodeProcess node = cluster.nodes(Role.GATEWAY).get(0);
+long newest = cluster.admin().call(node.node(), NodeStatus.METHOD, Empty.VALUE).newest();
+List<String> places = Lists.transform(Settings.read(node.folder()).catalog().places(), Place::publicId);
+ReadQuestions questions = new ReadQuestions(seed, cluster.parameters().epochs().start(newest), places);
+GatewayClient gateway = cluster.partner();
     System.out.println(
         "| Question | First | New | Slowest | Again | Digest |\n|---|---|---|---|---|---|");
     for (ReadQuestions.Kind kind : questions.kinds()) {
