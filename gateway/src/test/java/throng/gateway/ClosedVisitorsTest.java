@@ -2,20 +2,27 @@ package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import java.util.BitSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import throng.index.geometry.Figure;
+import throng.index.history.PlaceColumns;
+import throng.index.history.PlaceRows;
 import throng.index.places.PlaceAnswer;
 import throng.index.places.PlaceAnswers;
 import throng.index.places.PlaceErrors;
 import throng.index.places.PlaceHistory;
 import throng.index.places.PlaceSample;
+import throng.index.places.Stretch;
 import throng.model.Epochs;
+import throng.model.PlaceBlock;
 
 /**
  * A place's closed numbers keep every bit. The digests were made by code that worked out each epoch
@@ -36,7 +43,7 @@ class ClosedVisitorsTest {
       SplittableRandom random = new SplittableRandom(seed);
       NavigableMap<Long, PlaceSample> samples = samples(random, FIRST + (long) oldDays * DAY);
       PlaceErrors errors = new PlaceErrors(new Figure(800, 30_000), seed % 2 * 60_000L);
-      PlaceAnswers place = new PlaceAnswers(EPOCHS, PlaceHistory.of(samples), errors);
+      PlaceAnswers place = new PlaceAnswers(EPOCHS, inStretches(samples), errors);
       for (int window = 0; window < 40; window++) {
         long step = random.nextBoolean() ? 1 : DAY / 24;
         long from = random.nextLong(FIRST, END) / step * step;
@@ -67,6 +74,45 @@ class ClosedVisitorsTest {
           new PlaceSample(epoch, since, place.at(epoch, epoch >= firstNoted), 20, 1, admitted));
     }
     return samples;
+  }
+
+  private static PlaceHistory inStretches(NavigableMap<Long, PlaceSample> samples) {
+    PlaceRows rows = new PlaceRows(1, FIRST, 3 * DAY);
+    BitSet all = new BitSet();
+    all.set(0, 3 * DAY);
+    for (List<PlaceSample> some : Iterables.partition(samples.values(), DAY)) {
+      PlaceColumns columns = new PlaceColumns(PlaceBlock.FIRST_PARTITION);
+      some.forEach(
+          sample ->
+              columns.add(
+                  new PlaceBlock(
+                      sample.epoch(),
+                      PlaceBlock.FIRST_PARTITION,
+                      sample.since(),
+                      List.of(sample.entry()))));
+      rows.add(columns.column(1), all);
+    }
+    PlaceHistory plain = PlaceHistory.of(samples);
+    return new PlaceHistory() {
+      @Override
+      public PlaceSample first(long from, long to) {
+        return plain.first(from, to);
+      }
+
+      @Override
+      public PlaceSample last(long from, long to) {
+        return plain.last(from, to);
+      }
+
+      @Override
+      public Stretch between(PlaceSample after, PlaceSample before) {
+        boolean alike =
+            rows.has(after.epoch() + 1)
+                && samples.subMap(after.epoch(), before.epoch()).values().stream()
+                    .allMatch(after::hasConditionsOf);
+        return alike ? rows.between(after.epoch() + 1, before.epoch(), samples::get) : null;
+      }
+    };
   }
 
   private static void put(PlaceAnswer answer, Hasher all) {

@@ -8,15 +8,18 @@ import com.google.common.collect.Iterators;
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.index.history.CompactedBlocks;
 import throng.index.history.PlaceColumn;
 import throng.index.history.PlaceColumns;
+import throng.index.history.PlaceRows;
 import throng.index.history.PlaceSegment;
 import throng.index.history.Segment;
 import throng.model.Digest;
@@ -44,7 +47,7 @@ class PlaceColumnsTest {
         .containsExactlyElementsOf(blocks.stream().map(PlaceBlock::encode).toList());
     for (int place = FIRST_PLACE; place < FIRST_PLACE + 45; place++) {
       Output sent = new Output();
-      segment.column(place).write(sent);
+      segment.columns(List.of(place)).get(0).write(sent);
       assertThat(rows(PlaceColumn.read(new Input(sent.toByteArray())), place))
           .isEqualTo(rows(columns.column(place), place))
           .isEqualTo(rows(blocks, place));
@@ -62,7 +65,7 @@ class PlaceColumnsTest {
               return Segment.Source.of(bytes).read(offset, length);
             });
     read[0] = 0;
-    int length = segment.column(FIRST_PLACE + 7).changes().length;
+    int length = segment.columns(List.of(FIRST_PLACE + 7)).get(0).changes().length;
     assertThat(read[0]).isBetween(length, length + 16).isLessThan(bytes.length / 10);
   }
 
@@ -91,9 +94,19 @@ class PlaceColumnsTest {
 
   private static List<PlaceBlock> rows(PlaceColumn column, int place) {
     List<PlaceBlock> rows = new ArrayList<>();
-    column.forEach(
-        place,
-        (epoch, since, entry) -> rows.add(new PlaceBlock(epoch, PARTITION, since, List.of(entry))));
+    for (PlaceColumn.Run run : column.timeline()) {
+      BitSet all = new BitSet();
+      all.set(0, (int) (run.end() - run.first()));
+      PlaceRows read = new PlaceRows(place, run.first(), all.length());
+      read.add(column, all);
+      LongStream.range(run.first(), run.end())
+          .filter(read::has)
+          .forEach(
+              epoch ->
+                  rows.add(
+                      new PlaceBlock(
+                          epoch, PARTITION, read.since(epoch), List.of(read.entry(epoch)))));
+    }
     return rows;
   }
 

@@ -50,7 +50,11 @@ public record PlaceNotes(
   /** The returns follow so many other {@link #numbers}. */
   private static final int FIRST_RETURN = 5;
 
-  private static final int NUMBERS = FIRST_RETURN + RETURN_AGES.length();
+  /** How many numbers they are, as {@link #of} takes them. */
+  public static final int NUMBERS = FIRST_RETURN + RETURN_AGES.length();
+
+  /** Where that is among the numbers. */
+  public static final int WITH_UNCOUNTED = 1;
 
   public PlaceNotes {
     Preconditions.checkArgument(returns.length() == RETURN_AGES.length(), "returns need all bands");
@@ -73,11 +77,13 @@ public record PlaceNotes(
   }
 
   public static PlaceNotes read(Input in, PlaceNotes earlier) {
-    int changed = in.upTo((1 << NUMBERS) - 1);
-    if (changed == 0) {
-      return earlier;
-    }
     int[] numbers = earlier.numbers();
+    return readChanges(in, numbers) ? of(numbers, 0) : earlier;
+  }
+
+  /** Reads the same into the earlier notes' numbers. False if none changes. */
+  public static boolean readChanges(Input in, int[] numbers) {
+    int changed = in.upTo((1 << NUMBERS) - 1);
     for (int left = changed; left != 0; left &= left - 1) {
       int i = Integer.numberOfTrailingZeros(left);
       long number = numbers[i] + in.signed();
@@ -86,11 +92,27 @@ public record PlaceNotes(
       }
       numbers[i] = (int) number;
     }
+    return changed != 0;
+  }
+
+  /** From their numbers, which are all 0 for the {@link #USUAL}. */
+  public static PlaceNotes of(int[] numbers, int start) {
+    int anyReturns = 0;
+    for (int i = start + FIRST_RETURN; i < start + NUMBERS; i++) {
+      anyReturns |= numbers[i];
+    }
     ImmutableIntArray returns =
-        changed >> FIRST_RETURN == 0
-            ? earlier.returns
-            : ImmutableIntArray.copyOf(Arrays.copyOfRange(numbers, FIRST_RETURN, numbers.length));
-    return new PlaceNotes(numbers[0] == 0, numbers[1], numbers[2], returns, numbers[3], numbers[4]);
+        anyReturns == 0
+            ? USUAL.returns
+            : ImmutableIntArray.copyOf(
+                Arrays.copyOfRange(numbers, start + FIRST_RETURN, start + NUMBERS));
+    return new PlaceNotes(
+        numbers[start] == 0,
+        numbers[start + WITH_UNCOUNTED],
+        numbers[start + 2],
+        returns,
+        numbers[start + 3],
+        numbers[start + 4]);
   }
 
   private int[] numbers() {

@@ -2,6 +2,7 @@ package throng.gateway.answer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Equivalence;
 import com.google.common.collect.Range;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +17,7 @@ import throng.index.counts.Counts;
 import throng.index.counts.RestShare;
 import throng.index.counts.Total;
 import throng.index.estimate.EntryTerms;
-import throng.index.places.PlaceAnswers;
+import throng.index.places.PlaceErrors;
 import throng.index.places.PlaceSample;
 import throng.index.places.PresenceSum;
 import throng.model.Coverage;
@@ -82,7 +83,7 @@ public final class EpochSums {
    * A named place's sums, from its own counts.
    *
    * @param outline in the frame of the epochs
-   * @param epochs in order; it has a count in each
+   * @param epochs in order; there is at least one, and it has a count in each
    * @param totals by their index
    */
   public static List<EpochSums> ofPlace(
@@ -91,7 +92,10 @@ public final class EpochSums {
       long[] epochs,
       IntFunction<EpochTotals> totals,
       LongUnaryOperator pointEnd) {
-    PlaceAnswers place = PlaceEstimator.answers(outline, hours);
+    PlaceErrors errors = PlaceEstimator.answers(outline, hours).errors();
+    EpochTotals stated = totals.apply(0);
+    PlaceEstimator estimator = new PlaceEstimator(outline, errors, outline.frame().k(), stated);
+    Coverage coverage = outline.coverageIn(stated);
     List<EpochSums> all = new ArrayList<>();
     for (int i = 0; i < epochs.length; ) {
       EpochSums sums = new EpochSums();
@@ -99,14 +103,18 @@ public final class EpochSums {
           i < epochs.length && epochs[i] < until;
           i++) {
         PlaceSample sample = requireNonNull(hours.at(epochs[i]));
-        EpochTotals stated = totals.apply(i);
-        EpochEstimate estimate = PlaceEstimator.estimate(outline, place, sample, stated);
+        if (!Equivalence.identity().equivalent(totals.apply(i), stated)) {
+          stated = totals.apply(i);
+          estimator = new PlaceEstimator(outline, errors, outline.frame().k(), stated);
+          coverage = outline.coverageIn(stated);
+        }
+        EpochEstimate estimate = estimator.estimate(sample);
         PresenceSum own = requireNonNull(estimate.own());
         sums.add(
             epochs[i],
             Total.atLeast(sample.entry().present(), own.most()),
             estimate,
-            outline.coverageIn(stated),
+            coverage,
             own.isBlank() ? own.most() : 0);
       }
       all.add(sums);

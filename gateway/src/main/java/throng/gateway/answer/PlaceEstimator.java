@@ -12,7 +12,18 @@ import throng.model.EpochTotals;
 
 /** A named place's estimate for one epoch, from its own count. */
 final class PlaceEstimator {
-  private PlaceEstimator() {}
+  private final PlaceErrors errors;
+  private final AreaDoubt doubt;
+  private final boolean hidden;
+  private final Grounds released;
+
+  /** For any epochs that have these totals. */
+  PlaceEstimator(Area outline, PlaceErrors errors, int k, EpochTotals totals) {
+    this.errors = errors;
+    doubt = outline.doubtIn(totals);
+    hidden = doubt.hides(errors.figure());
+    released = Grounds.of(Basis.RELEASED, k, totals).doubting(doubt);
+  }
 
   static PlaceAnswers answers(Area outline, PlaceHours hours) {
     return new PlaceAnswers(
@@ -23,13 +34,16 @@ final class PlaceEstimator {
 
   static EpochEstimate estimate(
       Area outline, PlaceAnswers place, PlaceSample sample, EpochTotals totals) {
-    PresenceSum own = PresenceSum.of(sample, place.errors());
-    AreaDoubt doubt = outline.doubtIn(totals);
+    return new PlaceEstimator(outline, place.errors(), sample.k(), totals).estimate(sample);
+  }
+
+  EpochEstimate estimate(PlaceSample sample) {
+    PresenceSum own = PresenceSum.of(sample, errors);
     // Without notes, nothing bounds those who have yet to prove their stay.
-    boolean known = (sample.settled() || sample.noted()) && !doubt.hides(outline.figure());
+    Basis basis = (sample.settled() || sample.noted()) && !hidden ? basis(own) : Basis.UNKNOWN;
     return new EpochEstimate(
-        doubt.widen(own.estimate(), outline.figure()),
-        Grounds.of(known ? basis(own) : Basis.UNKNOWN, sample.k(), totals).doubting(doubt),
+        doubt.widen(own.estimate(), errors.figure()),
+        basis == Basis.RELEASED ? released : released.with(basis),
         own);
   }
 

@@ -101,7 +101,7 @@ final class HourReader {
     cache = question.cache();
     plan = question.builder().plan();
     this.part = part;
-    timeouts = question.timeouts();
+    timeouts = question.hourTimeouts();
     worker = question.worker();
     history = readers.follower().history();
     length = readers.follower().frames().epochsPerSpan();
@@ -228,7 +228,7 @@ final class HourReader {
     int counted = 0;
     for (int at = present.nextSetBit(0); at >= 0; at = present.nextSetBit(at + 1)) {
       epochs[counted] = hour.bounds.get(0) + at;
-      counted += own.at(epochs[counted]) == null ? 0 : 1;
+      counted += own.has(epochs[counted]) ? 1 : 0;
     }
     if (counted < epochs.length) {
       return counted == 0 ? Optional.of(List.of()) : Optional.empty();

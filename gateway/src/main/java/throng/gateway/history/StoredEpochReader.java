@@ -75,6 +75,12 @@ public record StoredEpochReader(
         : worker.run(area::partitions);
   }
 
+  /** A page of hours is one read, however many servers it waits for. */
+  ReplicaReader.Timeouts hourTimeouts() {
+    return new ReplicaReader.Timeouts(
+        timeouts.hedgeMillis() + 200, timeouts.deadlineMillis() + 10_000);
+  }
+
   private final class PartRead {
     private final int history = readers.follower().history();
     private final int span = readers.follower().frames().epochsPerSpan();
@@ -150,7 +156,7 @@ public record StoredEpochReader(
                   .filter(hour -> hour.needsOwnCounts() || visited.contains(hour.stored.span()))
                   .map(hour -> hour.stored)
                   .toList(),
-              timeouts);
+              hourTimeouts());
     }
 
     /** A page starts once the one {@link Footprint#PAGES_AT_ONCE} before it is in the answer. */

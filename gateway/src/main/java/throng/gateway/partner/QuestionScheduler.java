@@ -48,7 +48,7 @@ final class QuestionScheduler {
   private final Loop loop;
 
   /** Fewer than the loop has, so that fetching a new epoch never waits for a question. */
-  private final FairQueue threads = new FairQueue(6, 4);
+  private final FairQueue threads;
 
   private final FairQueue heavy = new FairQueue(4, 2);
   private final FairQueue memory = new FairQueue(MAX_WORKING_BYTES, MAX_WORKING_BYTES / 2);
@@ -58,6 +58,7 @@ final class QuestionScheduler {
 
   QuestionScheduler(Loop loop) {
     this.loop = loop;
+    threads = new FairQueue(loop.workers() - 2, loop.workers() - 4);
   }
 
   /** Parses a body of some cost, and holds the {@code bytes} of its result while that is used. */

@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import throng.index.counts.Approximation;
 import throng.index.estimate.AreaEstimator;
 import throng.index.history.PlaceColumn;
+import throng.index.history.PlaceRows;
 import throng.index.places.PlaceSample;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
@@ -46,14 +46,19 @@ record PlaceHour(
    *
    * @param admitted the share of phones that were not shed
    * @param heard the share that neither that nor a fault kept out; 0 if it is unknown
-   * @param placed the share of those that had a position
+   * @param kept the share that was not shed, and had a position
    */
-  record Conditions(Rules rules, double admitted, double heard, double placed) {
+  record Conditions(Rules rules, double admitted, double heard, Approximation kept) {
     static Conditions of(EpochTotals.V2 totals) {
       double admitted = AreaEstimator.admitted(totals);
       double reached = Math.round(PARTS * totals.overallCoverage() / admitted) / PARTS;
       double placed = Math.max(1, Math.round(PARTS * VaguePhones.of(totals).placedShare())) / PARTS;
-      return new Conditions(totals.rules(), admitted, admitted * reached, placed);
+      double crowded = 1 + AreaEstimator.CROWDED * (1 / placed - 1);
+      return new Conditions(
+          totals.rules(),
+          admitted,
+          admitted * reached,
+          Approximation.between(1 / crowded, placed, 1).times(admitted));
     }
   }
 
@@ -79,31 +84,25 @@ record PlaceHour(
     return new PlaceHour(slice, conditions, read);
   }
 
-  /** The sample of each epoch of the span, which starts at {@code first}, up to the last read. */
-  @Nullable PlaceSample[] unpack(Place place, Epochs epochs, long first) {
-    @Nullable PlaceSample[] samples = new PlaceSample[slice.epochs().length()];
-    for (SliceResult<PlaceColumn> held : columns) {
-      BitSet usable = slice.within(held.slice().epochs()).epochs();
-      held.value()
-          .forEach(
-              place.id(),
-              (epoch, since, entry) -> {
-                long at = epoch - first;
-                if (at >= 0 && at < samples.length && usable.get((int) at)) {
-                  samples[(int) at] = sample(place, epochs, first, epoch, since, entry);
-                }
-              });
-    }
-    return samples;
+  /** A place's entries in the span, which starts at {@code first}. */
+  PlaceRows unpack(int place, long first) {
+    PlaceRows rows = new PlaceRows(place, first, slice.epochs().length());
+    columns.forEach(held -> rows.add(held.value(), slice.within(held.slice().epochs()).epochs()));
+    return rows;
   }
 
-  private PlaceSample sample(
+  /** Whether the samples from one up to an epoch have its conditions. */
+  boolean isSteady(PlaceSample from, long before) {
+    // With no notes, a sample also goes by the conditions before it.
+    return from.noted() ? conditions.lowerKey(before) <= from.epoch() : conditions.size() == 1;
+  }
+
+  PlaceSample sample(
       Place place, Epochs epochs, long first, long epoch, long since, PlaceBlock.Entry entry) {
     Conditions then = conditions.floorEntry(epoch).getValue();
     Rules rules = then.rules;
     PlaceNotes notes = entry.notes();
-    double crowded = 1 + AreaEstimator.CROWDED * (1 / then.placed - 1);
-    Approximation kept = Approximation.between(1 / crowded, then.placed, 1).times(then.admitted);
+    Approximation kept = then.kept;
     boolean settled = notes == null || notes.settled();
     if (notes == null) {
       // Nothing is stated, so it goes by the faults that its own hour shows.

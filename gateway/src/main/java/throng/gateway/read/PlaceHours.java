@@ -1,12 +1,16 @@
 package throng.gateway.read;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import throng.index.history.PlaceRows;
 import throng.index.places.PlaceHistory;
 import throng.index.places.PlaceSample;
+import throng.index.places.Stretch;
 import throng.model.Epochs;
 import throng.model.Place;
 
@@ -18,23 +22,28 @@ public final class PlaceHours implements PlaceHistory {
   /** All that the visitors of a day need. */
   private static final int MAX_UNPACKED = 28;
 
+  private record Unpacked(PlaceHour hour, long first, PlaceRows rows) {}
+
   private final Place place;
   private final Epochs epochs;
   private final int epochsPerSpan;
   private final NavigableMap<Long, PlaceHour> hours;
-  private final Map<Long, @Nullable PlaceSample[]> unpacked = new LinkedHashMap<>();
+  private final Map<Long, Unpacked> unpacked;
 
   /** The span that was used last. Epochs are nearly always asked for in order. */
-  private @Nullable PlaceSample[] current = {};
-
-  private long currentStart;
+  private @Nullable Unpacked current;
 
   PlaceHours(Place place, Epochs epochs, int epochsPerSpan) {
-    this(place, epochs, epochsPerSpan, new TreeMap<>());
+    this(place, epochs, epochsPerSpan, new TreeMap<>(), new LinkedHashMap<>());
   }
 
   private PlaceHours(
-      Place place, Epochs epochs, int epochsPerSpan, NavigableMap<Long, PlaceHour> hours) {
+      Place place,
+      Epochs epochs,
+      int epochsPerSpan,
+      NavigableMap<Long, PlaceHour> hours,
+      Map<Long, Unpacked> unpacked) {
+    this.unpacked = unpacked;
     this.hours = hours;
     this.epochs = epochs;
     this.place = place;
@@ -43,14 +52,22 @@ public final class PlaceHours implements PlaceHistory {
 
   /** The same hours. While that is in use, this must not be. */
   public PlaceHours forAnotherThread() {
-    PlaceHours other = new PlaceHours(place, epochs, epochsPerSpan, hours);
-    other.unpacked.putAll(unpacked);
-    return other;
+    return with(hours);
   }
 
   /** The hours that it has so far. */
   public PlaceHours copy() {
-    return new PlaceHours(place, epochs, epochsPerSpan, new TreeMap<>(hours));
+    return with(new TreeMap<>(hours));
+  }
+
+  /** If all fit, each is unpacked only once for all threads. */
+  private PlaceHours with(NavigableMap<Long, PlaceHour> same) {
+    return new PlaceHours(
+        place,
+        epochs,
+        epochsPerSpan,
+        same,
+        same.size() < MAX_UNPACKED ? unpacked : new LinkedHashMap<>());
   }
 
   public Place place() {
@@ -59,17 +76,31 @@ public final class PlaceHours implements PlaceHistory {
 
   /** An epoch's sample, if the place was counted in it. */
   public @Nullable PlaceSample at(long epoch) {
-    if (epoch < currentStart || epoch >= currentStart + current.length) {
-      currentStart = span(epoch) * epochsPerSpan;
-      current = samples(span(epoch));
+    Unpacked own = unpacked(epoch);
+    return own != null && own.rows.has(epoch) ? sample(own, epoch) : null;
+  }
+
+  /** Whether it has that sample. */
+  public boolean has(long epoch) {
+    Unpacked own = unpacked(epoch);
+    return own != null && own.rows.has(epoch);
+  }
+
+  @Override
+  public @Nullable Stretch between(PlaceSample after, PlaceSample before) {
+    PlaceSample next = at(after.epoch() + 1);
+    if (next == null || next.epoch() == before.epoch() || !next.hasConditionsOf(after)) {
+      return null;
     }
-    int at = (int) (epoch - currentStart);
-    return at < current.length ? current[at] : null;
+    Unpacked own = requireNonNull(unpacked(next.epoch()));
+    return own.hour.isSteady(next, before.epoch())
+        ? own.rows.between(next.epoch(), before.epoch(), epoch -> sample(own, epoch))
+        : null;
   }
 
   @Override
   public @Nullable PlaceSample first(long from, long to) {
-    if (from < to && at(from) != null) {
+    if (from < to && has(from)) {
       return at(from);
     }
     for (Long span = hours.ceilingKey(span(from));
@@ -87,6 +118,9 @@ public final class PlaceHours implements PlaceHistory {
 
   @Override
   public @Nullable PlaceSample last(long from, long to) {
+    if (from < to && has(to - 1)) {
+      return at(to - 1);
+    }
     for (Long span = hours.floorKey(span(to - 1));
         span != null && span >= span(from);
         span = hours.lowerKey(span)) {
@@ -105,22 +139,38 @@ public final class PlaceHours implements PlaceHistory {
     long span = hour.slice().span();
     hours.merge(
         span, hour, (a, b) -> a.slice().epochs().length() < b.slice().epochs().length() ? b : a);
-    unpacked.remove(span);
-    current = new PlaceSample[0];
+    synchronized (unpacked) {
+      unpacked.remove(span);
+    }
+    current = null;
   }
 
-  private @Nullable PlaceSample[] samples(long span) {
-    @Nullable PlaceSample[] samples = unpacked.get(span);
-    if (samples == null) {
-      if (unpacked.size() == MAX_UNPACKED) {
-        unpacked.remove(unpacked.keySet().iterator().next());
-      }
-      PlaceHour hour = hours.get(span);
-      samples =
-          hour == null ? new PlaceSample[0] : hour.unpack(place, epochs, span * epochsPerSpan);
-      unpacked.put(span, samples);
+  private PlaceSample sample(Unpacked own, long epoch) {
+    return own.hour.sample(
+        place, epochs, own.first, epoch, own.rows.since(epoch), own.rows.entry(epoch));
+  }
+
+  private @Nullable Unpacked unpacked(long epoch) {
+    if (current == null || epoch < current.first || epoch >= current.first + epochsPerSpan) {
+      current = unpack(span(epoch));
     }
-    return samples;
+    return current;
+  }
+
+  private @Nullable Unpacked unpack(long span) {
+    synchronized (unpacked) {
+      Unpacked known = unpacked.get(span);
+      PlaceHour hour = known == null ? hours.get(span) : null;
+      if (hour != null) {
+        if (unpacked.size() == MAX_UNPACKED) {
+          unpacked.remove(unpacked.keySet().iterator().next());
+        }
+        known =
+            new Unpacked(hour, span * epochsPerSpan, hour.unpack(place.id(), span * epochsPerSpan));
+        unpacked.put(span, known);
+      }
+      return known;
+    }
   }
 
   private long span(long epoch) {

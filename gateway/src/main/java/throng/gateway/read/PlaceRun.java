@@ -15,7 +15,7 @@ public record PlaceRun(boolean counted, List<EpochSummary> present) {
     List<PlaceRun> runs = new ArrayList<>(1);
     for (EpochSummary summary : summaries) {
       if (!summary.gap()) {
-        boolean counted = hours.at(summary.epoch()) != null;
+        boolean counted = hours.has(summary.epoch());
         if (runs.isEmpty() || runs.get(runs.size() - 1).counted != counted) {
           runs.add(new PlaceRun(counted, new ArrayList<>()));
         }

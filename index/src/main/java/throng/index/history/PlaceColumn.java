@@ -1,5 +1,9 @@
 package throng.index.history;
 
+import static throng.index.history.PlaceRows.DEPTH;
+import static throng.index.history.PlaceRows.PRESENT;
+import static throng.index.history.PlaceRows.VISITS;
+
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,24 +55,6 @@ public record PlaceColumn(List<Run> timeline, byte[] changes) {
   public record Run(long first, long end, long since, int rungs, boolean noted) {
     int rungsIn(long epoch) {
       return epoch == end - 1 ? rungs : 0;
-    }
-  }
-
-  /** Is given a place's entry in one epoch. */
-  public interface Visitor {
-    void visit(long epoch, long since, PlaceBlock.Entry entry);
-  }
-
-  /** Visits, in order, each epoch in which the place was in force. */
-  public void forEach(int place, Visitor visitor) {
-    Reader reader = new Reader(place, changes);
-    for (Run run : timeline) {
-      for (long epoch = run.first; epoch < run.end; epoch++) {
-        PlaceBlock.Entry entry = reader.next(run, epoch);
-        if (entry != null) {
-          visitor.visit(epoch, run.since, entry);
-        }
-      }
     }
   }
 
@@ -192,12 +178,11 @@ public record PlaceColumn(List<Run> timeline, byte[] changes) {
     private static final ImmutableIntArray BLANKS =
         ImmutableIntArray.copyOf(new int[VisitorLadder.MAX_STARTS]);
 
+    /** The numbers of the last block, as in {@link PlaceRows}. */
+    final int[] row = new int[PlaceRows.WIDTH];
+
     private final int place;
     private final Input in;
-    private int depth;
-    private int present;
-    private int visits;
-    private PlaceNotes notes = PlaceNotes.USUAL;
 
     // The start of the next change.
     private long change;
@@ -212,30 +197,36 @@ public record PlaceColumn(List<Run> timeline, byte[] changes) {
 
     /** The entry in the next block, which is that of this epoch; null if it has none. */
     PlaceBlock.@Nullable Entry next(Run run, long epoch) {
+      ImmutableIntArray ladder = advance(run, epoch);
+      return row[DEPTH] == 0 ? null : PlaceRows.entry(place, row, 0, ladder, run.noted);
+    }
+
+    /** Moves on to that block, and gives its ladder. */
+    ImmutableIntArray advance(Run run, long epoch) {
       int rungs = run.rungsIn(epoch);
       ImmutableIntArray ladder = BLANKS.subArray(0, rungs);
       if (unchanged-- == 0) {
-        depth = (flags & NEW_DEPTH) == 0 ? depth : in.upTo(Place.MAX_DEPTH);
-        present = count(present + (change >> 1));
+        row[DEPTH] = (flags & NEW_DEPTH) == 0 ? row[DEPTH] : in.upTo(Place.MAX_DEPTH);
+        row[PRESENT] = count(row[PRESENT] + (change >> 1));
         long more = in.signed();
-        visits = count(visits + (run.noted ? more >> 1 : more));
-        notes = run.noted && (more & 1) == 1 ? PlaceNotes.read(in, notes) : notes;
+        row[VISITS] = count(row[VISITS] + (run.noted ? more >> 1 : more));
+        if (run.noted && (more & 1) == 1) {
+          PlaceNotes.readChanges(in, row);
+        }
         ladder = (flags & LADDER) == 0 ? ladder : readLadder(rungs);
         readAhead();
       }
-      return depth == 0
-          ? null
-          : new PlaceBlock.Entry(place, depth, present, visits, ladder, run.noted ? notes : null);
+      return ladder;
     }
 
     private ImmutableIntArray readLadder(int rungs) {
-      ImmutableIntArray.Builder ladder = ImmutableIntArray.builder(rungs);
+      int[] ladder = new int[rungs];
       int visitors = 0;
       for (int rung = 0; rung < rungs; rung++) {
         visitors = count(visitors + in.signed());
-        ladder.add(visitors);
+        ladder[rung] = visitors;
       }
-      return ladder.build();
+      return ImmutableIntArray.copyOf(ladder);
     }
 
     private void readAhead() {

@@ -2,6 +2,7 @@ package throng.index.history;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
@@ -84,14 +85,26 @@ public final class PlaceSegment implements CompactedBlocks {
         head, in -> new PlaceSegment(source, in, Integer.BYTES + head.length));
   }
 
-  /** Reads one place's column, and no other. */
-  public PlaceColumn column(int place) {
-    int piece = place - PlaceBlock.firstPlace(partition);
-    return piece < 0 || piece >= checksums.length
-        ? PlaceColumn.EMPTY
-        : new PlaceColumn(
-            timeline,
-            changes(piece, source.read(offsets[piece], offsets[piece + 1] - offsets[piece])));
+  /** Reads some places' columns. Neighbours come in one read, and nothing else is read. */
+  public List<PlaceColumn> columns(List<Integer> places) {
+    List<PlaceColumn> columns = new ArrayList<>();
+    while (columns.size() < places.size()) {
+      List<Integer> left = places.subList(columns.size(), places.size());
+      int first = left.get(0) - PlaceBlock.firstPlace(partition);
+      if (first < 0 || first >= checksums.length) {
+        columns.add(PlaceColumn.EMPTY);
+        continue;
+      }
+      int run = 1;
+      while (run < left.size()
+          && first + run < checksums.length
+          && left.get(run) == left.get(0) + run) {
+        run++;
+      }
+      changes(first, first + run)
+          .forEach(changes -> columns.add(new PlaceColumn(timeline, changes)));
+    }
+    return columns;
   }
 
   @Override
@@ -129,6 +142,22 @@ public final class PlaceSegment implements CompactedBlocks {
         blocks, block -> new Segment.EncodedBlock(block.epoch(), block.encode()));
   }
 
+  /** Those of the pieces {@code [first, end)}. */
+  private List<byte[]> changes(int first, int end) {
+    int start = offsets[first];
+    byte[] body = source.read(start, offsets[end] - start);
+    if (body.length != offsets[end] - start) {
+      throw FormatException.corrupt("a segment is cut short");
+    }
+    List<byte[]> all = new ArrayList<>();
+    for (int piece = first; piece < end; piece++) {
+      all.add(
+          changes(
+              piece, Arrays.copyOfRange(body, offsets[piece] - start, offsets[piece + 1] - start)));
+    }
+    return all;
+  }
+
   private byte[] changes(int piece, byte[] bytes) {
     if (SegmentSections.checksum(bytes) != checksums[piece]) {
       throw FormatException.corrupt("a piece of a segment is not the one that its head names");
@@ -138,19 +167,11 @@ public final class PlaceSegment implements CompactedBlocks {
 
   /** One for each place, from a single read of the file. */
   private List<PlaceColumn.Reader> readers() {
-    int start = offsets[0];
-    int length = offsets[checksums.length] - start;
-    byte[] body = source.read(start, length);
-    if (body.length != length) {
-      throw FormatException.corrupt("a segment is cut short");
-    }
-    List<PlaceColumn.Reader> readers = new ArrayList<>();
-    for (int piece = 0; piece < checksums.length; piece++) {
-      byte[] bytes = Arrays.copyOfRange(body, offsets[piece] - start, offsets[piece + 1] - start);
-      readers.add(
-          new PlaceColumn.Reader(PlaceBlock.firstPlace(partition) + piece, changes(piece, bytes)));
-    }
-    return readers;
+    return Streams.mapWithIndex(
+            changes(0, checksums.length).stream(),
+            (changes, piece) ->
+                new PlaceColumn.Reader(PlaceBlock.firstPlace(partition) + (int) piece, changes))
+        .toList();
   }
 
   /** Steps through all the columns side by side. */

@@ -46,28 +46,44 @@ public record PlaceAnswers(Epochs epochs, PlaceHistory history, PlaceErrors erro
   }
 
   public Counted count(Part part) {
-    return count(part, 0);
+    return count(part, 0, /* quickly= */ true);
   }
 
   /** Takes the most who were present at once before the proxies last lost their memory. */
-  private Counted count(Part part, long known) {
+  private Counted count(Part part, long known, boolean quickly) {
     VisitorWindow window = new VisitorWindow(epochs, history, part.first);
     long end = part.last.epoch() + 1;
     PlaceSample late = history.last(part.first.epoch() + 1, epochs.slot(end) * epochs.perSlot());
-    if (late != null && late.hasLadder()) {
+    if (quickly && late != null && late.hasLadder()) {
       window.foresee(late);
     }
     long added = Math.max(0, window.count() - known);
     for (PlaceSample sample = history.first(part.first.epoch() + 1, end);
         sample != null;
-        sample = history.first(sample.epoch() + 1, end)) {
+        sample = quickly ? next(window, sample, end) : history.first(sample.epoch() + 1, end)) {
       window.add(sample);
       long fresh = window.count() - Math.min(known, window.peak().stored());
       added = sample.noted() ? Math.max(added, fresh) : fresh;
     }
+    if (!window.isExact()) {
+      return count(part, known, /* quickly= */ false);
+    }
     PlaceAnswer answer =
         part.first.epoch() == part.last.epoch() ? present(part.last) : window.answer(errors);
     return new Counted(part, answer, added, window.peak().stored(), window.expectedPeak());
+  }
+
+  /** The next sample that a window needs. */
+  private @Nullable PlaceSample next(VisitorWindow window, PlaceSample last, long end) {
+    long ladder = last.epoch() + epochs.perSlot();
+    PlaceSample next = last.hasLadder() && ladder < end ? history.first(ladder, ladder + 1) : null;
+    Stretch between =
+        next != null && next.hasLadder() && next.hasConditionsOf(last)
+            ? history.between(last, next)
+            : null;
+    return between != null && window.passOver(between)
+        ? next
+        : history.first(last.epoch() + 1, end);
   }
 
   public PlaceAnswer join(List<Counted> parts) {
@@ -115,7 +131,7 @@ public record PlaceAnswers(Epochs epochs, PlaceHistory history, PlaceErrors erro
     void add(Counted alone) {
       Part part = alone.part;
       boolean forgot = before != null && before.since() != part.first.since();
-      long added = forgot ? count(part, peak).added : alone.added;
+      long added = forgot ? count(part, peak, /* quickly= */ false).added : alone.added;
       all =
           before == null
               ? alone.answer

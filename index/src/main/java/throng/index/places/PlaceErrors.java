@@ -80,7 +80,8 @@ public record PlaceErrors(Figure figure, long minStayMillis) {
 
   private static Approximation atAnyOutline(
       Approximation counted, double passing, double narrowness) {
-    double biased = counted.value() * narrowness * StrictMath.hypot(BIAS, passing * PASSING_BIAS);
+    double bias = passing == 0 ? BIAS : StrictMath.hypot(BIAS, passing * PASSING_BIAS);
+    double biased = counted.value() * narrowness * bias;
     return counted.blurred(Math.sqrt(CHANCE * counted.value() + biased * biased));
   }
 

@@ -12,6 +12,11 @@ public interface PlaceHistory {
   /** The latest in them. */
   @Nullable PlaceSample last(long from, long to);
 
+  /** What lies between the last samples of two slots in a row, if it can tell that quickly. */
+  default @Nullable Stretch between(PlaceSample after, PlaceSample before) {
+    return null;
+  }
+
   /** A view of samples by epoch. */
   static PlaceHistory of(NavigableMap<Long, PlaceSample> samples) {
     return new PlaceHistory() {

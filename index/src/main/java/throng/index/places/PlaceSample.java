@@ -128,6 +128,16 @@ public record PlaceSample(
     return since == earlier.since && admitted == earlier.admitted;
   }
 
+  /** Whether another's stored numbers mean what they would in this one. */
+  public boolean hasConditionsOf(PlaceSample other) {
+    return follows(other)
+        && noted() == other.noted()
+        && entry.depth() == other.entry.depth()
+        && k == other.k
+        && holdback == other.holdback
+        && kept.equals(other.kept);
+  }
+
   boolean hasLadder() {
     return !entry.visitors().isEmpty();
   }

@@ -64,6 +64,11 @@ final class Returns {
     slotEnd = (slot + 1) * epochs.perSlot();
   }
 
+  /** Whether it needs the next sample, and not just the last of each slot. */
+  boolean needsEach() {
+    return last.epoch() < retakingUntil;
+  }
+
   /** All that may be of phones that were there in a window from this epoch on. */
   long stored(long from) {
     long slots = slotsSince(from);

@@ -42,6 +42,11 @@ final class ShedVisitors {
     last = sample;
   }
 
+  /** As {@link Returns#needsEach}. */
+  boolean needsEach() {
+    return returns.needsEach();
+  }
+
   /** The highest share of the phones that any epoch counted. */
   double mostKept() {
     return mostKept;

@@ -72,6 +72,10 @@ record VisitFlow(Epochs epochs, PlaceHistory history, int epochsADay) {
     return OptionalDouble.of(Math.max(0, Math.min(1, edge / (visits + came))));
   }
 
+  boolean endsADay(PlaceSample sample) {
+    return sample.epoch() + 1 == midnight(sample) + epochsADay;
+  }
+
   boolean crossesMidnight(PlaceSample after, PlaceSample through) {
     return after.epoch() < midnight(through);
   }

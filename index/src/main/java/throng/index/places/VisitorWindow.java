@@ -33,6 +33,14 @@ final class VisitorWindow {
   /** The highest value that an estimate of a shorter window had. */
   private double expectedBefore;
 
+  /** A window of just the first sample and a later one. */
+  private @Nullable VisitorWindow foreseen;
+
+  /** No epoch that was passed over had a higher count, unless its {@link #min} was. */
+  private long passedCount;
+
+  private boolean exact = true;
+
   // The most whom any epoch's counts may lack, as a bound and as a range.
   private long mostUncounted;
   private Uncounted uncounted = Uncounted.NONE;
@@ -57,14 +65,46 @@ final class VisitorWindow {
   }
 
   /**
-   * Takes a later sample with a ladder that it will be given. No number changes, but most epochs
-   * before it then need no estimate, since theirs can't be the highest.
+   * Takes a later sample with a ladder that it will be given. The window will have at least what
+   * that shows, so epochs that can't have more may be passed over.
    */
   void foresee(PlaceSample later) {
-    if (setsFloor(later)) {
-      Ladder then = new Ladder(flow, first, later);
-      expectedBefore = Math.max(expectedBefore, Math.min(then.inner.stored(), then.expected()));
+    VisitorWindow atLeast = new VisitorWindow(epochs, flow.history(), first);
+    atLeast.add(later);
+    foreseen = atLeast;
+    expectedBefore = atLeast.expectedBefore;
+  }
+
+  /**
+   * Takes all of the epochs after a ladder at once, if none can raise the window's numbers but by
+   * its extremes. It must then be given the next ladder.
+   */
+  boolean passOver(Stretch stretch) {
+    Ladder newest = ladder;
+    if (newest == null || shed.needsEach() || flow.endsADay(last)) {
+      return false;
     }
+    long came = Math.max(0, stretch.mostVisits() - last.visits().stored() - noise());
+    long mostCounted = newest.storedVisitors() + came;
+    // Rounding could make the newcomers a hair more than those who came.
+    boolean mayRaise =
+        mostCounted > Math.max(count, foreseen == null ? 0 : foreseen.count)
+            || (stretch.mostVisits() > 0
+                && (last.visits().blank() || expectedAtLadder + came + 1 > expectedBefore));
+    if (last.noted() && mayRaise) {
+      return false;
+    }
+    passedCount = Math.max(passedCount, mostCounted);
+    for (PlaceSample extreme : stretch.extremes()) {
+      peak = peak.higher(extreme.present());
+      see(extreme);
+    }
+    return true;
+  }
+
+  /** False in the rare case that foreseeing, or passing over, may have changed a number. */
+  boolean isExact() {
+    return exact;
   }
 
   /** Whether longer windows have no less than the estimate of one that ends with a sample. */
@@ -93,9 +133,13 @@ final class VisitorWindow {
     // Where no returns are stated, a shorter window may have counted a whole crowd twice.
     count = Math.max(sample.noted() ? count : 0, Math.max(min, Math.min(max, had + came)));
     max = Math.max(max, count);
+    if (foreseen != null && foreseen.last.epoch() == sample.epoch()) {
+      exact &= count >= foreseen.count && max >= foreseen.max;
+    }
     if (setsFloor(sample)
         && expectedAtLadder + Math.max(0, flow.arrivals(from, sample).value()) > expectedBefore) {
       double expected = expectedAtLadder + newcomers().value();
+      exact &= Math.min((double) passedCount, expected) <= Math.max((double) max, expectedBefore);
       expectedBefore = Math.max(expectedBefore, Math.min((double) max, expected));
     }
   }

@@ -13,6 +13,8 @@ import throng.net.CallException;
  * invariant, and stops the node.
  */
 public interface Loop extends Executor {
+  int FEWEST_WORKERS = 8;
+
   /** The longest that a loop can go without taking up new work, and not be stalled. */
   long TURN_MILLIS = 100;
 
@@ -54,6 +56,11 @@ public interface Loop extends Executor {
    * overlap and end in any order; the caller bounds how many it has under way.
    */
   <T> CompletableFuture<T> offload(Callable<T> work);
+
+  /** How many such pieces can run at once. */
+  default int workers() {
+    return FEWEST_WORKERS;
+  }
 
   /**
    * Hedges a call: runs a task, such as a second call elsewhere, if the call has not ended within a

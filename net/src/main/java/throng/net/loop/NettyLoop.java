@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -27,7 +28,8 @@ import org.slf4j.LoggerFactory;
 
 /** The real {@link Loop}: the one Netty thread that also reads and writes all of the sockets. */
 public final class NettyLoop implements Loop, AutoCloseable {
-  private static final int WORKERS = 8;
+  private static final int WORKERS =
+      Ints.constrainToRange(Runtime.getRuntime().availableProcessors() / 2, FEWEST_WORKERS, 16);
   private static final long WORKER_IDLE_SECONDS = 60;
   private static final long STOP_SECONDS = 5;
 
@@ -184,5 +186,10 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   private static Timer timer(Future<?> scheduled) {
     return () -> scheduled.cancel(false);
+  }
+
+  @Override
+  public int workers() {
+    return WORKERS;
   }
 }

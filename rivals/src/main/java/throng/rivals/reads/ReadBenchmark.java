@@ -1,30 +1,30 @@
 package throng.rivals.reads;
 
-import throng.model.Place;
-import throng.cluster.NodeProcess;
-import com.google.common.collect.Lists;
-import throng.net.Settings;
-import throng.net.node.NodeStatus;
-import throng.net.rpc.Empty;
-import throng.model.Role;
-import throng.bench.history.ClusterWaiter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.math.Quantiles;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import throng.bench.history.ClusterWaiter;
 import throng.cluster.LocalCluster;
+import throng.cluster.NodeProcess;
 import throng.cluster.partner.GatewayClient;
 import throng.model.Json;
+import throng.model.Place;
+import throng.model.Role;
+import throng.net.Settings;
+import throng.net.node.NodeStatus;
+import throng.net.rpc.Empty;
 
 /**
  * Times long questions on each route, over HTTP. It starts the storage servers and the gateway of a
@@ -40,14 +40,19 @@ import throng.model.Json;
  * The digest is of all their answers, so two releases on the same data must print the same.
  */
 public final class ReadBenchmark {
-  private static final int QUESTIONS = 5;
+  private static final int QUESTIONS = Integer.getInteger("questions", 5);
 
   private ReadBenchmark() {}
 
-  public static void main(String[] arguments) throws IOException, InterruptedException { try (LocalCluster cluster = LocalCluster.open(Path.of(arguments[0]))) {
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    try (LocalCluster cluster = LocalCluster.open(Path.of(arguments[0]))) {
       cluster.tether();
-for (Role role : List.of(Role.STORAGE, Role.GATEWAY)) { new ClusterWaiter(cluster, progress -> {}).start(cluster.nodes(role).stream().filter(node -> node.handle().isEmpty()).toList()); }
-run(cluster,
+      for (Role role : List.of(Role.STORAGE, Role.GATEWAY)) {
+        new ClusterWaiter(cluster, progress -> {})
+            .start(cluster.nodes(role).stream().filter(node -> node.handle().isEmpty()).toList());
+      }
+      run(
+          cluster,
           arguments.length > 1 ? Long.parseLong(arguments[1]) : 1,
           arguments.length > 2 ? arguments[2] : ".*");
     }
@@ -55,10 +60,12 @@ run(cluster,
 
   private static void run(LocalCluster cluster, long seed, String pattern) throws IOException {
     NodeProcess node = cluster.nodes(Role.GATEWAY).get(0);
-long newest = cluster.admin().call(node.node(), NodeStatus.METHOD, Empty.VALUE).newest();
-List<String> places = Lists.transform(Settings.read(node.folder()).catalog().places(), Place::publicId);
-ReadQuestions questions = new ReadQuestions(seed, cluster.parameters().epochs().start(newest), places);
-GatewayClient gateway = cluster.partner();
+    long newest = cluster.admin().call(node.node(), NodeStatus.METHOD, Empty.VALUE).newest();
+    List<String> places =
+        Lists.transform(Settings.read(node.folder()).catalog().places(), Place::publicId);
+    ReadQuestions questions =
+        new ReadQuestions(seed, cluster.parameters().epochs().start(newest), places);
+    GatewayClient gateway = cluster.partner();
     System.out.println(
         "| Question | First | New | Slowest | Again | Digest |\n|---|---|---|---|---|---|");
     for (ReadQuestions.Kind kind : questions.kinds()) {
@@ -76,8 +83,11 @@ GatewayClient gateway = cluster.partner();
     Hasher digest = Hashing.crc32c().newHasher();
     for (JsonNode question : questions) {
       String answer = ask(gateway, kind, question, fresh);
-      // A gateway keeps a whole answer only from its second asking on.
-      if (!answer.equals(ask(gateway, kind, question, again))) {
+      // In another order, its fields miss the gateway's cache of whole answers.
+      ObjectNode reordered = Json.MAPPER.createObjectNode();
+      Lists.reverse(List.copyOf(question.properties()))
+          .forEach(field -> reordered.set(field.getKey(), field.getValue()));
+      if (!answer.equals(ask(gateway, kind, reordered, again))) {
         throw new IOException("a closed answer has changed: " + question);
       }
       digest.putString(answer, UTF_8);

@@ -59,8 +59,8 @@ final class ReadQuestions {
         new Kind(
             "map of a moment", GRID, n -> object().put("time", before(Duration.ofDays(80 - n)))),
         new Kind("map of a day", GRID, n -> days(1, 30 + n).put("cell", 400).set("bbox", view())),
-        new Kind("density 1d", DENSITY, n -> density(1, 40 + n, 0.03)),
-        new Kind("density 7d", DENSITY, n -> density(7, 50 + 7 * n, 0.005)),
+        new Kind("density 1d", DENSITY, n -> density(1, 40 + n, 0.02)),
+        new Kind("density 7d", DENSITY, n -> density(7, 50 + 7 * n, 0.004)),
         new Kind("devices 7d", "/region-device-count/v0.2/count", n -> devices(7, 7 * n)));
   }
 

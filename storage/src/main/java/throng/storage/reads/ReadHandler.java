@@ -183,12 +183,8 @@ public final class ReadHandler {
       if (bytes >= ENOUGH_BLOCK_BYTES) {
         return new SliceResult<>(part.slice.within(new BitSet()), List.of());
       }
-      List<PlaceColumn> columns = new ArrayList<>();
-      for (int place : places) {
-        PlaceColumn column = part.copy.column(place);
-        columns.add(column);
-        bytes += column.heapBytes();
-      }
+      List<PlaceColumn> columns = part.copy.columnsOf(places);
+      columns.forEach(column -> bytes += column.heapBytes());
       return new SliceResult<>(part.slice, columns);
     }
   }

@@ -120,8 +120,8 @@ public final class LoggedCopy implements PartitionCopy {
   }
 
   @Override
-  public PlaceColumn column(int place) throws IOException {
-    return columns().column(place);
+  public List<PlaceColumn> columnsOf(List<Integer> places) throws IOException {
+    return places.stream().map(columns()::column).toList();
   }
 
   @Override

@@ -2,6 +2,7 @@ package throng.storage.store;
 
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import throng.index.geometry.ReferenceFrame;
@@ -28,8 +29,8 @@ public interface PartitionCopy {
   /** For a partition of cells, an index that holds at least the blocks of these epochs. */
   History history(BitSet epochs) throws IOException;
 
-  /** For a partition of places, one place's column, with at least the epochs that it covers. */
-  PlaceColumn column(int place) throws IOException;
+  /** For a partition of places, some places' columns, with at least the epochs that it covers. */
+  List<PlaceColumn> columnsOf(List<Integer> places) throws IOException;
 
   /** Visits the encoded blocks of these epochs in order, until the visitor returns false. */
   void blocks(BitSet epochs, Predicate<Encoded> visitor) throws IOException;

@@ -81,8 +81,8 @@ public final class SegmentCopy implements PartitionCopy {
   }
 
   @Override
-  public PlaceColumn column(int place) throws IOException {
-    return ((PlaceSegment) contents()).column(place);
+  public List<PlaceColumn> columnsOf(List<Integer> places) throws IOException {
+    return ((PlaceSegment) contents()).columns(places);
   }
 
   /** The segment, of whichever kind its partition has, once it is known to be the right one. */
