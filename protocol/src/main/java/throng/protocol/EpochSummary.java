@@ -7,8 +7,10 @@ import java.util.function.IntPredicate;
 import throng.model.Completeness;
 import throng.model.EpochTotals;
 import throng.model.Manifest;
+import throng.model.NoVelocityPatches;
 import throng.model.Partitions;
 import throng.model.PlaceCount;
+import throng.model.PositionDoubt;
 import throng.model.legacy.EpochCoverage;
 
 /**
@@ -65,6 +67,15 @@ public record EpochSummary(long epoch, List<Integer> partitions, EpochTotals tot
       listed += 1 + district.patches().size();
     }
     return listed;
+  }
+
+  /** How many patches and regions all its parts list, which its size follows. */
+  public int listed() {
+    PositionDoubt doubt = PositionDoubt.of(totals);
+    return districts()
+        + NoVelocityPatches.of(totals).surplus().size()
+        + doubt.squares().size()
+        + doubt.crowds().size();
   }
 
   /** Version 1's place counts. Later versions have theirs in blocks. */

@@ -59,7 +59,7 @@ public final class EpochFrames {
 
   public CompletableFuture<Choice> of(Window window) {
     long epoch = Math.min(window.end() - 1, window.newest());
-    return frame(epoch, epoch, 1).thenApply(own -> withLater(own, epoch));
+    return frame(epoch, epoch).thenApply(own -> withLater(own, epoch));
   }
 
   private Choice withLater(ReferenceFrame own, long epoch) {
@@ -75,28 +75,31 @@ public final class EpochFrames {
     return new Choice(choice);
   }
 
-  /** Looks for the first manifest from an epoch on, in ever longer steps. */
-  private CompletableFuture<ReferenceFrame> frame(long epoch, long from, long step) {
+  /**
+   * Looks for the first manifest from an epoch on, in ever longer steps. Months may have none, and
+   * all be cached.
+   */
+  private CompletableFuture<ReferenceFrame> frame(long epoch, long start) {
     long newest = follower.range().newest();
-    if (from >= newest) {
-      return completedFuture(frame(epoch, newest, newest()));
+    for (long from = start; from < newest; ) {
+      long step = from == epoch ? 1 : ReadProtocol.summariesAtOnce(newest(), 2 * (from - epoch));
+      long to = Math.min(newest, from + step);
+      CompletableFuture<List<EpochSummary>> read = read(from, to);
+      if (!read.isDone() || read.isCompletedExceptionally() || !read.join().isEmpty()) {
+        return read.thenCompose(
+            found ->
+                found.isEmpty()
+                    ? frame(epoch, to)
+                    : completedFuture(
+                        frame(epoch, found.get(0).epoch(), frames.of(found.get(0).totals()))));
+      }
+      from = to;
     }
-    long to = Math.min(newest, from + step);
-    long longer =
-        Math.min(
-            Math.max(frames.epochsPerSpan(), 2 * step),
-            ReadProtocol.summariesAtOnce(newest(), ReadProtocol.MAX_SUMMARIES));
-    return follower
-        .propagation()
-        .read(to - 1, () -> summaries.read(from, to))
-        .thenCompose(
-            found -> {
-              if (found.isEmpty()) {
-                return frame(epoch, to, longer);
-              }
-              EpochSummary next = found.get(0);
-              return completedFuture(frame(epoch, next.epoch(), frames.of(next.totals())));
-            });
+    return completedFuture(frame(epoch, newest, newest()));
+  }
+
+  private CompletableFuture<List<EpochSummary>> read(long from, long to) {
+    return follower.propagation().read(to - 1, () -> summaries.read(from, to));
   }
 
   /** An epoch without a manifest has the catalog's rules, in the version that went on after it. */

@@ -30,7 +30,7 @@ public final class SummaryCache {
 
   private static final int BYTES_PER_EPOCH = 260;
 
-  private static final int BYTES_PER_DISTRICT = 28;
+  private static final int BYTES_PER_DISTRICT = 50;
 
   /** For each span of a call. Asking a second server too soon would only double the work. */
   private static final long HEDGE_MILLIS = 40;
@@ -39,10 +39,14 @@ public final class SummaryCache {
 
   /** The summaries of a span's epochs before {@code end}, or the call for them. */
   private record Known(long end, CompletableFuture<List<EpochSummary>> summaries) {
-    int districts() {
+    /** Until they have come, it is taken to have so many epochs. */
+    int heapBytes(int epochs) {
       return summaries.isDone() && !summaries.isCompletedExceptionally()
-          ? summaries.join().stream().mapToInt(EpochSummary::districts).sum()
-          : 0;
+          ? summaries.join().stream()
+                  .mapToInt(each -> BYTES_PER_EPOCH + BYTES_PER_DISTRICT * each.listed())
+                  .sum()
+              + BYTES_PER_EPOCH
+          : BYTES_PER_EPOCH * epochs;
     }
   }
 
@@ -59,10 +63,7 @@ public final class SummaryCache {
         CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumWeight(MAX_CACHED_BYTES)
-            .weigher(
-                (Long span, Known known) ->
-                    BYTES_PER_EPOCH * (int) spans.firstEpoch(1)
-                        + known.districts() * BYTES_PER_DISTRICT)
+            .weigher((Long span, Known known) -> known.heapBytes((int) spans.firstEpoch(1)))
             .build();
     follower.onManifest(this::append);
     follower.onNewHistory(cache::invalidateAll);
