@@ -2,11 +2,17 @@ package throng.rivals.peers;
 
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 
 /** One database, with one choice of settings. */
 interface Contender {
   String name();
+
+  /** How long it takes to reach its full speed at a new kind of question. */
+  default Duration warmUp() {
+    return Duration.ofSeconds(4);
+  }
 
   boolean answers(QuestionKind kind);
 

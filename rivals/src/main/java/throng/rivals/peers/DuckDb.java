@@ -65,7 +65,7 @@ final class DuckDb implements AutoCloseable {
     int first = grid.nearestTile(box.west(), box.south());
     int last = grid.nearestTile(box.east(), box.north());
     return "tile BETWEEN %s AND %s AND west >= %s"
-        .formatted(first, last, grid.tileBox(first).west());
+        .formatted(Sql.bound(first), Sql.bound(last), Sql.bound(grid.tileBox(first).west()));
   }
 
   @Override

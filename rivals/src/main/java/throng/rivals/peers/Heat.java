@@ -22,11 +22,8 @@ final class Heat {
       | | Run | Database | Counts a CPU-second | p99, ms | Asked | Compared |
       |---|---|---|---|---|---|---|""";
 
-  /** A JVM spends more on compiling than on counting for its first thousands of counts. */
-  private static final Duration WARM_UP = Duration.ofSeconds(30);
-
-  private static final Duration LEAST = Duration.ofSeconds(8);
-  private static final Duration MOST = Duration.ofSeconds(20);
+  private static final Duration LEAST = Duration.ofSeconds(4);
+  private static final Duration MOST = Duration.ofSeconds(6);
   private static final int ENOUGH_QUESTIONS = 200;
 
   /** Throng prints thousandths. */
@@ -52,7 +49,7 @@ final class Heat {
   void warmUp(Contender contender) throws IOException, SQLException {
     Iterator<PeerQuestion> questions = workload.questions(kind, seed);
     long began = System.nanoTime();
-    while (System.nanoTime() - began < WARM_UP.toNanos()) {
+    while (System.nanoTime() - began < contender.warmUp().toNanos()) {
       contender.ask(questions.next());
     }
   }

@@ -40,9 +40,11 @@ public final class PeerBenchmark {
         rows.write();
         Postgres postgres = new Postgres(server, rows);
         postgres.load();
+        for (String planning : List.of("auto", "force_generic_plan")) {
+          contenders.addAll(List.of(postgres.gist(planning), postgres.btree(planning)));
+        }
         for (int threads : THREADS) {
-          contenders.addAll(
-              List.of(postgres.gist(threads), postgres.btree(threads), duckDb.load(threads)));
+          contenders.add(duckDb.load(threads));
         }
         race(workload, contenders);
       }
@@ -51,7 +53,7 @@ public final class PeerBenchmark {
     }
   }
 
-  /** All get the same warm-up, before any is timed. */
+  /** All are warmed up before any is timed. */
   private static void race(Workload workload, List<Contender> all)
       throws IOException, SQLException {
     System.out.println(Heat.HEADING);

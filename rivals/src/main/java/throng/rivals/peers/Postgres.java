@@ -43,11 +43,11 @@ record Postgres(PostgresServer server, CsvRows rows) {
     }
   }
 
-  Contender gist(int threads) throws IOException, SQLException {
+  Contender gist(String planning) throws IOException, SQLException {
     return new SqlContender(
-        "PostGIS, threads: " + threads,
+        "PostGIS, plans: " + planning,
         EnumSet.allOf(QuestionKind.class),
-        connect(threads),
+        connect(planning),
         server.process(),
         question ->
             question.kind().predicted()
@@ -55,12 +55,12 @@ record Postgres(PostgresServer server, CsvRows rows) {
                 : Sql.history("history", question, overlaps(REGION, question.box())));
   }
 
-  Contender btree(int threads) throws IOException, SQLException {
+  Contender btree(String planning) throws IOException, SQLException {
     Grid grid = rows.workload().frame.grid();
     return new SqlContender(
-        "PostgreSQL B-tree, threads: " + threads,
+        "PostgreSQL B-tree, plans: " + planning,
         EnumSet.of(QuestionKind.Q1, QuestionKind.Q2),
-        connect(threads),
+        connect(planning),
         server.process(),
         question -> Sql.history("history", question, Sql.tiles(grid, question.box())));
   }
@@ -79,15 +79,22 @@ record Postgres(PostgresServer server, CsvRows rows) {
     }
   }
 
-  private Connection connect(int threads) throws SQLException {
+  /** Parallel workers only cost more CPU for each count, so there are none. */
+  private Connection connect(String planning) throws SQLException {
     Connection connection = server.connect();
-    Sql.run(connection, "SET max_parallel_workers_per_gather = " + (threads - 1));
+    Sql.run(
+        connection, "SET max_parallel_workers_per_gather = 0", "SET plan_cache_mode = " + planning);
     return connection;
   }
 
   private static String overlaps(String shape, Box box) {
     return "%s && ST_MakeEnvelope(%s, %s, %s, %s)"
-        .formatted(shape, box.west(), box.south(), box.east(), box.north());
+        .formatted(
+            shape,
+            Sql.bound(box.west()),
+            Sql.bound(box.south()),
+            Sql.bound(box.east()),
+            Sql.bound(box.north()));
   }
 
   private static String envelope(List<String> sides) {

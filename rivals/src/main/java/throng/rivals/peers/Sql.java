@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import throng.model.Box;
 import throng.model.Grid;
@@ -25,7 +26,15 @@ final class Sql {
           swept("east", "greatest", "step_east"),
           swept("north", "greatest", "step_north"));
 
+  /** Finds what {@link #bound} wrote. */
+  static final Pattern BOUND = Pattern.compile("\\{(-?\\d+)}");
+
   private Sql() {}
+
+  /** Marks a number that differs from question to question, to be bound as a parameter. */
+  static String bound(long number) {
+    return "{" + number + "}";
+  }
 
   static void run(Connection connection, String... statements) throws SQLException {
     try (Statement statement = connection.createStatement()) {
@@ -48,37 +57,38 @@ final class Sql {
         GROUP BY epoch
         """
         .formatted(
-            box.west(),
-            box.south(),
-            box.east(),
-            box.north(),
+            bound(box.west()),
+            bound(box.south()),
+            bound(box.east()),
+            bound(box.north()),
             nearby,
-            question.first(),
-            question.end(),
+            bound(question.first()),
+            bound(question.end()),
             table);
   }
 
   /** The weight of the objects that overlap the box along both axes at one time. */
   static String prediction(PeerQuestion question, String nearby) {
     Box box = question.box();
-    Axis x = new Axis("step_east", box.west() + " - east", box.east() + " - west");
-    Axis y = new Axis("step_north", box.south() + " - north", box.north() + " - south");
+    Axis x = new Axis("step_east", bound(box.west()) + " - east", bound(box.east()) + " - west");
+    Axis y =
+        new Axis("step_north", bound(box.south()) + " - north", bound(box.north()) + " - south");
     return """
         SELECT %s, coalesce(sum(weight), 0) FROM newest
         WHERE %s AND %s < %s AND %s < %s AND %s > %s AND %s > %s
             AND greatest(%s, %s) < least(%s, %s)
         """
         .formatted(
-            question.first(),
+            bound(question.first()),
             nearby,
             SWEPT.get(0),
-            box.east(),
+            bound(box.east()),
             SWEPT.get(1),
-            box.north(),
+            bound(box.north()),
             SWEPT.get(2),
-            box.west(),
+            bound(box.west()),
             SWEPT.get(3),
-            box.south(),
+            bound(box.south()),
             x.enters(),
             y.enters(),
             x.leaves(),
@@ -92,7 +102,7 @@ final class Sql {
             row ->
                 IntStream.rangeClosed(
                     grid.tileInRow(row, box.west()), grid.tileInRow(row, box.east())))
-        .mapToObj(Integer::toString)
+        .mapToObj(Sql::bound)
         .collect(joining(", ", "tile IN (", ")"));
   }
 

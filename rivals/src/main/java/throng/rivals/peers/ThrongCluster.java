@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -99,6 +100,12 @@ final class ThrongCluster implements Closeable {
     @Override
     public List<ProcessHandle> servers() {
       return cluster.nodes().stream().map(NodeProcess::handle).flatMap(Optional::stream).toList();
+    }
+
+    /** A JVM spends more on compiling than on counting for its first thousands of counts. */
+    @Override
+    public Duration warmUp() {
+      return Duration.ofSeconds(25);
     }
 
     @Override
