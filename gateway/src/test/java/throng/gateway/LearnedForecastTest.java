@@ -21,7 +21,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Completeness;
 import throng.model.KeyScope;
 import throng.model.PartnerKey;
+import throng.protocol.CountProtocol;
 import throng.protocol.PlaceProtocol;
+import throng.protocol.ReadProtocol;
 
 /**
  * A station with earlier days. Epochs count from {@code START}, and only those that a forecast
@@ -51,6 +53,43 @@ class LearnedForecastTest {
     assertThat(answer.at("/mean/estimate/low").asInt()).isGreaterThan(2000);
     assertThat(answer.at("/forecast/earlier_days").asInt()).isEqualTo(4);
     assertThat(in50Minutes(1, where, "")).isEqualTo(answer).isEqualTo(in50Minutes(0, where, ""));
+  }
+
+  @Test
+  void aKeyThatDrawsTooManyNewAreasGetsQuickForecastsThatNeedNoStorage() {
+    for (int day = 0; day < 4; day++) {
+      rush(day * DAY, 3000);
+    }
+    now(4 * DAY);
+    int radius = 200;
+    while (earlierDays(circle(radius)) == 4) {
+      assertThat(++radius).isLessThan(600);
+    }
+    assertThat(radius).as("the first 300 are learned").isGreaterThanOrEqualTo(500);
+    List<Object> reads = new ArrayList<>();
+    cluster.world.tap(
+        delivery -> {
+          delivery.request(CountProtocol.COUNTS).ifPresent(reads::add);
+          delivery.request(ReadProtocol.BLOCKS).ifPresent(reads::add);
+        });
+
+    JsonNode quick = in50Minutes(0, circle(700), "");
+
+    assertThat(quick.at("/forecast/earlier_days").asInt()).as("yesterday").isOne();
+    assertAbout(quick, 3000);
+    assertThat(reads).isEmpty();
+    assertThat(earlierDays(PLACE)).isEqualTo(4);
+    assertThat(earlierDays(circle(200))).as("one that was learned").isEqualTo(4);
+    cluster.world.runFor(12_000);
+    assertThat(earlierDays(circle(701))).as("once the key has slowed down").isEqualTo(4);
+  }
+
+  private int earlierDays(String where) {
+    return in50Minutes(0, where, "").at("/forecast/earlier_days").asInt();
+  }
+
+  private static String circle(int radius) {
+    return AREA.replace("500", Integer.toString(radius));
   }
 
   @Test

@@ -135,7 +135,8 @@ final class CrowdReader {
     return new Key(readers.follower().history(), summary.epoch(), partition);
   }
 
-  private static <K, T> CompletableFuture<T> cached(
+  /** What a cache has or is reading, unless that failed. */
+  static <K, T> CompletableFuture<T> cached(
       Cache<K, CompletableFuture<T>> cache, K key, Supplier<CompletableFuture<T>> read) {
     CompletableFuture<T> known = cache.getIfPresent(key);
     if (known == null || known.isCompletedExceptionally()) {

@@ -29,8 +29,8 @@ import throng.protocol.ReplicaReader;
  * question that began it has stopped waiting, so it has threads of its own.
  */
 final class Experiences {
-  /** At most about 50 MB. */
-  private static final int MAX_KEPT = 1000;
+  /** At most about 75 MB. */
+  private static final int MAX_KEPT = 1500;
 
   /** So many are learned at a time, so that storage is left free for exact answers. */
   private static final int LANES = 4;
@@ -69,6 +69,17 @@ final class Experiences {
   long unread(Subject subject, Precedents precedents, long newest) {
     Key key = key(subject, precedents, newest);
     return find(key) != null ? 0 : slots.unread(subject, hours(key, newest), newest);
+  }
+
+  /** How many are being learned, or wait for their turn. */
+  int unfinished() {
+    return unfinished;
+  }
+
+  /** Whether {@link #of} would not have to wait. */
+  boolean has(Subject subject, Precedents precedents, long newest) {
+    CompletableFuture<Experience> known = find(key(subject, precedents, newest));
+    return precedents.all().isEmpty() || (known != null && known.isDone());
   }
 
   CompletableFuture<Experience> of(Subject subject, Precedents precedents, long newest) {

@@ -3,6 +3,9 @@ package throng.gateway.forecast;
 import static java.time.temporal.ChronoUnit.HOURS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import java.time.Instant;
@@ -51,6 +54,10 @@ public final class ForecastReader {
   static final int MAX_OUTLINE_CELLS = 256;
   private static final int MAX_PARTITIONS = 4;
 
+  /** A city's. The sampled epochs of a whole country would not fit in memory. */
+  private static final int MAX_QUICK_PARTITIONS = 16;
+
+  private static final int MAX_KINDS_OF_DAYS = 64;
   private static final int LEARNING_AHEAD_SLOTS = 5;
 
   private final Loop loop;
@@ -59,6 +66,21 @@ public final class ForecastReader {
   private final SlotReader slots;
   private final Experiences experiences;
   private final CrowdReader crowds;
+  private final QuickReader quickReader;
+  private final LearningBudget budget;
+
+  /** Every question of an hour has the same, and they take longer to find than a count. */
+  private final LoadingCache<Days, Precedents> earlierDays =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumSize(MAX_KINDS_OF_DAYS)
+          .build(CacheLoader.from(Days::precedents));
+
+  private record Days(Instant hour, ZoneId zone, List<Integer> ago, long keptMillis) {
+    Precedents precedents() {
+      return Precedents.days(hour, zone, ago).within(keptMillis);
+    }
+  }
 
   public ForecastReader(Loop loop, StorageReaders readers) {
     this.loop = loop;
@@ -67,6 +89,33 @@ public final class ForecastReader {
     slots = new SlotReader(readers);
     experiences = new Experiences(loop, slots, epochs);
     crowds = new CrowdReader(loop, readers);
+    quickReader = new QuickReader(readers, slots, new SampledEpochs(loop, readers));
+    budget = new LearningBudget(loop);
+  }
+
+  /**
+   * Takes note of a key's question, and says whether it gets a {@linkplain QuickReader quick}
+   * forecast. That is so for a drawn area that is yet to be learned, if the key is over its {@link
+   * LearningBudget}.
+   */
+  public boolean isQuick(String key, QuestionPlan plan) {
+    if (plan.window().closed()
+        || Iterables.getLast(plan.parts()).place() != null
+        || !plan.events().isEmpty()) {
+      return false;
+    }
+    long newest = plan.window().newest();
+    Subject subject = subject(plan, false);
+    Precedents days = precedents(plan, newest).get(0);
+    if (experiences.has(subject, days, newest)
+        || partitions(plan.area()) > MAX_QUICK_PARTITIONS
+        || budget.admits(key, experiences.unfinished())) {
+      return false;
+    }
+    if (plan.area().outlineCells() <= MAX_OUTLINE_CELLS) {
+      budget.inBackground(subject, () -> experiences.of(subject, days, newest));
+    }
+    return true;
   }
 
   /** What a plan is charged for the earlier days or events that this gateway has yet to read. */
@@ -112,19 +161,34 @@ public final class ForecastReader {
    * named place whose newest count can't be read.
    */
   public CompletableFuture<Optional<ForecastInputs>> read(
-      QuestionPlan plan, EpochSnapshot newest, QuestionWorker worker) {
+      QuestionPlan plan, boolean quick, EpochSnapshot newest, QuestionWorker worker) {
     Place named = Iterables.getLast(plan.parts()).place();
     Subject subject =
         subject(plan, named != null && newest.summary().has(PlaceBlock.partitionOf(named.id())));
     long epoch = newest.summary().epoch();
     Deadline deadline = new Deadline(loop);
     CompletableFuture<Recent> recent = recent(subject, epoch, deadline, worker);
-    CompletableFuture<LongToDoubleFunction> today =
-        deadline.orElse(today(subject, epoch, worker), earlier -> Double.NaN);
-    CompletableFuture<Experience> learned = experience(subject, precedents(plan, epoch), epoch);
-    if (learned.isDone()) {
-      learnAhead(subject, plan, epoch);
+    CompletableFuture<LongToDoubleFunction> people;
+    CompletableFuture<Experience> learned;
+    if (quick) {
+      long ahead = (plan.window().end() - 2 - epoch) / epochs.perSlot() + 1;
+      people =
+          quickReader.read(
+              new Subject(plan.area().within(newest.frame()), null, subject.id()),
+              epoch,
+              (int) Math.min(Experience.HORIZONS, ahead),
+              worker);
+      Precedents days = precedents(List.of(), few(plan.daysAgo()), epoch).get(0);
+      Instant hour = Experience.hourOf(epochs, epoch);
+      learned = people.thenApply(read -> Experience.unfitted(epochs, hour, days, read));
+    } else {
+      people = today(subject, epoch, worker);
+      learned = experience(subject, precedents(plan, epoch), epoch);
+      if (learned.isDone()) {
+        learnAhead(subject, plan, epoch);
+      }
     }
+    CompletableFuture<LongToDoubleFunction> today = deadline.orElse(people, earlier -> Double.NaN);
     CompletableFuture<Experience> experience = deadline.orElse(learned, Experience.NONE);
     CompletableFuture<List<Crowd>> near =
         isLarge(plan.area())
@@ -240,10 +304,11 @@ public final class ForecastReader {
 
   private List<Precedents> precedents(QuestionPlan plan, long newest) {
     List<Integer> days = plan.daysAgo();
-    if (isLarge(plan.area())) {
-      days = Precedents.FEW_DAYS.stream().filter(days::contains).toList();
-    }
-    return precedents(plan.events(), days, newest);
+    return precedents(plan.events(), isLarge(plan.area()) ? few(days) : days, newest);
+  }
+
+  private static List<Integer> few(List<Integer> allowed) {
+    return Precedents.FEW_DAYS.stream().filter(allowed::contains).toList();
   }
 
   /** Earlier events, if one shapes the crowd now, and then earlier days. */
@@ -254,7 +319,8 @@ public final class ForecastReader {
             - epochs.startMillis(
                 (slots.firstHour() - 1) * readers.follower().frames().epochsPerSpan());
     Precedents days =
-        Precedents.days(hour, readers.follower().catalog().timeZone(), daysAgo).within(keptMillis);
+        earlierDays.getUnchecked(
+            new Days(hour, readers.follower().catalog().timeZone(), daysAgo, keptMillis));
     return Precedents.events(epochs.start(newest), events)
         .map(earlier -> List.of(earlier.within(keptMillis).latest(daysAgo.size()), days))
         .orElse(List.of(days));
