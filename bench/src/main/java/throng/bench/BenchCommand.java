@@ -14,6 +14,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 import throng.bench.history.BusyPlaces;
+import throng.bench.history.ClusterWaiter;
 import throng.bench.history.HistoryWriter;
 import throng.bench.phones.PhoneDrivers;
 import throng.bench.phones.PhoneSlice;
@@ -121,6 +122,9 @@ public final class BenchCommand implements Callable<Integer> {
           cluster.launch(node -> launch);
         }
         cluster.start(ProgressThrottle.throttled(this::say));
+        if (!options.history.isZero()) {
+          new ClusterWaiter(cluster, ProgressThrottle.throttled(this::say)).awaitCheckedHistory();
+        }
         List<ProcessGauge> servers = ProcessGauge.of(cluster.nodes());
         if (pinning != null) {
           pinning.pin(servers);

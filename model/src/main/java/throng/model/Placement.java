@@ -2,13 +2,15 @@ package throng.model;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 
 /**
@@ -24,12 +26,19 @@ public final class Placement {
   private static final HashFunction HASH = Hashing.farmHashFingerprint64();
 
   private final List<Node> servers;
+  private final List<byte[]> names;
   private final long epochsPerSpan;
 
-  private record Scored(Node server, long score) {}
+  private record Scored(Node server, long score) implements Comparable<Scored> {
+    @Override
+    public int compareTo(Scored other) {
+      return Long.compare(score, other.score);
+    }
+  }
 
   public Placement(Catalog catalog, Epochs epochs) {
     servers = catalog.nodes(Role.STORAGE);
+    names = servers.stream().map(each -> each.name().getBytes(StandardCharsets.UTF_8)).toList();
     epochsPerSpan = SPAN_MILLIS / epochs.lengthMillis();
   }
 
@@ -60,28 +69,40 @@ public final class Placement {
    * each rack comes before the second of any, and draining servers come last.
    */
   public List<Node> rank(int partition, long span) {
-    List<Scored> scored = new ArrayList<>();
-    for (Node server : servers) {
-      String key = partition + "/" + span + "/" + server.name();
-      scored.add(new Scored(server, HASH.hashString(key, StandardCharsets.UTF_8).asLong()));
+    return best(partition, span, servers.size(), Set.of());
+  }
+
+  /**
+   * The first so many of {@link #rank}, but for some names. A server asks this of all its hours
+   * whenever another is absent, so it sorts no further than it must.
+   */
+  public List<Node> best(int partition, long span, int most, Set<String> without) {
+    byte[] prefix = (partition + "/" + span + "/").getBytes(StandardCharsets.UTF_8);
+    List<Scored> scored = new ArrayList<>(servers.size());
+    for (int i = 0; i < servers.size(); i++) {
+      byte[] key = Bytes.concat(prefix, names.get(i));
+      scored.add(new Scored(servers.get(i), HASH.hashBytes(key).asLong()));
     }
-    scored.sort(Comparator.comparingLong(Scored::score));
+    Queue<Scored> byScore = new PriorityQueue<>(scored);
+
     List<Node> ranked = new ArrayList<>();
     List<Node> sharingRack = new ArrayList<>();
     List<Node> draining = new ArrayList<>();
     Set<String> racks = new HashSet<>();
-    for (Scored each : scored) {
-      Node server = each.server;
+    while (ranked.size() < most && !byScore.isEmpty()) {
+      Node server = byScore.remove().server;
+      List<Node> tier = sharingRack;
       if (server.draining()) {
-        draining.add(server);
+        tier = draining;
       } else if (server.rack().isEmpty() || racks.add(server.rack())) {
-        ranked.add(server);
-      } else {
-        sharingRack.add(server);
+        tier = ranked;
+      }
+      if (!without.contains(server.name())) {
+        tier.add(server);
       }
     }
     ranked.addAll(sharingRack);
     ranked.addAll(draining);
-    return ranked;
+    return ranked.subList(0, Math.min(most, ranked.size()));
   }
 }

@@ -139,7 +139,7 @@ public final class ReadProtocol {
    * server that has just started is {@code UNAVAILABLE} until it has caught up.
    */
   public static final RpcMethod<Seen, News> WATCH =
-      new RpcMethod<>(40, "watch", SEEN, NEWS, READERS);
+      new RpcMethod<>(40, "watch", SEEN, NEWS, READERS).heldFor(WATCH_MILLIS);
 
   /**
    * The server's newest epoch, or {@code UNAVAILABLE} until a proxy has sent it a manifest since

@@ -5,8 +5,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
+import throng.model.Role;
 import throng.net.node.NodeStatus;
 import throng.net.rpc.Empty;
 
@@ -22,7 +24,7 @@ public record ClusterWaiter(LocalCluster cluster, Consumer<String> progress) {
       node.start();
     }
     for (NodeProcess node : nodes) {
-      await(node.name(), () -> isReady(node));
+      await(node.name(), () -> says(node, NodeStatus::ready));
     }
   }
 
@@ -42,9 +44,18 @@ public record ClusterWaiter(LocalCluster cluster, Consumer<String> progress) {
     await("compaction", () -> disks.count(".block-log") <= MAX_LOGS * disks.servers().size());
   }
 
-  private boolean isReady(NodeProcess node) {
+  /** A server that starts goes through every stored hour, and is not well until it has. */
+  public void awaitCheckedHistory() throws IOException, InterruptedException {
+    for (NodeProcess server : cluster.nodes(Role.STORAGE)) {
+      await(
+          server.name() + " to check its history",
+          () -> says(server, it -> it.problems().isEmpty()));
+    }
+  }
+
+  private boolean says(NodeProcess node, Predicate<NodeStatus> wanted) {
     try {
-      return cluster.admin().call(node.node(), NodeStatus.METHOD, Empty.VALUE).ready();
+      return wanted.test(cluster.admin().call(node.node(), NodeStatus.METHOD, Empty.VALUE));
     } catch (IOException starting) {
       return false;
     }

@@ -2,6 +2,7 @@ package throng.index.history;
 
 import com.google.common.collect.AbstractIterator;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.series.KeyedTable;
@@ -17,28 +18,24 @@ final class BlockIterator extends AbstractIterator<Block> {
   private final long[] epochs;
   private final KeyedTable tiles;
   private final PackedTable[] details;
-  private final long from;
-  private final long to;
+  private final LongPredicate wanted;
   private final TileRollup rollup;
   private final Series.Reader[][] readers;
   private final int[][] values;
   private int slot;
 
-  /** Gives the epochs from {@code from} up to but not including {@code to}. */
   BlockIterator(
       ReferenceFrame frame,
       int partition,
       long[] epochs,
       KeyedTable tiles,
       PackedTable[] details,
-      long from,
-      long to) {
+      LongPredicate wanted) {
     this.partition = partition;
     this.epochs = epochs;
     this.tiles = tiles;
     this.details = details;
-    this.from = from;
-    this.to = to;
+    this.wanted = wanted;
     rollup = new TileRollup(frame);
     readers = new Series.Reader[details.length][];
     values = new int[details.length][];
@@ -51,10 +48,10 @@ final class BlockIterator extends AbstractIterator<Block> {
 
   @Override
   protected @Nullable Block computeNext() {
-    while (slot < epochs.length && epochs[slot] < from) {
+    while (slot < epochs.length && !wanted.test(epochs[slot])) {
       slot++;
     }
-    if (slot == epochs.length || epochs[slot] >= to) {
+    if (slot == epochs.length) {
       return endOfData();
     }
     CloakedObjects.Builder objects = new CloakedObjects.Builder();

@@ -2,6 +2,7 @@ package throng.index.history;
 
 import java.util.Iterator;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Digest;
 import throng.model.Partitions;
@@ -30,11 +31,13 @@ public interface CompactedBlocks {
   /** The digest of the span's last manifest, if the segment states it. */
   Optional<Digest> lastManifest();
 
-  /** The blocks of the epochs held in a range, in order, as they were published. */
-  Iterator<Segment.EncodedBlock> encodedBlocks(long first, int length);
+  /** The blocks of the wanted epochs that it holds, in order, as they were published. */
+  Iterator<Segment.EncodedBlock> encodedBlocks(LongPredicate wanted);
 
-  /** As {@link #encodedBlocks(long, int)}, for the whole span. */
-  Iterator<Segment.EncodedBlock> encodedBlocks();
+  /** Those of the whole span. */
+  default Iterator<Segment.EncodedBlock> encodedBlocks() {
+    return encodedBlocks(epoch -> true);
+  }
 
   /** Reads every piece afresh and checks its checksum. */
   void verify();

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import throng.model.BlockId;
 import throng.model.Digest;
@@ -121,15 +122,8 @@ public final class PlaceSegment implements CompactedBlocks {
   }
 
   @Override
-  public Iterator<Segment.EncodedBlock> encodedBlocks(long first, int length) {
-    return encoded(
-        Iterators.filter(
-            new Blocks(), block -> block.epoch() >= first && block.epoch() - first < length));
-  }
-
-  @Override
-  public Iterator<Segment.EncodedBlock> encodedBlocks() {
-    return encoded(new Blocks());
+  public Iterator<Segment.EncodedBlock> encodedBlocks(LongPredicate wanted) {
+    return encoded(Iterators.filter(new Blocks(), block -> wanted.test(block.epoch())));
   }
 
   @Override

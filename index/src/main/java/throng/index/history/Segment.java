@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -203,23 +204,22 @@ public final class Segment implements History, CompactedBlocks {
    * segment decoded, outside the cache.
    */
   public Iterator<Block> blocks(long first, int length) {
+    return blocks(epoch -> epoch >= first && epoch - first < length);
+  }
+
+  private Iterator<Block> blocks(LongPredicate wanted) {
     PackedTable[] details = new PackedTable[tileSums.size()];
     Arrays.setAll(
         details, entry -> SegmentSections.read(piece(sumsPiece(entry) + 1), this::readDetail));
-    return new BlockIterator(frame, partition, epochs, tileSums, details, first, first + length);
+    return new BlockIterator(frame, partition, epochs, tileSums, details, wanted);
   }
 
   /** As {@link #blocks}, in the version that they were published in. */
   @Override
-  public Iterator<EncodedBlock> encodedBlocks(long first, int length) {
+  public Iterator<EncodedBlock> encodedBlocks(LongPredicate wanted) {
     return Iterators.transform(
-        blocks(first, length),
+        blocks(wanted),
         block -> new EncodedBlock(block.epoch(), block.encode(frame.k(), blockVersion)));
-  }
-
-  @Override
-  public Iterator<EncodedBlock> encodedBlocks() {
-    return encodedBlocks(firstEpoch(), frame.epochsPerSpan());
   }
 
   /** Reads every piece afresh and checks its checksum. */

@@ -45,7 +45,7 @@ public interface Loop extends Executor {
 
   /** As {@link #schedule}, but by {@link #runningMillis}, for giving up on another process. */
   default Timer timeout(long delayMillis, Runnable task) {
-    return new Timeout(this, delayMillis, task);
+    return new Timeout(this, delayMillis, task, () -> {});
   }
 
   /** Runs a task again and again, waiting {@code delayMillis} before each run. */

@@ -50,13 +50,41 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final RunningClock running = new RunningClock(this::elapsedMillis);
   private final long clockOffsetMillis;
   private final Consumer<Throwable> onBroken;
+  private Timer pulses;
+
+  /** The pending timeouts, and one more unless the loop may sleep. */
+  private int clockUsers = 1;
 
   /** {@code onBroken} is given whatever a task throws. */
   public NettyLoop(long clockOffsetMillis, Consumer<Throwable> onBroken) {
     this.clockOffsetMillis = clockOffsetMillis;
     this.onBroken = onBroken;
     workers.allowCoreThreadTimeOut(true);
-    repeat(RunningClock.PULSE_MILLIS, running::pulse);
+    pulses = repeat(RunningClock.PULSE_MILLIS, running::pulse);
+  }
+
+  /**
+   * From now on it looks for stalls only while a {@link #timeout} is pending, so that a node with
+   * nothing to do never wakes. Call it once, on the loop.
+   */
+  public void sleepWhenIdle() {
+    releaseClock();
+  }
+
+  @Override
+  public Timer timeout(long delayMillis, Runnable task) {
+    if (clockUsers++ == 0) {
+      running.resume();
+      pulses = repeat(RunningClock.PULSE_MILLIS, running::pulse);
+    }
+    return new Timeout(this, delayMillis, task, this::releaseClock);
+  }
+
+  private void releaseClock() {
+    if (--clockUsers == 0) {
+      pulses.cancel();
+      running.suspend();
+    }
   }
 
   public EventLoop thread() {

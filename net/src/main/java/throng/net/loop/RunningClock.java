@@ -30,6 +30,15 @@ final class RunningClock {
     last = new Pulse(now, before.stalledBy(now));
   }
 
+  /** Until it is resumed it expects no pulse, and all time counts as running. */
+  void suspend() {
+    last = new Pulse(Long.MAX_VALUE / 2, stalledMillis());
+  }
+
+  void resume() {
+    pulse();
+  }
+
   long stalledMillis() {
     return last.stalledBy(elapsedMillis.getAsLong());
   }

@@ -6,9 +6,12 @@ final class Timeout implements Loop.Timer {
   private final long delayMillis;
   private final Runnable task;
   private final long startedAt;
+  private Runnable onEnd;
   private Loop.Timer next;
 
-  Timeout(Loop loop, long delayMillis, Runnable task) {
+  /** Runs {@code onEnd} once, whether it fires or is cancelled. */
+  Timeout(Loop loop, long delayMillis, Runnable task, Runnable onEnd) {
+    this.onEnd = onEnd;
     this.loop = loop;
     this.delayMillis = delayMillis;
     this.task = task;
@@ -19,11 +22,22 @@ final class Timeout implements Loop.Timer {
   @Override
   public void cancel() {
     next.cancel();
+    end();
+  }
+
+  private void fire() {
+    task.run();
+    end();
+  }
+
+  private void end() {
+    onEnd.run();
+    onEnd = () -> {};
   }
 
   /** Even when no time is left, what has arrived is read before the task runs. */
   private void check() {
     long left = delayMillis - (loop.runningMillis() - startedAt);
-    next = left > 0 ? loop.schedule(left, this::check) : loop.schedule(0, task);
+    next = left > 0 ? loop.schedule(left, this::check) : loop.schedule(0, this::fire);
   }
 }

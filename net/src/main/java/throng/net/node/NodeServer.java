@@ -228,6 +228,9 @@ public final class NodeServer implements AutoCloseable {
     Service started = factory.start(context, credentials, routes);
     service = started;
     loop.repeat(RECLAIM_MILLIS, this::reclaimData);
+    if (context.self().role() == Role.STORAGE) {
+      loop.sleepWhenIdle();
+    }
     MonitoringRoutes monitoring = new MonitoringRoutes(context, credentials, started, loopback);
     dispatcher.answer(NodeStatus.METHOD, request -> monitoring.status());
     monitoring.addTo(routes);

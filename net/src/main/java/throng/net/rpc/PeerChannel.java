@@ -13,6 +13,7 @@ import throng.model.Node;
 import throng.net.CallException;
 import throng.net.CallException.Code;
 import throng.net.MemoryBudget.Reservation;
+import throng.net.loop.Loop;
 import throng.net.loop.NettyLoop;
 import throng.net.tls.Identity;
 
@@ -53,7 +54,8 @@ final class PeerChannel {
   private @Nullable OutboundLink link;
   private long waitingBytes;
   private int nextId;
-  private boolean watching;
+  private Loop.@Nullable Timer nextLook;
+  private long lookAtMillis;
   private long calledMillis;
   private long askedMillis;
   private long dialledMillis;
@@ -100,7 +102,7 @@ final class PeerChannel {
         dial();
       }
     }
-    startWatching();
+    watchAfter(Math.max(PING_MILLIS, method.heldMillis() + PING_MILLIS / 2));
   }
 
   /** Gives back the memory of calls that have been sent or withdrawn. */
@@ -120,6 +122,9 @@ final class PeerChannel {
 
   void replied(int id, ByteBuf body) {
     PendingCall<?> call = calls.remove(id);
+    if (calls.isEmpty() && attempts.isEmpty()) {
+      stopWatching();
+    }
     if (call != null) {
       call.reply(body);
     }
@@ -182,11 +187,27 @@ final class PeerChannel {
     }
   }
 
-  private void startWatching() {
-    if (!watching) {
-      watching = true;
-      askedMillis = loop.runningMillis();
-      loop.timeout(PING_MILLIS, this::watch);
+  /** A look that is due sooner stands. */
+  private void watchAfter(long millis) {
+    long now = loop.runningMillis();
+    if (nextLook == null) {
+      askedMillis = now;
+    } else if (lookAtMillis <= now + millis) {
+      return;
+    }
+    lookAfter(millis);
+  }
+
+  private void lookAfter(long millis) {
+    stopWatching();
+    lookAtMillis = loop.runningMillis() + millis;
+    nextLook = loop.timeout(millis, this::watch);
+  }
+
+  private void stopWatching() {
+    if (nextLook != null) {
+      nextLook.cancel();
+      nextLook = null;
     }
   }
 
@@ -200,7 +221,7 @@ final class PeerChannel {
       dropAttempts();
     }
     if (calls.isEmpty() && (healthy || silence > Link.HANDSHAKE_MILLIS || isDown())) {
-      watching = false;
+      stopWatching();
       return;
     }
     if (silence >= PING_MILLIS / 2) {
@@ -209,7 +230,7 @@ final class PeerChannel {
     if (silence >= REDIAL_MILLIS && now - dialledMillis >= REDIAL_MILLIS) {
       dial();
     }
-    loop.timeout(PING_MILLIS, this::watch);
+    lookAfter(PING_MILLIS);
   }
 
   private boolean isDown() {

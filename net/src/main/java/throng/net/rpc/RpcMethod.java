@@ -10,6 +10,7 @@ import throng.model.Role;
  * @param callers the roles that may make it
  * @param maxReply the longest body that a caller takes for a reply, besides the link's own limit
  * @param control whether it has a connection apart from other calls, so as not to wait behind them
+ * @param heldMillis for how long a server may hold the call on purpose, as it does a long poll
  */
 public record RpcMethod<Q, R>(
     int id,
@@ -18,12 +19,13 @@ public record RpcMethod<Q, R>(
     Codec<R> response,
     Set<Role> callers,
     int maxReply,
-    boolean control) {
+    boolean control,
+    long heldMillis) {
   /** Room for fields that a later release may add. */
   private static final int MAX_EMPTY_REPLY = 1024;
 
   public RpcMethod(int id, String name, Codec<Q> request, Codec<R> response, Set<Role> callers) {
-    this(id, name, request, response, callers, Integer.MAX_VALUE, false);
+    this(id, name, request, response, callers, Integer.MAX_VALUE, false, 0);
   }
 
   /** A method whose request and response are records, sent as CBOR. */
@@ -31,16 +33,21 @@ public record RpcMethod<Q, R>(
       int id, String name, Class<Q> request, Class<R> response, Role... callers) {
     int maxReply = response == Empty.class ? MAX_EMPTY_REPLY : Integer.MAX_VALUE;
     return new RpcMethod<>(
-        id, name, Codec.cbor(request), Codec.cbor(response), Set.of(callers), maxReply, false);
+        id, name, Codec.cbor(request), Codec.cbor(response), Set.of(callers), maxReply, false, 0);
   }
 
   /** This method, with replies of at most so many bytes. */
   public RpcMethod<Q, R> replyingWithin(int bytes) {
-    return new RpcMethod<>(id, name, request, response, callers, bytes, control);
+    return new RpcMethod<>(id, name, request, response, callers, bytes, control, heldMillis);
   }
 
   /** This method, for short messages that must not wait behind bulk data. They may overtake it. */
   public RpcMethod<Q, R> asControl() {
-    return new RpcMethod<>(id, name, request, response, callers, maxReply, true);
+    return new RpcMethod<>(id, name, request, response, callers, maxReply, true, heldMillis);
+  }
+
+  /** This method as a long poll, whose link is not pinged until the answer is overdue. */
+  public RpcMethod<Q, R> heldFor(long millis) {
+    return new RpcMethod<>(id, name, request, response, callers, maxReply, control, millis);
   }
 }

@@ -6,6 +6,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RunningClockTest {
   private long now = 7000;
@@ -32,11 +34,27 @@ class RunningClockTest {
   }
 
   @Test
-  void aRealLoopsTimeoutIsPutOffByAStall() {
+  void aLoopThatSleepsIsNotStalled() {
+    now += 1000;
+    clock.suspend();
+    now += 60_000;
+    clock.resume();
+    assertThat(clock.stalledMillis()).isEqualTo(1000 - Loop.TURN_MILLIS);
+
+    now += 1000;
+    assertThat(clock.stalledMillis()).isEqualTo(2 * (1000 - Loop.TURN_MILLIS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRealLoopsTimeoutIsPutOffByAStall(boolean sleeps) {
     CompletableFuture<Long> tookMillis = new CompletableFuture<>();
     try (NettyLoop loop = new NettyLoop(0, tookMillis::completeExceptionally)) {
       loop.execute(
           () -> {
+            if (sleeps) {
+              loop.sleepWhenIdle();
+            }
             long start = loop.elapsedMillis();
             loop.timeout(400, () -> tookMillis.complete(loop.elapsedMillis() - start));
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));

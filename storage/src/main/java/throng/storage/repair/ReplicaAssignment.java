@@ -11,9 +11,6 @@ import throng.protocol.ReplicaReader;
 public record ReplicaAssignment(Catalog catalog, Set<String> absent, ReplicaReader replicas) {
   /** The first servers in rank that are not absent: the homes, or their substitutes. */
   List<Node> keepers(int partition, long span) {
-    return replicas.rank(partition, span).stream()
-        .filter(server -> !absent.contains(server.name()))
-        .limit(Placement.COPIES)
-        .toList();
+    return replicas.placement().best(partition, span, Placement.COPIES, absent);
   }
 }

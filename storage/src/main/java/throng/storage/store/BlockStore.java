@@ -159,7 +159,15 @@ public final class BlockStore {
 
   public PartitionCopy copy(long span, int partition) {
     SegmentCopy segment = segment(span, partition);
-    return segment != null ? segment : logged(span, partition);
+    if (segment != null) {
+      return segment;
+    }
+    // Readers try other servers when the homes are slow. Decoding an hour's manifests only to
+    // say that nothing is here would make this one slow too.
+    SpanLayout sealed = hasLog(span) ? null : chain.files().sealedLayout(span);
+    return sealed != null && sealed.partitions().contains(partition)
+        ? new LoggedCopy(indexes, folder.blockLog(span), Map.of(), chain, span, partition, false)
+        : logged(span, partition);
   }
 
   public @Nullable SegmentCopy segment(long span, int partition) {
@@ -170,7 +178,8 @@ public final class BlockStore {
     Log log = logs.getOrDefault(span, new Log());
     LoggedCopy copy = log.copies.get(partition);
     if (copy == null) {
-      copy = new LoggedCopy(indexes, folder.blockLog(span), log.records, chain, span, partition);
+      copy =
+          new LoggedCopy(indexes, folder.blockLog(span), log.records, chain, span, partition, true);
       log.copies.put(partition, copy);
     }
     return copy;

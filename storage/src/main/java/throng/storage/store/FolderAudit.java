@@ -24,9 +24,6 @@ import throng.storage.disk.StorageFiles;
  * So no error is taken for final. The {@link Scrubber} does the reading.
  */
 public final class FolderAudit {
-  /** Between listings of the folder, while nothing suggests that it has changed. */
-  private static final long LIST_MILLIS = 30_000;
-
   private final Loop loop;
   private final LocalStore store;
   private final Scrubber scrubber;
@@ -42,7 +39,7 @@ public final class FolderAudit {
     this.store = store;
     this.scrubber = scrubber;
     folder = store.disk().folder();
-    listAt = loop.elapsedMillis() + LIST_MILLIS;
+    listAt = loop.elapsedMillis() + StoredFile.betweenLooksMillis(List.of());
   }
 
   public void round() {
@@ -70,8 +67,8 @@ public final class FolderAudit {
   private CompletableFuture<?> audit() {
     inDoubt |= store.disk().hasForeignChanges();
     store.disk().forgetForeignChanges();
-    listAt = loop.elapsedMillis() + LIST_MILLIS;
     List<StoredFile> used = StoredFile.inUse(store);
+    listAt = loop.elapsedMillis() + StoredFile.betweenLooksMillis(used);
     List<StoredFile> setAside = store.blockStore().setAside();
     return loop.offload(() -> absent(Stream.concat(used.stream(), setAside.stream())))
         .thenCompose(absent -> check(suspects(absent, setAside)))

@@ -41,19 +41,21 @@ public final class LoggedCopy implements PartitionCopy {
   private final BitSet covered;
   private final @Nullable SpanLayout layout;
 
+  /** One that is not {@code listed} covers no epoch, and reads no manifest. */
   LoggedCopy(
       IndexCache indexes,
       Path log,
       Map<Digest, LogRecords.Location> records,
       ManifestChain chain,
       long span,
-      int partition) {
+      int partition,
+      boolean listed) {
     this.indexes = indexes;
     this.log = log;
     this.key = new IndexCache.Key(chain.history(), span, partition);
     this.first = span * indexes.frames().epochsPerSpan();
     this.partition = partition;
-    for (ChainedManifest chained : chain.released(span)) {
+    for (ChainedManifest chained : listed ? chain.released(span) : List.<ChainedManifest>of()) {
       int epoch = (int) (chained.epoch() - first);
       Digest digest = chained.manifest().blocks().get(partition);
       if (digest == null) {
@@ -67,7 +69,7 @@ public final class LoggedCopy implements PartitionCopy {
         entries.put(epoch, new Entry(digest, location));
       }
     }
-    covered = chain.gaps(span, partition);
+    covered = listed ? chain.gaps(span, partition) : new BitSet();
     layout = chain.files().layout(span);
     covered.or(held);
   }

@@ -29,7 +29,9 @@ public final class Scrubber {
 
   private static final long BETWEEN_FILES_MILLIS = 100;
   private static final long BETWEEN_PASSES_MILLIS = 20_000;
-  private static final long BETWEEN_LOOKS_MILLIS = 30_000;
+
+  /** Slowing down for many files never makes a pass longer than this. */
+  private static final long LONGEST_PASS_MILLIS = 9 * 3_600_000;
 
   /**
    * How to check one file.
@@ -53,6 +55,8 @@ public final class Scrubber {
 
   /** The files whose last check met an error that may pass. */
   private final Map<StoredFile, Throwable> unreadable = new LinkedHashMap<>();
+
+  private long betweenFilesMillis;
 
   public Scrubber(Loop loop, LocalStore store, WriteTimes writeTimes) {
     this.writeTimes = writeTimes;
@@ -122,13 +126,16 @@ public final class Scrubber {
         loop.offload(() -> writeTimes.written(files, store.disk().folder())),
         found -> {
           written.addAll(found);
-          loop.schedule(BETWEEN_LOOKS_MILLIS, this::findWritten);
+          loop.schedule(StoredFile.betweenLooksMillis(files), this::findWritten);
         },
-        failure -> loop.schedule(BETWEEN_LOOKS_MILLIS, this::findWritten));
+        failure -> loop.schedule(StoredFile.betweenLooksMillis(files), this::findWritten));
   }
 
   private void startPass() {
     pass.addAll(StoredFile.inUse(store));
+    // A millisecond for each file, so that a server with months of history seldom wakes.
+    long slowed = Math.min(pass.size(), LONGEST_PASS_MILLIS / Math.max(1, pass.size()));
+    betweenFilesMillis = Math.max(BETWEEN_FILES_MILLIS, slowed);
     checkNext();
   }
 
@@ -143,7 +150,7 @@ public final class Scrubber {
   }
 
   private void restAfter(long bytes) {
-    loop.schedule(Math.max(BETWEEN_FILES_MILLIS, bytes / BYTES_PER_MILLI), this::checkNext);
+    loop.schedule(Math.max(betweenFilesMillis, bytes / BYTES_PER_MILLI), this::checkNext);
   }
 
   private CompletableFuture<Long> run(StoredFile file) {

@@ -95,13 +95,12 @@ public final class SegmentCopy implements PartitionCopy {
   @Override
   public void blocks(BitSet epochs, Predicate<Encoded> visitor) throws IOException {
     long first = span * indexes.frames().epochsPerSpan();
-    int from = epochs.nextSetBit(0);
     Iterator<Segment.EncodedBlock> blocks =
-        contents().encodedBlocks(first + from, epochs.length() - from);
+        contents().encodedBlocks(epoch -> epochs.get((int) (epoch - first)));
     while (blocks.hasNext()) {
       Segment.EncodedBlock block = blocks.next();
       int epoch = (int) (block.epoch() - first);
-      if (epochs.get(epoch) && !visitor.test(new Encoded(epoch, block.bytes()))) {
+      if (!visitor.test(new Encoded(epoch, block.bytes()))) {
         return;
       }
     }

@@ -7,6 +7,9 @@ import throng.storage.disk.StorageFiles;
 
 /** One of a server's files. Only a segment has a partition, and two kinds have no span. */
 public record StoredFile(Kind kind, long span, int partition) {
+  private static final long MIN_LOOK_MILLIS = 30_000;
+  private static final long LOOK_MILLIS_A_FILE = 50;
+
   enum Kind {
     CATALOG,
     NOTICE,
@@ -35,6 +38,11 @@ public record StoredFile(Kind kind, long span, int partition) {
     }
     files.addAll(store.blockStore().inUse());
     return files;
+  }
+
+  /** The time from one look at some files' names or times to the next. */
+  static long betweenLooksMillis(List<StoredFile> files) {
+    return Math.max(MIN_LOOK_MILLIS, LOOK_MILLIS_A_FILE * files.size());
   }
 
   public boolean isLog() {
