@@ -22,6 +22,7 @@ import throng.bench.phones.SimulationSpec;
 import throng.bench.questions.AnswerAudit;
 import throng.bench.questions.AnswerLog;
 import throng.bench.questions.Answers;
+import throng.bench.questions.Board;
 import throng.bench.questions.PeakSearch;
 import throng.bench.questions.QuestionDriver;
 import throng.bench.questions.QuestionMix;
@@ -181,6 +182,7 @@ public final class BenchCommand implements Callable<Integer> {
         urls.stream().map(url -> new GatewayClient(url, key, tls)).toList();
     Answers answers = new Answers(answerLog);
     PeakSearch search = new PeakSearch(options.countsPerSecond, Result.MAX_COUNT_P99_MILLIS);
+    Board board = new Board();
     MeasuredRun run;
     try (PhoneDrivers drivers =
             options.questionsOnly ? null : join(options.feed == null ? dir : options.feed);
@@ -199,6 +201,9 @@ public final class BenchCommand implements Callable<Integer> {
         run.search(driver, mix, search, gateways.get(0), answers);
       } else {
         run.ask(driver, mix, options.countsPerSecond, gateways.get(0), answers);
+      }
+      if (options.board) {
+        run.show(board, gateways.get(0));
       }
       gateways.forEach(run::watch);
       if (own == null || options.fault() == InjectedFault.NONE) {
@@ -223,6 +228,9 @@ public final class BenchCommand implements Callable<Integer> {
     Result result = new Result(describe(catalog, run.schedule()), run, answers, history, audit);
     if (options.findPeak) {
       result.addPeak(search);
+    }
+    if (options.board) {
+      result.addBoard(board);
     }
     return result;
   }

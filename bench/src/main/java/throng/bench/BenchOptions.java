@@ -88,6 +88,9 @@ final class BenchOptions {
               + " with p99 within 20 ms. No node is failed.")
   boolean findPeak;
 
+  @Option(names = "--board", description = "Also time a board of all places, once an epoch.")
+  boolean board;
+
   @Option(
       names = "--stadium-share",
       paramLabel = "X",

@@ -21,6 +21,7 @@ import throng.bench.phones.FeedOutcome;
 import throng.bench.phones.PhoneDrivers;
 import throng.bench.phones.SimulationSpec;
 import throng.bench.questions.Answers;
+import throng.bench.questions.Board;
 import throng.bench.questions.FreshnessProbe;
 import throng.bench.questions.PeakSearch;
 import throng.bench.questions.QuestionDriver;
@@ -104,6 +105,21 @@ final class MeasuredRun {
             driver.drain();
             say.accept("trial " + search.add(trial));
             from = System.currentTimeMillis();
+          }
+        });
+  }
+
+  /** Asks for the board half-way between two epochs, so that no answer is a repeat. */
+  void show(Board board, GatewayClient gateway) {
+    activities.add(
+        () -> {
+          awaitCountable(gateway, schedule.first());
+          for (long epoch = schedule.first() + 1; epoch < schedule.end(); epoch++) {
+            long due = schedule.parameters().epochs().referenceMillis(epoch);
+            if (System.currentTimeMillis() < due) {
+              DriverClock.sleepUntil(due);
+              board.ask(gateway, epoch >= schedule.measured());
+            }
           }
         });
   }

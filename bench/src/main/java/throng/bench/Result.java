@@ -15,6 +15,7 @@ import org.HdrHistogram.Histogram;
 import throng.bench.phones.FeedOutcome;
 import throng.bench.questions.AnswerAudit;
 import throng.bench.questions.Answers;
+import throng.bench.questions.Board;
 import throng.bench.questions.PeakSearch;
 import throng.bench.servers.InjectedFault;
 import throng.checker.scan.StoredObjects;
@@ -67,6 +68,10 @@ final class Result {
 
   void addPeak(PeakSearch search) {
     json.set("peak", search.json());
+  }
+
+  void addBoard(Board board) {
+    json.set("board_ms", board.json());
   }
 
   boolean correct() {
@@ -133,6 +138,13 @@ final class Result {
     }
     spread(out, "  of which, waiting to send", "/asker_lag_ms");
     spread(out, "  in the warm-up", "/warmup_count_ms");
+    line(
+        out,
+        "Board, ms",
+        "p50 %s, worst %s; the first %s",
+        "/board_ms/p50",
+        "/board_ms/worst",
+        "/board_ms/first");
     line(out, "Peak counts a second", "%s", "/peak/counts_per_second");
     line(
         out,

@@ -1,4 +1,5 @@
 package throng.gateway.read;
+import java.util.BitSet;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -42,8 +43,8 @@ public final class PlaceReader {
 
   private record Key(int place, long span) {}
 
-  /** Epochs without a break. Another history's summaries are other objects. */
-  private record Run(int partition, int epochs, Equivalence.Wrapper<EpochSummary> last) {}
+  /** Some epochs of a span. Another history's summaries are other objects. */
+  private record Run(int partition, BitSet epochs, Equivalence.Wrapper<EpochSummary> last) {}
 
   /** Columns that together cover a slice. */
   private record Known(Slice slice, List<SliceResult<PlaceColumn>> columns) {
@@ -179,13 +180,11 @@ public final class PlaceReader {
 
   /** It is the same for all places of a partition, so a batch works it out once. */
   private PlaceHour hourOf(int partition, long span, List<EpochSummary> some) {
-    Supplier<PlaceHour> make = () -> PlaceHour.of(partition, span, spans.firstEpoch(span), some);
-    EpochSummary last = Iterables.getLast(some);
-    if (last.epoch() - some.get(0).epoch() >= some.size()) {
-      return make.get();
-    }
-    Run run = new Run(partition, some.size(), Equivalence.identity().wrap(last));
-    return emptyHours.asMap().computeIfAbsent(run, absent -> make.get());
+    long first = spans.firstEpoch(span);
+    BitSet epochs = new BitSet();
+    some.forEach(each -> epochs.set((int) (each.epoch() - first)));
+    Run run = new Run(partition, epochs, Equivalence.identity().wrap(Iterables.getLast(some)));
+    return emptyHours.asMap().computeIfAbsent(run, absent -> PlaceHour.of(partition, span, first, some));
   }
 
   private Optional<List<SliceResult<PlaceColumn>>> atHand(int place, Slice slice) {

@@ -66,6 +66,13 @@ public final class Area {
 
   private record Measured(Box box, long share) {}
 
+  private record Covered(Completeness stated, double holdback, Coverage coverage) {
+    @SuppressWarnings("ReferenceEquality") // Comparing the lists would cost what this saves.
+    boolean isOf(Completeness other, double otherHoldback) {
+      return stated == other && holdback == otherHoldback;
+    }
+  }
+
   private final ReferenceFrame frame;
   private final Geometry geometry;
   private final List<Coordinate[]> rings;
@@ -86,6 +93,9 @@ public final class Area {
 
   /** The rest object's region seldom changes from one epoch to the next. */
   private volatile @Nullable Measured lastRest;
+
+  /** All predicted epochs have the newest's completeness. */
+  private volatile @Nullable Covered lastCoverage;
 
   /**
    * {@code shapeOf} picks the best way to measure the geometry, given its outline. {@code source}
@@ -325,8 +335,14 @@ public final class Area {
                   district -> cover().shareOfDistrict(district),
                   patch -> cover().shareOfPatch(patch)));
     }
+    Covered last = lastCoverage;
+    if (last == null || !last.isOf(stated, holdback)) {
     // Most epochs list nothing, and then the area need not be measured.
-    return stated.listed() == 0 ? stated.overall() : cover().patches().coverage(stated, holdback);
+    Coverage own = stated.listed() == 0 ? stated.overall() : cover().patches().coverage(stated, holdback);
+    last = new Covered(stated, holdback, own);
+    lastCoverage = last;
+    }
+    return last.coverage;
   }
 
   public AreaDoubt doubtIn(EpochTotals totals) {

@@ -38,6 +38,8 @@ public final class TileCover {
 
   private record Term(int key, long count, int min, int max, @Nullable BoundaryFlux flux) {}
 
+  private static final long UNKNOWN = Long.MIN_VALUE;
+
   private final Area area;
   private final int tile;
   private final long share;
@@ -46,6 +48,7 @@ public final class TileCover {
   private volatile @Nullable List<Term> terms;
 
   private volatile @Nullable CutRegion cut;
+  private volatile long driftRate = UNKNOWN;
 
   TileCover(Area area, int tile, long share) {
     this.area = area;
@@ -94,8 +97,11 @@ public final class TileCover {
 
   /** The {@linkplain BoundaryFlux#driftRate rate} of the tile's mixed object. */
   public long driftRate() {
+    if (driftRate == UNKNOWN) {
     BoundaryFlux flux = terms().get(0).flux;
-    return flux != null && area.frame().mixes(tile) ? flux.driftRate() : 0;
+    driftRate = flux != null && area.frame().mixes(tile) ? flux.driftRate() : 0;
+    }
+    return driftRate;
   }
 
   /** The mixed object weighs what the tile does, less its moving classes and its four quarters. */

@@ -123,7 +123,10 @@ public final class LeavingCrowds {
   }
 
   private static boolean areMuchOf(List<Near> some, Vectors area) {
-    double inside = some.stream().mapToDouble(each -> each.inside * each.crowd.people).sum();
+    double inside = 0;
+for (Near each : some) {
+inside += each.inside * each.crowd.people;
+}
     return area.ofAll(inside) > area.now() / 4;
   }
 

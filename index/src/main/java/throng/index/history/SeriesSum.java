@@ -196,9 +196,10 @@ final class SeriesSum {
   }
 
   private void addSubtree(SeriesTable table, int entry, long countFactor, int min, int max) {
-    table.reader(entry).addTo(count, countFactor);
-    if (min != 0 || max != 0) {
-      table.reader(entry).addTo(bounds, ((long) min << MIN_SHIFT) + max);
+    if (min == 0 && max == 0) {
+      table.reader(entry).addTo(count, countFactor);
+    } else {
+      table.reader(entry).addTo(count, countFactor, bounds, ((long) min << MIN_SHIFT) + max);
     }
   }
 }

@@ -43,6 +43,9 @@ public final class DualSpaceIndex {
   /** Moving so many objects through a quarter of an hour takes a few milliseconds. */
   private static final int OBJECTS_PER_PART = 5000;
 
+  /** Fewer objects than that pass an outline of so many cells, so they are not counted first. */
+  private static final int MIN_OUTLINE_TO_SPLIT = 50;
+
   private final ReferenceFrame frame;
   private final long epoch;
   private final List<ObjectBuckets> partitions;
@@ -92,6 +95,9 @@ public final class DualSpaceIndex {
    * the objects that may pass an area in some epochs are worth, and at most {@code most}.
    */
   public List<DualSpaceIndex> split(Area area, long first, int length, int most) {
+    if (area.outlineCells() < MIN_OUTLINE_TO_SPLIT) {
+return List.of(this);
+}
     int[] objects = {0};
     int from = step(first);
     forEach(

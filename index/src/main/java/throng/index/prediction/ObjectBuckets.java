@@ -23,6 +23,7 @@ public final class ObjectBuckets extends KeyedTable {
 
   private static final int SIDE_MASK = (1 << SIDE_BITS) - 1;
   private static final int BYTES_WHEN_EMPTY = 200;
+  private static final int BYTES_PER_BOX = 36;
 
   /** Takes an object's served region at the reference time. */
   @FunctionalInterface
@@ -88,6 +89,7 @@ public final class ObjectBuckets extends KeyedTable {
   private final long[] classes;
 
   private final int[] firstBuckets;
+  private final Box[] boxes;
 
   /** By bucket. */
   private final int[] starts;
@@ -107,6 +109,8 @@ public final class ObjectBuckets extends KeyedTable {
     CloakedObjects objects = block.objects();
     classes = new long[size()];
     firstBuckets = new int[size()];
+    boxes = new Box[size()];
+    Arrays.setAll(boxes, entry -> grid.cellsOf(key(entry)).box(0, 0, 1 << grid.topLevel()));
     squares = new short[objects.size()];
     weights = new int[objects.size()];
     IntList bucketStarts = new IntArrayList();
@@ -159,7 +163,7 @@ public final class ObjectBuckets extends KeyedTable {
 
   public int heapBytes() {
     return BYTES_WHEN_EMPTY
-        + size() * (2 * Integer.BYTES + Long.BYTES)
+        + size() * (2 * Integer.BYTES + Long.BYTES + BYTES_PER_BOX)
         + sums.length * 2 * Integer.BYTES
         + objects() * (Short.BYTES + Integer.BYTES);
   }
@@ -168,8 +172,8 @@ public final class ObjectBuckets extends KeyedTable {
   void forEach(Approach approach, long motions, BucketVisitor visitor) {
     int last = approach.lastTile();
     for (int entry = ceiling(approach.firstTile()); entry < size() && key(entry) <= last; entry++) {
-      TileCells cells = grid.cellsOf(key(entry));
-      Box box = cells.box(0, 0, 1 << grid.topLevel());
+      Box box = boxes[entry];
+      TileCells cells = null;
       for (long left = classes[entry] & motions & approach.headings(box);
           left != 0;
           left &= left - 1) {
@@ -177,6 +181,7 @@ public final class ObjectBuckets extends KeyedTable {
         OverlapTimes overlap = approach.overlap(motion);
         if (overlap.meets(box.west(), box.south(), box.east(), box.north())) {
           int bucket = firstBuckets[entry] + Long.bitCount(classes[entry] & ((1L << motion) - 1));
+          cells = cells == null ? grid.cellsOf(key(entry)) : cells;
           visitor.visit(motion, overlap, new Bucket(cells, box, bucket));
         }
       }

@@ -129,6 +129,14 @@ public final class Series {
       }
     }
 
+    /** As {@link #addTo(long[], long)}, to two sums of one length, for the cost of one reading. */
+    public void addTo(long[] sums, long factor, long[] others, long otherFactor) {
+      while (next(sums.length)) {
+        sums[slot] += change * factor;
+        others[slot] += change * otherFactor;
+      }
+    }
+
     /** Fills in the number at each slot from {@code first} on, and ends the reading. */
     public void values(int first, int[] into) {
       Arrays.fill(into, 0);

@@ -20,8 +20,8 @@ import throng.proxy.decisions.LedgerClient;
  */
 final class StorageReach {
   private static final long TICK_MILLIS = 500;
-  private static final int TICKS_A_ROUND = 4;
-  private static final long LASTING_MILLIS = 5000;
+  private static final int TICKS_A_ROUND = 6;
+  private static final long LASTING_MILLIS = 4000;
 
   /** Publishing takes three round trips, which must leave time to count a report within 15 s. */
   private static final long MAX_ROUND_TRIP_MILLIS = 500;
