@@ -1,5 +1,4 @@
 package throng.gateway.read;
-import java.util.BitSet;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -8,13 +7,13 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import throng.index.history.PlaceColumn;
 import throng.model.Place;
 import throng.model.PlaceBlock;
@@ -184,7 +183,9 @@ public final class PlaceReader {
     BitSet epochs = new BitSet();
     some.forEach(each -> epochs.set((int) (each.epoch() - first)));
     Run run = new Run(partition, epochs, Equivalence.identity().wrap(Iterables.getLast(some)));
-    return emptyHours.asMap().computeIfAbsent(run, absent -> PlaceHour.of(partition, span, first, some));
+    return emptyHours
+        .asMap()
+        .computeIfAbsent(run, absent -> PlaceHour.of(partition, span, first, some));
   }
 
   private Optional<List<SliceResult<PlaceColumn>>> atHand(int place, Slice slice) {

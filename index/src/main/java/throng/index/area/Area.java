@@ -337,10 +337,11 @@ public final class Area {
     }
     Covered last = lastCoverage;
     if (last == null || !last.isOf(stated, holdback)) {
-    // Most epochs list nothing, and then the area need not be measured.
-    Coverage own = stated.listed() == 0 ? stated.overall() : cover().patches().coverage(stated, holdback);
-    last = new Covered(stated, holdback, own);
-    lastCoverage = last;
+      // Most epochs list nothing, and then the area need not be measured.
+      Coverage own =
+          stated.listed() == 0 ? stated.overall() : cover().patches().coverage(stated, holdback);
+      last = new Covered(stated, holdback, own);
+      lastCoverage = last;
     }
     return last.coverage;
   }

@@ -98,8 +98,8 @@ public final class TileCover {
   /** The {@linkplain BoundaryFlux#driftRate rate} of the tile's mixed object. */
   public long driftRate() {
     if (driftRate == UNKNOWN) {
-    BoundaryFlux flux = terms().get(0).flux;
-    driftRate = flux != null && area.frame().mixes(tile) ? flux.driftRate() : 0;
+      BoundaryFlux flux = terms().get(0).flux;
+      driftRate = flux != null && area.frame().mixes(tile) ? flux.driftRate() : 0;
     }
     return driftRate;
   }

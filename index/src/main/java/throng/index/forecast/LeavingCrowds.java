@@ -124,9 +124,9 @@ public final class LeavingCrowds {
 
   private static boolean areMuchOf(List<Near> some, Vectors area) {
     double inside = 0;
-for (Near each : some) {
-inside += each.inside * each.crowd.people;
-}
+    for (Near each : some) {
+      inside += each.inside * each.crowd.people;
+    }
     return area.ofAll(inside) > area.now() / 4;
   }
 

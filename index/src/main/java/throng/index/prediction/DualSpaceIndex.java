@@ -96,8 +96,8 @@ public final class DualSpaceIndex {
    */
   public List<DualSpaceIndex> split(Area area, long first, int length, int most) {
     if (area.outlineCells() < MIN_OUTLINE_TO_SPLIT) {
-return List.of(this);
-}
+      return List.of(this);
+    }
     int[] objects = {0};
     int from = step(first);
     forEach(
