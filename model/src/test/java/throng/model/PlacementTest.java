@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,23 @@ class PlacementTest {
         assertThat(homes).doesNotHaveDuplicates();
         assertThat(homes.stream().map(Node::rack).distinct())
             .hasSize(Math.min(racks, Placement.COPIES));
+      }
+    }
+  }
+
+  @Test
+  void theBestButForAbsentServersAreTheFirstOfTheWholeRanking() {
+    for (IntFunction<String> rack : List.<IntFunction<String>>of(i -> "", i -> "rack" + i % 3)) {
+      Catalog catalog = new Catalog(1, servers(9, rack), List.of(), List.of(), List.of());
+      Placement placement = new Placement(catalog, new Epochs(10_000));
+      Set<String> absent = Set.of("s0", "s4");
+      for (int span = 0; span < SPANS; span++) {
+        assertThat(placement.best(16, span, 3, absent))
+            .isEqualTo(
+                placement.rank(16, span).stream()
+                    .filter(server -> !absent.contains(server.name()))
+                    .limit(3)
+                    .toList());
       }
     }
   }

@@ -1,0 +1,50 @@
+# A city with months of history
+
+`bench` started with empty storage. A young cluster has no earlier days to forecast from, and nothing to scrub, so it hid what service costs.
+
+## Making the history
+
+Simulating and cloaking one epoch of 4 million phones takes about a CPU-second, so 90 days would take nine CPU-days.
+
+| Option | Why not, or why |
+|---|---|
+| One hour under every date | Every day is the same, so a forecast's search and fit have no work, and a cache could pass for a fix. |
+| Publishing with a proxy's calls, as `bench-history` does | Nine minutes a week on a whole machine, and three copies on disk. |
+| **Three true epochs in each half-hour, played back and forth, and scaled by tile and day** | Weights change from epoch to epoch as true ones do, which is what decides a segment's size and a count's time. |
+
+`HistoryWriter` writes storage's files with storage's code, and links the copies. Ninety days of 4 million phones and 300 places take 14 GB and 53 CPU-minutes.
+The guess was 18. Seven tenths of it is `LiveHistory.add`, which merges every object of every epoch. Writing series directly would be quicker, and a second writer of the format.
+
+## What it showed: forecasts of new areas
+
+A ninth of the benchmark's questions are about the future of an area that nobody has drawn before. With 84 days stored, each reads 420 hours and fits a model: about 0.2 s, or 20 cores at 1,000 counts a second.
+
+| Option | Why not, or why |
+|---|---|
+| Make learning quicker | 5,040 epochs and a 25 ms fit can't fall to the half millisecond that is there for it. |
+| Give every drawn area only a few days | All gateways would still agree, but every user would lose accuracy for the sake of a load that few have. |
+| Refuse, by the key's cost | That is what a key with a limit got. But the exact counts in the same answer are cheap, and a rough forecast is better than none. |
+| **Learn within a budget, and give the rest a quick forecast that says so** | Nothing changes for a key that draws under one area a second. |
+
+A quick forecast reads the same 150 or so epochs for every area: today's last hours, and three earlier days around this time. `SampledEpochs` renumbers them and puts them into the index that holds an hour, so one pass in memory counts them all.
+It costs two gateways their agreement, while one has learned an area and the other has not. `earlier_days` shows which is which.
+
+The first version fell over all the same, on four cores with eight storage servers. Reports were acknowledged after 16 to 35 s, and storage took 2.2 cores for as long as the load went on. There were three causes:
+
+| Cause | Share of storage's CPU | Fix |
+|---|---|---|
+| Asked for twelve blocks of an hour, a server rebuilt and encoded all 360 | 37% | It skips the others. |
+| A slow read is also put to servers that hold nothing of that hour. Each decoded the hour's manifests, on its loop, to say so, and became slow too. | 18%, and most of the collector's 21% | It answers from the list of the hour's partitions. |
+| The first 300 areas were all admitted within two seconds | | At most 40 wait. |
+
+With all three, storage took 0.2 cores in the same minute of the same run.
+
+## Idle servers
+
+| What woke them | Now | Price |
+|---|---|---|
+| The clock that leaves out stalls, 20 times a second | On storage it runs only while a timeout is pending. | None |
+| A ping half-way through each long poll | A method says how long it may be held, and the ping waits for that. | A silent link with only a long poll on it is dialled again after 1.25 s, not 1. |
+| The scrubber, ten files a second | A pass of thousands of files takes up to nine hours. | A bit that the disk flips is found later: within seven hours for 90 days on 40 servers, not an hour and a half. |
+| A listing, and a `stat` of every file, each 30 s | 20 files a second | A stray write is found within four minutes at that size. A deletion still shows at once, by the folder's own time. |
+| Each voter's call to each server, every 2 s | Every 3 s | A link is named after 4 s of failures, not 5, so it takes no longer in all. |
