@@ -1,5 +1,6 @@
 package throng.broker;
 
+import java.util.regex.Pattern;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Stopwatch;
@@ -113,7 +114,7 @@ public final class FaultRun {
     System.out.println(
         "| Fault | Epochs | Gaps | Not complete | Least count | Least complete count |\n|---|---|---|---|---|---|");
     for (Fault fault : faults()) {
-      if (fault.name.contains(only)) {
+      if (Pattern.compile(only).matcher(fault.name).find()) {
         fault.action.run();
         Instant to = awaitComplete(Instant.now().plus(AFTERMATH));
         check(fault, from, to);
