@@ -72,7 +72,11 @@ final class Witnesses {
   private boolean vouch(long globalTile, int node) {
     HoldbackSpec spec = noise.spec();
     return witnesses[node]
-        >= GROUPS * k + OF_HOLDBACK * spec.mean() + spec.sd() * noise.deviations(globalTile, node);
+        >= Math.max(
+            k,
+            GROUPS * k
+                + OF_HOLDBACK * spec.mean()
+                + spec.sd() * noise.deviations(globalTile, node));
   }
 
   private int nodeOf(int cell, int level) {

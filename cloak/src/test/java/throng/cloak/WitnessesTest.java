@@ -53,6 +53,17 @@ class WitnessesTest {
   }
 
   @Test
+  void noDrawLetsFewerThanKWitnessesVouch() {
+    Witnesses few = new Witnesses(GRID, RULES.k(), new Holdback(new byte[] {1}, 1), 0);
+    few.add(0, Doubt.NO_WITNESS, 500);
+    few.add(0, Doubt.FIRST_CLASS, RULES.k() - 1);
+
+    for (long tile = 0; tile < 5000; tile++) {
+      assertThat(few.admitted(tile, GRID.node(1, 0), 0, false)).isZero();
+    }
+  }
+
+  @Test
   void aCrowdsSpreadPhonesDoNotFillTheEmptyGroundBesideIt() {
     add(5000, HERE, HERE, 200, 0);
     add(1000, HERE, HERE + 4, 200, 0);
