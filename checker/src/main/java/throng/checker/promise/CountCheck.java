@@ -42,7 +42,11 @@ public final class CountCheck {
     this.phones = phones;
     this.findings = findings;
     places.forEach(
-        place -> byName.put(place.name(), new PlaceCheck(place, epochs, phones, findings)));
+        place ->
+            byName.put(
+                place.name(),
+                new PlaceCheck(
+                    place, epochs, phones, epoch -> history.shedShare(epoch) > 0, findings)));
   }
 
   public void check(List<Exchange> exchanges) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Location;
 import throng.checker.evidence.EpochPhones;
@@ -44,8 +45,13 @@ public final class PlaceCheck {
   /** The most visits that may have begun by each epoch. */
   private final Map<Long, Integer> visits = new HashMap<>();
 
+  /** {@code sheds} says which epochs were overloaded. */
   public PlaceCheck(
-      Place place, Epochs epochs, NavigableMap<Long, EpochPhones> phones, Findings findings) {
+      Place place,
+      Epochs epochs,
+      NavigableMap<Long, EpochPhones> phones,
+      LongPredicate sheds,
+      Findings findings) {
     this.place = place;
     this.epochs = epochs;
     this.findings = findings;
@@ -54,10 +60,18 @@ public final class PlaceCheck {
     BitSet everOutside = new BitSet();
     Multiset<Integer> entries = HashMultiset.create();
     BitSet stayed = new BitSet();
+    // A shed phone's next visit spends no ration.
+    BitSet shed = new BitSet();
+    int resumed = 0;
     for (Map.Entry<Long, EpochPhones> epoch : phones.entrySet()) {
       EpochPhones rows = epoch.getValue();
       BitSet inside = new BitSet();
       for (int row = 0; row < rows.rows(); row++) {
+        if (rows.presence(row) == EpochPhones.Presence.KEPT_OUT
+            && perhaps.get(rows.phone(row))
+            && sheds.test(epoch.getKey())) {
+          shed.set(rows.phone(row));
+        }
         if (rows.is(EpochPhones.EXCLUDED, row)) {
           everOutside.set(rows.phone(row));
           perhaps.set(
@@ -71,6 +85,8 @@ public final class PlaceCheck {
           if (where != Location.EXTERIOR) {
             perhaps.set(phone);
             boolean begins = !stayed.get(phone) || where != Location.INTERIOR || !only;
+            resumed += shed.get(phone) && entries.count(phone) == MOST_VISITS ? 1 : 0;
+            shed.clear(phone);
             entries.add(phone, begins && entries.count(phone) < MOST_VISITS ? 1 : 0);
           } else if (only && perhaps.get(phone) && isFar(shape, rows, row)) {
             perhaps.clear(phone);
@@ -81,7 +97,7 @@ public final class PlaceCheck {
       BitSet surely = (BitSet) inside.clone();
       surely.andNot(everOutside);
       present.put(epoch.getKey(), new Truth(surely, (BitSet) perhaps.clone()));
-      visits.put(epoch.getKey(), entries.size());
+      visits.put(epoch.getKey(), entries.size() + resumed);
     }
   }
 

@@ -53,12 +53,15 @@ record Loss(
   static Optional<Loss> of(Subject subject, SourceState state, Patches patches, double others) {
     Baseline then = state.baseline();
     EpochFacts facts = subject.facts();
-    if (then == null || then.shares() == null || !comparable(subject, state, then)) {
+    if (then == null || !comparable(subject, state, then)) {
       return Optional.empty();
     }
     double lost = then.phones() - then.moved() - state.phones();
     if (lost <= 0) {
       return Optional.of(NONE);
+    }
+    if (then.shares() == null) {
+      return Optional.empty();
     }
     Map<PatchId, Double> taken = then.shares().on(patches, facts, Share::own);
     Map<PatchId, Double> beside = then.shares().on(patches, facts, Share::others);

@@ -52,6 +52,6 @@ class RuleChangeValidatorTest {
     refused("k is 30", IN_FORCE, change(2 * HOUR, WIDE, 29));
     refused("widened", IN_FORCE, change(2 * HOUR, SMALL, 30));
     refused("pole", IN_FORCE, change(2 * HOUR, new Bounds(9, 44, 11, 90), 30));
-    refused("carry must", IN_FORCE, new RuleChange(2 * HOUR, WIDE, 30, 301_000, 3_600_000));
+    refused("carry must", IN_FORCE, new RuleChange(2 * HOUR, WIDE, 30, 3_601_000, 3_600_000));
   }
 }
