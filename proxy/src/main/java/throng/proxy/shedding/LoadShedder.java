@@ -37,6 +37,9 @@ public final class LoadShedder {
   /** The next epoch's share is set this long before it, so that feeds hear of it in time. */
   private static final long NOTICE_MILLIS = FeedProtocol.WATCH_MILLIS + 600;
 
+  /** A share that falls late wastes the scans done so far, so the cores bear this much more. */
+  private static final double FORECAST_ERROR = 1.05;
+
   /** As many as the default carry reaches. */
   private static final int RECENT_EPOCHS = 3;
 
@@ -223,9 +226,13 @@ public final class LoadShedder {
 
   private void fit(EpochLoad load) {
     lower(load, tables.share());
-    double expected = Math.max(load.offered, load.forecast);
-    if (expected > limit) {
-      lower(load, (int) (Shedding.ALL * (limit / expected)));
+    fit(load, Math.max(load.offered, load.forecast), capacity.reports());
+    fit(load, load.offered > FORECAST_ERROR * load.forecast ? load.offered : load.forecast, limit);
+  }
+
+  private void fit(EpochLoad load, double expected, long most) {
+    if (expected > most) {
+      lower(load, (int) (Shedding.ALL * (most / expected)));
     }
   }
 
