@@ -41,10 +41,9 @@ public final class NodeJvm {
           "-XX:MaxRAMPercentage=50",
           // A percentage would turn these off on a large machine, and double every reference.
           "-XX:+UseCompressedOops",
-          // A failover runs cold code, and on busy cores the compilers would take a third of its
-          // CPU.
+          // Compilers give way to a failover. Any lower, and long scans would starve them.
           "-XX:ThreadPriorityPolicy=1",
-          "-XX:CompilerThreadPriority=10",
+          "-XX:CompilerThreadPriority=4",
           "-XX:-HeapDumpOnOutOfMemoryError",
           "-XX:-CreateCoredumpOnCrash",
           "-XX:+SuppressFatalErrorMessage",

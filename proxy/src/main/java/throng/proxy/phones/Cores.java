@@ -2,6 +2,7 @@ package throng.proxy.phones;
 
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,7 +19,16 @@ enum Cores {
   private static final long MANY_PHONES = 500_000;
 
   private static final ForkJoinPool POOL =
-      new ForkJoinPool(Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+      new ForkJoinPool(
+          Math.max(1, Runtime.getRuntime().availableProcessors() / 2), Cores::worker, null, false);
+
+  /** It gives way to the loop, and weighs no more than a compiler, which cold code waits for. */
+  @SuppressWarnings("ThreadPriorityCheck")
+  private static ForkJoinWorkerThread worker(ForkJoinPool pool) {
+    ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+    thread.setPriority(Thread.MIN_PRIORITY);
+    return thread;
+  }
 
   static Cores forPhones(long phones) {
     return phones < MANY_PHONES ? ONE : HALF;
