@@ -24,19 +24,13 @@ import throng.model.PositionDoubt.Square;
  * @param share of the positions in and around it, those that are in doubt
  * @param most the most such positions that it can have
  * @param blurMetres their typical accuracy
- * @param crowdBlurMetres the worst that a crowd at its outline is likely to have
  * @param withheld its part of those that are in no region
- * @param change how many fewer, or more, the recent fixes nearby tell of
+ * @param crowds those at its outline
  */
 public record AreaDoubt(
-    double share,
-    double most,
-    double blurMetres,
-    double crowdBlurMetres,
-    Approximation withheld,
-    Approximation change) {
-  public static final AreaDoubt NONE =
-      new AreaDoubt(0, 0, 0, 0, Approximation.NOBODY, Approximation.NOBODY);
+    double share, double most, double blurMetres, Approximation withheld, List<Crowd> crowds) {
+
+  public static final AreaDoubt NONE = new AreaDoubt(0, 0, 0, Approximation.NOBODY, List.of());
 
   /** The deviation that age adds, as a share of the phones of an area one kilometre broad. */
   private static final double AGE_ERROR = 0.03;
@@ -57,6 +51,9 @@ public record AreaDoubt(
 
   /** A crowd may have changed by this share of its phones without its recent fixes showing it. */
   private static final double UNSEEN_CHANGE = 0.1;
+
+  /** An area has at most so many times its share of a crowd's change. */
+  private static final double MOST_CONCENTRATED = 2;
 
   /** About how far a crowd walks before most of its phones have been heard again. */
   private static final double WALK_METRES = 800;
@@ -109,9 +106,8 @@ public record AreaDoubt(
             sum.percent / sum.phones / 100,
             sum.most,
             sum.blur / sum.phones,
-            0,
             Approximation.between(sum.leastWithheld, sum.withheld, sum.mostWithheld),
-            Approximation.NOBODY);
+            List.of());
   }
 
   /** Of squares, each by the area's share of it. */
@@ -137,29 +133,41 @@ public record AreaDoubt(
   }
 
   /** Only a crowd near the outline matters: one that is well inside stays inside. */
-  private AreaDoubt near(List<Crowd> crowds, Grid grid, Shape shape) {
+  private AreaDoubt near(List<Crowd> all, Grid grid, Shape shape) {
+    List<Crowd> near =
+        all.stream()
+            .filter(crowd -> around(crowd, crowd.blurMetres() / 2.0, grid, shape) != Share.OUTSIDE)
+            .filter(
+                crowd ->
+                    around(crowd, Math.max(WALK_METRES, crowd.blurMetres()), grid, shape)
+                        != Share.WHOLE)
+            .toList();
+    return new AreaDoubt(share, most, Math.max(blurMetres, blurOf(near)), withheld, near);
+  }
+
+  private static double blurOf(List<Crowd> some) {
     double blur = 0;
     double phones = 0;
-    double fewer = 0;
-    double more = 0;
-    for (Crowd crowd : crowds) {
-      if (around(crowd, crowd.blurMetres() / 2.0, grid, shape) != Share.OUTSIDE
-          && around(crowd, Math.max(WALK_METRES, crowd.blurMetres()), grid, shape) != Share.WHOLE) {
-        blur += (double) crowd.phones() * crowd.blurMetres();
-        phones += crowd.phones();
-        double unseen = crowd.change() == 0 ? UNSEEN_CHANGE * crowd.phones() : 0;
-        fewer = StrictMath.hypot(fewer, Math.min(-unseen, crowd.change()));
-        more = StrictMath.hypot(more, Math.max(unseen, crowd.change()));
-      }
+    for (Crowd crowd : some) {
+      blur += (double) crowd.phones() * crowd.blurMetres();
+      phones += crowd.phones();
     }
-    double typical = blur / Math.max(1, phones);
-    return new AreaDoubt(
-        share,
-        most,
-        Math.max(blurMetres, typical),
-        WIDEST_CELL * typical,
-        withheld,
-        new Approximation(0, fewer, more));
+    return blur / Math.max(1, phones);
+  }
+
+  /** How many fewer, or more, there may be by now, where so many were counted. */
+  private Approximation change(double counted) {
+    Approximation all = Approximation.NOBODY;
+    for (Crowd crowd : crowds) {
+      double unseen = crowd.change() == 0 ? UNSEEN_CHANGE * crowd.phones() : 0;
+      double part = Math.min(1, MOST_CONCENTRATED * counted / crowd.phones());
+      all =
+          all.plus(
+              new Approximation(0, unseen, unseen)
+                  .holding(crowd.change())
+                  .times(CHANGE_REACH * part));
+    }
+    return all;
   }
 
   private static long around(Crowd crowd, double metres, Grid grid, Shape shape) {
@@ -190,13 +198,13 @@ public record AreaDoubt(
                     AGE_ERROR * Math.sqrt(1000 / figure.breadth()),
                     BLUR_ERROR * Math.min(blurred, 5)));
     // The same positions come of an even spread, and of one crowd in the area's middle.
-    double radii = figure.breadth() / 2 / Math.max(blurMetres, crowdBlurMetres);
+    double radii = figure.breadth() / 2 / Math.max(blurMetres, WIDEST_CELL * blurOf(crowds));
     double ifGathered = -1 / StrictMath.expm1(-GATHERED * radii * radii);
     double above = Math.min(most, doubted * (Math.max(factor, ifGathered) - 1));
     Approximation wide =
         counted
             .plus(new Approximation(0, doubted * (1 - 1 / factor), above))
-            .plus(change.times(CHANGE_REACH));
+            .plus(change(counted.value()));
     return wide.within(0, Double.POSITIVE_INFINITY);
   }
 }

@@ -76,7 +76,7 @@ public final class NetworkObserver {
         .print("A drive", 30, true, trials);
     NetworkObserver night = new NetworkObserver(Scenario.NIGHT, LocalTime.of(22, 30), size);
     for (int minutes : new int[] {5, 60, 480}) {
-      night.print("A stay", minutes, false, trials);
+      night.print("A stay", minutes, false, minutes > 60 ? trials / 4 : trials);
     }
   }
 
