@@ -3,7 +3,6 @@ package throng.cloak;
 import java.util.Arrays;
 import throng.model.Grid;
 import throng.model.HoldbackSpec;
-import throng.model.VaguePhones;
 
 /**
  * One tile's positions in {@link Doubt}, on their way up to a region that may hold them.
@@ -14,10 +13,8 @@ import throng.model.VaguePhones;
  * secret, like a holdback.
  */
 final class Witnesses {
-  /** It takes so many times k on average, and this share of the noise's mean. */
+  /** It takes so many times k on average, however small the holdback is. */
   private static final int GROUPS = 3;
-
-  private static final double OF_HOLDBACK = 0.25;
 
   private final Grid grid;
   private final int k;
@@ -35,7 +32,7 @@ final class Witnesses {
   Witnesses(Grid grid, int k, Holdback holdback, long epoch) {
     this.grid = grid;
     this.k = k;
-    noise = holdback.noise(Holdback.Stream.WITNESSES, VaguePhones.HOLDBACK, epoch);
+    noise = holdback.noise(Holdback.Stream.WITNESSES, HoldbackSpec.STILL, epoch);
     waiting = new int[grid.regionsPerTile()];
     witnesses = new int[waiting.length];
     releasedUnder = new boolean[waiting.length];
@@ -70,13 +67,8 @@ final class Witnesses {
   }
 
   private boolean vouch(long globalTile, int node) {
-    HoldbackSpec spec = noise.spec();
-    return witnesses[node]
-        >= Math.max(
-            k,
-            GROUPS * k
-                + OF_HOLDBACK * spec.mean()
-                + spec.sd() * noise.deviations(globalTile, node));
+    double fewest = Math.max(k, GROUPS * k - noise.spec().mean());
+    return witnesses[node] >= fewest && witnesses[node] - noise.draw(globalTile, node) >= fewest;
   }
 
   private int nodeOf(int cell, int level) {

@@ -24,7 +24,6 @@ import throng.cloak.Knots;
 import throng.cloak.Spectrum;
 import throng.model.HoldbackSpec;
 import throng.model.Motions;
-import throng.model.VaguePhones;
 import throng.rivals.accuracy.NetworkRun;
 
 /**
@@ -165,21 +164,14 @@ public final class NetworkObserver {
           && others.get(0).count(count) < CROWDED) {
         continue;
       }
-      HoldbackSpec spec =
-          switch (count.kind) {
-            case POOL -> HoldbackSpec.STILL;
-            case WITNESSES -> VaguePhones.HOLDBACK;
-            case SUMS -> SUMS;
-          };
+      HoldbackSpec spec = count.kind == Kind.SUMS ? SUMS : HoldbackSpec.STILL;
       int step = count.kind == Kind.POOL ? k : count.kind == Kind.SUMS ? 1 : Integer.MAX_VALUE / 2;
-      // With these more, k are left after the holdback just when there are enough witnesses.
-      int lent = count.kind == Kind.WITNESSES ? 80 : 0;
       NoiseFilter ifTrue = new NoiseFilter(spec, Spectrum.STAYING, k, step);
       NoiseFilter ifFalse = ifTrue.copy();
       for (int at = -around * EPOCHS_A_LOOK; at < (truth.size() + around) * EPOCHS_A_LOOK; at++) {
         int minute = Math.floorDiv(at, EPOCHS_A_LOOK);
         boolean during = minute >= 0 && minute < truth.size();
-        int known = lent + others.get(Math.floorMod(minute, RECORDED_MINUTES)).count(count);
+        int known = others.get(Math.floorMod(minute, RECORDED_MINUTES)).count(count);
         if (known + 1 >= k) {
           int left =
               known
