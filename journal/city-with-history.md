@@ -29,6 +29,16 @@ A ninth of the benchmark's questions are about the future of an area that nobody
 A quick forecast reads the same 150 or so epochs for every area: today's last hours, and three earlier days around this time. `SampledEpochs` renumbers them and puts them into the index that holds an hour, so one pass in memory counts them all.
 It costs two gateways their agreement, while one has learned an area and the other has not. `earlier_days` shows which is which.
 
+| Error over that of "the same as now", 15 / 60 minutes ahead | Learned | Three days, nothing fitted | Release 0.4.0 |
+|---|---|---|---|
+| Arenas | 0.64 / 0.51 | 0.83 / 0.71 | 0.91 / 0.82 |
+| Dodger Stadium | 0.79 / 0.61 | 0.99 / 0.84 | 1.06 / 0.92 |
+| Gym | 0.80 / 0.69 | 1.01 / 0.90 | 1.04 / 0.92 |
+| Hangzhou | 0.53 / 0.34 | 0.69 / 0.47 | 0.74 / 0.49 |
+| Münster | 0.62 / 0.40 | 0.76 / 0.51 | 0.90 / 0.68 |
+
+Learning in the background first rested twenty times as long as it worked. But storage servers share that work, so its length says little of its cost. It now rests for a fixed time.
+
 The first version fell over all the same, on four cores with eight storage servers. Reports were acknowledged after 16 to 35 s, and storage took 2.2 cores for as long as the load went on. There were three causes:
 
 | Cause | Share of storage's CPU | Fix |

@@ -36,23 +36,40 @@ final class AnswerCache {
           .concurrencyLevel(1)
           .maximumWeight(MAX_BYTES)
           .weigher(AnswerCache::weigh)
+          .removalListener(gone -> noteRemoval(gone.wasEvicted()))
           .build();
 
   /** Hashes of questions. Keeping those asked only once would fill the old generation. */
   private final int[] sightings = new int[SIGHTINGS];
 
+  // Times are counted in answers that were offered.
+  private final long[] sightedAt = new long[SIGHTINGS];
+  private long evictedAt = -SIGHTINGS;
+  private long now;
+
   @Nullable Last find(Asking asking) {
     return cache.getIfPresent(asking);
   }
 
-  /** Keeps an answer, from the second time that its question is asked. */
+  /**
+   * Keeps an answer, from the second time that its question is asked. While the cache is full, that
+   * must be soon after the first. Rarer ones would leave before their next turn, and only lengthen
+   * the collector's pauses.
+   */
   void offer(Asking asking, Last last) {
     int hash = asking.hashCode();
     int slot = Math.floorMod(hash, SIGHTINGS);
-    if (sightings[slot] == hash && weigh(asking, last) <= MAX_ENTRY_BYTES) {
+    boolean full = ++now - evictedAt <= cache.size();
+    boolean soon = now - sightedAt[slot] <= cache.size() / 2;
+    if (sightings[slot] == hash && (soon || !full) && weigh(asking, last) <= MAX_ENTRY_BYTES) {
       cache.put(asking, last);
     }
     sightings[slot] = hash;
+    sightedAt[slot] = now;
+  }
+
+  private void noteRemoval(boolean evicted) {
+    evictedAt = evicted ? now : evictedAt;
   }
 
   private static int weigh(Asking asking, Last last) {

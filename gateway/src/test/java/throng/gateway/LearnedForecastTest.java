@@ -78,6 +78,10 @@ class LearnedForecastTest {
     assertThat(quick.at("/forecast/earlier_days").asInt()).as("yesterday").isOne();
     assertAbout(quick, 3000);
     assertThat(reads).isEmpty();
+    JsonNode unasked = cluster.count("{%s,'to':'+5m'}".formatted(circle(700))).json();
+    assertThat(unasked.at("/forecast/earlier_days").asInt()).isOne();
+    cluster.world.runFor(1000);
+    assertThat(earlierDays(circle(700))).as("learned, since it was asked again").isEqualTo(4);
     assertThat(earlierDays(PLACE)).isEqualTo(4);
     assertThat(earlierDays(circle(200))).as("one that was learned").isEqualTo(4);
     cluster.world.runFor(12_000);

@@ -15,11 +15,11 @@ import throng.gateway.question.Window;
 record ForecastFields(QuestionPlan plan) {
   /**
    * Their numbers are null unless the forecast has a past to go on. They come unasked if storage
-   * did not give that, since they alone say so.
+   * did not give that or the forecast is a quick one, since they alone say so.
    */
   Answer addTo(Answer answer, Optional<Projection> forecast) {
     Integer earlierDays = forecast.isEmpty() ? Integer.valueOf(0) : forecast.get().earlierDays();
-    if (!plan.forecast() && earlierDays != null) {
+    if (!plan.forecast() && earlierDays != null && forecast.filter(Projection::quick).isEmpty()) {
       return answer;
     }
     return forecast

@@ -16,6 +16,7 @@ import throng.protocol.EpochSummary;
  * @param today by epoch, the {@link Lessons} of the first of each of the last hours' slots
  * @param phones in the whole service area in the newest epoch
  * @param whole false if storage was too slow with any of it, so that asking again may give more
+ * @param quick whether it is only a few days, since the area is yet to be learned
  */
 public record ForecastInputs(
     Recent recent,
@@ -23,7 +24,8 @@ public record ForecastInputs(
     Experience experience,
     List<LeavingCrowds.Crowd> crowds,
     double phones,
-    boolean whole) {
+    boolean whole,
+    boolean quick) {
 
   /** Every epoch of the last minutes: a place's own counts if it has them, or else the cells'. */
   public record Recent(List<SpanCounts> cells, @Nullable OwnCounts place) {}

@@ -159,6 +159,7 @@ record Forecaster(
         later,
         today.hasTrend() || experience().precedents() > 0,
         past.whole() ? experience().precedents() : null,
+        past.quick(),
         coming,
         elsewhere(now, later),
         past.recent().place() != null);

@@ -11,6 +11,7 @@ import throng.index.counts.Approximation;
  * @param present in each of those epochs
  * @param hasPast whether there was a trend or an earlier day to go on
  * @param earlierDays how many days or events had data; null if storage did not give the past
+ * @param quick as in {@link ForecastInputs}
  * @param coming those who will come after the newest epoch, or after the window's first if that is
  *     later, if they come as they lately have
  * @param elsewhere the phones of the service area that are not there then, and so could come
@@ -20,6 +21,7 @@ public record Projection(
     List<EpochEstimate> present,
     boolean hasPast,
     @Nullable Integer earlierDays,
+    boolean quick,
     Approximation coming,
     double elsewhere,
     boolean ofPlace) {

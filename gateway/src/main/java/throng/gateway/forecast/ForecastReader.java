@@ -205,7 +205,8 @@ public final class ForecastReader {
                         experience.join(),
                         near.join(),
                         phones.join(),
-                        deadline.wasMet())))
+                        deadline.wasMet(),
+                        quick)))
         .exceptionally(failure -> Optional.empty());
   }
 

@@ -26,8 +26,8 @@ final class LearningBudget {
   /** Behind so many others, an area would not be learned before the {@link Deadline}. */
   private static final int MAX_QUEUE = 40;
 
-  /** Learning in the background rests so many times as long as it works. */
-  private static final int REST = 20;
+  /** Between two areas that are learned in the background, which so takes a thirtieth of a core. */
+  private static final long REST_MILLIS = 10_000;
 
   private static final int MAX_SEEN = 10_000;
 
@@ -60,10 +60,9 @@ final class LearningBudget {
 
   /** Learns an area that was not admitted, if it has been asked about before and there is time. */
   void inBackground(Subject subject, Supplier<CompletableFuture<?>> learning) {
-    long began = loop.elapsedMillis();
-    if (!seen.add(subject.id()) && began >= restsUntil) {
+    if (!seen.add(subject.id()) && loop.elapsedMillis() >= restsUntil) {
       restsUntil = Long.MAX_VALUE;
-      Runnable rest = () -> restsUntil = began + (1 + REST) * (loop.elapsedMillis() - began);
+      Runnable rest = () -> restsUntil = loop.elapsedMillis() + REST_MILLIS;
       loop.when(learning.get(), learned -> rest.run(), failure -> rest.run());
     }
   }

@@ -217,7 +217,8 @@ final class FutureTrial {
                                     experience,
                                     crowds,
                                     population.phones(),
-                                    true)))
+                                    true,
+                                    false)))
                         .answer(Optional.empty())
                         .mean();
                 Estimate estimate = requireNonNull(mean.estimate());

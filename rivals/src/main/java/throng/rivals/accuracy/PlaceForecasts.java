@@ -2,6 +2,7 @@ package throng.rivals.accuracy;
 
 import static throng.rivals.accuracy.Population.EPOCHS;
 
+import java.time.Instant;
 import java.util.function.LongToDoubleFunction;
 import throng.index.counts.Approximation;
 import throng.index.estimate.AreaEstimator;
@@ -21,14 +22,24 @@ final class PlaceForecasts {
       AreaEstimator.hidden(
           Parameters.defaults(new Bounds(10, 45, 11, 46), ClockSource.FEED).initialRules());
 
+  /** {@code -Dquick=true} scores the earlier days of a quick forecast instead. */
+  private static final boolean QUICK = Boolean.getBoolean("quick");
+
   private PlaceForecasts() {}
 
   /** Takes the estimate's value in each earlier epoch, or NaN. */
   static Forecast of(
       long newest, Approximation now, LongToDoubleFunction earlier, Precedents precedents) {
+    Instant hour = Experience.hourOf(EPOCHS, newest);
     return new Forecast(
         new Today(EPOCHS, newest, now, earlier),
-        Experience.learn(EPOCHS, Experience.hourOf(EPOCHS, newest), precedents, earlier, FEWEST),
+        QUICK
+            ? Experience.unfitted(
+                EPOCHS,
+                hour,
+                precedents.only(day -> Precedents.FEW_DAYS.contains(day.ago())),
+                earlier)
+            : Experience.learn(EPOCHS, hour, precedents, earlier, FEWEST),
         new Vectors(EPOCHS, newest, now.value(), epoch -> 0, Vectors.Counted.BY_OUTLINE),
         LeavingCrowds.NONE,
         Double.POSITIVE_INFINITY);

@@ -40,9 +40,11 @@ public final class PeerBenchmark {
         rows.write();
         Postgres postgres = new Postgres(server, rows);
         postgres.load();
-        for (String planning : List.of("auto", "force_generic_plan")) {
-          contenders.addAll(List.of(postgres.gist(planning), postgres.btree(planning)));
-        }
+        contenders.addAll(
+            List.of(
+                postgres.gist("auto"),
+                postgres.gist("force_generic_plan"),
+                postgres.btree("auto")));
         for (int threads : THREADS) {
           contenders.add(duckDb.load(threads));
         }
