@@ -99,7 +99,10 @@ final class Successions {
         || subject.declared().closed(part.id())
         || requireNonNull(part.declaredMillis()) < facts.endMillis()
         || flow.pastMaxDelay(rhythm.arrivalMillis())
-        || (rhythm.known() && rhythm.overdue(facts.endMillis(), facts.epochMillis()) > 0);
+        // Rows that come late by chance make a live run overdue, and a long carry is in no hurry.
+        || (!phonesLinger()
+            && rhythm.known()
+            && rhythm.overdue(facts.endMillis(), facts.epochMillis()) > 0);
   }
 
   private void succeed(Part old, Part next) {
