@@ -105,7 +105,7 @@ final class PlainReports {
   }
 
   /** Finds where each row would put its phone if it were plain. A key is negative for no cell. */
-  private void findKeys(PhoneBatch batch) {
+  void findKeys(PhoneBatch batch) {
     long[] rows = batch.rows;
     int movers = 0;
     for (int i = 0; i < batch.size; i++) {

@@ -1,5 +1,6 @@
 package throng.rivals.tables;
 
+import com.google.common.collect.Iterables;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
@@ -17,6 +18,8 @@ import throng.city.City;
 import throng.city.NetworkEvents;
 import throng.city.NetworkPlan;
 import throng.city.Reports;
+import throng.proxy.phones.FollowingStandby;
+import throng.proxy.phones.JournalingTallier;
 import throng.city.RoughPhones;
 import throng.city.Scenario;
 import throng.city.Simulation;
@@ -37,7 +40,7 @@ import throng.proxy.wire.ProxyProtocol.Terms;
 /**
  * What each kind of holder spends on a report. Arguments: a city, its phones, how many shards to
  * take, the epochs, {@code gps} or {@code network}, and any of {@code tallier}, {@code standby},
- * {@code sorted} and {@code bare}. Times are the process's CPU, as means over the second half of
+ * {@code followers} (of one shard), {@code sorted} and {@code bare}. Times are the process's CPU, as means over the second half of
  * the epochs.
  */
 public final class ScanBenchmark {
@@ -82,7 +85,7 @@ public final class ScanBenchmark {
             ? new NetworkEvents(simulation, NetworkPlan.USUAL, START_MILLIS)
             : new RoughPhones(simulation, epochs);
     Traffic traffic = Traffic.of(reports, epochs, shards);
-    List<Holder> holders = Arrays.stream(args).skip(5).map(name -> holder(name, traffic)).toList();
+    List<Holder> holders = Arrays.stream(args).skip(5).map(name -> holder(name, traffic, count)).toList();
 
     LongUnaryOperator take =
         epoch -> {
@@ -113,13 +116,14 @@ public final class ScanBenchmark {
         (name, bytes) -> System.out.printf("%-32s %6.1f bytes a phone%n", name, bytes / held));
   }
 
-  private Holder holder(String name, Traffic traffic) {
+  private Holder holder(String name, Traffic traffic, int count) {
     int shards = traffic.members().size();
     BufferPool pool = new BufferPool(Runnable::run);
     pools.put(name, pool);
     return switch (name) {
       case "tallier", "standby" -> inPlace(name, new EpochScanner(pool), new PhoneTable[shards]);
-      case "sorted" -> sorted(new SortedScanner(pool), new SortedTable[shards]);
+      case "followers" -> followers(pool, count);
+case "sorted" -> sorted(new SortedScanner(pool), new SortedTable[shards]);
       case "bare" ->
           bare(traffic.members().stream().map(each -> new PhoneHashTable(each.length)).toList());
       default -> throw new IllegalArgumentException("no holder is called " + name);
@@ -130,24 +134,18 @@ public final class ScanBenchmark {
     boolean tally = name.equals("tallier");
     return (context, parcels) -> {
       int passes = tables[0] == null ? 0 : PASSES - (tally ? 1 : 3);
-      time(
-          name + ", before the close",
+      timeOf(name + ", before the close",
           () -> {
             for (int pass = 1; pass <= passes; pass++) {
               scanner.prepare(context, inputs(tables, parcels, pass), 0, pass > PASSES - 3);
             }
-            return passes;
+            
           });
       EpochScanner.Output output =
           time(
               name + ", after it",
               () -> scanner.scan(context, inputs(tables, parcels, PASSES), tally));
-      time(
-          name + ", keeping",
-          () -> {
-            output.shards().forEach(shard -> shard.table().keep());
-            return output;
-          });
+      timeOf(name + ", keeping", () -> output.shards().forEach(shard -> shard.table().keep()));
       Arrays.stream(tables).filter(Objects::nonNull).forEach(PhoneTable::free);
       Arrays.setAll(tables, shard -> output.shards().get(shard).table());
     };
@@ -165,7 +163,26 @@ public final class ScanBenchmark {
         .toList();
   }
 
-  private Holder sorted(SortedScanner scanner, SortedTable[] tables) {
+  /** Both kinds of following standby. Each takes over after the last of so many epochs. */
+private Holder followers(BufferPool pool, int count) {
+JournalingTallier tallier = new JournalingTallier(0, pool);
+FollowingStandby applying = new FollowingStandby(0, pool, false);
+FollowingStandby keeping = new FollowingStandby(0, pool, true);
+return (context, all) -> {
+List<HeldParcel> parcels = Iterables.getOnlyElement(all);
+time("a whole tally after the close", () -> tallier.tally(context, parcels));
+JournalingTallier.Journal journal = time("writing the journal", tallier::journal);
+nanos.merge("sending it, at 1 ns a byte", (long) journal.others().length * Long.BYTES, Long::sum);
+timeOf("standby that applies rows", () -> applying.follow(context, parcels, journal));
+timeOf("standby that keeps parcels", () -> keeping.follow(context, parcels, journal));
+if (context.epoch() == context.epochs().at(START_MILLIS) + count - 1) {
+time("its replay to take over", keeping::takeOver).free();
+nanos.computeIfPresent("its replay to take over", (stage, once) -> once * (count - count / 2));
+}
+};
+}
+
+private Holder sorted(SortedScanner scanner, SortedTable[] tables) {
     return (context, parcels) -> {
       List<SortedScanner.Input> inputs =
           IntStream.range(0, tables.length)
@@ -183,18 +200,20 @@ public final class ScanBenchmark {
 
   private Holder bare(List<PhoneHashTable> tables) {
     return (context, parcels) ->
-        time(
-            "bare, newest reports alone",
+        timeOf("bare, newest reports alone",
             () -> {
               long start = context.epochs().startMillis(context.epoch()) - START_MILLIS;
               for (int shard = 0; shard < tables.size(); shard++) {
                 tables.get(shard).update(start, parcels.get(shard));
               }
-              return tables;
-            });
+              });
   }
 
-  private <T> T time(String stage, Supplier<T> work) {
+  private void timeOf(String stage, Runnable work) {
+time(stage, () -> { work.run(); return stage; });
+}
+
+private <T> T time(String stage, Supplier<T> work) {
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     long start = system.getProcessCpuTime();
     T result = work.get();

@@ -1,0 +1,114 @@
+package throng.proxy.phones;
+
+import java.util.Objects;
+import throng.proxy.phones.BufferPool;
+import throng.proxy.phones.ScanContext;
+import throng.proxy.phones.PhoneTable;
+import java.util.List;
+import throng.proxy.places.Visits;
+import org.jspecify.annotations.Nullable;
+import throng.proxy.phones.HeldParcel;
+import throng.model.Completeness.State;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import throng.proxy.places.WatchedPhone;
+import static throng.proxy.phones.PhoneBatch.ROW_NAME;
+import static throng.proxy.phones.PhoneBatch.ROW_WORDS;
+import static throng.proxy.phones.PhoneEntries.STANDING;
+import static throng.proxy.phones.PhoneEntries.WORDS;
+
+import throng.proxy.phones.JournalingTallier.Journal;
+
+/**
+ * A standby that runs no rule. It takes {@link PlainReports} from its own parcels, and all else from
+ * its tallier's journal. It shares the tallier's visitors, which a real one would have to be sent.
+ */
+public final class FollowingStandby {
+  /** A phone is settled again within so many epochs of 10 s after a plain report. */
+  private static final int OUTDATING_EPOCHS = 5;
+
+  private final int shard;
+  private final BufferPool pool;
+  private final int keptEpochs;
+  private final PhoneEntries entries;
+  private final PhoneBatch batch = new PhoneBatch();
+  private final Deque<Epoch> kept = new ArrayDeque<>();
+  private PhoneTable.@Nullable State state;
+
+  private record Epoch(ScanContext context, List<HeldParcel> parcels, Journal journal) {}
+
+  /**
+   * Starts with no phones.
+   *
+   * @param keepsParcels whether it applies rows only to take over, and not in each epoch
+   */
+  public FollowingStandby(int shard, BufferPool pool, boolean keepsParcels) {
+    this.shard = shard;
+    this.pool = pool;
+    keptEpochs = keepsParcels ? OUTDATING_EPOCHS : 0;
+    entries = new PhoneEntries(pool);
+  }
+
+  /** Takes an epoch's parcels, in the order in which the tallier had them. */
+  public void follow(ScanContext context, List<HeldParcel> parcels, Journal journal) {
+    state = journal.state();
+    kept.add(new Epoch(context, parcels, journal));
+    if (keptEpochs == 0) {
+      replay();
+    } else if (kept.size() > keptEpochs) {
+      applyOthers(kept.remove().journal);
+    }
+  }
+
+  /** The tallier's last table. This standby is then of no more use. */
+  public PhoneTable takeOver() {
+    replay();
+    return PhoneTable.of(pool, entries, Objects.requireNonNull(state));
+  }
+
+  private void replay() {
+    for (Epoch epoch : kept) {
+      applyPlain(epoch);
+      applyOthers(epoch.journal);
+    }
+    kept.clear();
+  }
+
+  private void applyPlain(Epoch epoch) {
+    ScanContext context = epoch.context;
+    PlainReports plain = new PlainReports(context, epoch.journal.state().tick(), context.stepFrom(Visits.NONE));
+    DraftRows rows = new DraftRows(shard, context.window(), pool);
+    rows.extendTo(epoch.parcels);
+    for (int count; (count = rows.readNew(batch)) > 0; ) {
+      batch.size = 0;
+      for (int i = 0; i < count; i++) {
+        batch.ranks[batch.size] = batch.ranks[i];
+        batch.setRow(batch.size, i * ROW_WORDS);
+        batch.size += epoch.journal.plain().get((int) batch.rows[i * ROW_WORDS + ROW_NAME]) ? 1 : 0;
+      }
+      entries.findOrAdd(batch.ranks, batch.size, batch.slots, 0);
+      plain.findKeys(batch);
+      for (int i = 0; i < batch.size; i++) {
+        batch.chosen[i] = i;
+        batch.entries[i * WORDS + STANDING] = entries.word(batch.slots[i], STANDING);
+      }
+      plain.apply(batch, batch.size, entries);
+    }
+    rows.free();
+  }
+
+  private void applyOthers(Journal journal) {
+    long[] others = journal.others();
+    for (int from = 0; from < others.length; from += PhoneBatch.SIZE * WORDS) {
+      int count = Math.min(PhoneBatch.SIZE, (others.length - from) / WORDS);
+      for (int i = 0; i < count; i++) {
+        batch.ranks[i] = WatchedPhone.phone(others[from + i * WORDS]);
+      }
+      entries.findOrAdd(batch.ranks, count, batch.slots, 0);
+      for (int i = 0; i < count; i++) {
+        entries.writeWatch(batch.slots[i], others, from + i * WORDS);
+        entries.writeReport(batch.slots[i], others, from + i * WORDS, 0);
+      }
+    }
+  }
+}
