@@ -1,5 +1,6 @@
 package throng.proxy.holding;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -61,8 +62,8 @@ final class EarlyScans {
   }
 
   /** To be called several times a second, with the epoch that follows the last decision. */
-  void poll(Decision last, HeldEpoch open) {
-    if (open.bytes() >= LEAST_ROWS * Rows.BYTES) {
+  void poll(@Nullable Decision last, Tallier open) {
+if (open.reports().bytes() >= LEAST_ROWS * Rows.BYTES) {
       boolean ending = clock.untilNextClose() < ENDING_MILLIS;
       asTallier.poll(last, open, ending);
       if (!ending) {
@@ -85,7 +86,8 @@ final class EarlyScans {
       this.tallied = tallied;
     }
 
-    void poll(Decision last, HeldEpoch open, boolean ending) {
+    void poll(@Nullable Decision last, Tallier next, boolean ending) {
+HeldEpoch open = next.reports();
       if (running || (epoch == open.epoch() && loop.elapsedMillis() < dueAt)) {
         return;
       }
@@ -105,7 +107,7 @@ final class EarlyScans {
         dueAt = loop.elapsedMillis() + (STEADY_MILLIS << wasted);
         return;
       }
-      Map<Integer, TableRef> bases = bases(last);
+      Map<Integer, TableRef> bases = bases(last, next);
       long rows = bases.keySet().stream().mapToLong(shard -> open.shards().get(shard).rows()).sum();
       long newRows = rows - rowsDone;
       if (newRows >= LEAST_ROWS) {
@@ -123,16 +125,15 @@ final class EarlyScans {
       }
     }
 
-    private Map<Integer, TableRef> bases(Decision last) {
+    private Map<Integer, TableRef> bases(@Nullable Decision last, Tallier next) {
       Map<Integer, TableRef> bases = new TreeMap<>();
       for (int shard = 0; shard < Shards.COUNT; shard++) {
-        Decision.Shard decided = last.shards().get(shard);
-        TableRef base = tables.find(shard, decided.table()).orElse(null);
-        if (base != null
-            && base.table.isDone()
-            && (decided.holders().indexOf(self) == 0) == tallied) {
-          bases.put(shard, base);
-        }
+Decision.Shard decided = last == null ? Decision.Shard.EMPTY : last.shards().get(shard);
+TableRef base = next.likelyBase(shard, decided.table()).orElse(null);
+boolean mayTally = decided.holders().isEmpty() || decided.holders().get(0).equals(self);
+if (base != null && mayTally == tallied) {
+bases.put(shard, base);
+}
       }
       return bases;
     }

@@ -140,8 +140,8 @@ public final class ReportHolder {
     rulingFetcher.poll();
     measureTables();
     Map.Entry<Long, Tallier> next = held.higherEntry(decidedThrough);
-    if (lastDecision != null && next != null && next.getKey() > frozenThrough) {
-      early.poll(lastDecision, next.getValue().reports());
+    if (next != null && next.getKey() > frozenThrough) {
+      early.poll(lastDecision, next.getValue());
     }
   }
 

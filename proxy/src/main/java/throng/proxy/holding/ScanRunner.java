@@ -82,7 +82,11 @@ final class ScanRunner {
     scanner = new EpochScanner(pool);
   }
 
-  /** Takes every decision that this proxy hears of, in any order. */
+  TableRef emptyTable() {
+return new TableRef(Decision.NONE, CompletableFuture.completedFuture(scanner.emptyTable()));
+}
+
+/** Takes every decision that this proxy hears of, in any order. */
   void onDecided(Decision decision) {
     past = past.with(decision.epoch(), decision.kept(), epochs);
   }
@@ -127,7 +131,7 @@ final class ScanRunner {
             bases(jobs).stream().map(TableRef::idle).distinct().toArray(CompletableFuture[]::new))
         .thenCompose(idle -> made)
         .thenCompose(
-            tables -> loop.offload(Executors.callable(() -> tables.forEach(PhoneTable::keep))));
+            tables -> loop.offload(Executors.callable(() -> EpochScanner.keep(tables))));
   }
 
   /** A standby scans only what is decided. */
@@ -135,7 +139,7 @@ final class ScanRunner {
       ScanContext context, List<EpochScanner.Input> inputs, boolean tally) {
     EpochScanner.Output output = scanner.scan(context, inputs, tally);
     if (!tally) {
-      output.shards().forEach(shard -> shard.table().keep());
+      EpochScanner.keep(output.shards().stream().map(EpochScanner.Scanned::table).toList());
     }
     return output;
   }

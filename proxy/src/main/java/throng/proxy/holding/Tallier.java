@@ -53,7 +53,10 @@ final class Tallier {
   /** The shards of each tally that it has been asked for, and whether that is done. */
   private final Map<List<Integer>, Boolean> begun = new LinkedHashMap<>();
 
-  private boolean closed;
+  /** By shard, what early scans have started from where there is no last table. */
+private final Map<Integer, TableRef> emptyTables = new HashMap<>();
+
+private boolean closed;
 
   /**
    * One shard's part of a scan.
@@ -79,7 +82,14 @@ final class Tallier {
     return reports;
   }
 
-  List<Begun> begun() {
+  /** The table that a shard's scan will most likely start from, given the last one's name. */
+Optional<TableRef> likelyBase(int shard, long name) {
+return name == Decision.NONE && reports.shards().get(shard).rows() > 0
+ ? Optional.of(emptyTables.computeIfAbsent(shard, unused -> runner.emptyTable()))
+ : tables.find(shard, name).filter(ref -> ref.table.isDone());
+}
+
+List<Begun> begun() {
     return begun.entrySet().stream()
         .map(each -> new Begun(each.getKey(), each.getValue()))
         .toList();
@@ -194,6 +204,8 @@ final class Tallier {
     closed = true;
     scans.values().forEach(scan -> scan.table.release());
     scans.clear();
+emptyTables.values().forEach(TableRef::release);
+emptyTables.clear();
     reports.release();
   }
 
@@ -228,9 +240,7 @@ final class Tallier {
   private Job job(Duty duty) {
     HeldShard held = reports.shards().get(duty.shard());
     TableRef base =
-        duty.base() == Decision.NONE
-            ? null
-            : tables
+        duty.base() == Decision.NONE ? emptyTables.get(duty.shard()) : tables
                 .find(duty.shard(), duty.base())
                 .orElseThrow(() -> unavailable("that table is not here"));
     return Job.of(duty.shard(), base, held);
@@ -245,7 +255,7 @@ final class Tallier {
         .get(shard)
         .asOf(decided.parcels())
         .filter(parcels -> base.isPresent() || fromNothing)
-        .map(parcels -> new Job(shard, base.orElse(null), decided.parcels(), parcels));
+        .map(parcels -> new Job(shard, base.orElse(emptyTables.get(shard)), decided.parcels(), parcels));
   }
 
   private CompletableFuture<EpochScanner.Output> start(Terms terms, List<Job> jobs, boolean tally) {

@@ -1,5 +1,6 @@
 package throng.proxy.phones;
 
+import java.util.stream.IntStream;
 import static throng.proxy.phones.DraftRows.NO_ROW;
 import static throng.proxy.phones.Halves.high;
 import static throng.proxy.phones.PhoneBatch.ROW_NAME;
@@ -155,15 +156,7 @@ final class Draft {
 
   /** Makes a closed draft's changes final. */
   void commit() {
-    // From the last down, so that no phone that has yet to go is moved.
-    forgotten.unstableSort(IntComparators.OPPOSITE_COMPARATOR);
-    for (int i = 0; i < forgotten.size(); i++) {
-      int slot = forgotten.getInt(i);
-      if (slot < entries.size()
-          && isForgotten(entries.word(slot, 0), entries.word(slot, STANDING))) {
-        entries.remove(slot);
-      }
-    }
+entries.removeIf(forgotten, slot -> isForgotten(entries.word(slot, 0), entries.word(slot, STANDING)));
     free();
   }
 
@@ -175,9 +168,7 @@ final class Draft {
       entries.writeWatch(log.slot(number), entry, 0);
       entries.writeReport(log.slot(number), entry, 0, base.tick() + 1);
     }
-    while (entries.size() > baseSize) {
-      entries.remove(entries.size() - 1);
-    }
+    entries.removeIf(IntArrayList.toList(IntStream.range(baseSize, entries.size())), slot -> true);
     free();
   }
 

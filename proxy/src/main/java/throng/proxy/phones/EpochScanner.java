@@ -94,7 +94,17 @@ public final class EpochScanner {
     return tally ? tally(context, inputs, closed, cores) : new Output(shards, List.of(), Map.of());
   }
 
-  private Closed close(ScanContext context, Input input, PhoneBatch batch) {
+  /** {@linkplain PhoneTable#keep Keeps} some tables. */
+public static void keep(List<PhoneTable> tables) {
+Cores.forPhones(tables.stream().mapToLong(PhoneTable::size).sum()).map(tables.size(), index -> { tables.get(index).keep(); return index; });
+}
+
+/** A table with no phones, from which a scan gives what it does from none. */
+public PhoneTable emptyTable() {
+return PhoneTable.empty(pool);
+}
+
+private Closed close(ScanContext context, Input input, PhoneBatch batch) {
     PhoneTable base = input.base == null ? PhoneTable.empty(pool) : input.base;
     Draft draft = base.draft(context, input);
     PhoneTable table = draft.close(batch, context, input);

@@ -1,5 +1,7 @@
 package throng.proxy.phones;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntPredicate;
 import static com.google.common.base.Preconditions.checkState;
 
 import it.unimi.dsi.fastutil.HashCommon;
@@ -30,7 +32,10 @@ final class PhoneEntries {
   private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
   private static final int LEAST_INDEX = 8;
 
-  private final Pages entries;
+  /** To take one phone out of the index costs about as much as to put so many into a new one. */
+private static final int REINDEXED_PER_REMOVED = 20;
+
+private final Pages entries;
   private final Alarms alarms = new Alarms();
 
   /** Some bits of a rank, and its slot plus one; or 0. It is at most half full. */
@@ -148,8 +153,35 @@ final class PhoneEntries {
     return slot;
   }
 
-  /** Removes a phone. The last one takes its slot. */
-  void remove(int slot) {
+  /** Removes the phones of those of some slots that pass a test. The last ones take their slots. */
+void removeIf(IntArrayList slots, IntPredicate test) {
+boolean many = slots.size() > size / REINDEXED_PER_REMOVED;
+slots.unstableSort(null);
+// From the last down, so that no phone that has yet to go is moved.
+for (int i = slots.size() - 1; i >= 0; i--) {
+int slot = slots.getInt(i);
+if (slot < size && test.test(slot)) {
+if (!many) {
+unindex(slot);
+}
+moveLastTo(slot);
+}
+}
+if (many) {
+reindex(size);
+}
+}
+
+private void moveLastTo(int slot) {
+int last = --size;
+for (int word = 0; word < WORDS; word++) {
+entries.set(slot * WORDS + word, word(last, word));
+}
+alarms.move(last, slot);
+}
+
+/** Takes a phone out of the index, and points the last one to its slot. */
+private void unindex(int slot) {
     int hole = placeOf(slot);
     int mask = indexSize - 1;
     for (int at = after(hole); index.getInt(at) != 0; at = after(at)) {
@@ -160,15 +192,11 @@ final class PhoneEntries {
       }
     }
     index.setInt(hole, 0);
-    int last = --size;
-    if (slot != last) {
-      index.setInt(placeOf(last), valueOf(rank(last), slot));
-      for (int word = 0; word < WORDS; word++) {
-        entries.set(slot * WORDS + word, word(last, word));
-      }
-      alarms.move(last, slot);
-    }
-  }
+int last = size - 1;
+if (slot != last) {
+index.setInt(placeOf(last), valueOf(rank(last), slot));
+}
+}
 
   /** Gives back the memory that removed phones had. */
   void trim() {

@@ -1,5 +1,6 @@
 package throng.proxy.phones;
 
+import throng.client.wire.Shedding;
 import static throng.proxy.phones.Halves.high;
 import static throng.proxy.phones.PhoneBatch.ROW_MOTION;
 import static throng.proxy.phones.PhoneBatch.ROW_POSITION;
@@ -33,7 +34,8 @@ final class PlainReports {
   private final Grid grid;
   private final Motions motions;
   private final PositionRule positions;
-  private final Visits.Step visits;
+  private final ScanWindow window;
+private final Visits.Step visits;
   private final int tick;
   private final int epochMillis;
   private final int start;
@@ -48,7 +50,7 @@ final class PlainReports {
     grid = context.geography().grid();
     motions = context.geography().motions();
     positions = context.positions();
-    ScanWindow window = context.window();
+    window = context.window();
     epochMillis = window.length();
     start = window.start();
     seldomBefore = window.seldomBefore();
@@ -152,14 +154,19 @@ final class PlainReports {
             | (time - 1 - heard)
             | (heard - seldomBefore)
             | (time + freshMillis);
-    return ((standing & Standing.FLAGS) ^ FLAGS ^ (noVelocity & Standing.WITHOUT_VELOCITY))
+    return ((standing & Standing.FLAGS) ^ FLAGS ^ onceShed(batch.entries[i * WORDS]) ^ (noVelocity & Standing.WITHOUT_VELOCITY))
         | (noVelocity & CellTally.tile(grid, (standing & Standing.KEY) ^ batch.keys[i]))
         | (motion ^ batch.entries[i * WORDS + MOTION]) >>> Integer.SIZE
         | EntryTimes.expectedSeconds(times)
         | negative >>> 63;
   }
 
-  private static int isStill(long key) {
+  private long onceShed(long first) {
+long margin = window.eases() ? window.leastAdmitted() - 1 - Shedding.level(WatchedPhone.phone(first)) : 0;
+return (margin >> 63) & Standing.ONCE_SHED;
+}
+
+private static int isStill(long key) {
     return isZero(key & ((1 << Motions.BITS) - 1));
   }
 
