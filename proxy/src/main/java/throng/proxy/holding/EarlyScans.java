@@ -1,11 +1,11 @@
 package throng.proxy.holding;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.client.wire.Rows;
@@ -63,7 +63,7 @@ final class EarlyScans {
 
   /** To be called several times a second, with the epoch that follows the last decision. */
   void poll(@Nullable Decision last, Tallier open) {
-if (open.reports().bytes() >= LEAST_ROWS * Rows.BYTES) {
+    if (open.reports().bytes() >= LEAST_ROWS * Rows.BYTES) {
       boolean ending = clock.untilNextClose() < ENDING_MILLIS;
       asTallier.poll(last, open, ending);
       if (!ending) {
@@ -87,7 +87,7 @@ if (open.reports().bytes() >= LEAST_ROWS * Rows.BYTES) {
     }
 
     void poll(@Nullable Decision last, Tallier next, boolean ending) {
-HeldEpoch open = next.reports();
+      HeldEpoch open = next.reports();
       if (running || (epoch == open.epoch() && loop.elapsedMillis() < dueAt)) {
         return;
       }
@@ -128,12 +128,12 @@ HeldEpoch open = next.reports();
     private Map<Integer, TableRef> bases(@Nullable Decision last, Tallier next) {
       Map<Integer, TableRef> bases = new TreeMap<>();
       for (int shard = 0; shard < Shards.COUNT; shard++) {
-Decision.Shard decided = last == null ? Decision.Shard.EMPTY : last.shards().get(shard);
-TableRef base = next.likelyBase(shard, decided.table()).orElse(null);
-boolean mayTally = decided.holders().isEmpty() || decided.holders().get(0).equals(self);
-if (base != null && mayTally == tallied) {
-bases.put(shard, base);
-}
+        Decision.Shard decided = last == null ? Decision.Shard.EMPTY : last.shards().get(shard);
+        TableRef base = next.likelyBase(shard, decided.table()).orElse(null);
+        boolean mayTally = decided.holders().isEmpty() || decided.holders().get(0).equals(self);
+        if (base != null && mayTally == tallied) {
+          bases.put(shard, base);
+        }
       }
       return bases;
     }

@@ -83,10 +83,10 @@ final class ScanRunner {
   }
 
   TableRef emptyTable() {
-return new TableRef(Decision.NONE, CompletableFuture.completedFuture(scanner.emptyTable()));
-}
+    return new TableRef(Decision.NONE, CompletableFuture.completedFuture(scanner.emptyTable()));
+  }
 
-/** Takes every decision that this proxy hears of, in any order. */
+  /** Takes every decision that this proxy hears of, in any order. */
   void onDecided(Decision decision) {
     past = past.with(decision.epoch(), decision.kept(), epochs);
   }
@@ -130,8 +130,7 @@ return new TableRef(Decision.NONE, CompletableFuture.completedFuture(scanner.emp
     return CompletableFuture.allOf(
             bases(jobs).stream().map(TableRef::idle).distinct().toArray(CompletableFuture[]::new))
         .thenCompose(idle -> made)
-        .thenCompose(
-            tables -> loop.offload(Executors.callable(() -> EpochScanner.keep(tables))));
+        .thenCompose(tables -> loop.offload(Executors.callable(() -> EpochScanner.keep(tables))));
   }
 
   /** A standby scans only what is decided. */

@@ -54,9 +54,9 @@ final class Tallier {
   private final Map<List<Integer>, Boolean> begun = new LinkedHashMap<>();
 
   /** By shard, what early scans have started from where there is no last table. */
-private final Map<Integer, TableRef> emptyTables = new HashMap<>();
+  private final Map<Integer, TableRef> emptyTables = new HashMap<>();
 
-private boolean closed;
+  private boolean closed;
 
   /**
    * One shard's part of a scan.
@@ -83,13 +83,13 @@ private boolean closed;
   }
 
   /** The table that a shard's scan will most likely start from, given the last one's name. */
-Optional<TableRef> likelyBase(int shard, long name) {
-return name == Decision.NONE && reports.shards().get(shard).rows() > 0
- ? Optional.of(emptyTables.computeIfAbsent(shard, unused -> runner.emptyTable()))
- : tables.find(shard, name).filter(ref -> ref.table.isDone());
-}
+  Optional<TableRef> likelyBase(int shard, long name) {
+    return name == Decision.NONE && reports.shards().get(shard).rows() > 0
+        ? Optional.of(emptyTables.computeIfAbsent(shard, unused -> runner.emptyTable()))
+        : tables.find(shard, name).filter(ref -> ref.table.isDone());
+  }
 
-List<Begun> begun() {
+  List<Begun> begun() {
     return begun.entrySet().stream()
         .map(each -> new Begun(each.getKey(), each.getValue()))
         .toList();
@@ -204,8 +204,8 @@ List<Begun> begun() {
     closed = true;
     scans.values().forEach(scan -> scan.table.release());
     scans.clear();
-emptyTables.values().forEach(TableRef::release);
-emptyTables.clear();
+    emptyTables.values().forEach(TableRef::release);
+    emptyTables.clear();
     reports.release();
   }
 
@@ -240,7 +240,9 @@ emptyTables.clear();
   private Job job(Duty duty) {
     HeldShard held = reports.shards().get(duty.shard());
     TableRef base =
-        duty.base() == Decision.NONE ? emptyTables.get(duty.shard()) : tables
+        duty.base() == Decision.NONE
+            ? emptyTables.get(duty.shard())
+            : tables
                 .find(duty.shard(), duty.base())
                 .orElseThrow(() -> unavailable("that table is not here"));
     return Job.of(duty.shard(), base, held);
@@ -255,7 +257,9 @@ emptyTables.clear();
         .get(shard)
         .asOf(decided.parcels())
         .filter(parcels -> base.isPresent() || fromNothing)
-        .map(parcels -> new Job(shard, base.orElse(emptyTables.get(shard)), decided.parcels(), parcels));
+        .map(
+            parcels ->
+                new Job(shard, base.orElse(emptyTables.get(shard)), decided.parcels(), parcels));
   }
 
   private CompletableFuture<EpochScanner.Output> start(Terms terms, List<Job> jobs, boolean tally) {

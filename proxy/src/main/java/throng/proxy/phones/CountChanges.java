@@ -97,16 +97,16 @@ final class CountChanges {
       SourceCounts.Counts counts = sources.of(high(entries[i * WORDS + MOTION]));
       counts.reporting += first ? 1 : 0;
       long old = entries[i * WORDS + STANDING];
-long standing = (old & ~Standing.KEY) | batch.keys[i];
+      long standing = (old & ~Standing.KEY) | batch.keys[i];
       batch.spare[changed] = cell(counts, old, false, -1);
       batch.spare[changed + 1] = cell(counts, standing, false, 1);
-changed += 2 * Long.signum(old ^ standing);
-if (easing) {
-addCell(counts, standing, true, -1);
-if (!first) {
-addCell(counts, old, true, 1);
-}
-}
+      changed += 2 * Long.signum(old ^ standing);
+      if (easing) {
+        addCell(counts, standing, true, -1);
+        if (!first) {
+          addCell(counts, old, true, 1);
+        }
+      }
     }
     if (followsStandings) {
       cells.put(size, batch.spare, changed);

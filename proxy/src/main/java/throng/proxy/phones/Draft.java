@@ -1,6 +1,5 @@
 package throng.proxy.phones;
 
-import java.util.stream.IntStream;
 import static throng.proxy.phones.DraftRows.NO_ROW;
 import static throng.proxy.phones.Halves.high;
 import static throng.proxy.phones.PhoneBatch.ROW_NAME;
@@ -10,8 +9,8 @@ import static throng.proxy.phones.PhoneEntries.STANDING;
 import static throng.proxy.phones.PhoneEntries.WORDS;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntComparators;
 import java.util.List;
+import java.util.stream.IntStream;
 import throng.client.Verdict;
 import throng.proxy.places.Visits;
 import throng.proxy.places.WatchedPhone;
@@ -83,8 +82,17 @@ final class Draft {
     return !closed && context.settlesLike(wanted) && rows.extendTo(parcels);
   }
 
+  /** See {@link EpochScanner#prepare}. */
+  void prepare(PhoneBatch batch, boolean ending) {
+    visits.prepare(base.sumsFor(context) != null);
+    settleRows(batch);
+    if (ending) {
+      settleDue(batch);
+    }
+  }
+
   /** Settles the phones of the new rows. */
-  void settleRows(PhoneBatch batch) {
+  private void settleRows(PhoneBatch batch) {
     for (int count; (count = rows.readNew(batch)) > 0; ) {
       entries.findOrAdd(batch.ranks, count, batch.slots, Standing.settledAt(base.tick(), 0));
       int repeats = takeFirstRows(batch, count);
@@ -94,7 +102,7 @@ final class Draft {
   }
 
   /** Settles the phones that are due and have had no row. */
-  void settleDue(PhoneBatch batch) {
+  private void settleDue(PhoneBatch batch) {
     for (int from = 0; from < baseSize && !settledDue; ) {
       from = due.find(entries, from, baseSize, batch);
       entries.fetch(batch.slots, batch.size);
@@ -156,7 +164,8 @@ final class Draft {
 
   /** Makes a closed draft's changes final. */
   void commit() {
-entries.removeIf(forgotten, slot -> isForgotten(entries.word(slot, 0), entries.word(slot, STANDING)));
+    entries.removeIf(
+        forgotten, slot -> isForgotten(entries.word(slot, 0), entries.word(slot, STANDING)));
     free();
   }
 

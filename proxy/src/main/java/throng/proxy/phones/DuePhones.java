@@ -68,7 +68,7 @@ final class DuePhones {
             || Place.silentMillis(carry) != Place.silentMillis(carryBefore)
             || context.window().forgetsAfter(age.millis());
     ticks = all ? Alarms.TICK_MASK : age.ticks();
-    plain = !all && age.ticks() < Alarms.LONGEST ;
+    plain = !all && age.ticks() < Alarms.LONGEST;
 
     shed =
         terms.keepsShed() != before.keepsShed() || age.ticks() > 1

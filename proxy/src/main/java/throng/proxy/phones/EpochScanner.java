@@ -77,10 +77,7 @@ public final class EpochScanner {
 
   private static Draft prepare(ScanContext context, Input input, boolean ending, PhoneBatch batch) {
     Draft draft = Objects.requireNonNull(input.base).draft(context, input);
-    draft.settleRows(batch);
-    if (ending) {
-      draft.settleDue(batch);
-    }
+    draft.prepare(batch, ending);
     return draft;
   }
 
@@ -95,16 +92,22 @@ public final class EpochScanner {
   }
 
   /** {@linkplain PhoneTable#keep Keeps} some tables. */
-public static void keep(List<PhoneTable> tables) {
-Cores.forPhones(tables.stream().mapToLong(PhoneTable::size).sum()).map(tables.size(), index -> { tables.get(index).keep(); return index; });
-}
+  public static void keep(List<PhoneTable> tables) {
+    Cores.forPhones(tables.stream().mapToLong(PhoneTable::size).sum())
+        .map(
+            tables.size(),
+            index -> {
+              tables.get(index).keep();
+              return index;
+            });
+  }
 
-/** A table with no phones, from which a scan gives what it does from none. */
-public PhoneTable emptyTable() {
-return PhoneTable.empty(pool);
-}
+  /** A table with no phones, from which a scan gives what it does from none. */
+  public PhoneTable emptyTable() {
+    return PhoneTable.empty(pool);
+  }
 
-private Closed close(ScanContext context, Input input, PhoneBatch batch) {
+  private Closed close(ScanContext context, Input input, PhoneBatch batch) {
     PhoneTable base = input.base == null ? PhoneTable.empty(pool) : input.base;
     Draft draft = base.draft(context, input);
     PhoneTable table = draft.close(batch, context, input);

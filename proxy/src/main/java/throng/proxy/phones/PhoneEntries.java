@@ -1,11 +1,11 @@
 package throng.proxy.phones;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntPredicate;
 import static com.google.common.base.Preconditions.checkState;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.LongBuffer;
+import java.util.function.IntPredicate;
 import throng.proxy.places.WatchedPhone;
 
 /**
@@ -33,9 +33,9 @@ final class PhoneEntries {
   private static final int LEAST_INDEX = 8;
 
   /** To take one phone out of the index costs about as much as to put so many into a new one. */
-private static final int REINDEXED_PER_REMOVED = 20;
+  private static final int REINDEXED_PER_REMOVED = 20;
 
-private final Pages entries;
+  private final Pages entries;
   private final Alarms alarms = new Alarms();
 
   /** Some bits of a rank, and its slot plus one; or 0. It is at most half full. */
@@ -154,34 +154,34 @@ private final Pages entries;
   }
 
   /** Removes the phones of those of some slots that pass a test. The last ones take their slots. */
-void removeIf(IntArrayList slots, IntPredicate test) {
-boolean many = slots.size() > size / REINDEXED_PER_REMOVED;
-slots.unstableSort(null);
-// From the last down, so that no phone that has yet to go is moved.
-for (int i = slots.size() - 1; i >= 0; i--) {
-int slot = slots.getInt(i);
-if (slot < size && test.test(slot)) {
-if (!many) {
-unindex(slot);
-}
-moveLastTo(slot);
-}
-}
-if (many) {
-reindex(size);
-}
-}
+  void removeIf(IntArrayList slots, IntPredicate test) {
+    boolean many = slots.size() > size / REINDEXED_PER_REMOVED;
+    slots.unstableSort(null);
+    // From the last down, so that no phone that has yet to go is moved.
+    for (int i = slots.size() - 1; i >= 0; i--) {
+      int slot = slots.getInt(i);
+      if (slot < size && test.test(slot)) {
+        if (!many) {
+          unindex(slot);
+        }
+        moveLastTo(slot);
+      }
+    }
+    if (many) {
+      reindex(size);
+    }
+  }
 
-private void moveLastTo(int slot) {
-int last = --size;
-for (int word = 0; word < WORDS; word++) {
-entries.set(slot * WORDS + word, word(last, word));
-}
-alarms.move(last, slot);
-}
+  private void moveLastTo(int slot) {
+    int last = --size;
+    for (int word = 0; word < WORDS; word++) {
+      entries.set(slot * WORDS + word, word(last, word));
+    }
+    alarms.move(last, slot);
+  }
 
-/** Takes a phone out of the index, and points the last one to its slot. */
-private void unindex(int slot) {
+  /** Takes a phone out of the index, and points the last one to its slot. */
+  private void unindex(int slot) {
     int hole = placeOf(slot);
     int mask = indexSize - 1;
     for (int at = after(hole); index.getInt(at) != 0; at = after(at)) {
@@ -192,11 +192,11 @@ private void unindex(int slot) {
       }
     }
     index.setInt(hole, 0);
-int last = size - 1;
-if (slot != last) {
-index.setInt(placeOf(last), valueOf(rank(last), slot));
-}
-}
+    int last = size - 1;
+    if (slot != last) {
+      index.setInt(placeOf(last), valueOf(rank(last), slot));
+    }
+  }
 
   /** Gives back the memory that removed phones had. */
   void trim() {

@@ -1,6 +1,5 @@
 package throng.proxy.phones;
 
-import throng.client.wire.Shedding;
 import static throng.proxy.phones.Halves.high;
 import static throng.proxy.phones.PhoneBatch.ROW_MOTION;
 import static throng.proxy.phones.PhoneBatch.ROW_POSITION;
@@ -12,6 +11,7 @@ import static throng.proxy.phones.PhoneEntries.WORDS;
 
 import throng.client.wire.CoarseFix;
 import throng.client.wire.Rows;
+import throng.client.wire.Shedding;
 import throng.cloak.CellTally;
 import throng.cloak.Doubt;
 import throng.model.Grid;
@@ -35,7 +35,7 @@ final class PlainReports {
   private final Motions motions;
   private final PositionRule positions;
   private final ScanWindow window;
-private final Visits.Step visits;
+  private final Visits.Step visits;
   private final int tick;
   private final int epochMillis;
   private final int start;
@@ -154,7 +154,10 @@ private final Visits.Step visits;
             | (time - 1 - heard)
             | (heard - seldomBefore)
             | (time + freshMillis);
-    return ((standing & Standing.FLAGS) ^ FLAGS ^ onceShed(batch.entries[i * WORDS]) ^ (noVelocity & Standing.WITHOUT_VELOCITY))
+    return ((standing & Standing.FLAGS)
+            ^ FLAGS
+            ^ onceShed(batch.entries[i * WORDS])
+            ^ (noVelocity & Standing.WITHOUT_VELOCITY))
         | (noVelocity & CellTally.tile(grid, (standing & Standing.KEY) ^ batch.keys[i]))
         | (motion ^ batch.entries[i * WORDS + MOTION]) >>> Integer.SIZE
         | EntryTimes.expectedSeconds(times)
@@ -162,11 +165,12 @@ private final Visits.Step visits;
   }
 
   private long onceShed(long first) {
-long margin = window.eases() ? window.leastAdmitted() - 1 - Shedding.level(WatchedPhone.phone(first)) : 0;
-return (margin >> 63) & Standing.ONCE_SHED;
-}
+    long margin =
+        window.eases() ? window.leastAdmitted() - 1 - Shedding.level(WatchedPhone.phone(first)) : 0;
+    return (margin >> 63) & Standing.ONCE_SHED;
+  }
 
-private static int isStill(long key) {
+  private static int isStill(long key) {
     return isZero(key & ((1 << Motions.BITS) - 1));
   }
 

@@ -1,6 +1,7 @@
 package throng.proxy.places;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
 import throng.model.Epochs;
 import throng.model.PlaceNotes;
 import throng.model.VisitorLadder;
@@ -31,6 +32,9 @@ final class VisitCounter {
   private final CountTable.Builder added = new CountTable.Builder(PlaceTally.COLUMNS);
   private final CountTable.Builder inSlot = new CountTable.Builder(PlaceTally.SLOT_COLUMNS);
   private final CountTable.Builder waiting = new CountTable.Builder(1);
+
+  /** In the first step of a slot, once it is known. */
+  private @Nullable CountTable spentBefore;
 
   VisitCounter(VisitorLog log, long previousSlot, long slot) {
     this.log = log;
@@ -181,20 +185,33 @@ final class VisitCounter {
     return record == VisitorRecord.NONE ? slot : Math.max(slot, VisitorRecord.fullSlot(record));
   }
 
+  /** The step's records, as a run. */
+  long[] changed() {
+    return VisitorLog.runOf(changed);
+  }
+
   /** Old records are dropped once an hour. */
-  VisitorLog nextLog() {
-    VisitorLog next = log.with(VisitorLog.runOf(changed));
+  VisitorLog nextLog(long[] run) {
+    VisitorLog next = log.with(run);
     boolean due =
         Math.floorDiv(slot, VisitorLadder.HOUR) != Math.floorDiv(previousSlot, VisitorLadder.HOUR);
     return due ? next.expired(slot) : next;
   }
 
+  /** Does the part of {@link #nextCounters} that needs no phone's step. */
+  void prepare() {
+    if (slot != previousSlot && spentBefore == null) {
+      spentBefore = spent();
+    }
+  }
+
   /** A new day starts with the phones that are present, and a new slot with the spent rations. */
   PlaceCounters nextCounters(PlaceCounters before, CountTable overdue) {
+    prepare();
     CountTable today = before.today().plus(added.build());
     return new PlaceCounters(
         day(slot) == day(previousSlot) ? today : PlaceCounters.onlyPresent(today),
-        (slot == previousSlot ? before.inSlot() : spent()).plus(inSlot.build()),
+        (spentBefore == null ? before.inSlot() : spentBefore).plus(inSlot.build()),
         overdue);
   }
 

@@ -12,7 +12,6 @@ import throng.model.Epochs;
 import throng.model.Input;
 import throng.model.Output;
 import throng.model.Place;
-import throng.model.VisitorLadder;
 
 /**
  * What one shard remembers of named places after an epoch: their counts, and who has visited in the
@@ -43,6 +42,9 @@ public final class Visits {
   private final VisitorLog log;
   private final PlaceCounters counters;
 
+  /** Null unless its step had it ready. */
+  private @Nullable CountTable ladder;
+
   private Visits(
       long since,
       UnprovedStays unproved,
@@ -64,13 +66,13 @@ public final class Visits {
     return new Step(this, next, index, carryMillis);
   }
 
-  /** The epoch's counts. In a slot's last epoch this reads every record. */
+  /** The epoch's counts. In a slot's last epoch this may read every record. */
   public PlaceTally tally() {
     return new PlaceTally(
         since,
         unproved.lastFault(),
         counters,
-        ladderEnd == Epochs.NONE ? CountTable.EMPTY : ladder());
+        ladderEnd == Epochs.NONE || log.isEmpty() ? CountTable.EMPTY : ladder());
   }
 
   /** Remembers only those who are present, as if they had all come in this epoch. */
@@ -114,24 +116,7 @@ public final class Visits {
   }
 
   private CountTable ladder() {
-    if (log.isEmpty()) {
-      return CountTable.EMPTY;
-    }
-    long[] starts = VisitorLadder.starts(ladderEnd);
-    int[] startByAge = new int[(int) (ladderEnd - starts[starts.length - 1]) + 1];
-    for (int age = 1, start = 0; age < startByAge.length; age++) {
-      start += ladderEnd - age < starts[start] ? 1 : 0;
-      startByAge[age] = start;
-    }
-    CountTable.Builder counts = new CountTable.Builder(starts.length);
-    log.forEach(
-        (phone, record) -> {
-          long age = ladderEnd - VisitorRecord.lastSlot(record, ladderEnd - 1);
-          if (age < startByAge.length) {
-            counts.row(VisitorRecord.place(record))[startByAge[(int) age]]++;
-          }
-        });
-    return counts.build();
+    return ladder == null ? new LadderCounts(ladderEnd, log).build() : ladder;
   }
 
   /** Puts another proxy's visits together from their parts, in order. */
@@ -187,6 +172,7 @@ public final class Visits {
     private final WatchedPhone current;
     private final int untilNextSlot;
     private UnprovedStays unproved;
+    private @Nullable LadderCounts ladder;
 
     /** The earliest start of a fault that is first noted now: carried reports hid it until then. */
     private final long carriedFrom;
@@ -213,6 +199,19 @@ public final class Visits {
               (epoch - previous) * epochs.lengthMillis() / 1000,
               Place.silentMillis(carryMillis) / 1000);
       untilNextSlot = (int) ((slot + 1) * epochs.perSlot() - epoch);
+    }
+
+    /**
+     * Reads all visitors now, as a slot's first and last epochs must, so that less is left for
+     * later.
+     *
+     * @param forTally whether the visits will most likely be asked for their tally
+     */
+    public void prepare(boolean forTally) {
+      counter.prepare();
+      if (forTally && untilNextSlot == 1 && ladder == null) {
+        ladder = new LadderCounts(index.epochs().slot(epoch + 1), before.log);
+      }
     }
 
     /** From now on calls change the counts, so no phone may be given twice. */
@@ -297,13 +296,20 @@ public final class Visits {
       Epochs epochs = index.epochs();
       long end = epochs.slot(epoch + 1);
       unproved = unproved.withWaiting(counter.waiting());
-      return new Visits(
-          before.since == Epochs.NONE ? epoch : before.since,
-          unproved,
-          epoch,
-          end == epochs.slot(epoch) ? Epochs.NONE : end,
-          counter.nextLog(),
-          counter.nextCounters(before.counters, unproved.overdue(epoch, index)));
+      long[] changed = counter.changed();
+      Visits next =
+          new Visits(
+              before.since == Epochs.NONE ? epoch : before.since,
+              unproved,
+              epoch,
+              end == epochs.slot(epoch) ? Epochs.NONE : end,
+              counter.nextLog(changed),
+              counter.nextCounters(before.counters, unproved.overdue(epoch, index)));
+      if (ladder != null) {
+        ladder.replace(before.log, changed);
+        next.ladder = ladder.build();
+      }
+      return next;
     }
   }
 }

@@ -1,27 +1,23 @@
 package throng.proxy.phones;
 
-import java.util.Objects;
-import throng.proxy.phones.BufferPool;
-import throng.proxy.phones.ScanContext;
-import throng.proxy.phones.PhoneTable;
-import java.util.List;
-import throng.proxy.places.Visits;
-import org.jspecify.annotations.Nullable;
-import throng.proxy.phones.HeldParcel;
-import throng.model.Completeness.State;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import throng.proxy.places.WatchedPhone;
 import static throng.proxy.phones.PhoneBatch.ROW_NAME;
 import static throng.proxy.phones.PhoneBatch.ROW_WORDS;
 import static throng.proxy.phones.PhoneEntries.STANDING;
 import static throng.proxy.phones.PhoneEntries.WORDS;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import throng.proxy.phones.JournalingTallier.Journal;
+import throng.proxy.places.Visits;
+import throng.proxy.places.WatchedPhone;
 
 /**
- * A standby that runs no rule. It takes {@link PlainReports} from its own parcels, and all else from
- * its tallier's journal. It shares the tallier's visitors, which a real one would have to be sent.
+ * A standby that runs no rule. It takes {@link PlainReports} from its own parcels, and all else
+ * from its tallier's journal. It shares the tallier's visitors, which a real one would have to be
+ * sent.
  */
 public final class FollowingStandby {
   /** A phone is settled again within so many epochs of 10 s after a plain report. */
@@ -76,7 +72,8 @@ public final class FollowingStandby {
 
   private void applyPlain(Epoch epoch) {
     ScanContext context = epoch.context;
-    PlainReports plain = new PlainReports(context, epoch.journal.state().tick(), context.stepFrom(Visits.NONE));
+    PlainReports plain =
+        new PlainReports(context, epoch.journal.state().tick(), context.stepFrom(Visits.NONE));
     DraftRows rows = new DraftRows(shard, context.window(), pool);
     rows.extendTo(epoch.parcels);
     for (int count; (count = rows.readNew(batch)) > 0; ) {

@@ -1,18 +1,14 @@
 package throng.proxy.phones;
 
-import throng.model.Epochs;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import throng.proxy.phones.EpochScanner;
-import java.util.Objects;
-import throng.proxy.phones.BufferPool;
-import throng.proxy.phones.ScanContext;
-import throng.proxy.phones.PhoneTable;
-import java.util.List;
-import throng.proxy.places.Visits;
-import org.jspecify.annotations.Nullable;
-import throng.proxy.phones.HeldParcel;
-import java.util.BitSet;
 import static throng.proxy.phones.PhoneEntries.WORDS;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import throng.model.Epochs;
+import throng.proxy.places.Visits;
 
 /** One shard's tallier, which writes down what a {@link FollowingStandby} can't get from rows. */
 public final class JournalingTallier {
@@ -35,7 +31,11 @@ public final class JournalingTallier {
     this.shard = shard;
     entries = new PhoneEntries(pool);
     scanner = new EpochScanner(pool);
-    table = PhoneTable.of(pool, entries, new PhoneTable.State(Epochs.NONE, 0, new Standing.Totals(), Visits.NONE));
+    table =
+        PhoneTable.of(
+            pool,
+            entries,
+            new PhoneTable.State(Epochs.NONE, 0, new Standing.Totals(), Visits.NONE));
   }
 
   public EpochScanner.Output tally(ScanContext context, List<HeldParcel> parcels) {
@@ -69,6 +69,9 @@ public final class JournalingTallier {
         entries.read(some[i], others, (from + i) * WORDS);
       }
     }
-    return new Journal(plain, others, new PhoneTable.State(table.epoch(), table.tick(), table.totals(), table.visits()));
+    return new Journal(
+        plain,
+        others,
+        new PhoneTable.State(table.epoch(), table.tick(), table.totals(), table.visits()));
   }
 }

@@ -18,8 +18,6 @@ import throng.city.City;
 import throng.city.NetworkEvents;
 import throng.city.NetworkPlan;
 import throng.city.Reports;
-import throng.proxy.phones.FollowingStandby;
-import throng.proxy.phones.JournalingTallier;
 import throng.city.RoughPhones;
 import throng.city.Scenario;
 import throng.city.Simulation;
@@ -31,7 +29,9 @@ import throng.model.Rules;
 import throng.proxy.catalog.Geography;
 import throng.proxy.phones.BufferPool;
 import throng.proxy.phones.EpochScanner;
+import throng.proxy.phones.FollowingStandby;
 import throng.proxy.phones.HeldParcel;
+import throng.proxy.phones.JournalingTallier;
 import throng.proxy.phones.PhoneTable;
 import throng.proxy.phones.ScanContext;
 import throng.proxy.places.PlaceIndex;
@@ -40,8 +40,8 @@ import throng.proxy.wire.ProxyProtocol.Terms;
 /**
  * What each kind of holder spends on a report. Arguments: a city, its phones, how many shards to
  * take, the epochs, {@code gps} or {@code network}, and any of {@code tallier}, {@code standby},
- * {@code followers} (of one shard), {@code sorted} and {@code bare}. Times are the process's CPU, as means over the second half of
- * the epochs.
+ * {@code followers} (of one shard), {@code sorted} and {@code bare}. Times are the process's CPU,
+ * as means over the second half of the epochs.
  */
 public final class ScanBenchmark {
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -85,7 +85,8 @@ public final class ScanBenchmark {
             ? new NetworkEvents(simulation, NetworkPlan.USUAL, START_MILLIS)
             : new RoughPhones(simulation, epochs);
     Traffic traffic = Traffic.of(reports, epochs, shards);
-    List<Holder> holders = Arrays.stream(args).skip(5).map(name -> holder(name, traffic, count)).toList();
+    List<Holder> holders =
+        Arrays.stream(args).skip(5).map(name -> holder(name, traffic, count)).toList();
 
     LongUnaryOperator take =
         epoch -> {
@@ -123,7 +124,7 @@ public final class ScanBenchmark {
     return switch (name) {
       case "tallier", "standby" -> inPlace(name, new EpochScanner(pool), new PhoneTable[shards]);
       case "followers" -> followers(pool, count);
-case "sorted" -> sorted(new SortedScanner(pool), new SortedTable[shards]);
+      case "sorted" -> sorted(new SortedScanner(pool), new SortedTable[shards]);
       case "bare" ->
           bare(traffic.members().stream().map(each -> new PhoneHashTable(each.length)).toList());
       default -> throw new IllegalArgumentException("no holder is called " + name);
@@ -134,12 +135,12 @@ case "sorted" -> sorted(new SortedScanner(pool), new SortedTable[shards]);
     boolean tally = name.equals("tallier");
     return (context, parcels) -> {
       int passes = tables[0] == null ? 0 : PASSES - (tally ? 1 : 3);
-      timeOf(name + ", before the close",
+      timeOf(
+          name + ", before the close",
           () -> {
             for (int pass = 1; pass <= passes; pass++) {
               scanner.prepare(context, inputs(tables, parcels, pass), 0, pass > PASSES - 3);
             }
-            
           });
       EpochScanner.Output output =
           time(
@@ -164,25 +165,27 @@ case "sorted" -> sorted(new SortedScanner(pool), new SortedTable[shards]);
   }
 
   /** Both kinds of following standby. Each takes over after the last of so many epochs. */
-private Holder followers(BufferPool pool, int count) {
-JournalingTallier tallier = new JournalingTallier(0, pool);
-FollowingStandby applying = new FollowingStandby(0, pool, false);
-FollowingStandby keeping = new FollowingStandby(0, pool, true);
-return (context, all) -> {
-List<HeldParcel> parcels = Iterables.getOnlyElement(all);
-time("a whole tally after the close", () -> tallier.tally(context, parcels));
-JournalingTallier.Journal journal = time("writing the journal", tallier::journal);
-nanos.merge("sending it, at 1 ns a byte", (long) journal.others().length * Long.BYTES, Long::sum);
-timeOf("standby that applies rows", () -> applying.follow(context, parcels, journal));
-timeOf("standby that keeps parcels", () -> keeping.follow(context, parcels, journal));
-if (context.epoch() == context.epochs().at(START_MILLIS) + count - 1) {
-time("its replay to take over", keeping::takeOver).free();
-nanos.computeIfPresent("its replay to take over", (stage, once) -> once * (count - count / 2));
-}
-};
-}
+  private Holder followers(BufferPool pool, int count) {
+    JournalingTallier tallier = new JournalingTallier(0, pool);
+    FollowingStandby applying = new FollowingStandby(0, pool, false);
+    FollowingStandby keeping = new FollowingStandby(0, pool, true);
+    return (context, all) -> {
+      List<HeldParcel> parcels = Iterables.getOnlyElement(all);
+      time("a whole tally after the close", () -> tallier.tally(context, parcels));
+      JournalingTallier.Journal journal = time("writing the journal", tallier::journal);
+      nanos.merge(
+          "sending it, at 1 ns a byte", (long) journal.others().length * Long.BYTES, Long::sum);
+      timeOf("standby that applies rows", () -> applying.follow(context, parcels, journal));
+      timeOf("standby that keeps parcels", () -> keeping.follow(context, parcels, journal));
+      if (context.epoch() == context.epochs().at(START_MILLIS) + count - 1) {
+        time("its replay to take over", keeping::takeOver).free();
+        nanos.computeIfPresent(
+            "its replay to take over", (stage, once) -> once * (count - count / 2));
+      }
+    };
+  }
 
-private Holder sorted(SortedScanner scanner, SortedTable[] tables) {
+  private Holder sorted(SortedScanner scanner, SortedTable[] tables) {
     return (context, parcels) -> {
       List<SortedScanner.Input> inputs =
           IntStream.range(0, tables.length)
@@ -200,20 +203,26 @@ private Holder sorted(SortedScanner scanner, SortedTable[] tables) {
 
   private Holder bare(List<PhoneHashTable> tables) {
     return (context, parcels) ->
-        timeOf("bare, newest reports alone",
+        timeOf(
+            "bare, newest reports alone",
             () -> {
               long start = context.epochs().startMillis(context.epoch()) - START_MILLIS;
               for (int shard = 0; shard < tables.size(); shard++) {
                 tables.get(shard).update(start, parcels.get(shard));
               }
-              });
+            });
   }
 
   private void timeOf(String stage, Runnable work) {
-time(stage, () -> { work.run(); return stage; });
-}
+    time(
+        stage,
+        () -> {
+          work.run();
+          return stage;
+        });
+  }
 
-private <T> T time(String stage, Supplier<T> work) {
+  private <T> T time(String stage, Supplier<T> work) {
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     long start = system.getProcessCpuTime();
     T result = work.get();

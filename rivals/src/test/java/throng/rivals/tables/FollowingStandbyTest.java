@@ -1,18 +1,18 @@
 package throng.rivals.tables;
 
-import throng.proxy.phones.BufferPool;
-import throng.proxy.phones.ScanContext;
-import java.util.List;
-import it.unimi.dsi.fastutil.HashCommon;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import throng.proxy.phones.EpochScanner;
-import throng.proxy.phones.HeldParcel;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.proxy.phones.BufferPool;
+import throng.proxy.phones.EpochScanner;
 import throng.proxy.phones.FollowingStandby;
+import throng.proxy.phones.HeldParcel;
 import throng.proxy.phones.JournalingTallier;
+import throng.proxy.phones.ScanContext;
 
 class FollowingStandbyTest {
   @ParameterizedTest

@@ -89,9 +89,9 @@ class SameBytesTest {
   private void take(
       int holder, List<Integer> task, ScanContext context, List<List<HeldParcel>> parcels) {
     PhoneTable[] tables = holders[holder];
-if (holder == 1 && tables[task.get(0)] == null) {
-task.forEach(shard -> tables[shard] = scanner.emptyTable());
-}
+    if (holder == 1 && tables[task.get(0)] == null) {
+      task.forEach(shard -> tables[shard] = scanner.emptyTable());
+    }
     if (task.stream().allMatch(shard -> tables[shard] != null)) {
       workAhead(tables, task, context, parcels);
       if (holder == 0 && random.nextInt(200) == 0) {
