@@ -1,8 +1,10 @@
 package throng.proxy.holding;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +12,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.client.wire.Rows;
 import throng.client.wire.Shards;
-import throng.model.Epochs;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.proxy.clock.ClusterClock;
@@ -31,15 +32,17 @@ final class EarlyScans {
   /** This long before the close, most phones that have no row will get none. */
   private static final long ENDING_MILLIS = 800;
 
-  /** A new share makes all work start over, so it must first have stood for so long. */
-  private static final long STEADY_MILLIS = 700;
+  /**
+   * A pass takes whole shards in turn, until it has one in so many of the new rows. So each shard
+   * has about two seconds of rows at a time, which share the cost of bringing it into the cache.
+   */
+  private static final int PARTS = 5;
 
   private static final Logger LOG = LoggerFactory.getLogger(EarlyScans.class);
 
   private final Loop loop;
   private final String self;
   private final ClusterClock clock;
-  private final TableStore tables;
   private final ScanRunner runner;
   private final LongFunction<Terms> likelyTerms;
 
@@ -48,13 +51,8 @@ final class EarlyScans {
   private final Passes asStandby = new Passes(false);
 
   EarlyScans(
-      NodeContext context,
-      ClusterClock clock,
-      TableStore tables,
-      ScanRunner runner,
-      LongFunction<Terms> likelyTerms) {
+      NodeContext context, ClusterClock clock, ScanRunner runner, LongFunction<Terms> likelyTerms) {
     this.clock = clock;
-    this.tables = tables;
     this.runner = runner;
     this.likelyTerms = likelyTerms;
     loop = context.loop();
@@ -77,10 +75,9 @@ final class EarlyScans {
     private final boolean tallied;
     private boolean running;
     private long dueAt;
-    private long epoch = Epochs.NONE;
-    private int admitted;
-    private long rowsDone;
-    private int wasted;
+    private @Nullable Terms terms;
+    private final int[] rowsDone = new int[Shards.COUNT];
+    private int nextShard;
 
     Passes(boolean tallied) {
       this.tallied = tallied;
@@ -88,35 +85,22 @@ final class EarlyScans {
 
     void poll(@Nullable Decision last, Tallier next, boolean ending) {
       HeldEpoch open = next.reports();
-      if (running || (epoch == open.epoch() && loop.elapsedMillis() < dueAt)) {
+      if (running || (!ending && loop.elapsedMillis() < dueAt)) {
         return;
       }
-      dueAt = loop.elapsedMillis() + (ending ? 0 : APART_MILLIS);
-      Terms terms = likelyTerms.apply(open.epoch());
-      if (epoch != open.epoch()) {
-        epoch = open.epoch();
-        wasted = 0;
-        admitted = terms.admitted();
-        rowsDone = 0;
-      }
-      if (terms.admitted() != admitted) {
-        admitted = terms.admitted();
-        // Each start that is wasted doubles the wait, so that an overload gets little more work.
-        wasted += rowsDone > 0 ? 1 : 0;
-        rowsDone = 0;
-        dueAt = loop.elapsedMillis() + (STEADY_MILLIS << wasted);
-        return;
-      }
-      Map<Integer, TableRef> bases = bases(last, next);
-      long rows = bases.keySet().stream().mapToLong(shard -> open.shards().get(shard).rows()).sum();
-      long newRows = rows - rowsDone;
-      if (newRows >= LEAST_ROWS) {
-        List<Job> jobs = new ArrayList<>();
-        bases.forEach((shard, base) -> jobs.add(Job.of(shard, base, open.shards().get(shard))));
-        rowsDone = rows;
+      dueAt = loop.elapsedMillis() + APART_MILLIS;
+      Terms guess = guess(open.epoch());
+      NavigableMap<Integer, TableRef> bases = bases(last, next);
+      long waiting =
+          bases.keySet().stream()
+              .mapToLong(shard -> open.shards().get(shard).rows() - rowsDone[shard])
+              .sum();
+      if (waiting >= LEAST_ROWS) {
+        long wanted = ending ? waiting : Math.max(LEAST_ROWS, waiting / PARTS);
+        List<Job> jobs = takeTurns(open, bases, wanted);
         running = true;
         loop.when(
-            open.retaining(() -> runner.prepare(terms, jobs, newRows, ending)),
+            open.retaining(() -> runner.prepare(guess, jobs, wanted, ending)),
             done -> running = false,
             failure -> {
               running = false;
@@ -125,8 +109,34 @@ final class EarlyScans {
       }
     }
 
-    private Map<Integer, TableRef> bases(@Nullable Decision last, Tallier next) {
-      Map<Integer, TableRef> bases = new TreeMap<>();
+    /** Keeps an epoch's first share, since a scan can lower that at little cost. */
+    private Terms guess(long epoch) {
+      Terms likely = likelyTerms.apply(epoch);
+      if (terms == null || terms.epoch() != epoch) {
+        Arrays.fill(rowsDone, 0);
+        terms = likely;
+      } else if (terms.admitted() == likely.admitted()) {
+        terms = likely;
+      }
+      return terms;
+    }
+
+    private List<Job> takeTurns(
+        HeldEpoch open, NavigableMap<Integer, TableRef> bases, long wanted) {
+      List<Job> jobs = new ArrayList<>();
+      for (long rows = 0; rows < wanted && !bases.isEmpty(); ) {
+        int shard = Objects.requireNonNullElse(bases.ceilingKey(nextShard), bases.firstKey());
+        HeldShard held = open.shards().get(shard);
+        jobs.add(Job.of(shard, bases.remove(shard), held));
+        rows += held.rows() - rowsDone[shard];
+        rowsDone[shard] = held.rows();
+        nextShard = shard + 1;
+      }
+      return jobs;
+    }
+
+    private NavigableMap<Integer, TableRef> bases(@Nullable Decision last, Tallier next) {
+      NavigableMap<Integer, TableRef> bases = new TreeMap<>();
       for (int shard = 0; shard < Shards.COUNT; shard++) {
         Decision.Shard decided = last == null ? Decision.Shard.EMPTY : last.shards().get(shard);
         TableRef base = next.likelyBase(shard, decided.table()).orElse(null);

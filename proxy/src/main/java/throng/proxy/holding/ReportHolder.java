@@ -106,7 +106,7 @@ public final class ReportHolder {
                         loop.when(
                             loop.offload(Executors.callable(task)), done -> {}, failure -> {})));
     runner = new ScanRunner(context, geography, buffers);
-    early = new EarlyScans(context, clock, tables, runner, likelyTerms);
+    early = new EarlyScans(context, clock, runner, likelyTerms);
     fetcher = new TableFetcher(context, peers, tables, runner, buffers);
     rulingFetcher = new RulingFetcher(context, peers, rulings);
     startedAt = loop.elapsedMillis();

@@ -145,9 +145,7 @@ final class ScanRunner {
 
   /** No decision states its least share, which changes no table. Another would waste early work. */
   private Terms asGuessed(Terms decided) {
-    return guessed == null
-            || guessed.epoch() != decided.epoch()
-            || guessed.admitted() != decided.admitted()
+    return guessed == null || guessed.epoch() != decided.epoch()
         ? decided
         : new Terms(
             decided.epoch(),
@@ -157,7 +155,7 @@ final class ScanRunner {
             decided.failing(),
             decided.forgetsVisitors(),
             decided.keepsShed(),
-            guessed.leastAdmitted(),
+            Math.min(guessed.leastAdmitted(), decided.admitted()),
             false);
   }
 

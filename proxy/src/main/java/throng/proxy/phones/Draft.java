@@ -36,8 +36,10 @@ final class Draft {
   private final PhoneEntries entries;
   private final int baseSize;
   private final int tick;
-  private final DuePhones due;
-  private final PhoneRule rule;
+  private final TableAge age;
+  private final Eviction eviction;
+  private DuePhones due;
+  private PhoneRule rule;
   private final PlainReports plain;
   private final Visits.Step visits;
   private final PlaceSteps places;
@@ -63,8 +65,8 @@ final class Draft {
     this.context = context;
     this.entries = entries;
     baseSize = entries.size();
-    TableAge age = new TableAge(base, context);
-    Eviction eviction = Eviction.of(base.totals(), entries, age);
+    age = new TableAge(base, context);
+    eviction = Eviction.of(base.totals(), entries, age);
     tick = age.nextTick();
     due = new DuePhones(base, context, age, eviction);
     rule = new PhoneRule(context, age, eviction);
@@ -79,7 +81,7 @@ final class Draft {
 
   /** Takes any new parcels, unless it was begun for other terms or parcels, or is closed. */
   boolean extendTo(ScanContext wanted, List<HeldParcel> parcels) {
-    return !closed && context.settlesLike(wanted) && rows.extendTo(parcels);
+    return !closed && context.leadsTo(wanted) && rows.extendTo(parcels);
   }
 
   /** See {@link EpochScanner#prepare}. */
@@ -126,6 +128,9 @@ final class Draft {
   /** Settles all that is left, and gives the table that the entries now hold. */
   PhoneTable close(PhoneBatch batch, ScanContext closing, EpochScanner.Input input) {
     settleRows(batch);
+    if (closing.terms().admitted() < context.terms().admitted()) {
+      shedMore(closing);
+    }
     closed = true;
     visits.startCounting();
     while (places.resume(batch)) {
@@ -143,6 +148,22 @@ final class Draft {
             totals,
             closing.terms().forgetsVisitors() ? next.afresh() : next),
         due.leavesPlacesStale());
+  }
+
+  /** Goes over to a lower share. The phones that it sheds lose their rows, and are queued. */
+  private void shedMore(ScanContext lower) {
+    rule = new PhoneRule(lower, age, eviction);
+    due = new DuePhones(base, lower, age, eviction);
+    settledDue = false;
+    visits.noteFault();
+    ScanWindow window = lower.window();
+    rows.refuseBy(window);
+    for (int number = 0; number < log.size(); number++) {
+      if (window.sheds(log.rank(number))) {
+        log.setLastRow(number, NO_ROW);
+        enqueue(number, waiting);
+      }
+    }
   }
 
   RowOutcomes outcomes() {
@@ -171,12 +192,7 @@ final class Draft {
 
   /** Puts the last table's entries back, each due in the next epoch. */
   void rollBack() {
-    long[] entry = new long[WORDS];
-    for (int number = 0; number < log.size(); number++) {
-      log.read(number, entry, 0);
-      entries.writeWatch(log.slot(number), entry, 0);
-      entries.writeReport(log.slot(number), entry, 0, base.tick() + 1);
-    }
+    log.undo(entries, base.tick() + 1);
     entries.removeIf(IntArrayList.toList(IntStream.range(baseSize, entries.size())), slot -> true);
     free();
   }
@@ -267,10 +283,14 @@ final class Draft {
     for (int i = 0; i < repeats; i++) {
       int number = entries.number(high(batch.ranks[i]));
       addRow(number, batch.rows, (int) batch.ranks[i]);
-      if ((log.news(number) & QUEUED) == 0) {
-        log.setNews(number, log.news(number) | QUEUED);
-        ((log.news(number) & PUT_OFF) == 0 ? repeated : waiting).add(number);
-      }
+      enqueue(number, (log.news(number) & PUT_OFF) == 0 ? repeated : waiting);
+    }
+  }
+
+  private void enqueue(int number, IntArrayList queue) {
+    if ((log.news(number) & QUEUED) == 0) {
+      log.setNews(number, log.news(number) | QUEUED);
+      queue.add(number);
     }
   }
 

@@ -166,6 +166,20 @@ final class DraftRows {
     return links.get(indexOf(name)) & NO_ROW;
   }
 
+  /** Gives the rows that can't count under some other terms their outcomes. */
+  void refuseBy(ScanWindow other) {
+    for (int index = 0; index < parcels.size(); index++) {
+      HeldParcel parcel = parcels.get(index);
+      for (int row = 0; row < parcel.size(); row++) {
+        Verdict refusal =
+            other.refusal(shard, parcel.word(row, 0), other.fromMiddle(parcel.time(row)));
+        if (refusal != null) {
+          setOutcome((long) index << ROW_BITS | row, RowOutcomes.of(refusal));
+        }
+      }
+    }
+  }
+
   RowOutcomes outcomes() {
     List<Integer> order =
         IntStream.range(0, parcels.size())

@@ -38,6 +38,11 @@ public final class PastShares {
     return new PastShares(ImmutableSortedMap.copyOfSorted(all.tailMap(oldest - 1, true)));
   }
 
+  /** Whether another has the same shares from one epoch on, and before another. */
+  boolean agreesWith(PastShares other, long from, long before) {
+    return byEpoch.subMap(from, before).equals(other.byEpoch.subMap(from, before));
+  }
+
   boolean isEmpty() {
     return shares.length == 0;
   }

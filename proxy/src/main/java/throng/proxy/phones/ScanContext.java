@@ -44,12 +44,17 @@ public record ScanContext(Terms terms, Epochs epochs, Geography geography, PastS
     return geography.equals(other.geography) && positions().equals(other.positions());
   }
 
-  /** Whether another settles every phone as this one does. */
-  boolean settlesLike(ScanContext other) {
-    return hasGroundOf(other)
-        && window().equals(other.window())
-        && terms.rules().equals(other.terms.rules())
-        && terms.keepsShed() == other.terms.keepsShed()
-        && Arrays.equals(terms.failing(), other.terms.failing());
+  /** Whether another settles every phone as this one does, but for some more that it may shed. */
+  boolean leadsTo(ScanContext other) {
+    Terms next = other.terms;
+    long firstLate = epoch() - window().epochsSince(window().oldest());
+    return epoch() == other.epoch()
+        && hasGroundOf(other)
+        && terms.rules().equals(next.rules())
+        && Arrays.equals(terms.failing(), next.failing())
+        && past.agreesWith(other.past, firstLate - 1, epoch())
+        && next.admitted() <= terms.admitted()
+        && next.leastAdmitted() == Math.min(terms.leastAdmitted(), next.admitted())
+        && (terms.keepsShed() == next.keepsShed() || terms.admitted() == Shedding.ALL);
   }
 }

@@ -5,6 +5,8 @@ import static throng.proxy.phones.DraftRows.NO_ROW;
 import static throng.proxy.phones.PhoneEntries.POSITION;
 import static throng.proxy.phones.PhoneEntries.WORDS;
 
+import throng.proxy.places.WatchedPhone;
+
 /**
  * The phones that a {@link Draft} has settled, by <em>number</em>. Each has its entry in the last
  * table, its slot, its last row and its {@link PhoneNews}.
@@ -48,6 +50,20 @@ final class UndoLog {
   void read(int number, long[] into, int at) {
     readWatch(number, into, at);
     entries.getFour(number * WORDS + POSITION, into, at + POSITION);
+  }
+
+  /** Puts the old entries back, each due at some tick. */
+  void undo(PhoneEntries changed, int due) {
+    long[] entry = new long[WORDS];
+    for (int number = 0; number < size; number++) {
+      read(number, entry, 0);
+      changed.writeWatch(slot(number), entry, 0);
+      changed.writeReport(slot(number), entry, 0, due);
+    }
+  }
+
+  long rank(int number) {
+    return WatchedPhone.phone(entries.get(number * WORDS));
   }
 
   int source(int number) {

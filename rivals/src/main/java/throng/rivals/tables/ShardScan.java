@@ -206,7 +206,7 @@ final class ShardScan {
       return;
     }
     if (phone.stood) {
-      sources.of(phone.source).seldom += window.seldom(phone.heardTime) ? 1 : 0;
+      sources.noteSilence(phone, window);
       phone.expectedSeconds = (int) (STILL_EXPECTED * phone.expectedSeconds);
     } else if (phone.heardTime != Integer.MIN_VALUE) {
       SourceSums.Counts counts = sources.of(phone.source);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import throng.client.wire.Rows;
 import throng.proxy.phones.HeldParcel;
+import throng.proxy.phones.ScanWindow;
 import throng.proxy.wire.CarrySteps;
 import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.SourceCount;
@@ -54,6 +55,13 @@ final class SourceSums {
     of(parcel.source())
         .runs
         .merge(parcel.feed(), new SourceCount.Run(parcel.size(), newest), SourceCount.Run::plus);
+  }
+
+  /** Takes a phone that stood, before its first new report. */
+  void noteSilence(MergedPhone phone, ScanWindow window) {
+    if (window.seldom(phone.heardTime)) {
+      of(phone.source).seldom++;
+    }
   }
 
   Counts of(int source) {

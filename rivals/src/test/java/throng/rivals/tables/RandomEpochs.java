@@ -60,7 +60,7 @@ final class RandomEpochs {
   private long carry;
   private long epoch;
   private int admitted = Shedding.ALL;
-  private int leastAdmitted = Shedding.ALL;
+  private int leastBefore = Shedding.ALL;
   private boolean keepsShed;
   private PastShares past = PastShares.NONE;
   private Geography geography;
@@ -102,6 +102,7 @@ final class RandomEpochs {
 
   /** Goes on to the next epoch. */
   ScanContext next() {
+    leastBefore = Math.min(leastBefore, admitted);
     past = past.with(epoch, keepsShed ? Shedding.ALL : admitted, epochs);
     epoch += changes() ? pick(2, 2, 3, 5, 20, 400, 1024, 9000) : 1;
     changeGround();
@@ -111,7 +112,7 @@ final class RandomEpochs {
     if (changes() || (admitted < Shedding.ALL && random.nextInt(6) == 0)) {
       admitted = pick(Shedding.ALL, 1000 + random.nextInt(9000));
     }
-    leastAdmitted = Math.min(admitted, leastAdmitted + (random.nextInt(8) == 0 ? 3000 : 0));
+    leastBefore = Math.min(Shedding.ALL, leastBefore + (random.nextInt(8) == 0 ? 3000 : 0));
     keepsShed ^= changes();
     for (int source = 0; source < SOURCES; source++) {
       if (random.nextInt(40) == 0 && !down.remove(source)) {
@@ -124,6 +125,11 @@ final class RandomEpochs {
       }
     }
     return context(admitted, failing);
+  }
+
+  /** The same epoch, perhaps before its share fell. */
+  ScanContext earlierTerms() {
+    return context(Math.min(Shedding.ALL, admitted + pick(0, 500, Shedding.ALL)), failing);
   }
 
   /** The same epoch under other terms. */
@@ -244,7 +250,7 @@ final class RandomEpochs {
             faulty.stream().mapToInt(Integer::intValue).toArray(),
             random.nextInt(150) == 0,
             keepsShed,
-            Math.min(share, leastAdmitted),
+            Math.min(share, leastBefore),
             random.nextInt(4) == 0);
     return new ScanContext(terms, epochs, geography, past);
   }

@@ -93,7 +93,7 @@ class SameBytesTest {
       task.forEach(shard -> tables[shard] = scanner.emptyTable());
     }
     if (task.stream().allMatch(shard -> tables[shard] != null)) {
-      workAhead(tables, task, context, parcels);
+      workAhead(tables, task, parcels);
       if (holder == 0 && random.nextInt(200) == 0) {
         holders[1][task.get(0)].free();
         holders[1][task.get(0)] = tables[task.get(0)].image().toTable(pool);
@@ -125,11 +125,7 @@ class SameBytesTest {
     }
   }
 
-  private void workAhead(
-      PhoneTable[] tables,
-      List<Integer> task,
-      ScanContext context,
-      List<List<HeldParcel>> parcels) {
+  private void workAhead(PhoneTable[] tables, List<Integer> task, List<List<HeldParcel>> parcels) {
     for (double share : random.doubles(random.nextInt(4)).sorted().toArray()) {
       IntFunction<List<HeldParcel>> soFar =
           random.nextInt(30) == 0
@@ -137,7 +133,7 @@ class SameBytesTest {
               : shard ->
                   Lists.reverse(parcels.get(shard))
                       .subList(0, (int) (share * parcels.get(shard).size()));
-      ScanContext guess = random.nextInt(30) == 0 ? epochs.otherTerms() : context;
+      ScanContext guess = random.nextInt(30) == 0 ? epochs.otherTerms() : epochs.earlierTerms();
       scanner.prepare(guess, inputs(tables, task, soFar), 0, random.nextInt(3) == 0);
     }
   }
