@@ -54,7 +54,7 @@ With all three, storage took 0.2 cores in the same minute of the same run.
 | What woke them | Now | Price |
 |---|---|---|
 | The clock that leaves out stalls, 20 times a second | On storage it runs only while a timeout is pending. | None |
-| A ping half-way through each long poll | A method says how long it may be held, and the ping waits for that. | A silent link with only a long poll on it is dialled again after 1.25 s, not 1. |
+| A ping half-way through each long poll | A method says how long it may be held, and the ping waits for that. | A silent link with only a long poll on it is dialled again after 1.75 s, not 1. |
 | The scrubber, ten files a second | A pass of thousands of files takes up to nine hours. | A bit that the disk flips is found later: within seven hours for 90 days on 40 servers, not an hour and a half. |
 | A listing, and a `stat` of every file, each 30 s | 20 files a second | A stray write is found within four minutes at that size. A deletion still shows at once, by the folder's own time. |
 | Each voter's call to each server, every 2 s | Every 3 s | A link is named after 4 s of failures, not 5, so it takes no longer in all. |

@@ -190,9 +190,10 @@ final class PeerChannel {
   /** A look that is due sooner stands. */
   private void watchAfter(long millis) {
     long now = loop.runningMillis();
-    if (nextLook == null) {
-      askedMillis = now;
-    } else if (lookAtMillis <= now + millis) {
+    // The time for which a server may hold the call is no silence.
+    long asked = now + millis - PING_MILLIS;
+    askedMillis = nextLook == null ? asked : Math.min(askedMillis, asked);
+    if (nextLook != null && lookAtMillis <= now + millis) {
       return;
     }
     lookAfter(millis);
