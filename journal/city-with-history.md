@@ -58,3 +58,22 @@ With all three, storage took 0.2 cores in the same minute of the same run.
 | The scrubber, ten files a second | A pass of thousands of files takes up to nine hours. | A bit that the disk flips is found later: within seven hours for 90 days on 40 servers, not an hour and a half. |
 | A listing, and a `stat` of every file, each 30 s | 20 files a second | A stray write is found within four minutes at that size. A deletion still shows at once, by the folder's own time. |
 | Each voter's call to each server, every 2 s | Every 3 s | A link is named after 4 s of failures, not 5, so it takes no longer in all. |
+
+Together these took six nearly idle servers with eight days of history from 0.135 cores to 0.067, in one run of each, side by side. Three idle proxies stayed at 0.19.
+Their time goes to Raft's heartbeats and their own, and slowing those would slow the detection of a dead proxy.
+
+## The gateway
+
+Its profile is flat. Of its time, counting in the indexes is about a fifth, predictions a tenth, reading and writing JSON a tenth, and sending 7%.
+
+| Change | Its share of the profile before |
+|---|---|
+| A series is read once for `count` and the bounds | 5%, for both readings |
+| An area's coverage is worked out once for all predicted epochs | 3%, and 8% of a board, while a window has incomplete epochs |
+| Whether a tile mixes is kept with its cover | 1% |
+| An hour with a gap is prepared once for all places | 5% of a board |
+| A small area's objects are not counted first, to see whether threads should share them | 2% of a board |
+| A full cache takes only questions that come again soon | Each young collection promoted 3 MB. The gain was not measured alone. |
+
+**What failed.** A board's stored epochs are added up on the loop, so moving them to the workers should have shortened it. With 300 places on four busy cores, the median went from 143, 110 and 75 ms to 177, 139 and 138, in turn.
+The hand-overs cost more than they shared.
