@@ -15,15 +15,16 @@ Only the last was built. Its cost is that `verdict.js` repeats the order of `Ale
 With 301 places, a default key and the whole cluster on two cores, the board was drawn 2.7 s after the page opened, and got no 429 in the next 25 s.
 
 Unusual is the difference between the square roots of now and usual. A ratio would put every small halt first, and a difference every terminus.
-An empty stadium's `usual` was 43, the estimator's guess for a blank, and the board said "80 times usual". It now says "Few" for such a level.
+An empty stadium's `usual` was 43, the estimator's guess for a blank, and the board said "80 times usual". So did JSON, CSV and the chart.
+The cache of earlier weeks now marks each count that had no estimate. A level of those alone is `null`, with `usual_withheld`, so that a place that is usually empty can still come first.
 
 ## Late answers
 
 Each part of the page numbers its question, and drops an answer to an older one. Moving the slider blanks the heat map at once, so it flickers while dragged.
 When live, the clock shows the time of the picture that is drawn, so nothing need be blanked every ten seconds.
 
-Under the feed clock a gateway calls nothing stale. The page therefore also ends "Live" when `now` has stood still for a minute.
-It can't tell that in its own first minute.
+Under the feed clock a gateway calls nothing stale. The page first timed `now` itself, so a feed that had stopped yesterday was "Live" for a minute after each reload.
+The gateway now states the age, as `unchanged_for`, and the page holds it to the wall clock's limit. The browser's tests pin it, so that none depends on how long it takes.
 
 ## The base map
 

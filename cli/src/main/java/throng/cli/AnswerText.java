@@ -109,6 +109,9 @@ final class AnswerText {
 
   /** Nothing unless it was asked for. */
   static String usual(JsonNode answer) {
+    if (answer.path("usual_withheld").asBoolean()) {
+      return "withheld";
+    }
     return answer.has("usual") ? number(answer.get("usual")) : "";
   }
 

@@ -76,6 +76,11 @@ final class Browser implements AutoCloseable {
     driver.get(url);
   }
 
+  /** Runs a script in every page that is opened from now on, before the page's own. */
+  void runFirst(String script) {
+    driver.executeCdpCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("source", script));
+  }
+
   /** Sets the size of the page itself, since a window can't be as narrow as a phone. */
   void resize(int width, int height) {
     driver.executeCdpCommand(

@@ -85,6 +85,22 @@ abstract class DailyWorkChecks extends MapPageChecks {
   }
 
   @Test
+  void aFeedThatStoppedBeforeThePageOpenedIsNeverLive() {
+    Object fresh =
+        browser.run(
+            """
+            return import('./map/freshness.js').then(({Freshness}) => Promise.all(
+              ['9s', '41s', null].map(async unchanged_for => {
+                const freshness = new Freshness({count: async () => ({})});
+                await freshness.renew(
+                  {clock: 'feed', epoch: '10s', now: 'any', scope: {}, service_area: [], unchanged_for}, 'any');
+                return freshness.fresh;
+              })));""");
+
+    assertThat(fresh).isEqualTo(List.of(true, false, false));
+  }
+
+  @Test
   void aWindowInLocalTimeIsCountedSharedAndSaved() throws Exception {
     String visitors = value(reference.place(0, 30, "").get("people")) + "\ndifferent people";
     browser.open(url + "/#zone=Asia/Kolkata&key=" + key);
@@ -201,6 +217,15 @@ abstract class DailyWorkChecks extends MapPageChecks {
     assertThat(browser.awaitText("#moment", "No estimate", "400 m off", "too small"))
         .doesNotContain("Too few");
     browser.awaitText("#map-note", "400 m off");
+  }
+
+  @Test
+  void aKeyWithAPastedQuoteOrInvisibleSpaceIsAskedForAgain() throws Exception {
+    for (String stray : List.of("%E2%80%9D", "%E2%80%8B")) {
+      browser.open(url + "/#key=" + key + stray);
+
+      browser.awaitText("#key-problem", "curly quote");
+    }
   }
 
   private void awaitHeld(long answers) throws Exception {

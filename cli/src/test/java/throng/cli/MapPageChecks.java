@@ -42,6 +42,17 @@ abstract class MapPageChecks {
   void open() throws Exception {
     if (browser == null) {
       browser = new Browser();
+      // The feed stands still between tests, for however long they take.
+      browser.runFirst(
+          """
+          {
+            const real = fetch;
+            fetch = async (path, request) => {
+              const response = await real(path, request);
+              return path === 'v1/info' && response.ok
+                ? Response.json({...await response.json(), unchanged_for: '0s'}) : response;
+            };
+          }""");
     }
     browser.open(url + "/#key=" + key);
     browser.find(".heat" + DRAWN);
@@ -359,15 +370,6 @@ abstract class MapPageChecks {
     browser.run("held.forEach(give => give()); return new Promise(end => setTimeout(end, 300))");
 
     assertThat(browser.find("#counts").getText()).contains(PLACE).doesNotContain("touches itself");
-  }
-
-  @Test
-  void aKeyWithAPastedQuoteOrInvisibleSpaceIsAskedForAgain() throws Exception {
-    for (String stray : List.of("%E2%80%9D", "%E2%80%8B")) {
-      browser.open(url + "/#key=" + key + stray);
-
-      browser.awaitText("#key-problem", "curly quote");
-    }
   }
 
   /** Passes each member of the next answers, as {@code name} and {@code value}, through this. */

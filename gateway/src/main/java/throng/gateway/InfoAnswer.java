@@ -30,6 +30,7 @@ import throng.net.http.Request;
  * @param oldest the start of the oldest stored epoch
  * @param newest the start of the newest
  * @param now its end, from which relative times count
+ * @param unchangedFor how long ago the newest was published, if this gateway saw that
  * @param current whether this gateway knows that there is no newer epoch
  * @param notes the settings that protect phones less than their defaults do
  */
@@ -50,6 +51,7 @@ record InfoAnswer(
     @Nullable Instant oldest,
     @Nullable Instant newest,
     @Nullable Instant now,
+    @Nullable String unchangedFor,
     boolean current,
     List<String> notes,
     StatedLimits limits,
@@ -118,6 +120,7 @@ record InfoAnswer(
         range.isEmpty() ? null : epochs.start(range.oldest()),
         range.isEmpty() ? null : epochs.start(newest),
         range.isEmpty() ? null : Instant.ofEpochMilli(epochs.endMillis(newest)),
+        readers.follower().unchangedMillis().map(Durations::text).orElse(null),
         readers.follower().majority().current(),
         inForce.rules(parameters).cautions(),
         new StatedLimits(

@@ -182,6 +182,24 @@ class CountTest {
   }
 
   @Test
+  void infoSaysHowLongAFeedHasStoodStillIfTheGatewaySawItStop() {
+    GatewayCluster own = new GatewayCluster(2, ClockSource.FEED);
+    own.publisher.publish(START);
+    own.world.runFor(5000);
+    own.publisher.publish(START + 1);
+    own.world.runFor(90_500);
+    assertThat(own.get("/v1/info").json().path("unchanged_for").asText()).startsWith("1m30s");
+
+    own.gateways.get(0).crash();
+    own.gateways.get(0).start();
+    own.world.runFor(5000);
+
+    JsonNode info = own.get("/v1/info").json();
+    assertThat(info.get("newest").asText()).isEqualTo(time(START + 1));
+    assertThat(info.get("unchanged_for").isNull()).isTrue();
+  }
+
+  @Test
   void infoSaysWhatIsStored() {
     JsonNode info = cluster.get("/v1/info").json();
 

@@ -74,6 +74,31 @@ class SeriesOptionsTest {
         .isEqualTo(series.at("/0/usual"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {PLACE, "'area':{'type':'Circle','center':[10.199,45.139],'radius':50}"})
+  void weeksThatWereWithheldGiveNoUsualLevel(String where) {
+    for (int slot = 0; slot <= 2; slot++) {
+      station.publish(slot * SLOT, slot * SLOT + 1);
+    }
+    station.publish(WEEK + SLOT - 1, WEEK + SLOT);
+    assertThat(ask(where, START, START + 1, "").at("/mean/estimate").isNull()).isTrue();
+
+    JsonNode alone = ask(where, START + WEEK, START + WEEK + SLOT, ",'usual':true");
+    String steps =
+        "{%s,'from':'%s','to':'+55m','step':'5m','usual':true}"
+            .formatted(where, time(START + WEEK));
+    JsonNode series = cluster.count(steps).json().get("series");
+
+    for (JsonNode withheld : List.of(alone, series.get(0))) {
+      assertThat(withheld.get("usual").toString()).isEqualTo("null");
+      assertThat(withheld.path("usual_withheld").asBoolean()).isTrue();
+    }
+    assertThat(series.get(11).has("usual_withheld")).as("with no data").isFalse();
+    assertThat(cluster.post("/v1/count?format=csv", steps).text().lines().skip(1))
+        .hasSize(12)
+        .allMatch(row -> row.endsWith(","));
+  }
+
   /** Rome's 25 October 2026 had 25 hours. Santiago's 6 September began at 01:00. */
   @ParameterizedTest
   @CsvSource({

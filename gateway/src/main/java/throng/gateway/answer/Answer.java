@@ -3,7 +3,7 @@ package throng.gateway.answer;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
@@ -34,7 +34,7 @@ public record Answer(
     People people,
     Peak peak,
     Mean mean,
-    @JsonInclude(Include.NON_NULL) @Nullable Usual usual,
+    @JsonUnwrapped @Nullable Usual usual,
     @JsonInclude(Include.NON_NULL) @Nullable List<Point> series,
     @JsonInclude(Include.NON_NULL) @Nullable Outlook forecast,
     List<Gap> gaps,
@@ -255,10 +255,20 @@ public record Answer(
     }
   }
 
-  /** The people who are usually present at that time of the week; null if that is not known. */
-  public record Usual(@JsonValue @Nullable Long level) {
-    static Usual of(double level) {
-      return new Usual(Double.isNaN(level) ? null : Math.round(level));
+  /**
+   * The people who are usually present at that time of the week.
+   *
+   * @param level null if that is not known
+   * @param withheld whether that is because the earlier weeks' counts had no estimate
+   */
+  public record Usual(
+      @JsonProperty("usual") @Nullable Long level,
+      @JsonProperty("usual_withheld") @JsonInclude(Include.NON_DEFAULT) boolean withheld) {
+    static final Usual UNKNOWN = new Usual(null, false);
+
+    /** Takes the level or NaN, and whether any of the counts behind it had an estimate. */
+    public static Usual of(double level, boolean stated) {
+      return Double.isNaN(level) ? UNKNOWN : new Usual(stated ? Math.round(level) : null, !stated);
     }
   }
 

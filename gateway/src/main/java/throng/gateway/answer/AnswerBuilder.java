@@ -51,7 +51,7 @@ public final class AnswerBuilder {
   private final List<PeopleSum> visitors;
 
   private final Map<Integer, Answer.People> countedApart = new HashMap<>();
-  private double[] usual = {};
+  private List<Answer.Usual> usual = List.of();
 
   public AnswerBuilder(QuestionPlan plan) {
     this.plan = plan;
@@ -161,9 +161,9 @@ public final class AnswerBuilder {
     countedApart.put(plan.pointOf(point.window().first()), counted);
   }
 
-  /** Takes each point's usual level, or NaN where that is not known. */
-  public void addUsual(double[] levels) {
-    usual = levels.clone();
+  /** Takes each point's usual level. */
+  public void addUsual(List<Answer.Usual> levels) {
+    usual = levels;
   }
 
   /** Whether any stored epoch was counted by a named place's own outline. */
@@ -311,7 +311,7 @@ public final class AnswerBuilder {
   }
 
   private Answer.@Nullable Usual usual(int point) {
-    return plan.series().usual() ? Answer.Usual.of(usual[point]) : null;
+    return plan.series().usual() ? usual.get(point) : null;
   }
 
   private Instant time(long epoch) {

@@ -20,9 +20,13 @@ final class CellEstimator {
   private CellEstimator() {}
 
   static EpochEstimate estimate(Area area, Counts counts, EpochSummary summary) {
+    return estimate(area, counts, summary, total(area, counts, summary));
+  }
+
+  /** With the area's share of the rest object. */
+  static Total total(Area area, Counts counts, EpochSummary summary) {
     long epoch = summary.epoch();
-    Total total = counts.total(epoch).plus(area.rest(summary.totals(), counts, epoch).total());
-    return estimate(area, counts, summary, total);
+    return counts.total(epoch).plus(area.rest(summary.totals(), counts, epoch).total());
   }
 
   /** The same, for a caller that has the epoch's total with its rest. */

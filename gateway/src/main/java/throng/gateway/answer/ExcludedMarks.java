@@ -108,7 +108,7 @@ public final class ExcludedMarks {
                 .mapToObj(
                     back -> new Window(window.first() - back, window.end() - back, window.newest()))
                 .anyMatch(earlier -> isAll(shareIn(earlier)))
-        ? new Answer.Usual(null)
+        ? Answer.Usual.UNKNOWN
         : usual;
   }
 

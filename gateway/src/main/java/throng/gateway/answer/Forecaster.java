@@ -61,7 +61,7 @@ record Forecaster(
     for (SpanCounts span : isTaught() ? past.recent().cells() : List.<SpanCounts>of()) {
       Counts counts = span.counts().get();
       for (EpochSummary summary : span.present()) {
-        double people = Lessons.people(span.area(), counts, summary);
+        double people = Lessons.of(span.area(), counts, summary).people();
         if (!Double.isNaN(people)) {
           recent.put(summary.epoch(), people);
           entries.add(span.area(), counts, summary.epoch(), summary.totals(), people);
@@ -99,7 +99,7 @@ record Forecaster(
       if (outline != null && Lessons.sample(outline, hours, summary).isPresent()) {
         samples.put(summary.epoch(), requireNonNull(hours.at(summary.epoch())));
         if (summary.epoch() >= newest.epoch() - plan.epochs().perSlot()) {
-          recent.put(summary.epoch(), Lessons.people(outline, hours, summary));
+          recent.put(summary.epoch(), Lessons.of(outline, hours, summary).people());
         }
       }
     }

@@ -1,6 +1,7 @@
 package throng.gateway.answer;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
@@ -44,7 +45,8 @@ public record GridPast(
   public record Cell(
       Area area, List<SpanCounts> recent, LongToDoubleFunction today, Experience experience) {
     LongToDoubleFunction lessons() {
-      Map<Long, Double> people = Lessons.people(recent, (then, summary) -> true);
+      Map<Long, Double> people =
+          Maps.transformValues(Lessons.of(recent, (then, summary) -> true), Lessons.Lesson::people);
       return epoch -> people.getOrDefault(epoch, today.applyAsDouble(epoch));
     }
   }

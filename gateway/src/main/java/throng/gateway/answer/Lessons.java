@@ -9,6 +9,7 @@ import throng.gateway.read.PlaceHours;
 import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
+import throng.index.counts.Total;
 import throng.index.estimate.AreaEstimator;
 import throng.index.places.PlaceSample;
 import throng.protocol.EpochSummary;
@@ -20,6 +21,15 @@ import throng.protocol.EpochSummary;
 public final class Lessons {
   /** A larger loss of reports may have fallen far more on some areas than on others. */
   private static final double LEAST_REACHED = 0.875;
+
+  /**
+   * What one epoch teaches.
+   *
+   * @param withheld whether an answer about it has no estimate, so that {@code people} is a guess
+   */
+  public record Lesson(double people, boolean withheld) {
+    public static final Lesson NONE = new Lesson(Double.NaN, false);
+  }
 
   private Lessons() {}
 
@@ -42,32 +52,39 @@ public final class Lessons {
   }
 
   /** From an area's cells. */
-  public static double people(Area area, Counts counts, EpochSummary summary) {
-    return CellEstimator.estimate(area, counts, summary).present().value() / reached(area, summary);
+  public static Lesson of(Area area, Counts counts, EpochSummary summary) {
+    Total total = CellEstimator.total(area, counts, summary);
+    EpochEstimate estimate = CellEstimator.estimate(area, counts, summary, total);
+    return lesson(estimate, total.min(), reached(area, summary));
   }
 
   /** The same by epoch, for those of some spans' epochs that are wanted. */
-  public static Map<Long, Double> people(
+  public static Map<Long, Lesson> of(
       List<SpanCounts> spans, BiPredicate<Area, EpochSummary> wanted) {
-    Map<Long, Double> people = new HashMap<>();
+    Map<Long, Lesson> lessons = new HashMap<>();
     for (SpanCounts span : spans) {
       Counts counts = span.counts().get();
       span.present().stream()
           .filter(at -> wanted.test(span.area(), at))
-          .forEach(at -> people.put(at.epoch(), people(span.area(), counts, at)));
+          .forEach(at -> lessons.put(at.epoch(), of(span.area(), counts, at)));
     }
-    return people;
+    return lessons;
   }
 
   /** From a named place's own count. Takes its outline in that epoch's frame. */
-  public static double people(Area outline, PlaceHours hours, EpochSummary summary) {
+  public static Lesson of(Area outline, PlaceHours hours, EpochSummary summary) {
     return sample(outline, hours, summary)
         .map(
             own ->
                 PlaceEstimator.estimate(
                     outline, PlaceEstimator.answers(outline, hours), own, summary.totals()))
-        .map(estimate -> estimate.present().value() / reached(outline, summary))
-        .orElse(Double.NaN);
+        .map(estimate -> lesson(estimate, 0, reached(outline, summary)))
+        .orElse(Lesson.NONE);
+  }
+
+  private static Lesson lesson(EpochEstimate estimate, long min, double reached) {
+    Estimate stated = estimate.grounds().state(estimate.present(), min, Double.POSITIVE_INFINITY);
+    return new Lesson(estimate.present().value() / reached, stated != null && !stated.known());
   }
 
   /** Until a place has settled, its count lacks those who have yet to prove their stay. */

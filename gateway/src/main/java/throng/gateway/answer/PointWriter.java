@@ -55,7 +55,10 @@ final class PointWriter extends JsonSerializer<Answer.Point> {
       others.defaultSerializeValue(point.estimate(), json);
     }
     if (point.usual() != null) {
-      others.defaultSerializeField("usual", point.usual(), json);
+      others.defaultSerializeField("usual", point.usual().level(), json);
+      if (point.usual().withheld()) {
+        json.writeBooleanField("usual_withheld", true);
+      }
     }
     if (point.people() != null) {
       others.defaultSerializeField("people", point.people(), json);

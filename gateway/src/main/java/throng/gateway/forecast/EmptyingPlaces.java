@@ -89,7 +89,8 @@ record EmptyingPlaces(Loop loop, StorageReaders readers, EpochSnapshot newest) {
               Map<Long, Double> people = new HashMap<>();
               summaries.stream()
                   .filter(at -> at.totals().hasRulesOf(newest.summary().totals()))
-                  .forEach(at -> people.put(at.epoch(), Lessons.people(each.outline, hours, at)));
+                  .forEach(
+                      at -> people.put(at.epoch(), Lessons.of(each.outline, hours, at).people()));
               double present = people.getOrDefault(now, Double.NaN);
               if (Double.isNaN(present)) {
                 return List.of();

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongToDoubleFunction;
+import throng.gateway.answer.Answer;
 import throng.gateway.answer.ForecastInputs;
 import throng.gateway.answer.ForecastInputs.Recent;
 import throng.gateway.answer.GridPast;
@@ -139,9 +140,9 @@ public final class ForecastReader {
 
   /**
    * The {@link UsualLevel} of each point of a plan's series, or of its whole window if it has none.
-   * It is NaN where no earlier week has data from the {@code earliest} epoch on.
+   * It is null where no earlier week has data from the {@code earliest} epoch on.
    */
-  public CompletableFuture<double[]> usual(
+  public CompletableFuture<List<Answer.Usual>> usual(
       QuestionPlan plan, ZoneId zone, long earliest, QuestionWorker worker) {
     return usualReader(plan, zone, earliest).read(worker);
   }
@@ -272,11 +273,12 @@ public final class ForecastReader {
                     new ForecastInputs.OwnCounts(hours, summaries, readers.follower().frames())));
   }
 
-  CompletableFuture<LongToDoubleFunction> today(
-      Subject subject, long newest, QuestionWorker worker) {
+  CompletableFuture<LongToDoubleFunction> today(Subject subject, long newest, QuestionWorker worker) {
     long slot = epochs.slot(newest);
     List<Long> hours = slots.hours(List.of(Range.closed(slot - Today.SLOTS, slot)), newest);
-    return slots.read(subject, hours, epochs.perSlot(), newest, TIMEOUTS, worker);
+    return slots
+        .read(subject, hours, epochs.perSlot(), newest, TIMEOUTS, worker)
+        .thenApply(LongToDoubleFunction.class::cast);
   }
 
   /**

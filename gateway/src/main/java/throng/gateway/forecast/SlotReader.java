@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongToDoubleFunction;
 import throng.gateway.answer.Lessons;
+import throng.gateway.answer.Lessons.Lesson;
 import throng.gateway.question.QuestionWorker;
 import throng.gateway.read.PlaceHours;
 import throng.gateway.read.RulesRun;
@@ -52,6 +53,23 @@ final class SlotReader {
    * @param known how many of those are stored
    */
   private record Key(HashCode subject, long hour, int stride, int known) {}
+
+  /** Lessons by epoch, or NaN. Each is one number, whose sign says whether it was withheld. */
+  record People(LongToDoubleFunction packed) implements LongToDoubleFunction {
+    private static float pack(Lesson lesson) {
+      return (float) Math.copySign(lesson.people(), lesson.withheld() ? -1 : 1);
+    }
+
+    @Override
+    public double applyAsDouble(long epoch) {
+      return Math.abs(packed.applyAsDouble(epoch));
+    }
+
+    /** With nobody in a withheld epoch. */
+    double stated(long epoch) {
+      return Math.max(0, packed.applyAsDouble(epoch));
+    }
+  }
 
   private final StorageReaders readers;
   private final ReferenceFrames frames;
@@ -96,7 +114,7 @@ final class SlotReader {
   }
 
   /** The people in each so many epochs of some hours, which are in order, up to the newest. */
-  CompletableFuture<LongToDoubleFunction> read(
+  CompletableFuture<People> read(
       Subject subject,
       List<Long> hours,
       int stride,
@@ -129,12 +147,13 @@ final class SlotReader {
     }
     return read.thenApply(
         done ->
-            epoch -> {
-              float[] people = epoch % stride == 0 ? found.get(hourOf(epoch)) : null;
-              return people == null
-                  ? Double.NaN
-                  : people[Math.floorMod(epoch, frames.epochsPerSpan()) / stride];
-            });
+            new People(
+                epoch -> {
+                  float[] people = epoch % stride == 0 ? found.get(hourOf(epoch)) : null;
+                  return people == null
+                      ? Double.NaN
+                      : people[Math.floorMod(epoch, frames.epochsPerSpan()) / stride];
+                }));
   }
 
   /** Hours that follow each other are asked for together. */
@@ -158,7 +177,7 @@ final class SlotReader {
   }
 
   /** By epoch. */
-  private CompletableFuture<Map<Long, Double>> people(
+  private CompletableFuture<Map<Long, Lesson>> people(
       Subject subject,
       List<EpochSummary> summaries,
       int stride,
@@ -171,7 +190,7 @@ final class SlotReader {
       return readers
           .past()
           .readSome(subject.area(), firsts, timeouts, worker)
-          .thenCompose(spans -> worker.compute(() -> Lessons.people(spans, Lessons::teaches)));
+          .thenCompose(spans -> worker.compute(() -> Lessons.of(spans, Lessons::teaches)));
     }
     PlaceHours hours = readers.places().open(place);
     // Older epochs don't state whether a min_stay has settled, so the ones between must tell.
@@ -182,9 +201,9 @@ final class SlotReader {
         .thenCompose(done -> worker.compute(() -> ofPlace(subject, hours, firsts)));
   }
 
-  private Map<Long, Double> ofPlace(
+  private Map<Long, Lesson> ofPlace(
       Subject subject, PlaceHours hours, List<EpochSummary> summaries) {
-    Map<Long, Double> people = new HashMap<>();
+    Map<Long, Lesson> people = new HashMap<>();
     for (RulesRun run : RulesRun.split(frames, summaries)) {
       subject
           .area()
@@ -193,16 +212,16 @@ final class SlotReader {
               outline ->
                   run.present().stream()
                       .filter(at -> Lessons.teaches(outline, at))
-                      .forEach(at -> people.put(at.epoch(), Lessons.people(outline, hours, at))));
+                      .forEach(at -> people.put(at.epoch(), Lessons.of(outline, hours, at))));
     }
     return people;
   }
 
-  private float[] packed(Map<Long, Double> people, long hour, int stride) {
+  private float[] packed(Map<Long, Lesson> people, long hour, int stride) {
     float[] packed = new float[frames.epochsPerSpan() / stride];
     for (int i = 0; i < packed.length; i++) {
       long epoch = hour * frames.epochsPerSpan() + (long) i * stride;
-      packed[i] = people.getOrDefault(epoch, Double.NaN).floatValue();
+      packed[i] = People.pack(people.getOrDefault(epoch, Lesson.NONE));
     }
     return packed;
   }

@@ -7,6 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import throng.gateway.answer.Answer.Usual;
+import throng.gateway.forecast.SlotReader.People;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.QuestionPlan.Part;
 import throng.gateway.question.QuestionWorker;
@@ -24,6 +26,23 @@ record UsualReader(
   /** The epochs {@code [first, end)} of a point that are in one part of the plan. */
   private record Stretch(int point, long first, long end, double shareOfPoint) {}
 
+  /** As in any mean, the guess for a withheld epoch is good only beside some that were stated. */
+  private static final class Sums {
+    final double[] people;
+    final boolean[] stated;
+
+    Sums(int points) {
+      people = new double[points];
+      stated = new boolean[points];
+    }
+
+    List<Usual> levels() {
+      return IntStream.range(0, people.length)
+          .mapToObj(i -> Usual.of(people[i], stated[i]))
+          .toList();
+    }
+  }
+
   double cost() {
     return plan.parts().stream()
         .mapToDouble(
@@ -34,9 +53,8 @@ record UsualReader(
         .sum();
   }
 
-  CompletableFuture<double[]> read(QuestionWorker worker) {
-    CompletableFuture<double[]> read =
-        completedFuture(new double[(int) Math.max(1, plan.points())]);
+  CompletableFuture<List<Usual>> read(QuestionWorker worker) {
+    CompletableFuture<Sums> read = completedFuture(new Sums((int) Math.max(1, plan.points())));
     for (Part part : plan.parts()) {
       read =
           read.thenCompose(
@@ -44,10 +62,10 @@ record UsualReader(
                   people(part, worker)
                       .thenCompose(people -> worker.compute(() -> add(part, people, sums))));
     }
-    return read;
+    return read.thenApply(Sums::levels);
   }
 
-  private CompletableFuture<LongToDoubleFunction> people(Part part, QuestionWorker worker) {
+  private CompletableFuture<People> people(Part part, QuestionWorker worker) {
     return slots.read(
         subject(part),
         hours(part),
@@ -57,14 +75,21 @@ record UsualReader(
         worker);
   }
 
-  private double[] add(Part part, LongToDoubleFunction read, double[] sums) {
-    LongToDoubleFunction people =
-        epoch -> epoch < earliest ? Double.NaN : read.applyAsDouble(epoch);
+  private Sums add(Part part, People people, Sums sums) {
     stretches(part)
         .forEach(
-            each ->
-                sums[each.point] += each.shareOfPoint * level.mean(each.first, each.end, people));
+            each -> {
+              sums.people[each.point] += each.shareOfPoint * mean(each, people);
+              sums.stated[each.point] |= mean(each, people::stated) > 0;
+            });
     return sums;
+  }
+
+  private double mean(Stretch stretch, LongToDoubleFunction people) {
+    return level.mean(
+        stretch.first,
+        stretch.end,
+        epoch -> epoch < earliest ? Double.NaN : people.applyAsDouble(epoch));
   }
 
   private List<Long> hours(Part part) {

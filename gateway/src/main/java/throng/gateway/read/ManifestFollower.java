@@ -61,6 +61,7 @@ public final class ManifestFollower {
   private int history;
   private boolean heardProxies;
   private long highest = Epochs.NONE;
+  private Optional<Long> advancedAt = Optional.empty();
 
   /** The catalog's version, or -1 until a new history's own catalog has come. */
   private long catalogSeen;
@@ -167,6 +168,11 @@ public final class ManifestFollower {
 
   public StoredRange range() {
     return range;
+  }
+
+  /** How long ago the newest epoch was published, if this gateway saw that happen. */
+  public Optional<Long> unchangedMillis() {
+    return advancedAt.map(then -> context.loop().elapsedMillis() - then);
   }
 
   /** The newest epoch that it has seen in any history. Storage may since have lost it. */
@@ -335,6 +341,9 @@ public final class ManifestFollower {
         chooseCatalog(server, manifest);
       }
       lineage.add(manifest);
+      // A manifest that it finds as it starts, or as it catches up, may be of any age.
+      advancedAt =
+          majority.current() ? Optional.of(context.loop().elapsedMillis()) : Optional.empty();
       highest = Math.max(highest, manifest.epoch());
       range = new StoredRange(manifest.epoch(), range.first(), manifest.expiredBefore());
       frame = frames.of(manifest.totals());

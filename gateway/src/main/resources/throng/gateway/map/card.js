@@ -48,7 +48,7 @@ export class Card {
     this.#answers = answers;
     this.#limit = own ?? common;
     this.verdict = verdict(answers, this.#limit, this.#k);
-    this.unusualness = unusualness(answers);
+    this.unusualness = unusualness(answers, this.#leastShown);
     this.people = present.peak.estimate?.value ?? -1;
     this.#showPeak("now", present);
     this.#showPeak("next", future);
@@ -73,11 +73,10 @@ export class Card {
     this.#fill(name, !words && whole(best(answer.peak)), words, words ? "" : range(answer.peak));
   }
 
-  /** A level under what can be released rests on withheld counts, so it is only a guess. */
   #showUsual(answer) {
-    const { usual } = answer;
-    if (usual >= this.#leastShown) this.#fill("usual", whole(usual), "", againstUsual(answer));
-    else this.#fill("usual", null, typeof usual === "number" ? "Few" : "Unknown", "");
+    const { usual, usual_withheld, blur } = answer;
+    if (usual !== null) this.#fill("usual", whole(usual), "", againstUsual(answer));
+    else this.#fill("usual", null, usual_withheld && !blur ? "Few" : "Unknown", "");
   }
 
   #fill(name, number, words, note) {

@@ -12,8 +12,6 @@ const STALE_MILLIS = 60_000;
 export class Freshness extends EventTarget {
   #api;
   #timer;
-  #now;
-  #movedAt;
   fresh = false;
 
   constructor(api) {
@@ -26,12 +24,11 @@ export class Freshness extends EventTarget {
   /** Takes the answer of /v1/info, and the id of any place that the key has. */
   async renew(info, place) {
     const asked = performance.now();
-    if (info.now !== this.#now) [this.#now, this.#movedAt] = [info.now, asked];
-    const staleAfter = (step) => Math.max(STALE_MILLIS, 2 * parseDuration(step));
+    const allowed = Math.max(STALE_MILLIS, 2 * parseDuration(info.epoch)) - LEASE_MILLIS;
     // Under the feed clock the gateway calls nothing stale, even when the feed has stopped.
-    const moving = asked - this.#movedAt < staleAfter(info.scope.min_step ?? info.epoch);
-    const max_staleness = `${staleAfter(info.epoch) - LEASE_MILLIS}ms`;
-    const answer = await this.#probe(info, place, max_staleness).catch((problem) => problem);
+    const still = info.unchanged_for ? parseDuration(info.unchanged_for) : Infinity;
+    const moving = info.clock === "wall" || still < allowed;
+    const answer = await this.#probe(info, place, `${allowed}ms`).catch((problem) => problem);
     if (answer.status === 429) return;
     const left = asked + LEASE_MILLIS - performance.now();
     this.#set(moving && left > 0 && !(answer instanceof Error));

@@ -50,10 +50,12 @@ export function verdict({ present, future }, limit, k) {
 
 /**
  * How far the people are from usual, or -1 if that is not known. It is measured in square roots,
- * where chance is the same size for a halt and a terminus. A withheld place has at most its `max`.
+ * where chance is the same size for a halt and a terminus. A withheld place has at most its `max`,
+ * and a withheld usual level is taken to be half of the least that is shown.
  */
-export function unusualness({ present }) {
-  const { peak, usual } = present;
+export function unusualness({ present }, leastShown) {
+  const { peak } = present;
+  const usual = present.usual_withheld ? leastShown / 2 : present.usual;
   if (typeof usual !== "number" || peak.max === null) return -1;
   const people = peak.estimate ? best(peak) : Math.min(peak.max, usual);
   return Math.abs(Math.sqrt(people) - Math.sqrt(usual));

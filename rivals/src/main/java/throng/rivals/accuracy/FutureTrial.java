@@ -250,7 +250,7 @@ final class FutureTrial {
         return Double.NaN;
       }
       SpanCounts stored = days.apply(epoch).stored.get(zone);
-      return Lessons.people(stored.area(), stored.counts().get(), stored.present().get(0));
+      return Lessons.of(stored.area(), stored.counts().get(), stored.present().get(0)).people();
     };
   }
 
