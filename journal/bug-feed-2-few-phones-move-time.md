@@ -146,4 +146,8 @@ Three tests that took such files for true now expect the question, or keep their
 |---|---|
 | All but under k phones share a fast clock | A later recording, with a few slow clocks |
 | Most phones are fast by less than their step | A recording that is that much longer |
-| The right crowd has shrunk to under a quarter of its start and of the fast one's end | Riders who come and go. `feed` says that the end is taken from the phones' clocks. |
+
+### A crowd that has shrunk
+
+If the right crowd ends at under a quarter of its start, and of the fast one's end, its stop passes for riders who come and go. `feed` says that the end is taken from the phones' clocks, and exits with 0.
+[A reviewer](review-of-limits-and-scopes.md), a model, moved this back from the limits. `ReplayEndingTest.fastClocksDoNotMoveTimePastACrowdThatHasShrunk` is expected to fail.

@@ -6,7 +6,7 @@ A reviewer, a model, moved it. A limit needs a measurement of what every fix wou
 
 **The way round a scope is closed.** A key for a distant area read the crowd from `max` and `count`. [est-50's fix](bug-est-50-an-excluded-crowd-raises-distant-estimates.md) takes the rest object's weight out of every area's numbers but the whole service area's.
 
-**What is left is a limit.** An excluded phone is in no region, whatever is done with the total or the rest object. So the regions' summed weight is a floor under every fix, a held-back total included.
+**Most of what is left is a limit.** An excluded phone is in no region, whatever is done with the total or the rest object. So the regions' summed weight is a floor under every fix, a held-back total included.
 `./study ExclusionStudy` now measures it, for 400 phones in an excluded building (200 and 100 trials):
 
 | The observer reads | 40,000 phones | Noticed | 400,000 | Noticed |
@@ -16,3 +16,4 @@ A reviewer, a model, moved it. A limit needs a measurement of what every fix wou
 | The rest object, less the leftovers and the stated blank tiles | 383 ± 90 | 99% | 363 ± 193 | 69% |
 
 So holding the total back would gain nothing, and would drop counted phones from every object. The last row is the price of right estimates: in a thin city a third of the crowd comes from blank tiles, and used to hide there.
+What lies above the floor is [still a bug](review-of-limits-and-scopes.md).

@@ -16,7 +16,7 @@ With 301 places, a default key and the whole cluster on two cores, the board was
 
 Unusual is the difference between the square roots of now and usual. A ratio would put every small halt first, and a difference every terminus.
 An empty stadium's `usual` was 43, the estimator's guess for a blank, and the board said "80 times usual". So did JSON, CSV and the chart.
-The cache of earlier weeks now marks each count that had no estimate. A level of those alone is `null`, with `usual_withheld`, so that a place that is usually empty can still come first.
+The cache of earlier weeks now marks each count that had no estimate. A level that is mostly of those is `null`, with `usual_withheld`, so that a place that is usually empty can still come first.
 
 ## Late answers
 
@@ -25,6 +25,9 @@ When live, the clock shows the time of the picture that is drawn, so nothing nee
 
 Under the feed clock a gateway calls nothing stale. The page first timed `now` itself, so a feed that had stopped yesterday was "Live" for a minute after each reload.
 The gateway now states the age, as `unchanged_for`, and the page holds it to the wall clock's limit. The browser's tests pin it, so that none depends on how long it takes.
+
+A key with a finest step of a day was shown yesterday's peak as "Now" and "Live", and as three times a usual level that is a mean.
+The page now names the step, and compares mean with mean.
 
 ## The base map
 

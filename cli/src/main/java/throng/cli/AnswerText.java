@@ -52,6 +52,7 @@ final class AnswerText {
     }
     if (people.path("estimate").isNull()
         && answer.path("coverage").asDouble(1) == 1
+        && !answer.has("blur")
         && people.path("min").asLong() == 0
         && answer.path("withheld_at_most").asLong() > 0) {
       table.add("", "too few phones are here to show, so that none stands out: try a larger area");
@@ -161,6 +162,13 @@ final class AnswerText {
     }
     if (point.has("excluded")) {
       remarks.add("excluded: " + excluded(point));
+    }
+    if (point.has("blur")) {
+      remarks.add(
+          "positions are about %s m off%s"
+              .formatted(
+                  text(point, "blur"),
+                  figure.path("estimate").isNull() ? ", so try a larger area" : ""));
     }
     return String.join("; ", remarks);
   }

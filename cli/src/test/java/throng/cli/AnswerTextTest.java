@@ -51,6 +51,20 @@ class AnswerTextTest {
   }
 
   @Test
+  void namesCoarsePositionsAsTheCauseAndAWithheldUsualLevel() throws IOException {
+    String answer =
+        """
+        {"people": {"count": 0, "min": 0, "max": 50, "estimate": null}, "withheld_at_most": 50,
+         "blur": 400, "usual": null, "usual_withheld": true}
+        """;
+
+    assertThat(AnswerText.of(Json.MAPPER.readTree(answer)))
+        .contains("positions are about 400 m off, so try a larger area")
+        .containsPattern("usual +withheld")
+        .doesNotContain("too few phones");
+  }
+
+  @Test
   void leadsWithTheEstimate() throws IOException {
     String answer =
         """

@@ -57,6 +57,7 @@ abstract class DailyWorkChecks extends MapPageChecks {
               [withheld, {peak: peak(301, 400)}],
               [{}, {peak: peak(200, 301)}],
               [withheld, {}],
+              [withheld, {peak: {count: 35, min: 0, estimate: null}}],
               [{complete: false}, {}],
               [{complete: null}, {}],
               [{}, {excluded: 0.01}],
@@ -66,7 +67,8 @@ abstract class DailyWorkChecks extends MapPageChecks {
               verdict({present: {...calm, ...now}, future: next && {...calm, ...next}}, 300, 20).state
             ).join(' '));""");
 
-    assertThat(states).isEqualTo("calm over expected possible withheld" + " unknown".repeat(5));
+    assertThat(states)
+        .isEqualTo("calm over expected possible withheld withheld" + " unknown".repeat(5));
   }
 
   @Test
@@ -98,6 +100,18 @@ abstract class DailyWorkChecks extends MapPageChecks {
               })));""");
 
     assertThat(fresh).isEqualTo(List.of(true, false, false));
+  }
+
+  @Test
+  void theLastStepOfAKeyIsNotCalledNow() throws Exception {
+    String own = PartnerIT.throng.ok("key", "create", "steps", "--dir", DIR, "--min-step=5m").out();
+
+    browser.open(url + "/#view=board&key=" + own.strip());
+
+    assertThat(browser.awaitText("#board", "Every 5m", "Peak, last 5m"))
+        .doesNotContain("Live", "Now");
+    browser.find("#cards .name").sendKeys(Keys.ENTER);
+    browser.awaitText("#moment h3", ":00 to ");
   }
 
   @Test

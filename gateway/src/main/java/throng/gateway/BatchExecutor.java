@@ -14,6 +14,7 @@ import throng.gateway.question.Footprint;
 import throng.gateway.question.Limits;
 import throng.gateway.question.Problem;
 import throng.gateway.question.Question;
+import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Series;
 import throng.gateway.question.Terms;
 import throng.gateway.question.Window;
@@ -114,20 +115,34 @@ public final class BatchExecutor {
   /** Answers one item. */
   public <T> CompletableFuture<T> count(
       Caller caller, Batch.Item item, Terms terms, Window window, Function<ItemAnswer, T> finish) {
+    return withPlan(
+        caller,
+        item,
+        terms,
+        window,
+        plan ->
+            counts.count(caller, plan, answer -> finish.apply(ItemAnswer.of(item, plan, answer))));
+  }
+
+  /** Refuses times that a count of some items would, and reads nothing. */
+  public CompletableFuture<List<Batch.Item>> checkTimes(
+      Caller caller, List<Batch.Item> items, Terms terms, Window window) {
+    return each(
+            items.stream().limit(1).toList(),
+            item -> withPlan(caller, item, terms, window, CompletableFuture::completedFuture))
+        .thenApply(plans -> items);
+  }
+
+  private <T> CompletableFuture<T> withPlan(
+      Caller caller,
+      Batch.Item item,
+      Terms terms,
+      Window window,
+      Function<QuestionPlan, CompletableFuture<T>> work) {
     Supplier<Question> read = () -> new Question(item.where().get(), terms);
-    Function<Question, CompletableFuture<T>> count =
-        question ->
-            counts
-                .plan(caller, question, window)
-                .thenCompose(
-                    plan ->
-                        counts.count(
-                            caller,
-                            plan,
-                            answer -> finish.apply(ItemAnswer.of(item, plan, answer))));
-    return item.drawn()
-        ? caller.readShape(read, Question::vertices, count)
-        : count.apply(read.get());
+    Function<Question, CompletableFuture<T>> use =
+        question -> counts.plan(caller, question, window).thenCompose(work);
+    return item.drawn() ? caller.readShape(read, Question::vertices, use) : use.apply(read.get());
   }
 
   /** Does some work for a few items at a time. A problem with one item's ground names that item. */

@@ -9,6 +9,7 @@ import static throng.gateway.StationCrowds.SLOT;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.OffsetDateTime;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +98,21 @@ class SeriesOptionsTest {
     assertThat(cluster.post("/v1/count?format=csv", steps).text().lines().skip(1))
         .hasSize(12)
         .allMatch(row -> row.endsWith(","));
+  }
+
+  @Test
+  void norDoesATimeThatWasMostlyWithheld() {
+    station.stay("early", 2000, -SLOT, 2);
+    for (int slot = 0; slot <= 4; slot++) {
+      station.publish(slot * SLOT, slot * SLOT + 1);
+    }
+    station.publish(WEEK + 4 * SLOT - 1, WEEK + 4 * SLOT);
+
+    JsonNode first = ask(PLACE, START + WEEK, START + WEEK + 10, ",'usual':true");
+    JsonNode all = ask(PLACE, START + WEEK, START + WEEK + 4 * SLOT, ",'usual':true");
+
+    assertThat(first.get("usual").asInt()).isBetween(500, 2000);
+    assertThat(all.path("usual_withheld").asBoolean()).isTrue();
   }
 
   /** Rome's 25 October 2026 had 25 hours. Santiago's 6 September began at 01:00. */

@@ -9,6 +9,7 @@ import static throng.gateway.StationCrowds.ALWAYS;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.ClockSource;
 import throng.model.Completeness;
+import throng.model.KeyScope;
 import throng.model.PartnerKey;
 import throng.testkit.SimMachine;
 
@@ -46,6 +48,28 @@ class WatchTest {
           .last()
           .isEqualTo(new WatchClient.Event(time(START + epoch), cluster.count(1, AHEAD).json()));
       publish(epoch + 1, epoch + 2);
+    }
+  }
+
+  /** Otherwise it would be refused just when it had something to say. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"'places':'*'", "'area':{'type':'Circle','center':[10.082,45.057],'radius':900}"})
+  void aWindowOutsideTheScopeIsRefusedThoughAllIsCalm(String where) {
+    KeyScope scope = new KeyScope("", List.of(), 60_000, 0, 0, List.of());
+    cluster.publisher.change(
+        List.of(station.named),
+        List.of(new PartnerKey("recent", PartnerKey.hashOf("recent"), 1e6, 1e9, false, scope)));
+    station.standing = 500;
+    publish(0, 30);
+
+    for (Map.Entry<String, Integer> from : Map.of("-30s", 200, "-4m", 403).entrySet()) {
+      String question = "{%s,'from':'%s','to':'now','above':9000}".formatted(where, from.getKey());
+      assertThat(
+              cluster
+                  .call(GatewayCluster.request("recent", "POST", "/v1/watch", question))
+                  .status())
+          .isEqualTo(from.getValue());
     }
   }
 

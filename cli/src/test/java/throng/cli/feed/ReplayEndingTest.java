@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Verdict;
 import throng.model.Epochs;
 
@@ -34,6 +35,27 @@ class ReplayEndingTest extends Recordings {
           .hasSize(24)
           .containsOnly(raised ? Verdict.FUTURE : Verdict.SPARSE);
     }
+  }
+
+  /**
+   * The right crowd thins from 1,000 to 200, and then stops. The fast one goes on for 15 minutes.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "feed-2: fast clocks move time past a crowd that has shrunk",
+      withExceptions = AssertionError.class)
+  void fastClocksDoNotMoveTimePastACrowdThatHasShrunk() {
+    Cluster cluster = new Cluster(Epochs.NONE, 4 * ROOMY);
+    for (int epoch = 0; epoch < 160; epoch++) {
+      for (int phone = 0; phone < 1000; phone++) {
+        cluster.add(5000 + phone, NOW + epoch + 15 * MINUTE);
+        if (phone >= 5 * epoch) {
+          cluster.add(phone, NOW + epoch);
+        }
+      }
+    }
+
+    assertThat(cluster.replay(List.of()).clock - NOW).isLessThanOrEqualTo(163);
   }
 
   @Test

@@ -266,9 +266,12 @@ public record Answer(
       @JsonProperty("usual_withheld") @JsonInclude(Include.NON_DEFAULT) boolean withheld) {
     static final Usual UNKNOWN = new Usual(null, false);
 
-    /** Takes the level or NaN, and whether any of the counts behind it had an estimate. */
-    public static Usual of(double level, boolean stated) {
-      return Double.isNaN(level) ? UNKNOWN : new Usual(stated ? Math.round(level) : null, !stated);
+    /** Takes the level or NaN. Like a place's mean, it is only a guess if most was withheld. */
+    public static Usual of(double level, double withheldShare) {
+      boolean withheld = withheldShare > 0.5;
+      return Double.isNaN(level)
+          ? UNKNOWN
+          : new Usual(withheld ? null : Math.round(level), withheld);
     }
   }
 

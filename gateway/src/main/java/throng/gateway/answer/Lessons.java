@@ -83,7 +83,8 @@ public final class Lessons {
   }
 
   private static Lesson lesson(EpochEstimate estimate, long min, double reached) {
-    Estimate stated = estimate.grounds().state(estimate.present(), min, Double.POSITIVE_INFINITY);
+    Estimate stated =
+        estimate.grounds().state(estimate.present(), (double) min, Double.POSITIVE_INFINITY);
     return new Lesson(estimate.present().value() / reached, stated != null && !stated.known());
   }
 

@@ -273,7 +273,8 @@ public final class ForecastReader {
                     new ForecastInputs.OwnCounts(hours, summaries, readers.follower().frames())));
   }
 
-  CompletableFuture<LongToDoubleFunction> today(Subject subject, long newest, QuestionWorker worker) {
+  CompletableFuture<LongToDoubleFunction> today(
+      Subject subject, long newest, QuestionWorker worker) {
     long slot = epochs.slot(newest);
     List<Long> hours = slots.hours(List.of(Range.closed(slot - Today.SLOTS, slot)), newest);
     return slots

@@ -65,9 +65,10 @@ final class SlotReader {
       return Math.abs(packed.applyAsDouble(epoch));
     }
 
-    /** With nobody in a withheld epoch. */
-    double stated(long epoch) {
-      return Math.max(0, packed.applyAsDouble(epoch));
+    /** 1 if the epoch was withheld, 0 if it was not, or NaN. */
+    double withheld(long epoch) {
+      double people = packed.applyAsDouble(epoch);
+      return Double.isNaN(people) ? people : Math.max(0, -Math.copySign(1, people));
     }
   }
 

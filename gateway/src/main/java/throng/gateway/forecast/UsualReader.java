@@ -26,19 +26,19 @@ record UsualReader(
   /** The epochs {@code [first, end)} of a point that are in one part of the plan. */
   private record Stretch(int point, long first, long end, double shareOfPoint) {}
 
-  /** As in any mean, the guess for a withheld epoch is good only beside some that were stated. */
+  /** By point, the level and the share of its time that was withheld. */
   private static final class Sums {
     final double[] people;
-    final boolean[] stated;
+    final double[] withheld;
 
     Sums(int points) {
       people = new double[points];
-      stated = new boolean[points];
+      withheld = new double[points];
     }
 
     List<Usual> levels() {
       return IntStream.range(0, people.length)
-          .mapToObj(i -> Usual.of(people[i], stated[i]))
+          .mapToObj(i -> Usual.of(people[i], withheld[i]))
           .toList();
     }
   }
@@ -79,17 +79,16 @@ record UsualReader(
     stretches(part)
         .forEach(
             each -> {
-              sums.people[each.point] += each.shareOfPoint * mean(each, people);
-              sums.stated[each.point] |= mean(each, people::stated) > 0;
+              sums.people[each.point] +=
+                  each.shareOfPoint * level.mean(each.first, each.end, allowed(people));
+              sums.withheld[each.point] +=
+                  each.shareOfPoint * level.share(each.first, each.end, allowed(people::withheld));
             });
     return sums;
   }
 
-  private double mean(Stretch stretch, LongToDoubleFunction people) {
-    return level.mean(
-        stretch.first,
-        stretch.end,
-        epoch -> epoch < earliest ? Double.NaN : people.applyAsDouble(epoch));
+  private LongToDoubleFunction allowed(LongToDoubleFunction people) {
+    return epoch -> epoch < earliest ? Double.NaN : people.applyAsDouble(epoch);
   }
 
   private List<Long> hours(Part part) {

@@ -43,6 +43,8 @@ record EventMaker(Epochs epochs, WindowResolver resolver, BatchExecutor batches)
     // Gateways learn of a new place at different times, but agree on the epoch in which it begins.
     return batches
         .items(caller, watch.batch(), window, /* pending= */ false)
+        // Otherwise a calm watch would be refused only when it had its first alert to send.
+        .thenCompose(items -> batches.checkTimes(caller, items, asked.terms(), window))
         .thenCompose(
             new Alerts(batches, caller, watch, resolver.asOf(scope, When.NEWEST, epoch), window)
                 ::of)

@@ -82,7 +82,7 @@ export class Board extends Refresher {
     byId("board").classList.toggle("out-of-date", stale);
     Object.assign(byId("board-mode"), {
       hidden: cards.length === 0,
-      textContent: stale ? "Out of date" : "Live",
+      textContent: stale ? "Out of date" : timeline.liveName,
       className: stale ? "badge delayed" : "badge live",
     });
     const tallies = Object.entries(STATES).flatMap(([state, words]) => {

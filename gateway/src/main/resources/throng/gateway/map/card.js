@@ -2,7 +2,7 @@
 
 import { best, byId, inPlaceOf, range, whole } from "./format.js";
 import { Plot } from "./plot.js";
-import { unusualness, verdict } from "./verdict.js";
+import { inPlaceOfForecast, unusualness, verdict } from "./verdict.js";
 
 /** About so many times k of a place's phones are held back, at the default holdback. */
 const GROUPS_HELD_BACK = 3;
@@ -10,9 +10,9 @@ const GROUPS_HELD_BACK = 3;
 /** What a field for a limit holds, or null. */
 export const limitIn = (input) => (input.valueAsNumber >= 0 ? input.valueAsNumber : null);
 
-function againstUsual({ peak, usual }) {
-  if (!peak.estimate || !usual) return "";
-  const ratio = best(peak) / usual;
+function againstUsual({ mean, usual }) {
+  if (!mean.estimate || !usual) return "";
+  const ratio = best(mean) / usual;
   if (ratio >= 2) return `now ${ratio.toFixed(1)}×`;
   const percent = Math.round((ratio - 1) * 100);
   return percent === 0 ? "as now" : `now ${percent > 0 ? "+" : "−"}${Math.abs(percent)}%`;
@@ -27,11 +27,16 @@ export class Card {
   #answers;
   #limit;
 
-  constructor(name, { k, holdback }, { onOpen, onLimit }) {
+  constructor(name, { k, holdback, scope }, { onOpen, onLimit }) {
     this.name = name;
     this.#k = k;
     this.#leastShown = k * (1 + GROUPS_HELD_BACK * holdback);
     Object.assign(this.#part("name"), { textContent: name, title: name, onclick: onOpen });
+    if (scope.min_step) {
+      const [now, , next] = this.element.querySelectorAll("dt");
+      now.textContent = `Peak, last ${scope.min_step}`;
+      next.textContent = "Coming peak";
+    }
     const input = this.#part("limit");
     input.ariaLabel = `Limit for ${name}`;
     input.addEventListener("change", () => onLimit(limitIn(input)));
@@ -50,8 +55,8 @@ export class Card {
     this.verdict = verdict(answers, this.#limit, this.#k);
     this.unusualness = unusualness(answers, this.#leastShown);
     this.people = present.peak.estimate?.value ?? -1;
-    this.#showPeak("now", present);
-    this.#showPeak("next", future);
+    this.#showPeak("now", present, inPlaceOf(present.peak, present, this.#k));
+    this.#showPeak("next", future, inPlaceOfForecast(answers, this.#k));
     this.#showUsual(present);
     const input = this.#part("limit");
     input.placeholder = common ?? "none";
@@ -68,8 +73,7 @@ export class Card {
     this.#part("state").textContent = stale ? `Out of date${warns ? `. ${words}` : ""}` : words;
   }
 
-  #showPeak(name, answer) {
-    const words = answer ? inPlaceOf(answer.peak, answer, this.#k) : "No forecast";
+  #showPeak(name, answer, words) {
     this.#fill(name, !words && whole(best(answer.peak)), words, words ? "" : range(answer.peak));
   }
 

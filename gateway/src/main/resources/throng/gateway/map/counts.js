@@ -40,6 +40,8 @@ const asBusiest = (answer) => ({
   passing: answer.people,
 });
 
+const minutes = ({ from, to }) => Math.round((Date.parse(to) - Date.parse(from)) / 60_000);
+
 function headline(answer, k) {
   const { people } = answer;
   const words = inPlaceOf(people, answer, k);
@@ -142,7 +144,7 @@ export class Counts {
       api,
       timeline,
       events,
-      info: { k },
+      info: { k, scope },
     } = page;
     this.#page = page;
     const chart = new Chart(timeline, k);
@@ -155,7 +157,7 @@ export class Counts {
         const told = timeline.time >= timeline.now ? events.list : undefined;
         return api.count({ ...where, from: timeline.when, events: told }).then(asPresent);
       },
-      title: ({ from }) => `At ${clock(from)}`,
+      title: (answer) => (scope.min_step ? during(answer) : `At ${clock(answer.from)}`),
       onChange,
     });
     this.past = new Figure("past", k, {
@@ -168,7 +170,7 @@ export class Counts {
     });
     this.future = new Figure("future", k, {
       ask: (where) => !timeline.fixed && api.count(this.#ahead(where)).then(asBusiest),
-      title: (answer) => `Next 15 minutes, ${during(answer)}`,
+      title: (answer) => `Next ${minutes(answer)} minutes, ${during(answer)}`,
       onChange,
     });
     this.figures = [this.moment, this.past, this.future];

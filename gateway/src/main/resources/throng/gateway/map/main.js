@@ -37,7 +37,7 @@ function build(api, first) {
     button.addEventListener("click", () => button.closest("dialog").close());
   }
   byId("service").textContent =
-    `Phones are shown only in groups of at least ${first.k}, every ${first.epoch}.`;
+    `Phones are shown only in groups of at least ${first.k}, every ${first.scope.min_step ?? first.epoch}.`;
 
   let listed;
   let places;

@@ -10,6 +10,9 @@ const NOTCHES_AHEAD = 90;
 const STEPS = ["30s", "1m", "5m", "15m", "1h", "6h", "1d", "7d"].map(parseDuration);
 const FIXED = "fixed";
 
+/** The counts of a key with a longer step are too old to be called live. */
+const MAX_LIVE_STEP_MILLIS = 60_000;
+
 /** Fires `move` when another time is chosen, and `window` when another window is. */
 export class Timeline extends EventTarget {
   #slider = byId("slider");
@@ -25,6 +28,8 @@ export class Timeline extends EventTarget {
   constructor(info) {
     super();
     this.#epoch = parseDuration(info.scope.min_step ?? info.epoch);
+    const slow = info.scope.min_step && this.#epoch > MAX_LIVE_STEP_MILLIS;
+    this.liveName = slow ? `Every ${info.scope.min_step}` : "Live";
     this.#readAddress(Date.parse(info.now));
     this.#slider.addEventListener("input", () => this.#slide(this.#slider.valueAsNumber));
     this.#slider.addEventListener("change", () => this.#writeAddress());
@@ -225,7 +230,8 @@ export class Timeline extends EventTarget {
     const mode = this.time - time > this.#epoch ? "delayed" : chosen;
     byId("time").textContent = clock(time);
     byId("date").textContent = `${date(time)}, ${zone}`;
-    Object.assign(byId("mode"), { textContent: mode, className: `badge ${mode}` });
+    const textContent = mode === "live" ? this.liveName : mode;
+    Object.assign(byId("mode"), { textContent, className: `badge ${mode}` });
     byId("go-live").disabled = chosen === "live";
     this.#slider.ariaValueText = `${clock(time)}, ${mode}`;
   }

@@ -14,10 +14,20 @@ export const STATES = {
   calm: "under the limit",
 };
 
-/** Why an answer can't vouch for a place, if it can't. */
-function doubt(answer, k) {
+/**
+ * What to say in place of the coming peak, or null. Its `count` is from the cells around the place,
+ * so only the place's own count of now tells that too few are there.
+ */
+export function inPlaceOfForecast({ present, future }, k) {
+  if (!future) return "No forecast";
+  const quiet = inPlaceOf(present.peak, present, k) === WITHHELD && !future.excluded;
+  return quiet && future.peak.estimate === null ? WITHHELD : inPlaceOf(future.peak, future, k);
+}
+
+/** Why an answer can't vouch for a place, if it can't. Takes what stands in place of its peak. */
+function doubt(answer, words) {
+  if (!answer) return words;
   if (answer.excluded) return answer.excluded === 1 ? "Excluded" : "Partly excluded";
-  const words = inPlaceOf(answer.peak, answer, k);
   if (words === "No data") return words;
   if (answer.complete === false || answer.clipped) return "Not complete";
   if (answer.complete !== true) return "May not be complete";
@@ -37,7 +47,9 @@ export function verdict({ present, future }, limit, k) {
   }
   if (passes(present.peak, "high")) return { state: "possible", words: "May be over now" };
   if (passes(future?.peak, "high")) return { state: "possible", words: "Could go over" };
-  const why = doubt(present, k) ?? (future ? doubt(future, k) : "No forecast");
+  const why =
+    doubt(present, inPlaceOf(present.peak, present, k)) ??
+    doubt(future, inPlaceOfForecast({ present, future }, k));
   if (why) return { state: "unknown", words: why };
   if (future.forecast?.earlier_days === null) return { state: "unknown", words: "Rough forecast" };
   if (!present.peak.estimate || !future.peak.estimate) {
@@ -54,9 +66,9 @@ export function verdict({ present, future }, limit, k) {
  * and a withheld usual level is taken to be half of the least that is shown.
  */
 export function unusualness({ present }, leastShown) {
-  const { peak } = present;
+  const { mean } = present;
   const usual = present.usual_withheld ? leastShown / 2 : present.usual;
-  if (typeof usual !== "number" || peak.max === null) return -1;
-  const people = peak.estimate ? best(peak) : Math.min(peak.max, usual);
+  if (typeof usual !== "number" || mean.max === null) return -1;
+  const people = mean.estimate ? best(mean) : Math.min(mean.max, usual);
   return Math.abs(Math.sqrt(people) - Math.sqrt(usual));
 }

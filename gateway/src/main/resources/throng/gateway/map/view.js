@@ -148,7 +148,8 @@ export class MapView extends Refresher {
     this.#point(this.#pointer);
     document.body.classList.toggle("stale", problem?.field === "max_staleness");
     byId("map-problem").textContent = problem ? this.#explain(problem) : "";
-    byId("map-note").textContent = grid ? noteOn(grid) : this.#placesOnly ? PLACES_ONLY : "";
+    const whyNone = this.#placesOnly ? PLACES_ONLY : problem ? "" : "Counting…";
+    byId("map-note").textContent = grid ? noteOn(grid) : whyNone;
     this.#timeline.showDrawn(grid && Date.parse(grid.time));
   }
 

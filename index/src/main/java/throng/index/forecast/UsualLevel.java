@@ -8,6 +8,7 @@ import java.time.zone.ZoneOffsetTransition;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.LongToDoubleFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import throng.model.Epochs;
 
@@ -40,8 +41,17 @@ public record UsualLevel(Epochs epochs, ZoneId zone) {
    * @param people in an epoch, or NaN
    */
   public double mean(long first, long end, LongToDoubleFunction people) {
+    return levels(first, end, people).average().orElseThrow();
+  }
+
+  /** How much of that mean rests on the epochs that are marked with 1, and not with 0. */
+  public double share(long first, long end, LongToDoubleFunction marks) {
+    return levels(first, end, marks).map(Math::sqrt).average().orElseThrow();
+  }
+
+  private DoubleStream levels(long first, long end, LongToDoubleFunction people) {
     LongToDoubleFunction bySlot = slot -> people.applyAsDouble(slot * epochs.perSlot());
-    return moments(first, end).mapToDouble(moment -> at(moment, bySlot)).average().orElseThrow();
+    return moments(first, end).mapToDouble(moment -> at(moment, bySlot));
   }
 
   /** By how many slots the clocks change, between the earliest week and the end of some epochs. */
