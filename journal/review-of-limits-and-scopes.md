@@ -30,9 +30,9 @@ It now exits with 1, and its second half is not sent. The changelog has the step
 | Tried | Result |
 |---|---|
 | The `stops.txt` of New York's subway, then Buffalo's buses as a zip | 4,416 places. The subway needs `--skip-invalid`, since four stations overlap at Times Square. |
-| 228 requests outside a key's places, area, history, step or origins, on every route that takes a key; many just after a full key had asked the same | All 403 |
+| 228 requests outside a key's places, area, history, step or origins, on the API, CAMARA and the base map; many just after a full key had asked the same | All 403 |
 | Open streams, as their keys expire or are revoked | They end with 403. |
-| 1,000 watchers, beside three that read nothing and one that reads 5 kB a second | All had each epoch within 2.7 s of its end. The three were closed. |
+| 1,000 watchers, beside three that read nothing and one that reads 5 kB a second | Once all were open, they had each epoch within 2.7 s of its end. The three were closed. |
 | A batch of 300 places against 300 single questions | Equal |
 | The board of 300 with forecasts, with the whole cluster on two busy cores | 210 to 860 ms, against an aim of 100. A default key got no 429. |
 | Network positions, with an hour's carry | Drawn areas work. Neither the station nor the stadium has an estimate, so the board can't warn. |

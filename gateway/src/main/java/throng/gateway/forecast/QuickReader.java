@@ -113,7 +113,8 @@ final class QuickReader {
       EpochSummary own = sample.summaries.get(at);
       people[at] =
           (float)
-              Lessons.people(area, counts, new EpochSummary(at, own.partitions(), own.totals()));
+              Lessons.of(area, counts, new EpochSummary(at, own.partitions(), own.totals()))
+                  .people();
     }
     return epoch -> {
       int at = Arrays.binarySearch(sample.epochs, epoch);
