@@ -8,6 +8,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [The cloak: exact weights, multiples of k, or multiples with a margin](the-cloak.md)
 - [The holdback: noise that never makes a weight false](holdback.md)
 - [Observers for a cloak with noise](observers.md)
+- [Old and coarse positions: spreading, witnesses and ranges](coarse-positions.md)
 - [Excluded ground](excluded-ground.md)
 - [Opt-outs, and a list that may be half written](opt-outs.md)
 - [Estimates for areas](area-estimates.md)
@@ -345,6 +346,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-46: a crowd that ends at a drawn outline read low, out of range](bug-est-46-a-crowd-that-ends-at-the-outline.md)
 - [est-52: a predicted cell can disagree with the place around it](bug-est-52-a-cell-in-an-emptying-stadium.md)
 - [est-53: excluded ground is not always named as the cause](bug-est-53-excluded-ground-that-is-not-named.md)
+- [est-60: a crowd that changes over wide cells](bug-est-60-a-crowd-that-changes-over-wide-cells.md)
 
 ### Tests and the release
 

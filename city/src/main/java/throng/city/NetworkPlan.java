@@ -8,7 +8,7 @@ public enum NetworkPlan {
   /** An event every two minutes. The rules and ranges were tuned on it. */
   USUAL(LocalTime.of(16, 0), 350, 4000, 0.15, 0.30, 0.07, 0.255),
 
-  /** An event every two and a half minutes, and other cells. Nothing was tuned on it. */
+  /** An event every two and a half minutes, and other cells. It is for checking. */
   MIDDLING(LocalTime.of(11, 0), 400, 3000, 0.10, 0.33, 0.06, 0.21),
 
   /** Wider cells, fewer fine fixes, and an event every three minutes. */

@@ -247,4 +247,17 @@ class RealInputsIT {
       assertThat(process.waitFor()).as(command).isOne();
     }
   }
+
+  @Test
+  void aFilesCoarseFixesAreTakenAndKeptOutOfTheSmallestCells() throws Exception {
+    Instant time = Crowd.epoch(unfed++);
+    List<String> lines = new ArrayList<>(List.of("phone,time,lat,lon,accuracy"));
+    lines.addAll(crowd(1000, "," + time + ",45.1004,10.2004,250"));
+
+    assertThat(throng.ok("feed", "--dir", DIR, gzip(lines)).out()).doesNotContain("inaccurate");
+    assertThat(throng.ok("dump", "--dir", DIR, "--from", time).out().lines().skip(1))
+        .map(line -> line.split(",", -1))
+        .isNotEmpty()
+        .allMatch(row -> Double.parseDouble(row[4]) - Double.parseDouble(row[2]) > 0.0015);
+  }
 }

@@ -142,7 +142,7 @@ public record AreaDoubt(
                     around(crowd, Math.max(WALK_METRES, crowd.blurMetres()), grid, shape)
                         != Share.WHOLE)
             .toList();
-    return new AreaDoubt(share, most, Math.max(blurMetres, blurOf(near)), withheld, near);
+    return new AreaDoubt(share, most, blurMetres, withheld, near);
   }
 
   private static double blurOf(List<Crowd> some) {
@@ -190,7 +190,7 @@ public record AreaDoubt(
       return counted;
     }
     double doubted = Math.min(most, share * counted.value());
-    double blurred = blurMetres / figure.breadth();
+    double blurred = Math.max(blurMetres, blurOf(crowds)) / figure.breadth();
     double factor =
         StrictMath.exp(
             Approximation.REACH

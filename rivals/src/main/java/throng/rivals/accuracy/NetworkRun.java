@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import throng.city.Fix;
 import throng.city.NetworkEvents;
 import throng.client.wire.CoarseFix;
+import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
 import throng.client.wire.Shards;
 import throng.client.wire.Shedding;
@@ -111,10 +113,11 @@ public final class NetworkRun {
   private EpochScanner.Output scan(ScanContext context, int shard, boolean tally) {
     byte[] rows = rows(shard);
     PhoneTable before = tables[shard];
-    List<HeldParcel> parcels =
-        rows.length == 0
-            ? List.of()
-            : List.of(new HeldParcel(1, 0, ByteBuffer.wrap(rows).order(ByteOrder.LITTLE_ENDIAN)));
+    List<HeldParcel> parcels = new ArrayList<>();
+    for (int at = 0, most = Parcel.MAX_ROWS * Rows.BYTES; at < rows.length; at += most) {
+      ByteBuffer some = ByteBuffer.wrap(rows, at, Math.min(most, rows.length - at)).slice();
+      parcels.add(new HeldParcel(1, parcels.size(), some.order(ByteOrder.LITTLE_ENDIAN)));
+    }
     EpochScanner.Output output =
         scanner.scan(context, List.of(new EpochScanner.Input(shard, before, parcels)), tally);
     tables[shard] = output.shards().get(0).table();

@@ -2,18 +2,23 @@ package throng.rivals.privacy;
 
 import static throng.rivals.accuracy.NetworkRun.EPOCHS_A_LOOK;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.collect.Streams;
+import com.google.common.collect.Table;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import throng.city.City;
 import throng.city.Fix;
 import throng.city.NetworkEvents;
@@ -21,15 +26,17 @@ import throng.city.NetworkPlan;
 import throng.city.Scenario;
 import throng.cloak.Holdback;
 import throng.cloak.Knots;
+import throng.cloak.SmoothNoise;
 import throng.cloak.Spectrum;
 import throng.model.HoldbackSpec;
 import throng.model.Motions;
 import throng.rivals.accuracy.NetworkRun;
 
 /**
- * Tests claims about a phone that only a network's events show. It knows every other phone's key,
- * and each event that the claim would make. It is given more than storage has: each pool's groups,
- * and whether it had enough witnesses, even where a release does not show that.
+ * Tests claims about a phone that only a network's events show. It knows every other phone's key.
+ * Of that phone it knows the usual regions, as {@link StayObserver} does; or each event, as {@link
+ * DriveObserver} does; or the keyed hash too. It is given more than storage has: each pool's
+ * groups, and whether it had enough witnesses, even where a release does not show that.
  *
  * <p>The arguments are Halvern's phones and the number of trials, by default 400000 and 256.
  */
@@ -70,12 +77,12 @@ public final class NetworkObserver {
     int size = arguments.length > 0 ? Integer.parseInt(arguments[0]) : 400_000;
     int trials = arguments.length > 1 ? Integer.parseInt(arguments[1]) : 256;
     System.out.println(
-        "| Rightly sure of (mean log odds) | By its events | With its keyed hash |\n|---|---|---|");
+        "| Rightly sure of (mean log odds) | By its usual regions | By each event | With its keyed hash |\n|---|---|---|---|");
     new NetworkObserver(Scenario.RUSH, LocalTime.of(17, 0), size)
         .print("A drive", 30, true, trials);
     NetworkObserver night = new NetworkObserver(Scenario.NIGHT, LocalTime.of(22, 30), size);
     for (int minutes : new int[] {5, 60, 480}) {
-      night.print("A stay", minutes, false, minutes > 60 ? trials / 4 : trials);
+      night.print("A stay", minutes, false, trials);
     }
   }
 
@@ -84,7 +91,12 @@ public final class NetworkObserver {
         IntStream.range(0, phones.simulation.phones())
             .filter(
                 phone ->
-                    drives ? moving(phone, minutes) >= 0.6 * minutes : moving(phone, minutes) == 0)
+                    drives
+                        ? realKeys(phone, minutes)
+                                .filter(key -> Phones.motion(key) > Motions.HEADINGS)
+                                .count()
+                            >= 0.6 * minutes
+                        : realKeys(phone, minutes).distinct().count() == 1)
             .limit(trials)
             .toArray();
     List<double[]> odds =
@@ -98,13 +110,17 @@ public final class NetworkObserver {
                   List<Multiset<Count>> likely = follow(guesses, minutes);
                   Streams.forEachPair(
                       likely.stream(), truth.stream(), Multisets::removeOccurrences);
+                  Multiset<Count> usual = HashMultiset.create(Iterables.concat(likely));
                   return new double[] {
-                    logOdds(phone, truth, likely, GUESSES), logOdds(phone, truth, truth, 1)
+                    logOdds(phone, truth, Collections.nCopies(minutes, usual), GUESSES * minutes),
+                    logOdds(phone, truth, likely, GUESSES),
+                    logOdds(phone, truth, truth, 1)
                   };
                 })
             .toList();
     System.out.printf(
-        "| %s of %d minutes | %s | %s |%n", claim, minutes, sure(odds, 0), sure(odds, 1));
+        "| %s of %d minutes | %s | %s | %s |%n",
+        claim, minutes, sure(odds, 0), sure(odds, 1), sure(odds, 2));
   }
 
   private static String sure(List<double[]> odds, int column) {
@@ -114,16 +130,13 @@ public final class NetworkObserver {
             odds.stream().mapToDouble(each -> each[column]).average().orElseThrow());
   }
 
-  /** In how many of some minutes a phone is faster than walking. */
-  private long moving(int phone, int minutes) {
+  private LongStream realKeys(int phone, int minutes) {
     Fix fix = new Fix();
     return IntStream.range(0, minutes)
         .mapToLong(
             minute ->
                 phones.realKey(
-                    phone, phones.epochs.startMillis(phones.epoch(minute * EPOCHS_A_LOOK)), fix))
-        .filter(key -> Phones.motion(key) > Motions.HEADINGS)
-        .count();
+                    phone, phones.epochs.startMillis(phones.epoch(minute * EPOCHS_A_LOOK)), fix));
   }
 
   /** By minute, what some phones add to each count. */
@@ -157,6 +170,7 @@ public final class NetworkObserver {
     long first = new SplittableRandom(secret).nextInt(1 << 20, 1 << 27);
     int around = Math.min(AROUND_MINUTES, 4 * truth.size());
     int k = phones.parameters.k();
+    Table<HoldbackSpec, Long, SmoothNoise> noises = HashBasedTable.create();
     double logOdds = 0;
     for (Count count : claimed.stream().flatMap(Multiset::stream).distinct().toList()) {
       if (count.kind == Kind.SUMS
@@ -176,8 +190,10 @@ public final class NetworkObserver {
           int left =
               known
                   + (during ? truth.get(minute).count(count) : 0)
-                  - holdback
-                      .noise(Holdback.Stream.CELLS, spec, first + at)
+                  - noises
+                      .row(spec)
+                      .computeIfAbsent(
+                          first + at, epoch -> holdback.noise(Holdback.Stream.CELLS, spec, epoch))
                       .draw(count.region, step % Knots.PARTS);
           int released = left < k ? 0 : k + (left - k) / step * step;
           double chance = during ? claimed.get(minute).count(count) / outOf : 0;

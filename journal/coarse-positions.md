@@ -1,0 +1,79 @@
+# Old and coarse positions
+
+On a mobile network's events, 0.4.0 read 3% of the people. A trial outside the product showed that two rules mend that: an hour's carry, and spreading each coarse fix.
+It did not measure k, and both rules put phones where they may not be. [The manual](../docs/network.md) has the rules and today's figures.
+
+Everything was tuned on Halvern with the plan `usual`. `sparse` was meant for checking, but its first run changed the ranges, so `middling` was added. One change came after that, which narrowed ranges; the manual's runs have new seeds.
+
+## Rows and entries
+
+A coarse fix gets no vector, so its accuracy takes the place of speed and heading. Rows, entries and the tally's keys kept their sizes.
+
+- **Spreading is done when a phone is counted,** and the entry keeps the point. An exclusion that begins later then still finds it.
+- **A renewal within 30 s sets one bit.** Giving the position a new time would let coarse fixes renew each other for ever, while the phone drives away.
+- **A renewal by agreement takes the coarse fix's doubt.** Otherwise a fan with one GPS fix in a seat stays there, fresh and fine, all the way to the station.
+- **Only an epoch's newest fine and newest coarse row matter,** so the order of rows does not.
+
+## k
+
+A model of the cloak ran on the real scan's tallies. The errors are the median and 90th percentile, for squares of 500 m to 4 km.
+
+| Rule | Really under k: 500,000 phones | A province of 500 million | Error: 500,000 | 4 million |
+|---|---|---|---|---|
+| None, from 200 m up | 7 of 57,054 | 19 of 30,259 | 2.2% / 6.5% | 2.4% / 10% |
+| Enter at a level by age and accuracy | 0 | 14 of 7,173 | 2.8% / 11% | 4.2% / 20% |
+| And withhold what is too wide for a tile | 0 | 0, with 13% withheld | 2.9% / 12% | 4.5% / 22% |
+| Witnesses, for regions of twice their accuracy | 0 | 0, with 4.4% withheld | 2.6% / 9.2% | 3.2% / 15% |
+| Witnesses, for regions of their accuracy | 0 | 1 of 8,571 | 2.4% / 8.0% | 2.8% / 13% |
+| **The same, but stricter over 800 m** | 0 | 0, with 4.3% withheld | 2.4% / 8.3% | 2.8% / 13% |
+
+The guess was that the stadium would be the danger. It was the village: 1,800 people in one corner of a wide cell fill the empty tiles around them. Entering at a level does nothing for that,
+and costs the most, since a third of a city's phones then count only by tile.
+
+Three things were added by argument:
+
+- A witness's own fix must be in the region. Otherwise a crowd's spread phones vouch for each other on the empty ground beside it. With that, one in four of the nearly good enough may vouch for a tile.
+- Fresh, fine phones are no witnesses, so they are in no new count, and their bound is what it was. They vouch by releasing an object, which shows nothing more.
+- The threshold was first 100 ± 30. The fault run found a region with under k witnesses. A floor at k would be hit in one draw of 250, and an exact threshold shows the phone that reaches it.
+  k and a still holdback has the same mean, with its floor five deviations away.
+
+No rule on stated age and accuracy can be certain: a cell's phones may all stand just outside the region that holds its point.
+
+## Ranges
+
+Sums by district were the plan. A district is 26 km wide, and its cells differ sixteenfold, so the sums are by square, and crowds are named by tile and by sixteenth.
+A key had room for two marks. The blur is one of them, set by lot with a chance that gives the accuracy back.
+
+| Step | The range held at the emptying stadium: its outline, 1 km, 2 km |
+|---|---|
+| Blur, age, and tiles with too few recent fixes | 53%, 47%, 93% |
+| And crowded sixteenths, at 2.5 deviations in place of 3 | 93%, 100%, 100% |
+| The same on `sparse` | 97 to 100%, 90 to 100%, 43 to 63% |
+| And a crowd's cell is 1.5 times its typical blur, and it may change unseen by a fifth | 100%, 100%, 93% |
+
+Fans who walk to the gates stay in their tile, so the tile's recent fixes said nothing. Recent fixes only widen the range: real crowds use their phones more than others do, so the value would be biased.
+A crowd that changes over several tiles is [still missed](bug-est-60-a-crowd-that-changes-over-wide-cells.md).
+
+Sharing a square's withheld phones by an area's blank tiles, in place of its ground, gained nothing: 3.5% / 14.2% against 3.4% / 13.9%. It was taken out.
+`blur` first took in the crowds at an area's outline. Some of those are named by chance, and a city's heat map read 222 m in one epoch and 823 m in the next.
+
+On a real cluster with 500,000 phones on `middling`, 168 circles were asked about ten minutes after the whistle. Their median error was 3.0% then, 3.7% five minutes ahead, and 5.4% at fifteen; the ranges held 98% or more.
+A cluster on `sparse` that had not seen the fans arrive held 90 to 96%, and missed the stadium at fifteen minutes. The range of a window's `people` was not measured.
+
+## Privacy
+
+[The observer](../docs/privacy.md#network-events) that knows each event is sure of 4.3% of 8-hour stays. Of its mean log odds of 0.67, the pools give 0.39, the stated sums 0.18, and the witnesses 0.10.
+Knowing only the usual regions, as the observer of GPS stays does, it gets 0.21. So most of that comes of knowing when the phone jumps between cells.
+
+## What GPS feeds pay
+
+500,000 rough phones were replayed for 3 minutes, before and after, four times each in turn, on three cores of a busy machine. Both builds have the earlier scan.
+
+| | Before | After |
+|---|---|---|
+| Median error of 165 circles | 1.37 to 1.55% | 1.41 to 1.70% |
+| 90th percentile | 4.9 to 6.3% | 5.4 to 5.9% |
+| Proxies' CPU | 16.7 to 19.3 s | 18.4 to 19.7 s |
+| Reports refused as `inaccurate` | 2.5% | None |
+
+The runs overlap. Their means are 0.1 point and 4% of CPU apart, which four runs can't tell from chance. The accuracy and privacy studies still leave rough phones' poor fixes out.
