@@ -76,6 +76,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Recent epochs in the gateway, against fan-out](newest-epoch.md)
 - [Reading a country without holding it](country-reads.md)
 - [Old hours on the gateway's disk, against calls to storage](old-hours.md)
+- [Long windows: sums by the hour, in the gateway's memory](long-windows.md)
 - [The tail of count latency on four cores](count-latency.md)
 - [What a count costs a gateway](count-cost.md)
 - [A city with months of history: making one, and serving it](city-with-history.md)

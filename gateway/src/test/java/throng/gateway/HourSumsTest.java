@@ -15,6 +15,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.locationtech.jts.geom.Envelope;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.AnswerBuilder;
@@ -171,6 +173,28 @@ class HourSumsTest {
 
     assertThat(answer.at("/mean/count").asInt()).isPositive();
     assertThat(reads).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'always','for a while','late'", "'late','for a while','always'"})
+  void placesThatShareTheirCallsEachGetTheirOwnCounts(String names) {
+    publish(50, 53.5);
+    String window =
+        "'from':'%s','to':'%s','step':'1h','people':true"
+            .formatted(EPOCHS.start(FIRST + 50 * HOUR), EPOCHS.start(FIRST + 53 * HOUR));
+
+    JsonNode answers =
+        cluster
+            .post("/v1/counts", "{'places':[%s],%s}".formatted(names, window))
+            .json()
+            .get("answers");
+
+    assertThat(answers).hasSize(3);
+    for (JsonNode answer : answers) {
+      JsonNode alone =
+          cluster.count(1, "{'place':%s,%s}".formatted(answer.get("id"), window)).json();
+      assertThat(answer.get("series")).isEqualTo(alone.get("series"));
+    }
   }
 
   private JsonNode hourly(String ground, String step) {

@@ -73,14 +73,4 @@ class LongWindowTest {
     assertThat(reply.status()).isEqualTo(200);
     assertThat(fetched).isEmpty();
   }
-
-  @Test
-  void aMomentMonthsBeforeTheFirstEpochIsAGapHoweverOftenItIsAsked() {
-    for (int time = 0; time < 2; time++) {
-      GatewayCluster.Reply reply =
-          cluster.count(question(BOX, START - 2400 * HOUR, START - 2400 * HOUR + 1, ""));
-
-      assertThat(reply.json().path("gaps")).as(reply.text()).hasSize(1);
-    }
-  }
 }

@@ -58,4 +58,18 @@ class SummaryPagesTest {
         .isNotEmpty()
         .allMatch(range -> (range.to() - range.from()) * bytesAnEpoch < 16 << 20);
   }
+
+  /** Here the search for the next manifest goes an hour at a time. */
+  @Test
+  void aMomentMonthsBeforeTheFirstEpochIsAGapHoweverOftenItIsAsked() {
+    GatewayCluster cluster = new GatewayCluster(1, Parameters.defaults(COUNTRY, ClockSource.FEED));
+    cluster.publisher.publish(GatewayCluster.START);
+    long early = GatewayCluster.START - 90 * 8640;
+    for (int time = 0; time < 2; time++) {
+      GatewayCluster.Reply reply =
+          cluster.count(GatewayCluster.question(GatewayCluster.STATION, early, early + 1, ""));
+
+      assertThat(reply.json().path("gaps")).as(reply.text()).hasSize(1);
+    }
+  }
 }

@@ -1,0 +1,77 @@
+# Long windows: sums by the hour, in the gateway's memory
+
+## The problem
+
+With 90 days stored, a gateway's first long question took 20 s, a named place 3.5 s, and a district 13 s. Pages were sized for the worst list of patches, so a window was read two hours at a time, in sequence, on one thread.
+Nothing was kept but summaries, which were weighed at 70 bytes an epoch. By their fields they take about 400.
+
+The aim was a cost that follows the points asked for. The constraint was that every closed answer keeps its bytes.
+
+## What can't be summed beforehand
+
+The first plan was hourly sums in storage's segments. Three things in the answers' definitions stand against it.
+
+| | Why |
+|---|---|
+| A drawn area's estimate and peak | They are not linear in the stored weights. A new outline needs every epoch of the tiles that it cuts. |
+| A place's visitors | A window is cut every 24 hours back from its own end, and each part's number is a running maximum. A window that ends 10 s later has other parts. |
+| An area's visits | They are sums of doubles, in order. Added by the hour, about one 90-day answer in 100,000 would differ by one (an estimate). |
+
+Only a place's phones present, and the whole service area, have sums that serve every question. Stored sums would have saved under half of a new place's work, for a new format with its upgrade, repair and backup.
+So nothing new is stored, and a question that repeats hours follows its points. **A first question still follows its epochs.**
+
+## What was built
+
+| Change | Why |
+|---|---|
+| `EpochSums`: one hour of one point | Short windows use it too, so each number is worked out in one place. It keeps the terms of visits by epoch, up to 14 kB an hour, and they are added in order. |
+| `SumCache` | It keeps those, and windows' visitors, if their bounds are on five-minute marks. Others move with each epoch. A drawn area's sums are one key's, so timing shows nothing of another partner. |
+| `StoredHours` | Manifests come from all servers at once, and stay packed. A server skips their digests. The caller names a size, and asks again in smaller groups for the hours that pass it. |
+| Pages of 182 hours, three at a time | Storage counts a long outline, on all its servers. |
+| Passing over slots | A place's window first looks at its last ladder. A slot whose visits can't pass that is taken by its extremes alone. If that may have changed a number, it counts again in full. |
+| `PlaceRows` | An hour is unpacked into integers, and an epoch becomes objects only if it is asked for. |
+| `ColumnFetcher` | A batch's places share calls. |
+| `ServiceAreaSums` | The service area meets 35,000 segments in 90 days, so it is summed in the background. |
+| Up to 12 threads for a key, from 4 | Only on machines of over 16 cores. It saves time, and no CPU. |
+| CAMARA | One series for each cell. An hour that a key's `--min-step` widens is still counted alone, or the series would show finer steps. |
+| Scrubbing | A file of manifests is checked by its checksum and its two ends. |
+
+## Measured
+
+On a quiet machine of 32 cores, old and new code in turn, three times: `ReadBenchmark` with seed 77, on 90 days of 4 million phones and 40 servers. The old code got two questions of a kind, and the new four.
+The third new run waited 157 s for its host's CPUs. Figures are milliseconds, for ground or hours that were never asked about.
+
+| | Old | New | New, asked again | Target |
+|---|---|---|---|---|
+| The first question, a place's 90 days | 19,205; 21,404; 19,291 | 1,523; 1,459; 1,765 | | 2,000 |
+| A place's 90 days, between any two epochs | 3,456; 3,296; 3,541 | 216; 226; 260 | 110; 99; 110 | 50 |
+| The same, in whole hours | | 169; 187; 211 | 26; 27; 35 | 50 |
+| 300 places' day by the hour | 2,389; 2,028; 2,322 | 677; 701; 639 | 71; 70; 79 | 200 |
+| A district's week | 1,309; 1,252; 1,294 | 118; 127; 132 | 9; 12; 10 | 100 |
+| Its 90 days | 13,197; 12,071; 14,429 | 977; 986; 1,000 | 28; 25; 28 | 1,000 |
+| The service area's 90 days | 6,489; 5,007; 5,041 | 24; 27; 23 | 27; 19; 26 | 200 |
+| CAMARA, a day | 659; 626; 873 | 277; 236; 617 | 26; 20; 66 | |
+| A heat map of a day | 639; 558; 686 | 669; 634; 1,487 | 34; 31; 59 | |
+
+The service area took 1.2 to 1.4 s when it was asked about before the background had reached all its hours. Reading a batch's places ahead came after these runs.
+
+Most changes were not timed alone. On a busy machine, passing over slots and `PlaceRows` together cut the gateway's CPU for a new place from 1,050 to 700 ms, and the collector's share from 24% to 8%.
+
+## The same bytes
+
+| Compared with the code before | |
+|---|---|
+| 48,000 random windows of random places, to the last bit (`ClosedVisitorsTest` with `-Dseeds=400`) | Equal |
+| 600 random counts and densities, across three versions of the formats, gaps and a new service area | Equal |
+| `ReadBenchmark`'s digests on real processes, for places and areas on two days of a small city | Equal |
+
+`HourSumsTest` holds reading by the hour to reading by the epoch.
+
+## What is left, and wrong guesses
+
+- A new place was guessed at 250 ns an epoch, and takes two to three times that. Of the gateway's CPU, 41% is each epoch's estimate of those present, 15% visitors, 11% unpacking and 8% the collector.
+  Only an epoch that no other beats in every respect can set a peak, so most of those estimates could go. But a window that also has cells or a forecast needs each one's range. That was not built.
+- A new district costs storage about 8 ms an hour, half of it in `TileEstimator`, with no optimizing compiler. So its times need the 32 cores.
+- A period's heat map still makes a call for each cell and hour until its segments have been copied, and is no faster the first time.
+- The generated history is always complete, and has no coarse positions. Where coverage or doubt differs from epoch to epoch, a place must unpack each summary too. That was not timed.
+- The benchmark found an older bug. A moment months before the next stored epoch overflowed the stack once the empty hours were cached, and gave 500. `SummaryPagesTest` has it.
