@@ -1,5 +1,7 @@
 # Keeping each phone's last report
 
+These tables have been replaced by [ones that are changed in place](tables-in-place.md). How they are named and who has them still holds.
+
 ## The problem
 
 Real reports come 1 to 7 s late, on timers that wander, and one in eight is lost. Version 1 counted a report only in its own epoch, and so counted 61% of such a crowd, with

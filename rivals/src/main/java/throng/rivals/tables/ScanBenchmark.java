@@ -1,19 +1,25 @@
 package throng.rivals.tables;
 
+import com.google.common.base.Preconditions;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.locationtech.jts.geom.Coordinate;
 import throng.city.City;
 import throng.city.NetworkEvents;
 import throng.city.NetworkPlan;
@@ -35,23 +41,27 @@ import throng.proxy.phones.JournalingTallier;
 import throng.proxy.phones.PhoneTable;
 import throng.proxy.phones.ScanContext;
 import throng.proxy.places.PlaceIndex;
+import throng.proxy.places.PlaceShapes;
 import throng.proxy.wire.ProxyProtocol.Terms;
 
 /**
  * What each kind of holder spends on a report. Arguments: a city, its phones, how many shards to
- * take, the epochs, {@code gps} or {@code network}, and any of {@code tallier}, {@code standby},
- * {@code followers} (of one shard), {@code sorted} and {@code bare}. Times are the process's CPU,
- * as means over the second half of the epochs.
+ * take, the epochs, {@code gps}, {@code crowd} or {@code network}, and any of {@code tallier},
+ * {@code standby}, {@code followers} (of one shard), {@code sorted} and {@code bare}. Times are the
+ * process's CPU, as means over the second half of the epochs.
  */
 public final class ScanBenchmark {
   private static final long START_MILLIS = 1_800_000_000_000L;
 
-  /** As many as a proxy makes in an epoch. */
-  private static final int PASSES = 40;
+  /** An epoch is so many steps. A proxy makes a pass at every fourth, and at each of the last. */
+  private static final int STEPS = 40;
 
   private final Map<String, Long> nanos = new LinkedHashMap<>();
   private final Map<String, BufferPool> pools = new LinkedHashMap<>();
   private final Map<String, Long> mostBytes = new LinkedHashMap<>();
+
+  /** Those of the holders that have tallied the epoch in hand. They must all be the same. */
+  private final Set<Map<Integer, ByteBuffer>> tallies = new HashSet<>();
 
   private interface Holder {
     void take(ScanContext context, List<List<HeldParcel>> parcels);
@@ -84,7 +94,11 @@ public final class ScanBenchmark {
         network
             ? new NetworkEvents(simulation, NetworkPlan.USUAL, START_MILLIS)
             : new RoughPhones(simulation, epochs);
-    Traffic traffic = Traffic.of(reports, epochs, shards);
+    Coordinate crowd =
+        args[4].equals("crowd")
+            ? new PlaceShapes(city.places()).all().get(0).outline().getCentroid().getCoordinate()
+            : null;
+    Traffic traffic = Traffic.of(reports, epochs, crowd, shards);
     List<Holder> holders =
         Arrays.stream(args).skip(5).map(name -> holder(name, traffic, count)).toList();
 
@@ -94,7 +108,10 @@ public final class ScanBenchmark {
           ScanContext context =
               new ScanContext(
                   new Terms(epoch, rules, 1, Shedding.ALL, new int[0]), epochs, geography);
+          tallies.clear();
           holders.forEach(holder -> holder.take(context, parcels));
+          tallies.remove(Map.of());
+          Preconditions.checkState(tallies.size() <= 1, "the tallies of epoch %s differ", epoch);
           return parcels.stream().flatMap(List::stream).mapToLong(HeldParcel::size).sum();
         };
     long first = epochs.at(START_MILLIS);
@@ -134,20 +151,21 @@ public final class ScanBenchmark {
   private Holder inPlace(String name, EpochScanner scanner, PhoneTable[] tables) {
     boolean tally = name.equals("tallier");
     return (context, parcels) -> {
-      int passes = tables[0] == null ? 0 : PASSES - (tally ? 1 : 3);
+      int passes = tables[0] == null ? 0 : STEPS - (tally ? 1 : 3);
       timeOf(
           name + ", before the close",
           () -> {
-            for (int pass = 1; pass <= passes; pass++) {
-              scanner.prepare(context, inputs(tables, parcels, pass), 0, pass > PASSES - 3);
+            for (int pass = 4; pass <= passes; pass += pass < STEPS - 4 ? 4 : 1) {
+              scanner.prepare(context, inputs(tables, parcels, pass), 0, pass > STEPS - 3);
             }
           });
       EpochScanner.Output output =
           time(
               name + ", after it",
-              () -> scanner.scan(context, inputs(tables, parcels, PASSES), tally));
+              () -> scanner.scan(context, inputs(tables, parcels, STEPS), tally));
       timeOf(name + ", keeping", () -> output.shards().forEach(shard -> shard.table().keep()));
       Arrays.stream(tables).filter(Objects::nonNull).forEach(PhoneTable::free);
+      tallies.add(Maps.transformValues(output.tallies(), ByteBuffer::wrap));
       Arrays.setAll(tables, shard -> output.shards().get(shard).table());
     };
   }
@@ -160,7 +178,7 @@ public final class ScanBenchmark {
                 new EpochScanner.Input(
                     shard,
                     tables[shard],
-                    parcels.get(shard).subList(0, parcels.get(shard).size() * pass / PASSES)))
+                    parcels.get(shard).subList(0, parcels.get(shard).size() * pass / STEPS)))
         .toList();
   }
 
@@ -197,6 +215,7 @@ public final class ScanBenchmark {
       SortedScanner.Output output =
           time("sorted, as tallier", () -> scanner.scan(context, inputs, true));
       Arrays.stream(tables).filter(Objects::nonNull).forEach(SortedTable::free);
+      tallies.add(Maps.transformValues(output.tallies(), ByteBuffer::wrap));
       Arrays.setAll(tables, shard -> output.shards().get(shard).table());
     };
   }

@@ -7,6 +7,8 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Coordinate;
 import throng.city.Fix;
 import throng.city.Reports;
 import throng.client.wire.CoarseFix;
@@ -14,17 +16,23 @@ import throng.client.wire.Rows;
 import throng.client.wire.Shards;
 import throng.model.Epochs;
 import throng.model.Parameters;
+import throng.model.Wgs84;
 import throng.proxy.phones.HeldParcel;
 
-/** A simulation's reports as a holder of some shards gets them, in the order of their arrival. */
-record Traffic(Reports reports, Epochs epochs, List<int[]> members) {
+/**
+ * A simulation's reports as a holder of some shards gets them, in the order of their arrival.
+ *
+ * @param crowd if given, all phones are folded onto 4 km² there, and 1.5% onto one hectare
+ */
+record Traffic(Reports reports, Epochs epochs, @Nullable Coordinate crowd, List<int[]> members) {
   private static final int PARCEL_ROWS = 512;
   private static final int GRACE_MILLIS = 1000;
 
-  static Traffic of(Reports reports, Epochs epochs, int shards) {
+  static Traffic of(Reports reports, Epochs epochs, @Nullable Coordinate crowd, int shards) {
     return new Traffic(
         reports,
         epochs,
+        crowd,
         IntStream.range(0, shards)
             .parallel()
             .mapToObj(
@@ -66,11 +74,12 @@ record Traffic(Reports reports, Epochs epochs, List<int[]> members) {
         long arrival = arrivals.getLong(first + row);
         reports.report((int) arrival, firstTick + (arrival >>> Integer.SIZE & 0xff), fix);
         int word = word(fix);
+        Coordinate point = point((int) arrival, fix);
         rows.set(
             row,
             hash((int) arrival),
-            Rows.units(fix.latitude()),
-            Rows.units(fix.longitude()),
+            Rows.units(point.y),
+            Rows.units(point.x),
             word >>> Short.SIZE,
             word,
             (int) (fix.timeMillis() - start));
@@ -79,6 +88,20 @@ record Traffic(Reports reports, Epochs epochs, List<int[]> members) {
       parcels.add(new HeldParcel(1, parcels.size(), held.order(ByteOrder.LITTLE_ENDIAN)));
     }
     return parcels;
+  }
+
+  private Coordinate point(int phone, Fix fix) {
+    if (crowd == null) {
+      return new Coordinate(fix.longitude(), fix.latitude());
+    }
+    double metres = phone % 200 < 3 ? 100 : 2000;
+    return new Coordinate(
+        crowd.x
+            + Math.IEEEremainder(
+                fix.longitude(), metres / Wgs84.metresPerDegreeOfLongitude(crowd.y)),
+        crowd.y
+            + Math.IEEEremainder(
+                fix.latitude(), metres / Wgs84.metresPerDegreeOfLatitude(crowd.y)));
   }
 
   private static int word(Fix fix) {

@@ -87,7 +87,7 @@ final class RandomEpochs {
     epochs = new Epochs(pick(10_000, 10_000, 10_000, 2500, 60_000));
     epoch = epochs.at(1_800_057_600_000L) - random.nextInt(300);
     calm = pick(12, 60, 1000);
-    restless = pick(8, 40);
+    restless = pick(2, 8, 40);
     coarseShare = pick(0.0, 0.1, 0.9);
     carry = CARRIES.get(random.nextInt(CARRIES.size()));
     for (int i = 0; i < size; i++) {
@@ -193,9 +193,11 @@ final class RandomEpochs {
     } else if (random.nextDouble() < coarseShare) {
       word = CoarseFix.word(pick(150, 400, 3000));
     }
-    // Times are whole seconds, so that many are equal or on a limit.
+    // Most times are whole seconds, so that many are equal or on a limit.
     int seconds = (int) epochs.lengthMillis() / 1000;
-    int time = 1000 * (random.nextInt(seconds) + pick(0, 0, 0, 0, 0, -10, -30, -200, seconds, 25));
+    int time =
+        1000 * (random.nextInt(seconds) + pick(0, 0, 0, 0, 0, -10, -30, -200, seconds, 25))
+            + pick(0, 0, 0, -1, 1);
     rows.set(row, phone.hash, latitude, longitude, word >>> Short.SIZE, word, time);
   }
 
