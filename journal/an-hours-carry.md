@@ -63,3 +63,18 @@ the tables stay (`SilentThroughFaultsTest`). A carry that is a little too short 
 
 The time that phones were out is summed by the round carry that would have kept them in. The advice is the least that leaves 1% out.
 That said `5m` after six minutes of a network's events, since no longer silence could have ended yet. Silences that fill three steps come from no timer, so while the longest are as long as half the watch, it says `1h`.
+
+## The fault run
+
+`chaos --network` scales silences to the carry, which is a minute, so positions pass the 30 s at which they stop and fall in doubt. With `--carry 1h` the idle phones report once, and every later total must hold them.
+Its first run with an overload found four things:
+
+| Finding | Whose fault |
+|---|---|
+| A region of weight 140 had under k witnesses | The cloak's: its secret threshold had no floor |
+| A station had nearly more visits than its phones could make | The checker's: it rationed a shed phone's returns, which the proxies don't |
+| A coverage of 0.12 for 0.69 | We put it down to the load, and it went with this change: a minute's surge made the unruly source sound, so the surge's end read as its loss. That source now has a `min-phones` that it can't reach. |
+| `coverage` was `null` for a dead producer | The load's: the surge still stood, which made two faults. The round now outwaits it. |
+
+A seeded test found one more once its random stream shifted. Rows that are 5 to 20 s late make a live run look overdue now and then. A newer run then took its part, and its later death passed for a stray's.
+Over five minutes of carry, a run is now gone only when it closes, stops declaring, or passes `max-delay`.

@@ -157,7 +157,7 @@ final class CheckedWorkload implements Closeable, LoadControl {
       new SourceAdmin(admin)
           .set(
               population.unrulyFeed().getKey().source(),
-              source -> source.withMinPhones(2L * hashes.length));
+              source -> source.withMinPhones(FeedSpec.TOO_MANY_PHONES));
     }
     connect(population.unrulyFeed(), access.feeds().apply(TestBed.UNRULY_FEED));
     Path json = access.feeds().apply(TestBed.FEED);

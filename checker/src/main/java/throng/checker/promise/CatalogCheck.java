@@ -3,6 +3,7 @@ package throng.checker.promise;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
+import throng.checker.evidence.FeedSpec;
 import throng.model.Catalog;
 import throng.model.CatalogStamp;
 import throng.model.EpochTotals;
@@ -25,12 +26,15 @@ final class CatalogCheck {
     this.findings = findings;
   }
 
-  /** A run sets no limit of a source, and no limit tunes itself. */
+  /** A run sets only one limit, and no limit tunes itself. */
   void onCatalog(Catalog catalog) {
     if (catalogs.add(catalog)) {
       for (Source source : catalog.sources()) {
+        long set = source.minPhones() == FeedSpec.TOO_MANY_PHONES ? source.minPhones() : 0;
         if (!source.equals(
-            Source.named(source.name(), source.certificate()).withArea(source.area()))) {
+            Source.named(source.name(), source.certificate())
+                .withArea(source.area())
+                .withMinPhones(set))) {
           findings.add(Promise.P5, "storage received limits that nobody set: %s", source);
         }
       }
