@@ -55,6 +55,7 @@ Fans who walk to the gates stay in their tile, so the tile's recent fixes said n
 A crowd that changes over several tiles is [still missed](bug-est-60-a-crowd-that-changes-over-wide-cells.md).
 
 Sharing a square's withheld phones by an area's blank tiles, in place of its ground, gained nothing: 3.5% / 14.2% against 3.4% / 13.9%. It was taken out.
+The plain `count` first shared withheld phones among the releasing tiles, so a town of 4,000 read 8,000 while another was withheld. It now leaves them out.
 `blur` first took in the crowds at an area's outline. Some of those are named by chance, and a city's heat map read 222 m in one epoch and 823 m in the next.
 
 On a real cluster with 500,000 phones on `middling`, 168 circles were asked about ten minutes after the whistle. Their median error was 3.0% then, 3.7% five minutes ahead, and 5.4% at fifteen; the ranges held 98% or more.

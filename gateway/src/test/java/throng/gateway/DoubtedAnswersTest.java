@@ -78,6 +78,7 @@ class DoubtedAnswersTest {
     JsonNode answer = ask(stored, outline);
 
     assertNear(answer.get("people"), 24_090, 0.01);
+    assertThat(answer.at("/people/count").asInt()).isEqualTo(CROWD + 90);
     assertThat(answer.get("withheld_at_most").asInt()).isGreaterThanOrEqualTo(20_000);
     assertNear(ask(stored, region, 300).get("people"), CROWD, 0.03);
   }

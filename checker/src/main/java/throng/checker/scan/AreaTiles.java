@@ -16,6 +16,7 @@ import throng.model.Grid;
 import throng.model.ManifestPart;
 import throng.model.ManifestParts;
 import throng.model.Parameters;
+import throng.model.PositionDoubt;
 import throng.model.Rules;
 import throng.model.VaguePhones;
 import throng.model.legacy.EpochCoverage;
@@ -96,6 +97,13 @@ final class AreaTiles {
           stated.get(ManifestPart.VAGUE_PHONES).map(VaguePhones::withoutPosition).orElse(0);
       shared =
           inBlank.get() + Math.floor(usual * releasing.cardinality()) + Math.min(weight, unplaced);
+    }
+    if (!ofServiceArea.all()) {
+      shared =
+          Math.max(
+              0,
+              shared
+                  - stated.get(ManifestPart.POSITION_DOUBT).map(PositionDoubt::withheld).orElse(0));
     }
     return new Numbers(
         Math.min(shared * Math.floor(share * SHARE_STEPS) / SHARE_STEPS, most), 0, most);

@@ -7,6 +7,7 @@ import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.Share;
 import throng.model.Box;
 import throng.model.EpochTotals;
+import throng.model.PositionDoubt;
 import throng.model.Rest;
 
 /**
@@ -54,7 +55,11 @@ public record RestShare(long fixedCount, int min, int max, long withheldAtMost) 
       return new RestShare(0, 0, frame.k() - 1, frame.k() - 1);
     }
     boolean everywhere = ofServiceArea == Share.WHOLE;
-    int weight = everywhere ? totals.restWeight() : OpenGroundRest.weight(totals);
+    // Withheld positions are not in the tiles that release, which share the others.
+    int weight =
+        everywhere
+            ? totals.restWeight()
+            : Math.max(0, OpenGroundRest.weight(totals) - PositionDoubt.of(totals).withheld());
     int most = everywhere ? weight : leftBy(frame, totals, tiles.overlapped, tiles.blank);
     long share = releasing == 0 ? Share.count(ofServiceArea) : tiles.releasingShare / releasing;
     return new RestShare(
