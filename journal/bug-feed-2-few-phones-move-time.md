@@ -150,4 +150,19 @@ Three tests that took such files for true now expect the question, or keep their
 ### A crowd that has shrunk
 
 If the right crowd ends at under a quarter of its start, and of the fast one's end, its stop passes for riders who come and go. `feed` says that the end is taken from the phones' clocks, and exits with 0.
-[A reviewer](review-of-limits-and-scopes.md), a model, moved this back from the limits. `ReplayEndingTest.fastClocksDoNotMoveTimePastACrowdThatHasShrunk` is expected to fail.
+[A reviewer](review-of-limits-and-scopes.md), a model, moved this back from the limits.
+
+Time now also stops where k more phones stop than a step before and a step after, by over five deviations. No share of any crowd enters that.
+
+| Option | Why not, or why |
+|---|---|
+| A quarter of the smallest crowd so far | It passes the reviewer's file, and fails on one that shrinks further. Reasoned, not run. |
+| A quarter of what is left of the first crowd | The last riders of a first crowd always leave together. Reasoned, not run. |
+| Go only as far as is proved | It would delete most of `Watermark`. But every file of riders, and most of a network's events, would need `--to`. |
+| **More stops than beside it** | It lost above as the only rule, since its noise grows with the fast crowd. Beside the quarter, it covers what that misses. |
+
+The marked test passes, as does `ShrunkenCrowdTest`, whose riders fall to a tenth beside five times as many fast ones.
+
+**Cost.** A true file in which a whole train's phones stop together needs `--to`, unless k phones last throughout.
+
+**What is left** is a right crowd that is under a quarter of its start, and whose stop is also within the noise of the others' coming and going. That file has nothing that a true one lacks, so it is listed with the limits, and `feed` says that it took the clocks' word.

@@ -99,6 +99,11 @@ final class Departures {
     return meanStep;
   }
 
+  /** How many sampled phones a count rests on. */
+  double sampleOf(long count) {
+    return (double) (count >> level);
+  }
+
   /** How many phones the recording has at an epoch, whether or not they report in it. */
   long crowdAt(long epoch) {
     return between(arrivals, exits, epoch);

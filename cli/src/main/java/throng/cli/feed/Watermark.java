@@ -33,7 +33,7 @@ final class Watermark {
   /** The square roots of two Poisson counts differ by this much once in 400 times. */
   private static final double CHANCE = 2;
 
-  /** Fewer phones than this share of a crowd, leaving at once, are its coming and going. */
+  /** Fewer phones than this share of a crowd, leaving steadily, are its coming and going. */
   private static final double LEAST_STOP = 0.25;
 
   /** The step that phones are taken to have, until one has reported twice. */
@@ -169,7 +169,7 @@ final class Watermark {
       if (phones.crossing(epoch) == 0 && !seen.epochs().contains(epoch + 1)) {
         return Math.max(epoch, proved);
       }
-      if (phones.stoppingAt(epoch) >= crowd) {
+      if (phones.stoppingAt(epoch) >= crowd || stopsStandOut(phones, epoch)) {
         long end = phones.endOfStop(epoch);
         // If most phones come back after a hole, the recording had only paused.
         if (phones.stoppingAt(end) >= phones.crossing(end) || seen.hasCrowd(end, end + near)) {
@@ -178,6 +178,19 @@ final class Watermark {
       }
     }
     return goal;
+  }
+
+  /**
+   * Whether k more phones stop at an epoch than a step before and after it, and not by chance. That
+   * shows a crowd's end however small a share of the phones it has become.
+   */
+  private boolean stopsStandOut(Departures phones, long epoch) {
+    long apart = Math.max(usualStep, phones.meanStep()) + 1;
+    long stops = phones.stoppingAt(epoch);
+    long usual = Math.max(phones.stoppingAt(epoch - apart), phones.stoppingAt(epoch + apart));
+    // Every epoch of a long recording is tried, so once in 400 would be too often.
+    return stops - usual >= k
+        && Math.sqrt(phones.sampleOf(stops)) - Math.sqrt(phones.sampleOf(usual)) >= 2 * CHANCE;
   }
 
   private Departures opening(long step) {

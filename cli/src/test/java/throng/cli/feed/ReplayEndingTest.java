@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Verdict;
 import throng.model.Epochs;
 
@@ -41,9 +40,6 @@ class ReplayEndingTest extends Recordings {
    * The right crowd thins from 1,000 to 200, and then stops. The fast one goes on for 15 minutes.
    */
   @Test
-  @ExpectedToFail(
-      value = "feed-2: fast clocks move time past a crowd that has shrunk",
-      withExceptions = AssertionError.class)
   void fastClocksDoNotMoveTimePastACrowdThatHasShrunk() {
     Cluster cluster = new Cluster(Epochs.NONE, 4 * ROOMY);
     for (int epoch = 0; epoch < 160; epoch++) {

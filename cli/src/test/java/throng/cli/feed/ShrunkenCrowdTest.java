@@ -1,0 +1,60 @@
+package throng.cli.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import throng.model.Epochs;
+
+/** Riders come and go at random, and by the recording's end a tenth as many as at its start. */
+class ShrunkenCrowdTest extends Recordings {
+  private static final int EPOCHS = 180;
+  private static final int LONGEST_TRIP = 45;
+
+  private int names;
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void fiveTimesAsManyFastClocksDoNotMoveTimePastTheirEnd(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Cluster cluster = new Cluster(Epochs.NONE, 20 * ROOMY);
+    ride(cluster, random, ShrunkenCrowdTest::fading, 0);
+    ride(cluster, random, epoch -> 50, random.nextLong(MINUTE, 20 * MINUTE));
+
+    assertThat(cluster.fails()).isTrue();
+    assertThat(cluster.clock - NOW).isLessThanOrEqualTo(EPOCHS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void ridersWhoseNumberFallsSlowlyAreFollowedToTheirEnd(int seed) {
+    Cluster cluster = new Cluster(Epochs.NONE, 20 * ROOMY);
+    ride(cluster, new SplittableRandom(seed), epoch -> 100 - epoch * 0.2, 0);
+
+    assertThat(cluster.fails()).isFalse();
+    assertThat(cluster.clock - NOW).isEqualTo(EPOCHS - 1);
+  }
+
+  private static double fading(int epoch) {
+    return Math.max(10, Math.min(100, 100 - epoch * 0.7));
+  }
+
+  private void ride(
+      Cluster cluster, SplittableRandom random, IntToDoubleFunction arrivals, long fastBy) {
+    for (double time = -LONGEST_TRIP; time < EPOCHS; names++) {
+      int first = (int) Math.floor(time);
+      int end = Math.min(EPOCHS, first + random.nextInt(15, LONGEST_TRIP));
+      for (int epoch = Math.max(0, first); epoch < end; epoch++) {
+        cluster.add(names, NOW + epoch + fastBy);
+      }
+      time += random.nextExponential() / arrivals.applyAsDouble(first);
+    }
+  }
+}
