@@ -35,7 +35,7 @@ It caught seven of eight planted bugs, and `RationedSleepTest` covers the eighth
 
 So a city costs a quarter more than it did. With few shards the standing tally has nearly a cell for each phone, which overstates the part after the close.
 
-A holder takes 149 bytes a phone on GPS and 89 on a network's feed, against 63, without rows and visitors. So a heap has room for half as many reports.
+A holder takes 149 bytes a phone on GPS and 89 on a network's feed, against 63, without rows and visitors. So a heap has room for two fifths as many reports.
 Real proxies with 16 million rough phones had 539 to 553 resident bytes a phone for both copies.
 
 ### Each change
@@ -81,6 +81,11 @@ The price is two fifths of the tables' CPU. Keeping parcels is the largest gain 
 
 Real processes showed what the benchmark could not. While proxies shed, an epoch's share falls many times, and each fall undid all early work. The tally after the close then took 1.3 to 2.5 s, not 0.3, so they shed more.
 A standby's work was undone too, since the decision's own share made its terms differ. Now a draft keeps its first share, and at the close settles again only the phones that the last one sheds.
+
+## Small heaps
+
+A tester ended all three proxies of 256 MB with a twofold overload. Each of a shard's six arrays took a whole slab of 256 KB, or up to 190 MB a proxy, and early scans held entries for phones that were then shed.
+Pages are now 32 KB. Early scans stop at three quarters of the memory for reports, and there are none under the feed clock.
 
 ## What is left
 

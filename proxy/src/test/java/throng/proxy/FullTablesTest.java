@@ -10,7 +10,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
+import throng.client.wire.Rows;
+import throng.model.Epochs;
 import throng.model.Manifest;
+import throng.proxy.shedding.Capacity;
+import throng.proxy.shedding.LoadShedder;
 import throng.testkit.World;
 
 /**
@@ -18,12 +22,18 @@ import throng.testkit.World;
  */
 class FullTablesTest {
   private static final long START = World.START_MILLIS + 10_000;
-  private static final int BYTES_PER_REPORT = 160;
+  private static final int BYTES_PER_REPORT = 200;
 
-  /** At this size each table has a slab, and together those are more than the proxy's room. */
   @Test
   void tablesThatFillTheMemoryLeaveRoomForReports() {
-    ProxyCluster cluster = ProxyCluster.withMemory(1, 16 << 20);
+    LoadShedder shedder =
+        new LoadShedder(new Epochs(10_000), new Capacity(20 << 20, Long.MAX_VALUE), true, () -> 0);
+    assertThat(shedder.roomForRows(40 << 20)).isGreaterThan(2 * shedder.limit() * Rows.BYTES);
+  }
+
+  @Test
+  void tablesThatAreNearlyFullRefuseNoReport() {
+    ProxyCluster cluster = ProxyCluster.withMemory(1, 20 << 20);
 
     run(cluster, 55_000, 55_000, 55_000, 1000, 1000, 1000, 1000);
 

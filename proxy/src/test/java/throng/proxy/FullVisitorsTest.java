@@ -17,7 +17,7 @@ class FullVisitorsTest {
 
   @Test
   void visitorsAreCountedAfreshEachTimeThatTheyFillTheirMemory() {
-    List<PlaceBlock> blocks = run(ProxyCluster.withMemory(1, 300_000));
+    List<PlaceBlock> blocks = run(ProxyCluster.withMemory(1, 340_000));
 
     assertThat(blocks.stream().map(PlaceBlock::since).distinct()).hasSizeBetween(2, 4);
     for (PlaceBlock block : blocks.subList(1, EPOCHS)) {

@@ -39,7 +39,7 @@ class ShedSilentPhonesTest {
 
   @Test
   void tablesThatFillUpStillShedDownToTheirRoom() {
-    start(Long.MAX_VALUE, 1 << 23);
+    start(Long.MAX_VALUE, 10 << 20);
 
     int least = Shedding.ALL;
     for (int epoch = 0; epoch < 12; epoch++) {

@@ -140,7 +140,9 @@ public final class ReportHolder {
     rulingFetcher.poll();
     measureTables();
     Map.Entry<Long, Tallier> next = held.higherEntry(decidedThrough);
-    if (next != null && next.getKey() > frozenThrough) {
+    if (next != null
+        && next.getKey() > frozenThrough
+        && shedder.hasRoomToScanEarly(buffers.usedBytes())) {
       early.poll(lastDecision, next.getValue());
     }
   }

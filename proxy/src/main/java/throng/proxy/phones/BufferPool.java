@@ -24,13 +24,16 @@ public final class BufferPool {
   /** An arena that has had less than this stays on the heap, where it wastes no slab. */
   private static final int SMALL_BYTES = SLAB_BYTES / 8;
 
-  /** The most slabs that are made ahead of need. A small pool keeps as many as it has in use. */
+  /** Slabs are cut into pages for tables, since each of a shard's six arrays wastes part of one. */
+  static final int PAGE_BYTES = SLAB_BYTES / 8;
+
+  /** The most slabs that are made ahead of need. */
   private static final int RESERVE = 512;
 
   private static final int BATCH = 16;
   private static final int CACHE_LINE = 64;
 
-  /** The sizes of buffers under a slab's. They are too small to be counted as in use. */
+  /** The sizes of buffers under a page's. They are too small to be counted as in use. */
   private static final List<Integer> SCRAP_BYTES = List.of(1 << 10, 16 << 10);
 
   private final Map<Integer, Deque<ByteBuffer>> scraps = new HashMap<>();
@@ -76,17 +79,34 @@ public final class BufferPool {
   }
 
   public synchronized long usedBytes() {
-    return (long) used * SLAB_BYTES;
+    return (long) used * SLAB_BYTES - (long) scrapsOf(PAGE_BYTES).size() * PAGE_BYTES;
   }
 
-  /** A buffer of up to a slab's size, to {@linkplain #giveBack give back}. */
+  /** A buffer of up to a page's size, to {@linkplain #giveBack give back}. */
   ByteBuffer atLeast(int bytes) {
     for (int size : SCRAP_BYTES) {
       if (bytes <= size) {
         return scrap(size);
       }
     }
-    return slab();
+    return page();
+  }
+
+  private ByteBuffer page() {
+    ByteBuffer page = takePage();
+    return page == null ? cut(slab()) : page;
+  }
+
+  private synchronized @Nullable ByteBuffer takePage() {
+    return scrapsOf(PAGE_BYTES).poll();
+  }
+
+  /** Gives a slab's first page, and keeps the others. */
+  private synchronized ByteBuffer cut(ByteBuffer slab) {
+    for (int at = PAGE_BYTES; at < SLAB_BYTES; at += PAGE_BYTES) {
+      scrapsOf(PAGE_BYTES).add(slab.slice(at, PAGE_BYTES));
+    }
+    return slab.slice(0, PAGE_BYTES);
   }
 
   private synchronized ByteBuffer scrap(int bytes) {
@@ -121,7 +141,7 @@ public final class BufferPool {
    * A virtual machine may take 5 ms to give a megabyte that it has never used, so not on the loop.
    */
   private synchronized void growAhead() {
-    int reserve = Math.min(used, Ints.constrainToRange(used / 4, RESERVE / 4, RESERVE));
+    int reserve = Math.min(used, Ints.constrainToRange(used / 8, 2 * BATCH, RESERVE));
     int batch = Math.max(BATCH, reserve / 4);
     if (!growing && free.size() + batch <= reserve) {
       growing = true;

@@ -127,10 +127,10 @@ final class Draft {
 
   /** Settles all that is left, and gives the table that the entries now hold. */
   PhoneTable close(PhoneBatch batch, ScanContext closing, EpochScanner.Input input) {
-    settleRows(batch);
     if (closing.terms().admitted() < context.terms().admitted()) {
       shedMore(closing);
     }
+    settleRows(batch);
     closed = true;
     visits.startCounting();
     while (places.resume(batch)) {

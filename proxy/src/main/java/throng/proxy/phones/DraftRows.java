@@ -32,7 +32,7 @@ final class DraftRows {
   private static final int ROW_MASK = (1 << ROW_BITS) - 1;
 
   private final int shard;
-  private final ScanWindow window;
+  private ScanWindow window;
   private final List<HeldParcel> parcels = new ArrayList<>();
 
   /** Where each parcel's rows begin in the links. */
@@ -166,8 +166,9 @@ final class DraftRows {
     return links.get(indexOf(name)) & NO_ROW;
   }
 
-  /** Gives the rows that can't count under some other terms their outcomes. */
+  /** Goes over to a lower share, and gives the rows that it refuses their outcomes. */
   void refuseBy(ScanWindow other) {
+    window = other;
     for (int index = 0; index < parcels.size(); index++) {
       HeldParcel parcel = parcels.get(index);
       for (int row = 0; row < parcel.size(); row++) {

@@ -13,7 +13,7 @@ import java.util.List;
  * buffer is much slower.
  */
 final class Pages {
-  private static final int PAGE_LONGS = BufferPool.SLAB_BYTES / Long.BYTES;
+  private static final int PAGE_LONGS = BufferPool.PAGE_BYTES / Long.BYTES;
   private static final int MASK = PAGE_LONGS - 1;
   private static final int SHIFT = Integer.numberOfTrailingZeros(PAGE_LONGS);
   private static final LongBuffer[] NONE = {};
@@ -108,8 +108,8 @@ final class Pages {
   /** Gives back the pages that so many longs don't need. */
   void trim(int longs) {
     int kept = (longs + MASK) >>> SHIFT;
-    if (kept < pages.length) {
-      List<ByteBuffer> spare = buffers.subList(kept, pages.length);
+    if (kept < buffers.size()) {
+      List<ByteBuffer> spare = buffers.subList(kept, buffers.size());
       pool.giveBack(spare);
       spare.clear();
       pages = Arrays.copyOf(pages, kept);
@@ -124,8 +124,10 @@ final class Pages {
       trim(0);
     }
     buffers.add(buffer);
-    pages = Arrays.copyOf(pages, buffers.size());
-    pages[pages.length - 1] = buffer.order(ByteOrder.nativeOrder()).asLongBuffer();
-    capacity = pages.length * pages[0].capacity();
+    if (buffers.size() > pages.length) {
+      pages = Arrays.copyOf(pages, 2 * buffers.size());
+    }
+    pages[buffers.size() - 1] = buffer.order(ByteOrder.nativeOrder()).asLongBuffer();
+    capacity = buffers.size() * pages[0].capacity();
   }
 }

@@ -8,7 +8,7 @@ public final class Capacity {
    * A row is 24 bytes, and 100 more until its epoch is decided. The first epoch of a twofold
    * overload brings nearly two rows for each phone that is kept.
    */
-  private static final int BYTES_PER_REPORT = 160;
+  private static final int BYTES_PER_REPORT = 200;
 
   /** A tally of so few is not slow because of its size, and shedding would not speed it up. */
   private static final long FEW_REPORTS = 100_000;
@@ -54,7 +54,7 @@ public final class Capacity {
     return maxBytes;
   }
 
-  /** The most phones in its tables. At about 80 bytes each, they take nearly {@link #bytes}. */
+  /** The most phones in its tables. At about 80 bytes each, they take 70% of {@link #bytes}. */
   long phones() {
     return maxBytes / BYTES_PER_REPORT * 7 / 4;
   }

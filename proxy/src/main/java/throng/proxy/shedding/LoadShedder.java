@@ -85,6 +85,14 @@ public final class LoadShedder {
     return Math.max(reserve, capacity.bytes() - tableBytes);
   }
 
+  /**
+   * Whether scans may begin before their close, beside rows and tables of this size. That holds
+   * memory for phones that may yet be shed. Where nothing is shed, it could take the rows' room.
+   */
+  public boolean hasRoomToScanEarly(long bytes) {
+    return enabled && bytes < capacity.bytes() / 4 * 3;
+  }
+
   /** Whether there is memory for the named places' visitors, given what each shard's take. */
   public boolean hasRoomForVisitors(long[] shardBytes) {
     return capacity.fitsVisitors(shardBytes);

@@ -2,6 +2,8 @@ package throng.proxy.phones;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -96,6 +98,25 @@ class EpochScannerTest {
       table.free();
     }
     assertThat(pool.usedBytes()).isZero();
+  }
+
+  @Test
+  void aSmallShardsMemoryGoesByItsPhones() {
+    long[] phones =
+        new Random(1).longs().filter(phone -> Shards.of(phone) == SHARD).limit(3000).toArray();
+    Rows rows = new Rows(new byte[phones.length * Rows.BYTES]);
+    for (int row = 0; row < phones.length; row++) {
+      rows.set(row, phones[row], 450_500_000, 100_500_000, 0, 0, 0);
+    }
+    HeldParcel parcel =
+        new HeldParcel(FEED, 0, ByteBuffer.wrap(rows.bytes()).order(ByteOrder.LITTLE_ENDIAN));
+    scanner.scan(
+        new ScanContext(
+            new Terms(1000, RULES, 1, Shedding.ALL, new int[0]), PARAMETERS.epochs(), GEOGRAPHY),
+        List.of(new EpochScanner.Input(SHARD, null, List.of(parcel))),
+        true);
+
+    assertThat(pool.usedBytes()).isBetween(150L * phones.length, 200L * phones.length);
   }
 
   /** Times are whole seconds, so that many are equal. */
