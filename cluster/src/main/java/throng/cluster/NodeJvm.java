@@ -193,6 +193,10 @@ public final class NodeJvm {
     builder.command().addAll(0, List.of("/bin/sh", "-c", script, "throng"));
     // By default glibc keeps up to eight arenas a core, each with its own freed memory.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    if (role == Role.PROXY) {
+      // Phone tables are read at random, so in small pages nearly every row misses the TLB.
+      builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+    }
     builder.environment().putAll(launch.environment());
     return builder;
   }
