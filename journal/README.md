@@ -48,6 +48,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Shedding an overload](shedding.md)
 - [An hour's carry](an-hours-carry.md)
 - [Going on sealing when the cores run out](overload.md)
+- [A country on eight cores](country-on-eight-cores.md)
 - [Race the work, and don't judge the node](racing.md)
 - [Checking the race from outside](checking-the-race.md)
 - [Losing a site](sites.md)
