@@ -1,12 +1,12 @@
 package throng.proxy.holding;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +17,8 @@ import throng.net.node.NodeContext;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.Decision;
 import throng.proxy.holding.ScanRunner.Job;
+import throng.proxy.phones.EpochScanner.Prepared;
+import throng.proxy.shedding.LoadShedder;
 import throng.proxy.wire.ProxyProtocol.Terms;
 
 /**
@@ -27,16 +29,18 @@ final class EarlyScans {
   /** Fewer are not worth waking a thread for. */
   private static final long LEAST_ROWS = 20_000;
 
-  private static final long APART_MILLIS = 200;
+  /**
+   * A shard's rows of so long share the cost of bringing it into the cache. All talliers pass at
+   * the same moments, and the standbys in between, so that proxies which share cores time what they
+   * have.
+   */
+  private static final long APART_MILLIS = 2000;
+
+  /** A replay's rows come as fast as they are taken. */
+  private static final long REPLAY_APART_MILLIS = 200;
 
   /** This long before the close, most phones that have no row will get none. */
   private static final long ENDING_MILLIS = 800;
-
-  /**
-   * A pass takes whole shards in turn, until it has one in so many of the new rows. So each shard
-   * has about two seconds of rows at a time, which share the cost of bringing it into the cache.
-   */
-  private static final int PARTS = 5;
 
   private static final Logger LOG = LoggerFactory.getLogger(EarlyScans.class);
 
@@ -44,14 +48,24 @@ final class EarlyScans {
   private final String self;
   private final ClusterClock clock;
   private final ScanRunner runner;
+  private final LoadShedder shedder;
+  private final Runnable onDue;
   private final LongFunction<Terms> likelyTerms;
 
   // They take turns of their own, so that no tally waits for a standby's work.
   private final Passes asTallier = new Passes(true);
   private final Passes asStandby = new Passes(false);
 
+  /** {@code onDue} must {@link #poll} it. */
   EarlyScans(
-      NodeContext context, ClusterClock clock, ScanRunner runner, LongFunction<Terms> likelyTerms) {
+      NodeContext context,
+      ClusterClock clock,
+      ScanRunner runner,
+      LoadShedder shedder,
+      LongFunction<Terms> likelyTerms,
+      Runnable onDue) {
+    this.shedder = shedder;
+    this.onDue = onDue;
     this.clock = clock;
     this.runner = runner;
     this.likelyTerms = likelyTerms;
@@ -64,7 +78,7 @@ final class EarlyScans {
     if (open.reports().bytes() >= LEAST_ROWS * Rows.BYTES) {
       boolean ending = clock.untilNextClose() < ENDING_MILLIS;
       asTallier.poll(last, open, ending);
-      if (!ending) {
+      if (clock.untilNextClose() > APART_MILLIS / 2) {
         asStandby.poll(last, open, false);
       }
     }
@@ -76,8 +90,8 @@ final class EarlyScans {
     private boolean running;
     private long dueAt;
     private @Nullable Terms terms;
-    private final int[] rowsDone = new int[Shards.COUNT];
-    private int nextShard;
+    private long rowsDone;
+    private Loop.Timer timer = () -> {};
 
     Passes(boolean tallied) {
       this.tallied = tallied;
@@ -88,19 +102,20 @@ final class EarlyScans {
       if (running || (!ending && loop.elapsedMillis() < dueAt)) {
         return;
       }
-      dueAt = loop.elapsedMillis() + APART_MILLIS;
+      awaitNextTurn();
       Terms guess = guess(open.epoch());
       NavigableMap<Integer, TableRef> bases = bases(last, next);
-      long waiting =
-          bases.keySet().stream()
-              .mapToLong(shard -> open.shards().get(shard).rows() - rowsDone[shard])
-              .sum();
+      long rows = bases.keySet().stream().mapToLong(shard -> open.shards().get(shard).rows()).sum();
+      long waiting = rows - rowsDone;
       if (waiting >= LEAST_ROWS) {
-        long wanted = ending ? waiting : Math.max(LEAST_ROWS, waiting / PARTS);
-        List<Job> jobs = takeTurns(open, bases, wanted);
+        List<Job> jobs = new ArrayList<>();
+        bases.forEach((shard, base) -> jobs.add(Job.of(shard, base, open.shards().get(shard))));
+        Supplier<CompletableFuture<Prepared>> pass =
+            () -> open.retaining(() -> runner.prepare(guess, jobs, waiting, ending));
+        rowsDone = rows;
         running = true;
         loop.when(
-            open.retaining(() -> runner.prepare(guess, jobs, wanted, ending)),
+            tallied ? shedder.timingEarly(open.epoch(), pass) : pass.get(),
             done -> running = false,
             failure -> {
               running = false;
@@ -113,7 +128,7 @@ final class EarlyScans {
     private Terms guess(long epoch) {
       Terms likely = likelyTerms.apply(epoch);
       if (terms == null || terms.epoch() != epoch) {
-        Arrays.fill(rowsDone, 0);
+        rowsDone = 0;
         terms = likely;
       } else if (terms.admitted() == likely.admitted()) {
         terms = likely;
@@ -121,18 +136,15 @@ final class EarlyScans {
       return terms;
     }
 
-    private List<Job> takeTurns(
-        HeldEpoch open, NavigableMap<Integer, TableRef> bases, long wanted) {
-      List<Job> jobs = new ArrayList<>();
-      for (long rows = 0; rows < wanted && !bases.isEmpty(); ) {
-        int shard = Objects.requireNonNullElse(bases.ceilingKey(nextShard), bases.firstKey());
-        HeldShard held = open.shards().get(shard);
-        jobs.add(Job.of(shard, bases.remove(shard), held));
-        rows += held.rows() - rowsDone[shard];
-        rowsDone[shard] = held.rows();
-        nextShard = shard + 1;
-      }
-      return jobs;
+    private void awaitNextTurn() {
+      long offset = tallied ? 0 : APART_MILLIS / 2;
+      long wait =
+          clock.hasDeadlines()
+              ? 1 + Math.floorMod(clock.untilNextClose() - offset - 1, APART_MILLIS)
+              : REPLAY_APART_MILLIS;
+      dueAt = loop.elapsedMillis() + wait;
+      timer.cancel();
+      timer = loop.schedule(wait, onDue);
     }
 
     private NavigableMap<Integer, TableRef> bases(@Nullable Decision last, Tallier next) {

@@ -106,7 +106,7 @@ public final class ReportHolder {
                         loop.when(
                             loop.offload(Executors.callable(task)), done -> {}, failure -> {})));
     runner = new ScanRunner(context, geography, buffers);
-    early = new EarlyScans(context, clock, runner, likelyTerms);
+    early = new EarlyScans(context, clock, runner, shedder, likelyTerms, this::scanEarly);
     fetcher = new TableFetcher(context, peers, tables, runner, buffers);
     rulingFetcher = new RulingFetcher(context, peers, rulings);
     startedAt = loop.elapsedMillis();
@@ -139,6 +139,10 @@ public final class ReportHolder {
     fetcher.poll();
     rulingFetcher.poll();
     measureTables();
+    scanEarly();
+  }
+
+  private void scanEarly() {
     Map.Entry<Long, Tallier> next = held.higherEntry(decidedThrough);
     if (next != null
         && next.getKey() > frozenThrough

@@ -114,7 +114,8 @@ final class ScanRunner {
   }
 
   /** See {@link EpochScanner#prepare}. The caller keeps the parcels until this completes. */
-  CompletableFuture<?> prepare(Terms terms, List<Job> jobs, long newRows, boolean ending) {
+  CompletableFuture<EpochScanner.Prepared> prepare(
+      Terms terms, List<Job> jobs, long newRows, boolean ending) {
     guessed = terms;
     return inTurn(
         terms,

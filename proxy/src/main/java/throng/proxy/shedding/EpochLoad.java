@@ -4,6 +4,12 @@ import throng.client.wire.Shedding;
 
 /** What one proxy knows of an undecided epoch's size, its share, and the time of its tallies. */
 final class EpochLoad {
+  /**
+   * A tally and its early scans may together take so many times as long as the tally alone. The
+   * standbys' take as long again, and then the cores are nearly full.
+   */
+  private static final double WITH_EARLY_SCANS = 1.75;
+
   int share = Shedding.ALL;
 
   /** The least that another proxy has given. */
@@ -17,6 +23,9 @@ final class EpochLoad {
 
   /** What it was expected to be offered, shortly before it began. */
   double forecast;
+
+  /** For how long its tallier's rows were being applied before the close. */
+  long earlyMillis;
 
   private long begunAt = Long.MAX_VALUE / 2;
   private int tallies;
@@ -49,9 +58,10 @@ final class EpochLoad {
       reports += Math.max(0, earlier.offered - most) * kept;
       most = Math.max(most, earlier.offered);
     }
+    long closeMillis = busyMillis + (tallies > 0 ? nowMillis - busySince : 0);
     return new Pace.Tally(
         (long) (reports / Shedding.ALL),
-        busyMillis + (tallies > 0 ? nowMillis - busySince : 0),
+        Math.max(closeMillis, (long) ((earlyMillis + closeMillis) / WITH_EARLY_SCANS)),
         share < Shedding.ALL,
         begunAt - lastDecidedAt);
   }

@@ -188,6 +188,14 @@ public final class LoadShedder {
     return running.whenComplete((result, failure) -> load.tallyEnded(elapsedMillis.getAsLong()));
   }
 
+  /** Runs a part of an epoch's tally ahead of its close, and notes how long it takes. */
+  public <T> CompletableFuture<T> timingEarly(long epoch, Supplier<CompletableFuture<T>> pass) {
+    EpochLoad load = load(epoch);
+    long begun = elapsedMillis.getAsLong();
+    return pass.get()
+        .whenComplete((result, failure) -> load.earlyMillis += elapsedMillis.getAsLong() - begun);
+  }
+
   /**
    * To be called several times a second, with the cluster's time and the proxies that are up in
    * other sites.

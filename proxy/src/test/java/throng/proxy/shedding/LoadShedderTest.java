@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,7 +21,7 @@ class LoadShedderTest {
   private static final int STEPS = 100;
 
   private final Epochs epochs = new Epochs(10_000);
-  private final LoadShedder shedder =
+  private LoadShedder shedder =
       new LoadShedder(epochs, new Capacity(Long.MAX_VALUE, CAPACITY), true, () -> 0);
   private final Random random = new Random(1);
   private long epoch = 1000;
@@ -52,6 +54,41 @@ class LoadShedderTest {
   }
 
   @Test
+  void aShareThatTheCoresSetStaysIfItsEpochIsALittleOverTheForecast() {
+    Capacity cores = new Capacity(Long.MAX_VALUE, Long.MAX_VALUE, 1, CAPACITY);
+    shedder = new LoadShedder(epochs, cores, true, () -> 0);
+    shedder.heard("other", Map.of(), CAPACITY);
+    for (int i = 0; i < 3; i++) {
+      run(2, 0, STEPS, true);
+    }
+    int planned = shedder.admitted(epoch);
+
+    assertThat(planned).isBetween(4800, 5200);
+    assertThat(run(2.06, 0, STEPS, true).share).isEqualTo(planned);
+    assertThat(run(2.5, 0, STEPS, true).share).isBetween(3800, 4100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1000, 2000", "1650, 100, 2000", "3400, 100, 1000", "1000, 4000, 500"})
+  void thePaceGoesByTheScansBeforeTheCloseToo(long earlyMillis, long closeMillis, long pace) {
+    AtomicLong now = new AtomicLong();
+    shedder = new LoadShedder(epochs, new Capacity(Long.MAX_VALUE, CAPACITY, 1, 1), true, now::get);
+    for (int i = 0; i < 4; i++, epoch++) {
+      now.set(epochs.startMillis(epoch));
+      shedder.held(epoch, new Parcel(1, 0, 0, new byte[1000 * Rows.BYTES]));
+      CompletableFuture<Long> early = new CompletableFuture<>();
+      shedder.timingEarly(epoch, () -> early);
+      early.complete(now.addAndGet(earlyMillis));
+      CompletableFuture<Long> tally = new CompletableFuture<>();
+      shedder.timing(epoch, () -> tally);
+      tally.complete(now.addAndGet(closeMillis));
+      shedder.forgetThrough(epoch);
+    }
+
+    assertThat(shedder.pace()).isEqualTo(pace);
+  }
+
+  @Test
   void anotherProxyCanLowerAShareButNotRaiseIt() {
     shedder.heard("other", Map.of(epoch, 4000), Pace.UNLIMITED);
     shedder.heard("other", Map.of(epoch, 6000, epoch + 1, -1), Pace.UNLIMITED);
@@ -66,7 +103,7 @@ class LoadShedderTest {
     int known = Shedding.ALL;
     long held = 0;
     for (int step = 0; step < STEPS; step++) {
-      shedder.tick(epochs.startMillis(epoch) + step * 100, List.of());
+      shedder.tick(epochs.startMillis(epoch) + step * 100, List.of("other"));
       if (step % 10 == 0 && feedsShed) {
         known = shedder.admitted(epoch);
       }
