@@ -42,6 +42,9 @@ final class EarlyScans {
   /** This long before the close, most phones that have no row will get none. */
   private static final long ENDING_MILLIS = 800;
 
+  /** Below this part of the share that it guessed, it would add phones only to shed them. */
+  private static final double LEAST_OF_GUESS = 0.8;
+
   private static final Logger LOG = LoggerFactory.getLogger(EarlyScans.class);
 
   private final Loop loop;
@@ -107,7 +110,8 @@ final class EarlyScans {
       NavigableMap<Integer, TableRef> bases = bases(last, next);
       long rows = bases.keySet().stream().mapToLong(shard -> open.shards().get(shard).rows()).sum();
       long waiting = rows - rowsDone;
-      if (waiting >= LEAST_ROWS) {
+      if (waiting >= LEAST_ROWS
+          && shedder.admitted(open.epoch()) >= LEAST_OF_GUESS * guess.admitted()) {
         List<Job> jobs = new ArrayList<>();
         bases.forEach((shard, base) -> jobs.add(Job.of(shard, base, open.shards().get(shard))));
         Supplier<CompletableFuture<Prepared>> pass =

@@ -63,6 +63,7 @@ final class EpochLoad {
         (long) (reports / Shedding.ALL),
         Math.max(closeMillis, (long) ((earlyMillis + closeMillis) / WITH_EARLY_SCANS)),
         share < Shedding.ALL,
-        begunAt - lastDecidedAt);
+        begunAt - lastDecidedAt,
+        earlyMillis > 0);
   }
 }

@@ -19,8 +19,14 @@ final class Pace {
   /** A fault or a cold start slows one or two tallies. */
   private static final int REMEMBERED = 3;
 
-  /** So much more than was shown is risked to keep an epoch whole, but not once it is shed. */
+  /**
+   * So much more than was shown is risked to keep an epoch whole, but not once it is shed, nor
+   * where early scans would have spent it by then.
+   */
   private static final double TRUST = 1.5;
+
+  /** A phone that is new to a large table costs so many reports of those in it. */
+  private static final double NEW_PHONE_COST = 2.5;
 
   private static final int TELLING_TIMES_FEW = 10;
 
@@ -44,9 +50,10 @@ final class Pace {
    * An epoch's reports on this proxy, and for how long it was busy tallying them.
    *
    * @param restMillis how long after the decision before it began
+   * @param prepared whether some of its rows were applied before the close
    */
-  record Tally(long reports, long millis, boolean shed, long restMillis) {
-    static final Tally NONE = new Tally(0, 0, false, 0);
+  record Tally(long reports, long millis, boolean shed, long restMillis, boolean prepared) {
+    static final Tally NONE = new Tally(0, 0, false, 0, false);
   }
 
   /** A tally of {@code fewReports} is not slow because of its size, so the pace is never less. */
@@ -100,7 +107,8 @@ final class Pace {
         believed.removeIf(earlier -> reportsInTime(earlier) >= tally.reports);
         trusted = 0;
       } else if (easy(tally)) {
-        trusted = Math.max(trusted, reportsOnTrust(tally, inHand.shed ? 1 : TRUST));
+        trusted =
+            Math.max(trusted, reportsOnTrust(tally, inHand.shed || tally.prepared ? 1 : TRUST));
       }
       believed.add(tally);
     }
@@ -114,15 +122,21 @@ final class Pace {
    * It still keeps out a leap that would take many epochs to work off.
    */
   private long reportsOnTrust(Tally easy, double trust) {
-    long shown = Math.max(proved, easy.reports * inTimeMillis / Math.max(1, easy.millis));
+    long shown = Math.max(proved, (long) (easy.reports * room(easy)));
     boolean small = easy.reports / TELLING_TIMES_FEW < fewReports;
     return Math.max(small ? unprovedReports : 0, (long) (trust * shown));
   }
 
   /** More reports also take longer to come in, so past twice as many it rises with care. */
   private long reportsInTime(Tally tally) {
-    double room = (double) inTimeMillis / Math.max(1, tally.millis);
+    double room = room(tally);
     return (long) (tally.reports * Math.min(room, Math.sqrt(2 * room)));
+  }
+
+  /** How many times its reports would be in time. */
+  private double room(Tally tally) {
+    double room = (double) inTimeMillis / Math.max(1, tally.millis);
+    return tally.prepared ? Math.min(room, 1 + (room - 1) / NEW_PHONE_COST) : room;
   }
 
   /**
@@ -139,7 +153,7 @@ final class Pace {
     long millis =
         Math.max(
             Math.min(tally.millis, inTimeMillis), tally.millis * tally.reports / Math.max(1, work));
-    return new Tally(tally.reports, millis, tally.shed, Long.MAX_VALUE);
+    return new Tally(tally.reports, millis, tally.shed, Long.MAX_VALUE, tally.prepared);
   }
 
   private boolean inBacklog(Tally tally) {

@@ -51,40 +51,49 @@ class PaceTest {
   @Test
   void aTallyInABacklogLowersItOnlyIfHalfItsTimeIsTooLong() {
     whole(40_000, 2 * 8000);
-    IntStream.range(0, 3).forEach(epoch -> pace.add(new Tally(10_000, 4000, true, 0)));
+    IntStream.range(0, 3).forEach(epoch -> pace.add(new Tally(10_000, 4000, true, 0, false)));
     assertThat(pace.reports(Tally.NONE)).isEqualTo(10_000);
-    pace.add(new Tally(10_000, 1000, true, 0));
+    pace.add(new Tally(10_000, 1000, true, 0, false));
     assertThat(pace.reports(Tally.NONE)).isEqualTo(20_000);
-    IntStream.range(0, 3).forEach(epoch -> pace.add(new Tally(20_000, 8000, true, 0)));
+    IntStream.range(0, 3).forEach(epoch -> pace.add(new Tally(20_000, 8000, true, 0, false)));
     assertThat(pace.reports(Tally.NONE)).isEqualTo(10_000);
   }
 
   @Test
   void oneThatIsQuickForBeingShedOnlyRaisesIt() {
     whole(40_000, 40_000);
-    pace.add(new Tally(2000, 250, true, RESTED));
+    pace.add(new Tally(2000, 250, true, RESTED, false));
     assertThat(pace.reports(Tally.NONE)).isEqualTo(8000);
   }
 
   @Test
   void anOverrunCountsWhileItLastsAndFallsBackOnWhatWasDoneBefore() {
     whole(4000, 250);
-    assertThat(pace.reports(new Tally(100_000, 9799, false, RESTED))).isEqualTo(UNPROVED);
-    assertThat(pace.reports(new Tally(100_000, 9800, false, RESTED))).isEqualTo(40_000);
-    assertThat(pace.reports(new Tally(100_000, 98_000, false, RESTED))).isEqualTo(16_000);
+    assertThat(pace.reports(new Tally(100_000, 9799, false, RESTED, false))).isEqualTo(UNPROVED);
+    assertThat(pace.reports(new Tally(100_000, 9800, false, RESTED, false))).isEqualTo(40_000);
+    assertThat(pace.reports(new Tally(100_000, 98_000, false, RESTED, false))).isEqualTo(16_000);
   }
 
   @Test
   void butNotOnATallyThatItProvesWrong() {
     whole(10_000, 250);
-    assertThat(pace.reports(new Tally(10_000, 10_000, false, RESTED))).isEqualTo(2000);
+    assertThat(pace.reports(new Tally(10_000, 10_000, false, RESTED, false))).isEqualTo(2000);
   }
 
   @Test
   void inABacklogItTakesTwiceAsLongToOverrun() {
     whole(10_000, 250);
-    assertThat(pace.reports(new Tally(10_000, 9000, false, 0))).isEqualTo(UNPROVED);
-    assertThat(pace.reports(new Tally(10_000, 10_000, false, 0))).isEqualTo(4000);
+    assertThat(pace.reports(new Tally(10_000, 9000, false, 0, false))).isEqualTo(UNPROVED);
+    assertThat(pace.reports(new Tally(10_000, 10_000, false, 0, false))).isEqualTo(4000);
+  }
+
+  @Test
+  void aTallyThatWasPreparedAllowsForTheCostOfNewPhonesOnlyAsItRises() {
+    IntStream.range(0, 3).forEach(epoch -> pace.add(new Tally(10_000, 250, false, RESTED, true)));
+    assertThat(pace.reports(Tally.NONE)).isEqualTo(38_000);
+
+    IntStream.range(0, 3).forEach(epoch -> pace.add(new Tally(10_000, 4000, true, RESTED, true)));
+    assertThat(pace.reports(Tally.NONE)).isEqualTo(5000);
   }
 
   @Test
@@ -94,6 +103,6 @@ class PaceTest {
   }
 
   private void whole(long reports, long millis) {
-    pace.add(new Tally(reports, millis, false, RESTED));
+    pace.add(new Tally(reports, millis, false, RESTED, false));
   }
 }
