@@ -57,6 +57,8 @@ The service area took 1.2 to 1.4 s when it was asked about before the background
 
 Most changes were not timed alone. On a busy machine, passing over slots and `PlaceRows` together cut the gateway's CPU for a new place from 1,050 to 700 ms, and the collector's share from 24% to 8%.
 
+With 3,000 places and two days, nine batches of 1,000 places filled the cache several times over. After each three, the gateway's live heap was 216, 207 and 207 MB. Ninety days of so many were not run.
+
 ## The same bytes
 
 | Compared with the code before | |
@@ -64,6 +66,7 @@ Most changes were not timed alone. On a busy machine, passing over slots and `Pl
 | 48,000 random windows of random places, to the last bit (`ClosedVisitorsTest` with `-Dseeds=400`) | Equal |
 | 600 random counts and densities, across three versions of the formats, gaps and a new service area | Equal |
 | `ReadBenchmark`'s digests on real processes, for places and areas on two days of a small city | Equal |
+| 120 random counts of areas on real processes, over eight hours that release 0.4.0 wrote | Equal |
 
 `HourSumsTest` holds reading by the hour to reading by the epoch.
 
