@@ -166,3 +166,8 @@ The marked test passes, as does `ShrunkenCrowdTest`, whose riders fall to a tent
 **Cost.** A true file in which a whole train's phones stop together needs `--to`, unless k phones last throughout.
 
 **What is left** is a right crowd that is under a quarter of its start, and whose stop is also within the noise of the others' coming and going. That file has nothing that a true one lacks, so it is listed with the limits, and `feed` says that it took the clocks' word.
+
+### The sample hides a stop
+
+[A second review](review-of-tests-and-quick-forecasts.md#a-shrunken-crowd) found that more is left than that. Stops are counted in a sample of 2,048 phones an epoch, so a large fast crowd thins the right one until its stop passes for chance.
+200 phones that stop at once beside 9,000 fast ones pass, though nobody else comes or goes. With the sample at 100,000 they are caught. So that part is still a bug, and `ShrunkenCrowdTest.aLargeFastCrowdDoesNotHideTheirStop` is expected to fail.

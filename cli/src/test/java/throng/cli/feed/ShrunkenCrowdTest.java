@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Epochs;
 
 /** Riders come and go at random, and by the recording's end a tenth as many as at its start. */
@@ -40,6 +42,26 @@ class ShrunkenCrowdTest extends Recordings {
 
     assertThat(cluster.fails()).isFalse();
     assertThat(cluster.clock - NOW).isEqualTo(EPOCHS - 1);
+  }
+
+  /** Nobody comes or goes in the ten minutes before the last 200 right phones stop. */
+  @Test
+  @ExpectedToFail(
+      value = "feed-2: the sample of a large recording hides a shrunken crowd's stop",
+      withExceptions = AssertionError.class)
+  void aLargeFastCrowdDoesNotHideTheirStop() {
+    Cluster cluster = new Cluster(Epochs.NONE, 20 * ROOMY);
+    for (int epoch = 0; epoch < 160; epoch++) {
+      for (int phone = 0; phone < Math.max(200, 1000 - 8 * epoch); phone++) {
+        cluster.add(phone, NOW + epoch);
+      }
+      for (int phone = 0; phone < 9000; phone++) {
+        cluster.add(50_000 + phone, NOW + epoch + 15 * MINUTE);
+      }
+    }
+
+    assertThat(cluster.fails()).isTrue();
+    assertThat(cluster.clock - NOW).isLessThan(160);
   }
 
   private static double fading(int epoch) {
