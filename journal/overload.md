@@ -35,7 +35,7 @@ The load leaps from 2 to 20 million for seven or eight epochs. Each row adds to 
 | And it counts by half its time | 8.2, 7.6, 5.2, 5.4, 6.1, 6.1, 6.1, 5.5 | 24 s, and in time from the third |
 
 Bitmaps and the hedges were not run apart. Before them the loops took up to 57% of the core and the collector 12%; after them, 27% and 3%. The fifth step was for a twofold load, where two epochs had been cut to 2.9 million.
-It left a backlog that nothing corrected, hence the sixth. [The benchmarks](../docs/benchmarks.md#an-overload) have the last design under other loads.
+It left a backlog that nothing corrected, hence the sixth.
 
 Five proxies with 2 million phones shared their core with six busy loops for 90 s. They sealed every epoch, up to 54 s late, kept their leader and all tables, and took 0.6 to 1.1 million. Shedding ended within two epochs of the loops.
 That needed the least limit to fall from a million reports a proxy to 100,000. With [20 loops](bug-core-16-four-failures-not-shown-again.md#no-settled-leader), idle proxies need more than their share.
@@ -91,7 +91,14 @@ The leap's first tally took two to three times as long for each report as later 
 Neither allowance can make a tally count as quick. The three were not run apart. Together they made that run 5.3 to 6.1 million in every epoch, and its slowest verdict 18.9 s, from 27.5.
 In virtual time, with a new phone at three times the cost, the least epoch was 34 to 90% of the best rate, and is now 98% or more (`ScarceCoresTest`).
 
-Two later runs [kept only 71 and 74%](../docs/benchmarks.md#an-overload) of their best epoch. Those dips came three to five epochs in, while a build shared the core, so they may be the core's own speed. That was not shown.
+Two later runs kept only 71 and 74% of their best epoch. Those dips came three to five epochs in, while a build shared the core, so they may be the core's own speed. That was not shown.
+
+| Load, in millions | Epochs | Counted: mean, least | Most within 15 s | Slowest verdict | Epochs over 15 s |
+|---|---|---|---|---|---|
+| 2, then 11 | 8 | 4.9, 4.1 | 5.5 | 15.6 s | 2 |
+| 2, then 22 | 8 | 5.5, 4.4 | 6.3 | 22.3 s | 3 |
+| 2, then 24 | 8 | 5.5, 5.3 | 6.1 | 18.9 s | 1 |
+| 22 from a cold start | 10 | 5.1, 4.2, after a whole first epoch | 4.6 | 39.0 s | 8 |
 
 **The cost** is at a cold start. Its first tally is excused too, so less is shed while it is worked off: counts were late for eight epochs, where five had been.
 
@@ -110,6 +117,26 @@ The third row is [core-48](bug-core-48-a-cold-start-under-a-large-overload.md).
 
 A run on a busy machine seemed to collapse, to 7 million an epoch. Its logs showed epochs decided in under 6 s, and 1% shed. The eight simulators had fallen 59 s behind, so their reports were refused as `late`.
 
+## Scans before the close
+
+Once [tables were changed as the rows came](tables-in-place.md), the pace saw only the little that was left after the close. It believed in five to ten times what the cores could do.
+A backlog then has no early scans, so the pace fell to half of what they could. [At 100 million phones](country-on-eight-cores.md#at-100-million) it swung between the two.
+
+Each row is one run of `overload.py`, with a leap from 1.5 or 2 million to 14, on a busy machine.
+
+| Rule | Counted in each epoch, in millions | Slowest verdict |
+|---|---|---|
+| Only the time after the close | 14.0, 8.7, 8.4, 3.8, 3.7, 3.4, 3.0, 2.9 | 67 s |
+| **Failed:** that time counts double | 14.0, 11.1, 10.9, 11.0, 3.2, 3.3, 3.0, 2.7 | 86 s |
+| The tallier's early passes are timed too | 7.9, 6.4, 5.3, 4.9, 2.9, 2.8, 2.8, 2.6 | 68 s |
+| The same, without huge pages | 8.9, 5.4, 2.0, 1.9, 1.9, 1.8, 2.0 | 46 s |
+| With them; a new phone counts as 2.5, and early scans stop once the share has fallen by a fifth | 4.9, 4.7, 4.3, 4.3, 4.2, 3.9, 3.9, 4.3, 4.8, 4.9 | 35 s, and in time from the sixth |
+
+- No fixed factor serves, since the part that is left for the close depends on how many phones move.
+- Passes run every 2 s by the cluster's clock, talliers together and standbys in between. Short passes at any moment would not overlap, and each of the proxies that share a core would time a whole one.
+- In a leap, early scans put every phone that came into both tables, only to shed most at the close. That first tally took 35 s. The last row's two rules were not run apart.
+- An epoch may pass its forecast by 5% before the pace lowers its share, so that a steady overload does not change it late.
+
 ## What is left
 
-The first epoch after the fall is still shed by the old forecast.
+The first epoch after the fall is still shed by the old forecast. A leap is late for five epochs, where the sorted scan was for one to three.
