@@ -64,3 +64,19 @@ Every answer that was checked was right, no count failed, and no epoch was a gap
 Neither way of favouring the gateway reached 20 ms on saturated cores, so neither was kept.
 
 The swings had [a cause of their own](overload.md#scans-before-the-close).
+
+## Where it stands
+
+The last code ran only at 16 million phones, with the servers on four cores, 250 counts a second, and the kill. It is one run on a busy machine.
+
+| | Measured | Target at 100 million |
+|---|---|---|
+| Cores used | 2.45, or 6.5 million phones a core | 25 million a core |
+| The proxies' CPU for a report, fixed costs included | 1,535 ns | 370 |
+| From an epoch's end until countable; with the kill | 3.3 s; 4.0 s | 2.0; 3.5 |
+| Count p99 | 36 ms | 20 |
+| The proxies' resident bytes a phone | 655 | 600 |
+| Shed | Until the twelfth epoch from cold; 5 to 9% in the three after the kill | Nothing |
+
+So 100 million do not fit on eight cores: the two holders' scans alone would take seven. The shedding after the kill is probably the pace's.
+Each survivor gets a quarter more reports at once, and can't know that it also has the dead proxy's share of the cores.

@@ -131,12 +131,13 @@ Each row is one run of `overload.py`, with a leap from 1.5 or 2 million to 14, o
 | The tallier's early passes are timed too | 7.9, 6.4, 5.3, 4.9, 2.9, 2.8, 2.8, 2.6 | 68 s |
 | The same, without huge pages | 8.9, 5.4, 2.0, 1.9, 1.9, 1.8, 2.0 | 46 s |
 | With them; a new phone counts as 2.5, and early scans stop once the share has fallen by a fifth | 4.9, 4.7, 4.3, 4.3, 4.2, 3.9, 3.9, 4.3, 4.8, 4.9 | 35 s, and in time from the sixth |
+| **Chosen:** a tally may take 5 s in all, not 3.5, and a new phone counts as 3.5 | 3.8, 3.4, 3.1, 3.1, 3.3, 5.2, 5.2, 5.7, 6.6, 6.8, 6.7 | 26 s, and in time from the fourth |
 
 - No fixed factor serves, since the part that is left for the close depends on how many phones move.
 - Passes run every 2 s by the cluster's clock, talliers together and standbys in between. Short passes at any moment would not overlap, and each of the proxies that share a core would time a whole one.
-- In a leap, early scans put every phone that came into both tables, only to shed most at the close. That first tally took 35 s. The last row's two rules were not run apart.
+- In a leap, early scans put every phone that came into both tables, only to shed most at the close. That first tally took 35 s. The fifth row's two rules were not run apart.
 - An epoch may pass its forecast by 5% before the pace lowers its share, so that a steady overload does not change it late.
 
 ## What is left
 
-The first epoch after the fall is still shed by the old forecast. A leap is late for five epochs, where the sorted scan was for one to three.
+The first epoch after the fall is still shed by the old forecast. A leap is late for three epochs, and its first five count about half of the best rate, where the target is 80%. The fifth row above reached that only by having a lower best.

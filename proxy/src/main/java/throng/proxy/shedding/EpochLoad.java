@@ -8,7 +8,7 @@ final class EpochLoad {
    * A tally and its early scans may together take so many times as long as the tally alone. The
    * standbys' take as long again, and then the cores are nearly full.
    */
-  private static final double WITH_EARLY_SCANS = 1.75;
+  private static final double WITH_EARLY_SCANS = 2.5;
 
   int share = Shedding.ALL;
 

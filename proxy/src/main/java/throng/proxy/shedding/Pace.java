@@ -25,8 +25,8 @@ final class Pace {
    */
   private static final double TRUST = 1.5;
 
-  /** A phone that is new to a large table costs so many reports of those in it. */
-  private static final double NEW_PHONE_COST = 2.5;
+  /** A phone that is new to a large table costs so many reports, with its fresh memory. */
+  private static final double NEW_PHONE_COST = 3.5;
 
   private static final int TELLING_TIMES_FEW = 10;
 

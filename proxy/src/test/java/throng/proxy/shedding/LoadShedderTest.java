@@ -69,7 +69,7 @@ class LoadShedderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 1000, 2000", "1650, 100, 1400", "3400, 100, 1000", "1000, 4000, 500"})
+  @CsvSource({"0, 1000, 2000", "525, 100, 3000", "4900, 100, 1000", "1000, 4000, 500"})
   void thePaceGoesByTheScansBeforeTheCloseToo(long earlyMillis, long closeMillis, long pace) {
     AtomicLong now = new AtomicLong();
     shedder = new LoadShedder(epochs, new Capacity(Long.MAX_VALUE, CAPACITY, 1, 1), true, now::get);

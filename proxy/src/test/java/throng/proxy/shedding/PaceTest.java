@@ -90,7 +90,7 @@ class PaceTest {
   @Test
   void aTallyThatWasPreparedAllowsForTheCostOfNewPhonesOnlyAsItRises() {
     IntStream.range(0, 3).forEach(epoch -> pace.add(new Tally(10_000, 250, false, RESTED, true)));
-    assertThat(pace.reports(Tally.NONE)).isEqualTo(38_000);
+    assertThat(pace.reports(Tally.NONE)).isEqualTo(30_000);
 
     IntStream.range(0, 3).forEach(epoch -> pace.add(new Tally(10_000, 4000, true, RESTED, true)));
     assertThat(pace.reports(Tally.NONE)).isEqualTo(5000);
