@@ -77,3 +77,38 @@ Its profile is flat. Of its time, counting in the indexes is about a fifth, pred
 
 **What failed.** A board's stored epochs are added up on the loop, so moving them to the workers should have shortened it. With 300 places on four busy cores, the median went from 143, 110 and 75 ms to 177, 139 and 138, in turn.
 The hand-overs cost more than they shared.
+
+## At full size
+
+One run of each on a quiet machine, with 40 storage servers, 300 places, 1,000 counts a second and the kill. They are not like for like: the first was short and cold, and had half of the machine.
+
+| | Before (`d9bd116`) | After (`060c6a6`) |
+|---|---|---|
+| History; warm-up, measured | 14 days; 30 s, 20 s | 90 days; 150 s, 40 s |
+| Cores: proxies, storage, gateway | 1.21, 6.54, 2.86 | 0.86, 0.43, 1.01 |
+| Count p99 | 25 s, with 23% never asked | 12.5 ms |
+
+Four million phones a core would leave one core for all three, and no single cause is left. The gateway allocates about 370 MB a second, and its young collections stop it for 3 to 9 ms four times a second.
+
+**The slow counts after a kill.** All 14 that took the gateway over 20 ms in the ten seconds after it began 0.6 to 0.8 s after the kill, just as the epoch that it had interrupted was published. No collection of over 12 ms fell there.
+Ordinary epochs give up to 29 ms at the same point. So it is the arrival of a new epoch, and why that one costs 12 ms more is not known. `bench` now starts with a larger metaspace, since growing it took a full collection in the asker.
+
+## Release 0.4.0, with no history
+
+Version 2 (`3e19f53`) and release 0.4.0 (`46c7970`) ran in turn, three times each, with 4 million punctual phones. Every gate held, and every answer that was checked was right.
+
+```sh
+./throng bench --warmup 80s --duration 50s --samples 100
+```
+
+| Version | Cores, all servers | Phones a core, millions | Count p99, ms | After the fault | Slowest count, ms | Slowest to countable, s |
+|---|---|---|---|---|---|---|
+| 2 | 1.31, 1.28, 1.30 | 3.07, 3.13, 3.07 | 7.4, 7.1, 7.2 | 7.0, 6.9, 8.5 | 21, 19, 26 | 12.7, 12.6, 12.6 |
+| 0.4.0 | 1.57, 1.49, 1.51 | **2.55, 2.68, 2.65** | 8.3, 8.6, 7.9 | 14.3, 12.3, 11.6 | 90, 65, 72 | 12.6, 12.8, 12.5 |
+
+The median of 0.4.0 takes 16% more CPU, which is what its fixes cost together. Its slowest counts, which come after the fault, are slower in every run, and the cause is not known.
+These short runs include much compiling, but leave out most of the forecast's work, which needs five minutes of history.
+[The journal](first-version.md#version-2-against-030) has version 2 beside 0.3.0.
+
+With rough phones (`--rough --warmup 70s`), one run of version 2 on another such machine held every gate: 2.11 cores, or **1.90 million phones a core**. All reports were served, at least 99.8% of
+the phones were counted in each epoch, count p99 was 13.9 ms, and the slowest report was countable in 12.0 s.

@@ -102,3 +102,47 @@ The week was loaded by `bench-history`. For the 91 days, one loaded hour's files
 The first question still missed 200 ms, until [gateways rehearsed long questions](cold-gateway.md#the-first-long-question).
 In a warm 91-day question, the largest parts were summing segments in storage (33% of its
 CPU) and adding each epoch's rest object in the gateway (28%, since made cheaper).
+
+## Release 0.3.0, and what became of its lead
+
+Counts a CPU-second in three runs, with p99 in brackets, on 6 shared cores and with no prepared statements:
+
+| | Q1 | Q2 | Q3 |
+|---|---|---|---|
+| **Throng, newest hour** | 2,903, 2,552, 2,212 (1.6) | 519, 585, 779 (5.8) | 1,207, 1,479, 1,609 (3.5) |
+| **Throng, compacted hour** | 2,494, 2,670, 2,172 (1.6) | 591, 581, 857 (5.5) | |
+| PostGIS 3.3, GiST, 1 thread | 178, 182, 167 (16) | 1.5, 1.4, 1.7 (1,486) | 488, 514, 611 (4.2) |
+| PostGIS 3.3, GiST, 8 threads | 90, 78, 75 (35) | 1.0, 1.0, 1.1 (561) | 568, 480, 562 (4.2) |
+| PostgreSQL 15, B-tree, 1 thread | 373, 236, 277 (11) | 1.4, 2.5, 2.5 (1,306) | |
+| PostgreSQL 15, B-tree, 8 threads | 275, 244, 292 (11) | 1.6, 1.9, 1.9 (429) | |
+| DuckDB 2.0, 1 thread | 308, 216, 213 (8.8) | 16, 24, 27 (119) | 86, 97, 103 (16) |
+| DuckDB 2.0, 8 threads | 114, 117, 104 (7.4) | 16, 20, 18 (23) | 51, 47, 45 (20) |
+| Newest hour against each run's best other | 7.8, 10, 7.6 times (0.24) | 32, 24, 29 times (0.25) | 2.1, 2.9, 2.6 times (0.88) |
+| Compacted hour against each run's best other | 6.7, 11, 7.4 times (0.28) | 36, 24, 32 times (0.27) | |
+| Target | 5 times (0.5) | 5 times (0.5) | 2 times |
+
+The ratios are now 1.7, 5.3 and 0.2 ([the comparison](../docs/comparison.md)). An hour has 10.8 million objects, not 36.9, which with prepared statements made the others 1.7 to 3 times as fast.
+Throng became about a third as fast. Its answers now carry an estimate for each epoch, and a forecast; no profile of these runs says how much of the loss is theirs.
+PostgreSQL's parallel workers lost on CPU in every run but one, so those rows are no longer run.
+
+### Q1 spread over a week, on that release
+
+```sh
+taskset -c 0-5 ./study WeekBenchmark      # about 40 minutes, and 30 GB of disk
+```
+
+The same hour is stored 168 times, in Throng with a proxy's calls. Each question is about a random one of them. DuckDB has one thread and a file
+for each hour, and is told which to read. There is no warm-up: the two take 12 turns of 8 s each. All 13,734 answers that both gave agreed.
+
+| Counts a CPU-second (p99, ms) | Turn 1 | 3 | 5 | 10 | 11 | 12 |
+|---|---|---|---|---|---|---|
+| **Throng** | 160 (9.8) | 205 (9.5) | 627 (4.2) | 1,325 (2.2) | 1,858 (1.4) | 1,469 (1.8) |
+| DuckDB 2.0 | 55 (40) | 139 (22) | 134 (27) | 182 (15) | 241 (8.4) | 185 (10) |
+| Times | 2.9 | 1.5 | 4.7 | 7.3 | 7.7 | 7.9 |
+
+- The target of 5 times is met only once the gateway has copied most of the week, after about 16,000 questions. It starts again after a restart.
+- A gateway has room for 13 days of this city. Questions spread over more mostly go to storage, and should cost what the first turns do.
+- PostgreSQL was not run, since a week of its tables would not fit. The last three turns are at least 3.5 times its best figure for one hour.
+
+[old-hours.md](old-hours.md) has the profiles.
+
