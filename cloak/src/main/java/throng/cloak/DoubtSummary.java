@@ -18,18 +18,14 @@ import throng.model.ManifestPart;
 import throng.model.PositionDoubt;
 import throng.model.PositionDoubt.Crowd;
 import throng.model.PositionDoubt.Square;
-import throng.model.VaguePhones;
 
 /** Makes an epoch's {@link PositionDoubt} from its tiles, whose numbers are held back already. */
 public final class DoubtSummary {
   /** Under one position in so many is what any GPS feed has in doubt. It changes no range. */
   private static final int NEGLIGIBLE_ONE_IN = 50;
 
-  /** A tile's recent fixes tell of a change if they are so many deviations off. */
-  private static final double SURE = 2.5;
-
   /** Networks size their cells by the usual load, so one with so many times that has a crowd. */
-  private static final double CROWDED = 4;
+  private static final double CROWDED = 3;
 
   private DoubtSummary() {}
 
@@ -97,26 +93,19 @@ public final class DoubtSummary {
   private static List<Crowd> crowds(
       Grid grid, List<DoubtedRegion> tiles, List<DoubtedRegion> regions, double holdback) {
     long phones = 0;
-    long recent = 0;
     long logs = 0;
     for (DoubtedRegion tile : tiles) {
       phones += tile.phones();
-      recent += tile.recent();
       logs += Math.round(tile.phones() * StrictMath.log1p(load(grid, crowd(tile, 0))));
     }
     double usualLoad = StrictMath.exp((double) logs / phones);
-    double share = Math.min(1, (double) recent / phones);
-    double noise = VaguePhones.HOLDBACK.scaled(holdback).sd();
+    RecentFixes recent = new RecentFixes(grid, tiles, holdback);
     List<Crowd> crowds = new ArrayList<>();
     for (DoubtedRegion each : regions) {
-      double surplus = each.recent() - share * each.phones();
-      boolean changes =
-          share > 0
-              && surplus * surplus
-                  > SURE * SURE * (each.phones() * share * (1 - share) + noise * noise);
+      int change = recent.change(each);
       // A blank tile may really hold under k, so it is never named.
-      if (each.weight() > 0 && (changes || load(grid, crowd(each, 0)) > CROWDED * usualLoad)) {
-        crowds.add(crowd(each, changes ? (int) (surplus / share) : 0));
+      if (each.weight() > 0 && (change != 0 || load(grid, crowd(each, 0)) > CROWDED * usualLoad)) {
+        crowds.add(crowd(each, change));
       }
     }
     return crowds.stream()

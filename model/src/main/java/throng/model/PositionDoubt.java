@@ -23,7 +23,7 @@ public record PositionDoubt(
       new PositionDoubt(ImmutableSortedMap.of(), new Square(0, 0, 0, 0), List.of(), 0);
 
   public static final int MAX_SQUARES = 256;
-  public static final int MAX_CROWDS = 64;
+  public static final int MAX_CROWDS = 256;
 
   /**
    * Some ground's positions in doubt.
@@ -46,7 +46,7 @@ public record PositionDoubt(
    * A region with far more phones to a cell than is usual, or with too few or too many recent
    * fixes.
    *
-   * @param change how many more it has if it goes by recent fixes alone; 0 if that may be chance
+   * @param change how many more are in and around it, by recent fixes alone; 0 if that may be chance
    */
   public record Crowd(long region, int phones, int blurMetres, int change) {}
 

@@ -47,10 +47,10 @@ public record AreaDoubt(
   private static final double WIDEST_CELL = 1.5;
 
   /** Recent fixes lag too, and show only the part of a crowd that is in a listed tile. */
-  private static final double CHANGE_REACH = 2;
+  private static final double CHANGE_REACH = 4;
 
   /** A crowd may have changed by this share of its phones without its recent fixes showing it. */
-  private static final double UNSEEN_CHANGE = 0.1;
+  private static final double UNSEEN_CHANGE = 0.05;
 
   /** An area has at most so many times its share of a crowd's change. */
   private static final double MOST_CONCENTRATED = 2;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.city.City;
 import throng.cloak.Doubt;
 import throng.gateway.answer.Estimate;
@@ -24,7 +23,6 @@ class GatheringCrowdTest {
   }
 
   @Test
-  @ExpectedToFail("est-60: no one tile's recent fixes pass the holdback's noise")
   void theRangeHoldsACrowdThatGathersOverSeveralTiles() {
     assertHolds(150, 1);
   }
