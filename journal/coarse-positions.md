@@ -52,7 +52,7 @@ A key had room for two marks. The blur is one of them, set by lot with a chance 
 | And a crowd's cell is 1.5 times its typical blur, and it may change unseen by a fifth | 100%, 100%, 93% |
 
 Fans who walk to the gates stay in their tile, so the tile's recent fixes said nothing. Recent fixes only widen the range: real crowds use their phones more than others do, so the value would be biased.
-A crowd that changes over several tiles is [still missed](bug-est-60-a-crowd-that-changes-over-wide-cells.md).
+A crowd that changes over several tiles needed [more](bug-est-60-a-crowd-that-changes-over-wide-cells.md).
 
 Sharing a square's withheld phones by an area's blank tiles, in place of its ground, gained nothing: 3.5% / 14.2% against 3.4% / 13.9%. It was taken out.
 The plain `count` first shared withheld phones among the releasing tiles, so a town of 4,000 read 8,000 while another was withheld. It now leaves them out.

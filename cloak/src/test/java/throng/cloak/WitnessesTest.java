@@ -27,7 +27,7 @@ class WitnessesTest {
   private static final Parameters PARAMETERS =
       Parameters.defaults(new Bounds(10, 45, 10.3, 45.2), ClockSource.FEED);
   private static final Rules RULES = PARAMETERS.initialRules();
-  private static final Grid GRID = PARAMETERS.grid(RULES);
+  static final Grid GRID = PARAMETERS.grid(RULES);
 
   /** The first cell of a tile. Four cells on is the next 200 m, and 256 the next tile. */
   private static final long HERE = (long) GRID.nearestTile(GRID.x(10.1), GRID.y(45.1)) << 8;

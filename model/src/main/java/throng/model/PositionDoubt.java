@@ -46,7 +46,8 @@ public record PositionDoubt(
    * A region with far more phones to a cell than is usual, or with too few or too many recent
    * fixes.
    *
-   * @param change how many more are in and around it, by recent fixes alone; 0 if that may be chance
+   * @param change how many more are in and around it, by recent fixes alone; 0 if that may be
+   *     chance
    */
   public record Crowd(long region, int phones, int blurMetres, int change) {}
 
