@@ -28,3 +28,6 @@ The second run showed the indexing: its first tally took 12 s for almost no repo
 
 **Tests.** In `ScarceCoresTest`, a tenfold load from cold is now counted within 15 s in every epoch, and slow indexing sheds nothing.
 The earlier test of a first tally that lasts two epochs remains, on cores ten times slower than the first limit assumes.
+
+**With all three fixes**, 16 million phones from cold on four cores took 23 s at worst, and were in time from the fourth epoch. That rest is listed under core-16.
+[100 million](country-on-eight-cores.md#at-100-million) took 26 to 31 s in their first epoch, with no failed count.

@@ -127,3 +127,6 @@ So the old code misses too, and the runs differ by as much as the commits do. Th
 
 `perf` showed no wait in the failover, only a lack of CPU. Each proxy had a quarter to a third of a core. Its two compilers took 35 to 40% of that, and the thread that the epoch waited for about a quarter.
 So a proxy's compilers now run at nice 10. They still get all of its share while it is otherwise idle. Without root, the JVM logs a warning about that flag, though lowering a priority needs no permission.
+
+Nice 10 [starved a country's scans of compiled code](country-on-eight-cores.md#the-jvm), so it became 4. With that and the tables changed in place, one run gave 13.9 s with no fault, and 16.8 and 16.3 s for the two kills.
+Every other epoch took at most 12.5 s, and nothing was lost. **It is still open.**
