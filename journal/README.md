@@ -25,6 +25,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Who holds a report until its epoch is sealed](sharding-and-holders.md)
 - [Keeping each phone's last report](phone-tables.md)
 - [Phone tables that are changed in place](tables-in-place.md)
+- [Checking the in-place tables and the hourly sums](checking-tables-and-sums.md)
 - [Copying a table that takes longer than an epoch](copying-large-tables.md)
 - [Strict CSV](strict-csv.md)
 - [What named sources, raced sealing and the new forecaster cost together](cost-of-stated-facts.md)
@@ -277,6 +278,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-27: a few phones that are seldom sent make every area incomplete](bug-cover-27-a-tiny-seldom-source.md)
 - [cover-28: `coverage` is wrong by area as a town's surge ends](bug-cover-28-coverage-around-a-towns-surge.md)
 - [cover-29: `coverage` is off where a loss differs inside one tile](bug-cover-29-a-loss-that-slopes-inside-a-tile.md)
+- [cover-30: `coverage` is far too low after a surge on a source that is not complete](bug-cover-30-coverage-after-a-surge-on-a-faulty-source.md)
+- [cover-31: in a deep overload, a sound source reads `refused` and loses its `coverage`](bug-cover-31-refused-while-shedding.md)
 
 ### Leaks and ways in
 
