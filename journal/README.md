@@ -280,6 +280,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-29: `coverage` is off where a loss differs inside one tile](bug-cover-29-a-loss-that-slopes-inside-a-tile.md)
 - [cover-30: `coverage` is far too low after a surge on a source that is not complete](bug-cover-30-coverage-after-a-surge-on-a-faulty-source.md)
 - [cover-31: in a deep overload, a sound source reads `refused` and loses its `coverage`](bug-cover-31-refused-while-shedding.md)
+- [cover-32: no `coverage` for a feed that fails within a long carry of an overload](bug-cover-32-a-feed-fails-soon-after-an-overload.md)
+- [cover-33: a brief hole can lose phones that report together](bug-cover-33-phones-that-report-together-in-a-hole.md)
 
 ### Leaks and ways in
 
