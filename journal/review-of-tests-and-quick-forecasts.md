@@ -15,7 +15,7 @@ Each follows a change in the product, and none was put back.
 | `VisitsTest` | A resident may be silent for 90 s, not 100, and is dropped after 90 s, not 120. Both sides of the limit are still tested, and the changelog has it. |
 | `SheddingTest` | The test that the shed phones change is gone, since they don't. See below. |
 | The checker's holes, under a carry of over 30 s | A hole of up to a third of the carry must show for as long again, not for a carry. After that it takes 2% of the phones, not 1%. P3's own 2% is checked as before. |
-| `ReplayEndingTest`, `RandomRecordingsTest` | Files that rename their phones need no longer pass without `--to`. The earlier review weighed that. The older cases keep their six seeds. The new one lets a stream or a long file overshoot by a step. |
+| `ReplayEndingTest`, `RandomRecordingsTest` | Files that rename their phones need no longer pass without `--to`. The earlier review weighed that. The older cases keep their six seeds. The new one went from twelve to six, and lets a stream or a long file overshoot by a step. |
 
 No promise or page said that shed phones take turns. A fixed sample is acceptable: nobody is served by being counted, and a phone was already shed for hours on end.
 Its price is that an area's sampling error is the same in every overload. The manual now says so.
