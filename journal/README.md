@@ -166,6 +166,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-46: a JSON request to a proxy on a thin link can miss its epoch](bug-core-46-json-through-a-thin-proxy.md)
 - [core-47: a starved leader keeps the lead, and counts are late](bug-core-47-a-starved-leader-commits-late.md)
 - [core-48: a cluster that starts under a large overload is late for minutes](bug-core-48-a-cold-start-under-a-large-overload.md)
+- [core-49: near their limit, proxies shed after a start and after a kill](bug-core-49-shedding-after-a-kill.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
 
@@ -355,6 +356,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-52: a predicted cell can disagree with the place around it](bug-est-52-a-cell-in-an-emptying-stadium.md)
 - [est-53: excluded ground is not always named as the cause](bug-est-53-excluded-ground-that-is-not-named.md)
 - [est-60: a crowd that changes over wide cells](bug-est-60-a-crowd-that-changes-over-wide-cells.md)
+- [est-61: one question can get two forecasts](bug-est-61-quick-and-learned-forecasts-differ.md)
 
 ### Tests and the release
 
