@@ -67,16 +67,31 @@ The swings had [a cause of their own](overload.md#scans-before-the-close).
 
 ## Where it stands
 
-The last code ran only at 16 million phones, with the servers on four cores, 250 counts a second, and the kill. It is one run on a busy machine.
+**In phones a core, the new code is worse than release 0.4.0, and eight cores were not shown to hold any more phones.** `eaba275` and `24e4bfc` ran in turn on an otherwise idle machine, three times at each size.
+[Benchmarks](../docs/benchmarks.md#a-country-on-eight-cores) has the command, and each run's shedding, delays and gates. Both serve all of 25 million, both shed up to 8% of 40 million, and no run held count p99 to 20 ms.
 
-| | Measured | Target at 100 million |
-|---|---|---|
-| Cores used | 2.45, or 6.5 million phones a core | 25 million a core |
-| The proxies' CPU for a report, fixed costs included | 1,535 ns | 370 |
-| From an epoch's end until countable; with the kill | 3.3 s; 4.0 s | 2.0; 3.5 |
-| Count p99 | 36 ms | 20 |
-| The proxies' resident bytes a phone | 655 | 600 |
-| Shed | Until the twelfth epoch from cold; 5 to 9% in the three after the kill | Nothing |
+| Each run | 25 million: 0.4.0 | New | 40 million: 0.4.0 | New |
+|---|---|---|---|---|
+| Phones served a core, millions | 9.3, 6.9, 9.3 | 7.6, 8.0, 7.7 | 9.9, 9.9, 9.7 | 7.4, 8.3, 7.0 |
+| The proxies' cores | 2.13, 2.88, 2.15 | 2.56, 2.46, 2.51 | 3.40, 3.15, 3.33 | 4.23, 3.97, 4.46 |
+| Storage's | 0.09, 0.13, 0.09 | 0.09, 0.10, 0.09 | 0.13, 0.10, 0.10 | 0.10 in each |
+| The gateway's | 0.46, 0.62, 0.46 | 0.63, 0.59, 0.63 | 0.49, 0.49, 0.52 | 0.69, 0.68, 0.72 |
+| The proxies' ns for a report offered | 995, 1,344, 1,003 | 1,196, 1,149, 1,171 | 991, 920, 970 | 1,235, 1,159, 1,302 |
+| The sum of each proxy's highest resident GB | 11.5, 10.8, 10.2 | 16.1, 16.1, 16.4 | 26.9, 16.2, 19.1 | 24.7, 24.9, 24.7 |
+| Their resident bytes a phone, at once | | 585, 588, 593 | | 550, 549, 554 |
+| From an epoch's end until countable, at worst, s | | 2.4, 2.4, 2.5 | | 3.6, 3.9, 3.9 |
+| The same for the epoch of the kill | | 3.0, 3.1, 3.0 | | 3.6, 3.5, 3.9 |
 
-So 100 million do not fit on eight cores: the two holders' scans alone would take seven. The shedding after the kill is probably the pace's.
-Each survivor gets a quarter more reports at once, and can't know that it also has the dead proxy's share of the cores.
+Release 0.4.0 does not report the last three. The host was contended in the second pair at 25 million, twice as much in 0.4.0's run, so its 6.9 million is no win for the new code.
+
+- **Worse.** By the medians, a core serves 16% fewer phones at 25 million, and 25% fewer at 40. The proxies take half as much memory again at 25 million. At 40 million count p99 is 179 ms, against 102.
+- **Better.** The slowest report is countable 1.2 s sooner at 25 million, and 1.8 s sooner at 40. At 25 million count p99 is 37 ms, against 115. The default heaps suffice.
+- **The loads differ a little.** Release 0.4.0 refuses 2.5% of the reports as `inaccurate`, and the new code takes them. Its `bench` also does not keep the movers and questions off the servers' cores, which may have cost it some latency.
+- **Against the targets,** the worst run at 40 million misses phones a core 3.6-fold, the proxies' CPU 3.5-fold, and count p99 14-fold. Only memory is met. At this cost the proxies alone would need 10 or 11 cores for 100 million.
+- **Against [the first end-to-end version](first-version.md#release-030-against-it),** 7.0 million phones a core is 0.88 times its 7.9 million, each the worst of three at 40 million phones. That version was not run again.
+  Its job was easier: a city's punctual phones, no named places, and 32 cores, though with 40 storage servers.
+
+These runs were not profiled, so the extra CPU is not explained. [Alone](tables-in-place.md#what-it-costs), the new tables cost about what the old did on a country.
+
+At 40 million the new code sheds in the three epochs after the kill, though the servers average only five cores of the eight ([core-49](bug-core-49-shedding-after-a-kill.md)). So did 16 million phones on four busy cores, by 5 to 9%.
+It is probably the pace's doing. Each survivor gets a quarter more reports at once, and can't know that it also has the dead proxy's share of the cores.
