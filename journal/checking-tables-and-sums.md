@@ -30,3 +30,13 @@ A copy of a cluster refuses to take the same epochs twice, even with only the ph
 | [cover-31](bug-cover-31-refused-while-shedding.md) | By the record check, with a surge to 930,000 phones |
 
 Scans ahead of the close need 20,000 new rows on a proxy, so the default loads of `chaos` and the record check hardly reach them. Both were also run with over 150,000 phones.
+
+## After the last fixes
+
+These ran on 24e4bfcb, once each.
+
+| Run | Result |
+|---|---|
+| `chaos --full-size --exclusions`, seed 188999666 | Passed, with 12,644 answers checked |
+| The clients' record, seed 30108, three sites | No promise broken in 323,022 reports. That load hardly reaches the early scans. |
+| `broker/run faults`, a million phones | All 16 passed |

@@ -31,3 +31,5 @@ So keyed state is about where the sketch had it, but at its best the hand-built 
 **What follows.** Four times this rival is 60 million phones a core, or 94 million with full records. The floor for Throng's proxies alone is about 130 million, with two copies, TLS, places and the cloak, none of which the rival has. So 25 million stays the target, and it is not four times the better rival.
 
 **Not tried.** Restoring from a checkpoint: the code is there, and no run kills a task. RocksDB, more than one broker or task manager, and compression.
+
+**Where Throng stands.** At 40 million phones it serves 7.0 to 8.3 million a core, for all of its work. That is about twice the keyed job, and half of the hand-built one.
