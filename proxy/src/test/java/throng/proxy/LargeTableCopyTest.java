@@ -2,7 +2,9 @@ package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import throng.client.Feed;
@@ -11,6 +13,7 @@ import throng.client.wire.Shards;
 import throng.model.Epochs;
 import throng.proxy.shedding.Capacity;
 import throng.proxy.shedding.LoadShedder;
+import throng.proxy.wire.ProxyProtocol;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
 
@@ -20,7 +23,8 @@ class LargeTableCopyTest {
   private static final int NEW_PHONES = 3000;
   private static final int FILLING_EPOCHS = 25;
 
-  private final ProxyCluster cluster = ProxyCluster.withLongCarry(30, Long.MAX_VALUE);
+  private final ProxyCluster cluster =
+      ProxyCluster.withAnHoursCarry("   ", 10_000, Long.MAX_VALUE, 1 << 26);
   private final World world = cluster.world;
   private final Feed feed = cluster.feed("feed");
   private final Iterator<String> names =
@@ -37,6 +41,13 @@ class LargeTableCopyTest {
     for (SimMachine<ProxyService> proxy : cluster.proxies.subList(0, 2)) {
       proxy.restart();
       world.throttle(proxy.node().name(), 250_000);
+      Set<Long> tablesAskedFor = new HashSet<>();
+      world.tap(
+          call ->
+              call.request(ProxyProtocol.FETCH_TABLE)
+                  .filter(request -> request.shard() == SHARD)
+                  .filter(request -> call.from().equals(proxy.node().name()))
+                  .ifPresent(request -> tablesAskedFor.add(request.table())));
       visit(10);
       visit(10);
       assertThat(isCopying(proxy)).isTrue();
@@ -44,6 +55,7 @@ class LargeTableCopyTest {
         visit(10);
       }
       assertThat(isCopying(proxy)).isFalse();
+      assertThat(tablesAskedFor).hasSizeLessThan(4);
       world.heal();
     }
     cluster.finish(feed);
