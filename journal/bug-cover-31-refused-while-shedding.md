@@ -15,5 +15,12 @@ THRONG_PROXY_OPTS='-Xmx1g -Dthrong.proxy.maxReports=150000' checker/record/recor
 | In place | 2 | Both | Broken in both; in one, for the whole service area too |
 | Sorted | 1 | One | Held |
 
-**Cause.** It has not been traced, and three runs on a busy machine can't say whether the tables matter. The `refused` is older than they are.
-A first thing to check is whether that rule counts refused rows and all rows over the same phones while some are shed. No test is marked for it yet.
+**Cause.** A feed left shed rows out of `received`, but entered the bad rows of every phone, since it refuses a row before it asks whether the phone is shed.
+With a sixth of the phones taken, half a percent of stray late rows read as 3%. The tables had no part in it.
+The same mismatch made a backlog look six times as large to `delayed`. It also added the refused phones of the whole crowd to what an area lacked, beside present phones that were only the sixth.
+
+**Fix.** An account is now of all phones: a shed row is received, and may be delayed. That needs no knowledge of the share, which moves within an epoch and over the carry that the rule sums.
+Where rows are turned into counted phones, the epoch's share is applied. Entering only the bad rows of admitted phones was no option, since a skipped or unreadable row has no phone.
+A source's usual rows, by which a hole is judged, no longer shrink in an overload either. `ShedBadRowsTest` fails without the fix, and holds that 2% of bad rows still break the rule.
+
+**Cost.** None.

@@ -141,13 +141,14 @@ final class PartAccounts {
     }
   }
 
+  /** Enters a good row, even if it is shed: bad ones are entered whichever phones they are of. */
   void sent(long arrivalMillis, long timeMillis) {
     Entry entry = arrived(arrivalMillis, timeMillis);
     entry.received++;
     entry.delayed += arrivalMillis != NEVER && arrivalMillis - timeMillis > maxDelayMillis ? 1 : 0;
   }
 
-  /** A row that is outside or shed is no loss of the part's, but shows that it is alive. */
+  /** A row that is outside or excluded is no loss of the part's, but shows that it is alive. */
   void leftOut(long arrivalMillis, long timeMillis) {
     arrived(arrivalMillis, timeMillis);
   }

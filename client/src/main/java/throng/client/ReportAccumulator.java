@@ -127,9 +127,9 @@ final class ReportAccumulator {
     Verdict refusal =
         future ? Verdict.FUTURE : pack(tag, phone, timeMillis, latitude, longitude, speed, heading);
     long believed = refusal == Verdict.FUTURE ? PartAccounts.NEVER : timeMillis;
-    if (!inside || refusal == Verdict.OVERLOADED) {
+    if (!inside) {
       parts.current().leftOut(arrival(believed), believed);
-    } else if (refusal == null) {
+    } else if (refusal == null || refusal == Verdict.OVERLOADED) {
       parts.current().sent(arrival(believed), believed);
     } else {
       parts.current().refused(arrival(believed), believed, latitude, longitude);

@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * recorded time, or when the open epoch starts if that is later.
  *
  * @param part its index; 0 if the run {@linkplain Origin#parts names none}
- * @param received all rows, but for those that are outside the service area, excluded or shed
+ * @param received all rows, shed ones too, but for those that are outside or excluded
  * @param refused those of them that are invalid or future, or are late and no backlog
  * @param skipped those that the feed's caller passed over
- * @param delayed those that were sent though older than the source's {@code max-delay}, and the
+ * @param delayed those sent or shed though older than the source's {@code max-delay}, and the
  *     <i>backlog</i>: late rows that are within {@code max-delay} of the part's newest so far
  * @param arrivals when the first and last row of any kind came; null if none did
  * @param silenceMillis the longest time between two of those arrivals

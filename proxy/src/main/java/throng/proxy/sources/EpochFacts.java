@@ -115,6 +115,11 @@ public record EpochFacts(
     return parameters.clock() == ClockSource.FEED;
   }
 
+  /** The share of phones that it took. Feeds' accounts are of all phones, and tallies of those. */
+  double admittedShare() {
+    return (double) Math.max(1, admitted) / Shedding.ALL;
+  }
+
   /** Whether the tables lack phones that were shed. */
   boolean shed() {
     return leastAdmitted < Shedding.ALL;

@@ -142,7 +142,9 @@ final class NextState {
             ? last.vitalShare()
             : mean(
                 last.vitalShare(),
-                (2.0 * count.seldom() + count.newcomers()) / subject.received()));
+                (2.0 * count.seldom() + count.newcomers())
+                    / facts.admittedShare()
+                    / subject.received()));
   }
 
   private double mean(double mean, double now) {

@@ -222,7 +222,7 @@ public final class Shortfall {
   /** Turns rows into phones by the source's own ratio of the two. The sums are exact. */
   private void addRefused(Subject subject, Set<PatchId> except, PatchSums sums) {
     sums.add(subject.count().fixless().only(tile -> !patches.within(Patches.tile(tile), except)));
-    double perRow = subject.phonesPerRow();
+    double perRow = subject.phonesPerRow() * facts.admittedShare();
     for (Refusals part : subject.declared().refusals()) {
       for (Account.Tile rows : part.tiles()) {
         int tile = patches.grid().nearestTileTo(rows.longitude(), rows.latitude());

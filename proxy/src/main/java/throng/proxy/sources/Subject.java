@@ -54,11 +54,13 @@ record Subject(
     return noise.shown(Counted.HEARD, number(), Math.round(phones)) > 0;
   }
 
-  /** How many phones a row of the last carry stands for. */
+  /** How many phones a row of the last carry stands for, as if none had been shed. */
   double phonesPerRow() {
     double sent =
         declared.refusals().stream().mapToDouble(each -> each.received() - each.refused()).sum();
-    return count.phones() > 0 && sent > 0 ? count.phones() / sent : 1.0 / facts.carryEpochs();
+    return count.phones() > 0 && sent > 0
+        ? count.phones() / facts.admittedShare() / sent
+        : 1.0 / facts.carryEpochs();
   }
 
   /** The share of its phones that are out for want of a fix. */

@@ -1,0 +1,40 @@
+package throng.proxy.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import throng.model.SourceRule;
+import throng.proxy.ProxyCluster;
+import throng.proxy.sources.Scenario.Reading;
+
+/** A feed refuses the bad rows of all phones, and sends the good rows of only a sixth of them. */
+class ShedBadRowsTest extends TwoTowns {
+  private static final int SURGE = 20 * PHONES;
+
+  @ParameterizedTest
+  @EnumSource(names = {"LATE", "FUTURE", "NO_PHONE"})
+  void halfAPercentOfBadRowsStaysWithinTheSlack(Flaw flaw) {
+    use(ProxyCluster.inRacks(1, "   ", 2000));
+    west = town(Town.WEST, 2 * PHONES, cluster.feed("west"));
+    east = town(Town.WEST + 1e-5, 0, west.feed);
+    scenario.towns.forEach(each -> each.periodMillis = 10_000);
+    east.spoil = flaw;
+    east.spoiledPercent = 101;
+    settle();
+    west.phones = SURGE;
+    east.phones = SURGE / 200;
+    run(20_000);
+
+    for (int epoch = 0; epoch < 5; epoch++) {
+      run(10_000);
+      assertThat(failed("west")).containsExactly(SourceRule.SHED);
+    }
+    assertThat(now(west).counted()).isLessThan(0.2);
+    assertThat(sinceEverywhere()).allMatch(Reading::numbered);
+
+    east.phones = SURGE / 50;
+    run(40_000);
+    assertThat(failed("west")).contains(SourceRule.REFUSED);
+  }
+}
