@@ -23,6 +23,7 @@ which the old code counted whole, was then shed by 23% as its tables filled, and
 A limit of one entry for each report would shed a cluster at full load as soon as some phones switch off.
 
 **Tests.** `FullTablesTest`. Before the fix, one case had every later report refused, and in the other the tables grew to 2.55 times the capacity.
+Shedding now keeps those cases from needing the reserve. `aLightLoadIsCountedBesideTablesThatOverfillTheMemory` runs under the feed clock, and without the reserve its feed never ends.
 In the tester's case there is now no wedge: phones are shed, no proxy ends, and the 3,000 phones are counted, at first only their admitted share.
 
 **Cost.** A cluster whose tables are over four fifths full and still growing may shed for an epoch or two that it could have taken. Shedding for full tables ends with the carry, not in one epoch.

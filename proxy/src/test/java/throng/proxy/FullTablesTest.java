@@ -2,6 +2,7 @@ package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,29 @@ class FullTablesTest {
     LoadShedder shedder =
         new LoadShedder(new Epochs(10_000), new Capacity(20 << 20, Long.MAX_VALUE), true, () -> 0);
     assertThat(shedder.roomForRows(40 << 20)).isGreaterThan(2 * shedder.limit() * Rows.BYTES);
+  }
+
+  /** The feed clock sheds nothing, so a long carry keeps more phones than the memory is for. */
+  @Test
+  void aLightLoadIsCountedBesideTablesThatOverfillTheMemory() {
+    int memory = 2 << 20;
+    int phones = 15_000;
+    ProxyCluster cluster = ProxyCluster.replayingWithAnHoursCarry(memory);
+    Feed feed = cluster.feed("a");
+    // A proxy holds two thirds of the phones, and each takes over 64 bytes.
+    int enough = memory / 64 * 3 / 2;
+    int sent = 0;
+    for (long time = START; sent < enough + 1000; time += 10_000, phones = 1000) {
+      feed.advanceTo(time / 10_000);
+      for (int last = sent + phones; sent < last; sent++) {
+        cluster.send(feed, new Report("p" + sent, time, 45.0005, 10.0005, 0, 0));
+      }
+      cluster.world.runFor(1000);
+    }
+    cluster.finish(feed);
+
+    assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
+    assertThat(cluster.archive.weight(Iterables.getLast(manifests(cluster)))).isEqualTo(sent);
   }
 
   @Test

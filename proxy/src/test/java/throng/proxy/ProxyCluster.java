@@ -154,6 +154,12 @@ public final class ProxyCluster {
     return new ProxyCluster(1, racks, parameters.withHoldback(0.05), maxBytes, maxReports);
   }
 
+  /** Three proxies under the feed clock, with the longest carry. */
+  static ProxyCluster replayingWithAnHoursCarry(long maxBytes) {
+    Parameters parameters = small(10_000, ClockSource.FEED).withCarry(Parameters.MAX_CARRY_MILLIS);
+    return new ProxyCluster(1, "   ", parameters.withHoldback(0.05), maxBytes, Long.MAX_VALUE);
+  }
+
   private static ProxyCluster ofThree(long seed, Bounds bounds, long graceMillis) {
     Parameters parameters =
         new Parameters(
