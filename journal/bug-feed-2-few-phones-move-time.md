@@ -170,4 +170,22 @@ The marked test passes, as does `ShrunkenCrowdTest`, whose riders fall to a tent
 ### The sample hides a stop
 
 [A second review](review-of-tests-and-quick-forecasts.md#a-shrunken-crowd) found that more is left than that. Stops are counted in a sample of 2,048 phones an epoch, so a large fast crowd thins the right one until its stop passes for chance.
-200 phones that stop at once beside 9,000 fast ones pass, though nobody else comes or goes. With the sample at 100,000 they are caught. So that part is still a bug, and `ShrunkenCrowdTest.aLargeFastCrowdDoesNotHideTheirStop` is expected to fail.
+200 phones that stop at once beside 9,000 fast ones pass, though nobody else comes or goes. With the sample at 100,000 they are caught. So that part was still a bug.
+
+### Every phone is counted
+
+`PhoneEpochs` now has a bit for each phone and epoch, and `Departures` reads all of them. The sample serves only the test for a fall, which asks for a share of the whole crowd.
+
+| Option | Why not, or why |
+|---|---|
+| A larger sample | It moves the threshold. |
+| A set of phones for each epoch | Ten minutes of 4 million phones would take 4 GB. |
+| A summary for each phone, kept as rows come | Rows come in any order, and refused ones must be forgotten. |
+| **A long for each phone and 64 epochs** | It takes rows in any order, and forgets an epoch by a mask. |
+
+It holds 15 million entries, or as many as a quarter of the heap does. Past that, time goes only as far as k phones' runs prove, and `feed` says why it needs `--to`. A stretch that is proved is not read at all, and with `--to` nothing is kept.
+
+The review's row of 30 phones, with 6 leaving in each epoch before, was missed even by a large sample. One step on each side says too little about what is usual. A stop is now held against the most of up to eight steps on each side, still at five deviations.
+`ShrunkenCrowdTest` has the review's whole table, and k right phones beside 10,000 times as many. All are caught.
+
+**Cost.** A hash lookup a row, without `--to`. A large true file of riders is in doubt more often, since a small excess of stops is no longer lost in a sample: among 10,000 stops an epoch, 5% more will do.

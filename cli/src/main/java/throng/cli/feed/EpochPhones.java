@@ -14,8 +14,8 @@ import java.util.function.LongPredicate;
 
 /**
  * Which phones each epoch of a recording has. A large epoch keeps a sample, chosen by hash, so that
- * epochs can still be compared phone by phone. A stretch {@code (after, last]} is open at its
- * start.
+ * epochs can still be compared phone by phone. That tells shares of a crowd; {@link PhoneEpochs} is
+ * for small numbers. A stretch {@code (after, last]} is open at its start.
  */
 final class EpochPhones {
   private static final int MAX_SAMPLE = 2048;

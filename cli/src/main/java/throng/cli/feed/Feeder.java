@@ -157,7 +157,7 @@ final class Feeder {
             feed::rules,
             feed.clockEpoch(),
             System.currentTimeMillis(),
-            Replay.WINDOW_ROWS,
+            Replay.Room.USUAL,
             known,
             target);
     try {
@@ -171,10 +171,14 @@ final class Feeder {
     target.losses.noteReplayed(replay.crowdedTimes());
     if (target.unreached > 0 && options.to == null) {
       notes.accept(
-          ("time did not follow %1$s rows, from %2$s on: a crowd's names stop before them, or they are of"
-                  + " too few phones or too far ahead, so their clocks may be fast. If their times are"
-                  + " true, feed them again with --from %2$s and --to, the time at which they end")
-              .formatted(target.unreached, Instant.ofEpochMilli(target.firstUnreachedMillis)));
+          ("time did not follow %1$s rows, from %2$s on: %3$s, so their clocks may be fast. If their"
+                  + " times are true, feed them again with --from %2$s and --to, the time at which they end")
+              .formatted(
+                  target.unreached,
+                  Instant.ofEpochMilli(target.firstUnreachedMillis),
+                  replay.hadTooManyPhones()
+                      ? "the recording has too many phones to tell whether a crowd stops before them"
+                      : "a crowd's names stop before them, or they are of too few phones or too far ahead"));
     } else if (replay.isUnproved()) {
       notes.accept(
           "no crowd is known to report from the recording's start to its end, so the end is taken"

@@ -44,6 +44,11 @@ final class Replay {
   /** Which ends of the recording the user has named. No row is a stray towards such an end. */
   record Known(boolean start, boolean end) {}
 
+  /** The most rows that may wait, and the most entries of {@link PhoneEpochs}. */
+  record Room(int rows, long phoneEntries) {
+    static final Room USUAL = new Room(WINDOW_ROWS, PhoneEpochs.MAX_ENTRIES);
+  }
+
   private final Parameters parameters;
   private final Epochs epochs;
   private final Supplier<Rules> rules;
@@ -69,27 +74,24 @@ final class Replay {
   private long addedAtPause;
   private long lastRowSent;
 
-  /**
-   * Takes the cluster's epoch or {@link Epochs#NONE}, the machine's time, and the most rows to
-   * hold.
-   */
+  /** Takes the cluster's epoch or {@link Epochs#NONE}, and the machine's time. */
   Replay(
       Parameters parameters,
       Supplier<Rules> rules,
       long clock,
       long nowMillis,
-      int capacity,
+      Room room,
       Known known,
       Target target) {
     this.parameters = parameters;
     this.clock = clock;
-    this.capacity = capacity;
+    capacity = room.rows;
     this.known = known;
     this.target = target;
     epochs = parameters.epochs();
     this.rules = rules;
     k = rules.get().k();
-    watermark = new Watermark(parameters, k, known, nowMillis);
+    watermark = new Watermark(parameters, k, known, nowMillis, room.phoneEntries);
   }
 
   void add(Row row) {
@@ -156,6 +158,11 @@ final class Replay {
   /** Whether time has moved further than any k phones bear out. */
   boolean isUnproved() {
     return advanced && !known.end && !watermark.isProved(clock);
+  }
+
+  /** Whether time stopped where its proof ends, because the phones were too many to follow. */
+  boolean hadTooManyPhones() {
+    return watermark.hadTooManyPhones();
   }
 
   /** Ends an input that broke off. Any epoch that waits may lack rows, so none goes out. */

@@ -33,6 +33,14 @@ final class Watermark {
   /** The square roots of two Poisson counts differ by this much once in 400 times. */
   private static final double CHANCE = 2;
 
+  /**
+   * Every epoch of a long recording is tried for a stop, so chance must give one far less often.
+   */
+  private static final double STOP_DEVIATIONS = 5;
+
+  /** A stop is compared with up to this many steps on each side. */
+  private static final int STEPS_BESIDE = 8;
+
   /** Fewer phones than this share of a crowd, leaving steadily, are its coming and going. */
   private static final double LEAST_STOP = 0.25;
 
@@ -51,15 +59,17 @@ final class Watermark {
   private final long day;
   private final long retention;
   private final EpochPhones seen;
+  private final PhoneEpochs everyPhone;
   private @Nullable LongestRuns runs;
   private final long unknownStep;
   private boolean begun;
+  private boolean tooManyPhones;
   private long firstEpoch = Epochs.NONE;
   private long firstCrowd;
   private long usualStep;
   private long proved = Epochs.NONE;
 
-  Watermark(Parameters parameters, int k, Replay.Known known, long nowMillis) {
+  Watermark(Parameters parameters, int k, Replay.Known known, long nowMillis, long maxEntries) {
     this.k = k;
     this.known = known;
     latestStart = parameters.epochs().at(nowMillis + MAX_AHEAD_MILLIS);
@@ -68,12 +78,16 @@ final class Watermark {
     day = DAY_MILLIS / parameters.epochMillis();
     retention = parameters.retentionMillis() / parameters.epochMillis();
     seen = new EpochPhones(k);
+    everyPhone = new PhoneEpochs(maxEntries);
   }
 
   /** Notes each row of the recording, with its epoch and the cluster's. */
   void add(Row row, long epoch, long clock) {
     if (epoch + 2 * near > clock) {
       seen.add(row, epoch);
+      if (!known.end()) {
+        everyPhone.add(row.phone(), epoch);
+      }
     }
     if (runs != null && epoch == clock) {
       runs.add(row.phone(), epoch);
@@ -89,6 +103,7 @@ final class Watermark {
   void forget(NavigableMap<Long, EpochBuffer> waiting, long clock) {
     seen.epochs()
         .removeIf(at -> at + 2 * near <= clock || (at > clock + 1 && !waiting.containsKey(at)));
+    everyPhone.retain(seen.epochs());
   }
 
   /**
@@ -152,7 +167,9 @@ final class Watermark {
   private long firstStop(
       long firstOpen, long clock, long goal, NavigableMap<Long, EpochBuffer> waiting) {
     long last = waiting.lastKey();
-    if (!begun || firstEpoch + near > clock) {
+    boolean allProved = goal <= proved;
+    // The opening is read when it is needed, and once more before time leaves it behind.
+    if ((!begun || firstEpoch + near > clock) && (!allProved || firstEpoch + near <= goal)) {
       usualStep = opening(unknownStep).meanStep();
       Departures first = opening(usualStep);
       // A recording may begin late in its first epoch.
@@ -160,8 +177,12 @@ final class Watermark {
     }
     // A recording that ends inside an epoch splits its stop over two.
     long from = firstOpen > firstEpoch ? firstOpen - 1 : firstEpoch;
-    Departures phones =
-        new Departures(seen, Math.min(from, last) - 2 * near, last, near, usualStep);
+    long after = Math.min(from, last) - 2 * near;
+    tooManyPhones = !allProved && !everyPhone.knows(after, last);
+    if (allProved || tooManyPhones) {
+      return proved;
+    }
+    Departures phones = new Departures(everyPhone, after, last, near, usualStep);
     // A crowd that has shrunk by the end has fewer phones to stop.
     long lastCrowd = LongStream.rangeClosed(goal - near, goal).map(phones::crowdAt).max().orElse(0);
     double crowd = Math.max(k, LEAST_STOP * Math.min(firstCrowd, lastCrowd));
@@ -181,25 +202,38 @@ final class Watermark {
   }
 
   /**
-   * Whether k more phones stop at an epoch than a step before and after it, and not by chance. That
+   * Whether k more phones stop at an epoch than in the steps beside it, and not by chance. That
    * shows a crowd's end however small a share of the phones it has become.
    */
   private boolean stopsStandOut(Departures phones, long epoch) {
     long apart = Math.max(usualStep, phones.meanStep()) + 1;
     long stops = phones.stoppingAt(epoch);
-    long usual = Math.max(phones.stoppingAt(epoch - apart), phones.stoppingAt(epoch + apart));
-    // Every epoch of a long recording is tried, so once in 400 would be too often.
-    return stops - usual >= k
-        && Math.sqrt(phones.sampleOf(stops)) - Math.sqrt(phones.sampleOf(usual)) >= 2 * CHANCE;
+    long usual = 0;
+    for (int steps = 1; steps <= STEPS_BESIDE; steps++) {
+      usual = Math.max(usual, phones.stoppingAt(epoch - steps * apart));
+      usual = Math.max(usual, phones.stoppingAt(epoch + steps * apart));
+      // A Poisson count's square root has a variance of a quarter. More steps make the usual surer.
+      double deviation = Math.sqrt((1 + 1.0 / steps) / 4);
+      double excess = Math.sqrt((double) stops) - Math.sqrt((double) usual);
+      if (stops - usual >= k && excess >= STOP_DEVIATIONS * deviation) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Departures opening(long step) {
-    return new Departures(seen, firstEpoch - near, firstEpoch + 2 * near, near, step);
+    return new Departures(everyPhone, firstEpoch - near, firstEpoch + 2 * near, near, step);
   }
 
   /** Whether k phones' runs show that the recording lasted until about this epoch. */
   boolean isProved(long epoch) {
     return epoch - near <= Math.max(proved, firstEpoch);
+  }
+
+  /** Whether time last stopped because there were too many phones to count those that stop. */
+  boolean hadTooManyPhones() {
+    return tooManyPhones;
   }
 
   /** An epoch is ruled out as the end by the whole stretch after it, or by any later one. */

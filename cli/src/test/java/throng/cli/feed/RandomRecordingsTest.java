@@ -68,7 +68,7 @@ class RandomRecordingsTest extends Recordings {
   @EnumSource
   void noShareOfFastClocksMovesTimeOrPassesInSilence(Habit habit) {
     List<String> wrong = new ArrayList<>();
-    for (int seed = 0; seed < SEEDS; seed++) {
+    for (int seed = 0; seed < 2 * SEEDS; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       int crowd = pick(random, 100, 300);
       int fast = crowd * pick(random, 67, 100, 150, 400, 1900) / 100;

@@ -43,8 +43,12 @@ abstract class Recordings {
     }
 
     Cluster(long clock, int capacity, Replay.Known known) {
+      this(clock, new Replay.Room(capacity, PhoneEpochs.MAX_ENTRIES), known);
+    }
+
+    Cluster(long clock, Replay.Room room, Replay.Known known) {
       this.clock = clock;
-      replay = new Replay(PARAMETERS, this::rules, clock, NOW * 10_000, capacity, known, this);
+      replay = new Replay(PARAMETERS, this::rules, clock, NOW * 10_000, room, known, this);
     }
 
     private Rules rules() {

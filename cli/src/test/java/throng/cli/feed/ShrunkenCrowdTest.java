@@ -7,8 +7,8 @@ import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Epochs;
 
 /** Riders come and go at random, and by the recording's end a tenth as many as at its start. */
@@ -44,24 +44,64 @@ class ShrunkenCrowdTest extends Recordings {
     assertThat(cluster.clock - NOW).isEqualTo(EPOCHS - 1);
   }
 
-  /** Nobody comes or goes in the ten minutes before the last 200 right phones stop. */
-  @Test
-  @ExpectedToFail(
-      value = "feed-2: the sample of a large recording hides a shrunken crowd's stop",
-      withExceptions = AssertionError.class)
-  void aLargeFastCrowdDoesNotHideTheirStop() {
-    Cluster cluster = new Cluster(Epochs.NONE, 20 * ROOMY);
+  /** 1,000 right phones thin out at some pace, and the last of them stop at once. */
+  @ParameterizedTest
+  @CsvSource({
+    "200, 5, 1000, 2000000",
+    "60, 6, 1000, 2000000",
+    "30, 6.1, 1000, 2000000",
+    "30, 10, 1000, 2000000",
+    "30, 10, 5000, 2000000",
+    "30, 10, 5000, 600000",
+    "100, 10, 9000, 2000000",
+    "200, 8, 9000, 2000000",
+    "200, 8, 20000, 2000000"
+  })
+  void aLargeFastCrowdDoesNotHideTheirStop(int last, double leaving, int fast, int window) {
+    Cluster cluster = new Cluster(Epochs.NONE, window);
     for (int epoch = 0; epoch < 160; epoch++) {
-      for (int phone = 0; phone < Math.max(200, 1000 - 8 * epoch); phone++) {
-        cluster.add(phone, NOW + epoch);
-      }
-      for (int phone = 0; phone < 9000; phone++) {
-        cluster.add(50_000 + phone, NOW + epoch + 15 * MINUTE);
-      }
+      report(cluster, 0, Math.max(last, (int) (1000 - leaving * epoch)), epoch);
+      report(cluster, 50_000, fast, epoch + 15 * MINUTE);
     }
 
     assertThat(cluster.fails()).isTrue();
     assertThat(cluster.clock - NOW).isLessThan(160);
+  }
+
+  @Test
+  void norDoTenThousandTimesAsManyInASortedFile() {
+    Cluster cluster = new Cluster(Epochs.NONE, 20 * ROOMY);
+    int k = PARAMETERS.k();
+    for (int epoch = 0; epoch < 166; epoch++) {
+      report(cluster, 0, epoch < 160 ? Math.max(k, 1000 - 10 * epoch) : 0, epoch);
+      report(cluster, 50_000, epoch < 158 ? 0 : 10_000 * k, epoch);
+    }
+
+    assertThat(cluster.fails()).isTrue();
+    assertThat(cluster.clock - NOW).isEqualTo(159);
+    assertThat(cluster.replay.hadTooManyPhones()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false, true", "0, true, false", "50, false, false"})
+  void morePhonesThanCanBeFollowedNeedAProofOrANamedEnd(int steady, boolean named, boolean asks) {
+    Cluster cluster =
+        new Cluster(Epochs.NONE, new Replay.Room(20 * ROOMY, 1000), new Replay.Known(false, named));
+    ride(cluster, new SplittableRandom(1), epoch -> 50, 0);
+    for (int epoch = 0; epoch < EPOCHS; epoch++) {
+      report(cluster, 50_000, steady, epoch);
+    }
+
+    assertThat(cluster.fails()).isEqualTo(asks);
+    assertThat(cluster.replay.hadTooManyPhones()).isEqualTo(asks);
+    assertThat(cluster.clock - NOW)
+        .isBetween(asks ? 0 : EPOCHS - 1L, asks ? LONGEST_TRIP : EPOCHS - 1L);
+  }
+
+  private static void report(Cluster cluster, int firstName, int phones, long epoch) {
+    for (int phone = 0; phone < phones; phone++) {
+      cluster.add(firstName + phone, NOW + epoch);
+    }
   }
 
   private static double fading(int epoch) {
