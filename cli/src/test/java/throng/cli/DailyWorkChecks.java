@@ -61,14 +61,13 @@ abstract class DailyWorkChecks extends MapPageChecks {
               [{complete: false}, {}],
               [{complete: null}, {}],
               [{}, {excluded: 0.01}],
-              [{}, {forecast: {earlier_days: null}}],
               [{}, null],
             ].map(([now, next]) =>
               verdict({present: {...calm, ...now}, future: next && {...calm, ...next}}, 300, 20).state
             ).join(' '));""");
 
     assertThat(states)
-        .isEqualTo("calm over expected possible withheld withheld" + " unknown".repeat(5));
+        .isEqualTo("calm over expected possible withheld withheld" + " unknown".repeat(4));
   }
 
   @Test

@@ -8,7 +8,6 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import throng.gateway.answer.BatchWriter;
 import throng.gateway.answer.ItemAnswer;
@@ -97,14 +96,7 @@ final class BatchRoute implements RequestPipeline.Handler {
       return completedFuture(known.response);
     }
     BatchWriter writer = new BatchWriter(format, batch.terms());
-    AtomicBoolean repeatable = new AtomicBoolean(true);
-    BiFunction<Batch.Item, ItemAnswer, byte[]> write =
-        (item, answer) -> {
-          if (answer.answer().lacksForecast()) {
-            repeatable.set(false);
-          }
-          return writer.write(answer);
-        };
+    BiFunction<Batch.Item, ItemAnswer, byte[]> write = (item, answer) -> writer.write(answer);
     return batches
         .items(caller, batch, window, /* pending= */ true)
         .thenCompose(
@@ -117,9 +109,7 @@ final class BatchRoute implements RequestPipeline.Handler {
                             format.response(writer.join(texts)), texts.size(), caller.extent())))
         .thenApply(
             whole -> {
-              if (repeatable.get()) {
-                answered.put(asking, whole);
-              }
+              answered.put(asking, whole);
               return whole.response;
             });
   }

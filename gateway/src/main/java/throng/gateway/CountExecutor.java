@@ -77,19 +77,16 @@ public final class CountExecutor {
       Caller caller, QuestionPlan plan, Function<Answer, T> finish) {
     KeyClock clock = caller.scope().clock();
     long earliest = clock.earliest(caller.scope().newest());
-    boolean quick = forecasts.isQuick(caller.key().hash(), plan);
     return caller.spend(
         Cost.ofCount(plan)
-            + (quick ? Cost.ofQuickForecast(plan.area().outlineCells()) : forecasts.cost(plan))
+            + forecasts.cost(plan)
             + (plan.series().usual() ? forecasts.usualCost(plan, zone(plan)) : 0),
         Footprint.ofCount(plan),
         worker -> {
           AnswerBuilder builder = new AnswerBuilder(plan);
           return usual(plan, earliest, builder, worker)
               .thenCompose(
-                  done ->
-                      answer(
-                          plan, quick, builder, worker, answer -> finish.apply(answer.by(clock))));
+                  done -> answer(plan, builder, worker, answer -> finish.apply(answer.by(clock))));
         });
   }
 
@@ -129,30 +126,28 @@ public final class CountExecutor {
   /** Answers a plan, for work that has already been charged and has its turn. */
   public <T> CompletableFuture<T> answer(
       QuestionPlan plan, QuestionWorker worker, Function<Answer, T> finish) {
-    return answer(plan, /* quick= */ false, new AnswerBuilder(plan), worker, finish);
+    return answer(plan, new AnswerBuilder(plan), worker, finish);
   }
 
   private <T> CompletableFuture<T> answer(
-      QuestionPlan plan,
-      boolean quick,
-      AnswerBuilder builder,
-      QuestionWorker worker,
-      Function<Answer, T> finish) {
+      QuestionPlan plan, AnswerBuilder builder, QuestionWorker worker, Function<Answer, T> finish) {
+
     ExcludedShares shares = readers.excluded().get();
     return new StoredEpochReader(readers, sums, builder, timeouts(plan), worker)
         .read()
-        .thenCompose(done -> countApart(quick, builder, worker))
+        .thenCompose(done -> countApart(builder, worker))
         .thenCompose(done -> newest(plan))
         .thenCompose(
             newest ->
                 distinct(plan, builder)
                     .thenCombine(
-                        history(plan, quick, worker, newest),
+                        history(plan, worker, newest),
                         (distinct, history) ->
                             predict(
                                 plan,
                                 newest,
-                                whole -> builder.add(newest.orElseThrow(), whole, history),
+                                whole ->
+                                    builder.add(newest.orElseThrow(), whole, history.orElseThrow()),
                                 worker,
                                 () ->
                                     finish.apply(
@@ -161,14 +156,12 @@ public final class CountExecutor {
         .thenCompose(Function.identity());
   }
 
-  private CompletableFuture<Void> countApart(
-      boolean quick, AnswerBuilder builder, QuestionWorker worker) {
+  private CompletableFuture<Void> countApart(AnswerBuilder builder, QuestionWorker worker) {
     CompletableFuture<Void> counted = completedFuture(null);
     for (QuestionPlan point : builder.pointsToCountApart()) {
       counted =
           counted
-              .thenCompose(
-                  done -> answer(point, quick, new AnswerBuilder(point), worker, Answer::people))
+              .thenCompose(done -> answer(point, new AnswerBuilder(point), worker, Answer::people))
               .thenAccept(people -> builder.addCountedApart(point, people));
     }
     return counted;
@@ -249,11 +242,12 @@ public final class CountExecutor {
 
   /** What a forecast needs of the past, if there is a newest epoch to make one from. */
   private CompletableFuture<Optional<ForecastInputs>> history(
-      QuestionPlan plan, boolean quick, QuestionWorker worker, Optional<EpochSnapshot> newest) {
+      QuestionPlan plan, QuestionWorker worker, Optional<EpochSnapshot> newest) {
     return newest.isEmpty()
         ? completedFuture(Optional.empty())
         : StoredEpochReader.cover(plan.area(), worker)
-            .thenCompose(done -> forecasts.read(plan, quick, newest.get(), worker));
+            .thenCompose(done -> forecasts.read(plan, newest.get(), worker))
+            .thenApply(Optional::of);
   }
 
   /** Version 1's different visitors, once the stored epochs have been read. */

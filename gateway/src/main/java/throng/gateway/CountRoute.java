@@ -23,8 +23,6 @@ import throng.net.http.Response;
 final class CountRoute implements RequestPipeline.Handler {
   private static final List<AnswerFormat> FORMATS = List.of(AnswerFormat.JSON, AnswerFormat.CSV);
 
-  private record Written(Response response, boolean repeatable) {}
-
   private final ManifestFollower follower;
   private final CountExecutor countExecutor;
   private final AnswerCache answerCache = new AnswerCache();
@@ -69,17 +67,11 @@ final class CountRoute implements RequestPipeline.Handler {
   private CompletableFuture<Response> count(
       Caller caller, AnswerCache.Asking asking, Question question, QuestionPlan plan) {
     return countExecutor
-        .count(
-            caller,
-            plan,
-            answer ->
-                new Written(write(answer, question.terms(), asking.csv()), !answer.lacksForecast()))
+        .count(caller, plan, answer -> write(answer, question.terms(), asking.csv()))
         .thenApply(
-            written -> {
-              if (written.repeatable) {
-                answerCache.offer(asking, new AnswerCache.Last(question, plan, written.response));
-              }
-              return written.response;
+            response -> {
+              answerCache.offer(asking, new AnswerCache.Last(question, plan, response));
+              return response;
             });
   }
 

@@ -116,17 +116,13 @@ class ForecastAnswerTest {
 
   /** No new epoch comes, as after a recording, so the question's plan stays the same. */
   @Test
-  void aForecastThatStorageWasTooSlowForIsNotRemembered() {
+  void aForecastWhosePastCannotBeReadIsRefusedUntilItCan() {
     grow(0);
     cluster.count(BY_STEPS.replace("500", "400"));
     cluster.servers.forEach(server -> server.pause());
     Request request = GatewayCluster.request(GatewayCluster.KEY, "POST", "/v1/count", BY_STEPS);
     for (var asked : List.of(cluster.send(0, request), cluster.send(0, request))) {
-      JsonNode hurried = cluster.world.await(asked).json();
-
-      assertExactOnly(hurried);
-      assertThat(hurried.at("/forecast/earlier_days").isNull()).isTrue();
-      assertThat(hurried.at("/mean/estimate/value").asInt()).isBetween(9500, 10_500);
+      assertThat(cluster.world.await(asked).status()).isEqualTo(503);
     }
     cluster.servers.forEach(server -> server.resume());
     cluster.world.runFor(2000);

@@ -1,5 +1,6 @@
 package throng.gateway;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static throng.gateway.GatewayCluster.START;
@@ -8,11 +9,13 @@ import static throng.gateway.StationCrowds.ALWAYS;
 import static throng.gateway.StationCrowds.SLOT;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Streams;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,9 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Completeness;
 import throng.model.KeyScope;
 import throng.model.PartnerKey;
-import throng.protocol.CountProtocol;
 import throng.protocol.PlaceProtocol;
-import throng.protocol.ReadProtocol;
 
 /**
  * A station with earlier days. Epochs count from {@code START}, and only those that a forecast
@@ -56,44 +57,40 @@ class LearnedForecastTest {
   }
 
   @Test
-  void aKeyThatDrawsTooManyNewAreasGetsQuickForecastsThatNeedNoStorage() {
+  void aForecastDoesNotDependOnWhatElseWasAsked() {
     for (int day = 0; day < 4; day++) {
-      rush(day * DAY, 3000);
+      rush(day * DAY, 3000 + 500 * day);
     }
     now(4 * DAY);
-    int radius = 200;
-    while (earlierDays(circle(radius)) == 4) {
-      assertThat(++radius).isLessThan(600);
+    String features =
+        IntStream.range(0, 400)
+            .mapToObj(size -> hall(size).replace("'area'", "'geometry'"))
+            .map("{'type':'Feature',%s}"::formatted)
+            .collect(joining(","));
+
+    GatewayCluster.Reply batch =
+        cluster.post(
+            "/v1/counts",
+            "{'areas':{'type':'FeatureCollection','features':[%s]},'from':'+50m','forecast':true}"
+                .formatted(features));
+
+    assertThat(batch.status()).as(batch.text()).isEqualTo(200);
+    JsonNode answers = batch.json().get("answers");
+    assertThat(answers)
+        .hasSize(400)
+        .allMatch(answer -> answer.at("/forecast/earlier_days").asInt() == 4);
+    for (int at : List.of(399, 200, 0)) {
+      JsonNode inBatch = ((ObjectNode) answers.get(at)).without(List.of("id", "name"));
+      assertThat(inBatch)
+          .isEqualTo(in50Minutes(1, hall(at), ""))
+          .isEqualTo(in50Minutes(0, hall(at), ""));
     }
-    assertThat(radius).as("the first 300 are learned").isGreaterThanOrEqualTo(500);
-    List<Object> reads = new ArrayList<>();
-    cluster.world.tap(
-        delivery -> {
-          delivery.request(CountProtocol.COUNTS).ifPresent(reads::add);
-          delivery.request(ReadProtocol.BLOCKS).ifPresent(reads::add);
-        });
-
-    JsonNode quick = in50Minutes(0, circle(700), "");
-
-    assertThat(quick.at("/forecast/earlier_days").asInt()).as("yesterday").isOne();
-    assertAbout(quick, 3000);
-    assertThat(reads).isEmpty();
-    JsonNode unasked = cluster.count("{%s,'to':'+5m'}".formatted(circle(700))).json();
-    assertThat(unasked.at("/forecast/earlier_days").asInt()).isOne();
-    cluster.world.runFor(1000);
-    assertThat(earlierDays(circle(700))).as("learned, since it was asked again").isEqualTo(4);
-    assertThat(earlierDays(PLACE)).isEqualTo(4);
-    assertThat(earlierDays(circle(200))).as("one that was learned").isEqualTo(4);
-    cluster.world.runFor(12_000);
-    assertThat(earlierDays(circle(701))).as("once the key has slowed down").isEqualTo(4);
   }
 
-  private int earlierDays(String where) {
-    return in50Minutes(0, where, "").at("/forecast/earlier_days").asInt();
-  }
-
-  private static String circle(int radius) {
-    return AREA.replace("500", Integer.toString(radius));
+  /** Each is a little wider than the last. */
+  private static String hall(int size) {
+    return "'area':{'type':'Polygon','coordinates':[[[10.076,45.052],[E,45.052],[E,45.062],[10.076,45.062],[10.076,45.052]]]}"
+        .replace("E", Double.toString(10.088 + size / 1e5));
   }
 
   @Test
@@ -336,7 +333,7 @@ class LearnedForecastTest {
   /** The gateway has the last hour, but has yet to read the earlier event. */
   @ParameterizedTest
   @ValueSource(strings = {PLACE, AREA})
-  void aSlowReadOfThePastIsStatedAndCostsNoEstimate(String where) {
+  void aSlowReadOfThePastChangesNothingInTheAnswer(String where) {
     rush(0, 8000);
     long today = 2 * DAY + 7 * HOUR;
     station.stay("staff", 400, today - HOUR, ALWAYS).standing = 400;
@@ -346,16 +343,15 @@ class LearnedForecastTest {
     in50Minutes(0, where, "");
     cluster.servers.forEach(server -> server.pause());
 
-    JsonNode hurried = cluster.count(question).json();
-
-    assertThat(hurried.at("/mean/estimate/value").asInt()).isBetween(380, 520);
-    assertThat(hurried.at("/forecast/earlier_days").isNull()).isTrue();
-
+    var slow =
+        cluster.send(0, GatewayCluster.request(GatewayCluster.KEY, "POST", "/v1/count", question));
+    cluster.world.runFor(3000);
+    assertThat(slow).isNotDone();
     cluster.servers.forEach(server -> server.resume());
-    cluster.world.runFor(2000);
 
-    assertThat(cluster.count(question).json()).isEqualTo(cluster.count(1, question).json());
-    assertThat(cluster.count(question).json().has("forecast")).isFalse();
+    GatewayCluster.Reply reply = cluster.world.await(slow);
+    assertThat(reply.json().at("/mean/estimate/value").isNumber()).isTrue();
+    assertThat(reply.text()).isEqualTo(cluster.count(1, question).text());
   }
 
   /** Nobody is there until five minutes after the start, and all are after half an hour. */

@@ -62,7 +62,7 @@ public record Alert(
       if (answer.excluded() != null) {
         return State.EXCLUDED;
       }
-      if (peak.equals(Estimate.UNKNOWN) || answer.lacksForecast()) {
+      if (peak.equals(Estimate.UNKNOWN)) {
         return State.UNKNOWN;
       }
       if (!Boolean.TRUE.equals(answer.complete()) || answer.clipped()) {

@@ -64,14 +64,6 @@ public record Answer(
     return ExcludedMarks.isAll(excluded);
   }
 
-  /** Whether asking again may give more, though no epoch is added: storage may have been slow. */
-  public boolean lacksForecast() {
-    return !closed
-        && !allExcluded()
-        && ((Estimate.UNKNOWN.equals(peak.estimate()) && blur == null)
-            || (forecast != null && forecast.earlierDays == null));
-  }
-
   /** As a key with this clock may see it: a peak's time is the start of its step. */
   public Answer by(KeyClock clock) {
     if (!clock.isCoarse()) {
@@ -239,15 +231,14 @@ public record Answer(
    * The forecast of people present, over the predicted epochs.
    *
    * @param from the first of those epochs
-   * @param earlierDays how many days or events were compared with today; null if storage did not
-   *     give the past
+   * @param earlierDays how many days or events were compared with today
    */
   public record Outlook(
       Instant from,
       @Nullable BigDecimal peak,
       @JsonProperty("peak_time") @Nullable Instant peakTime,
       @Nullable BigDecimal mean,
-      @JsonProperty("earlier_days") @Nullable Integer earlierDays) {
+      @JsonProperty("earlier_days") int earlierDays) {
     /** Says so in every answer, for a reader who has not seen the manual. */
     @JsonProperty
     public boolean estimate() {

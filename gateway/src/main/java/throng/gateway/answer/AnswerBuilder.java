@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import throng.gateway.answer.Grounds.Basis;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
@@ -20,10 +19,10 @@ import throng.gateway.read.PlaceHours;
 import throng.gateway.read.RulesRun;
 import throng.gateway.read.SpanCounts;
 import throng.index.area.Area;
-import throng.index.counts.Approximation;
 import throng.index.counts.Counts;
 import throng.index.counts.RestShare;
 import throng.index.counts.Total;
+import throng.index.estimate.AreaEstimator;
 import throng.index.geometry.ReferenceFrames;
 import throng.index.prediction.Prediction;
 import throng.model.Coverage;
@@ -175,21 +174,17 @@ public final class AnswerBuilder {
    * Adds the epochs after the {@code newest}.
    *
    * @param prediction from all its objects but the rest object
-   * @param past for the forecast, if it was to be had
+   * @param past for the forecast
    */
-  public AnswerBuilder add(
-      EpochSnapshot newest, Prediction prediction, Optional<ForecastInputs> past) {
+  public AnswerBuilder add(EpochSnapshot newest, Prediction prediction, ForecastInputs past) {
     QuestionPlan ahead = plan.predictedIn(newest.frame()).orElseThrow();
     Area area = ahead.area();
     EpochTotals totals = newest.summary().totals();
-    forecast =
-        past.map(read -> new Forecaster(ahead, newest.summary(), prediction, read).forecast());
-    EpochEstimate unforeseen =
-        new EpochEstimate(
-            Approximation.NOBODY, Grounds.of(Basis.UNKNOWN, newest.frame().k(), totals));
+    Projection projected = new Forecaster(ahead, newest.summary(), prediction, past).forecast();
+    forecast = Optional.of(projected);
     long max = 0;
     for (int at = 0; at < window.predicted(); at++) {
-      EpochEstimate estimate = forecast.isPresent() ? forecast.get().present().get(at) : unforeseen;
+      EpochEstimate estimate = projected.present().get(at);
       max +=
           addCells(window.split() + at, prediction.counts(), estimate, area, newest.summary())
               .max();
@@ -202,8 +197,8 @@ public final class AnswerBuilder {
         passing,
         atFirst.total(from).plus(area.rest(totals, atFirst, from).total()),
         max,
-        unforeseen.grounds().admitted(),
-        forecast);
+        AreaEstimator.admitted(totals),
+        projected);
     return this;
   }
 

@@ -13,15 +13,12 @@ import throng.gateway.question.Window;
  * An answer's {@code forecast} fields, which restate the estimate of its predicted epochs alone.
  */
 record ForecastFields(QuestionPlan plan) {
-  /**
-   * Their numbers are null unless the forecast has a past to go on. They come unasked if storage
-   * did not give that or the forecast is a quick one, since they alone say so.
-   */
+  /** Their numbers are null unless the forecast has a past to go on. */
   Answer addTo(Answer answer, Optional<Projection> forecast) {
-    Integer earlierDays = forecast.isEmpty() ? Integer.valueOf(0) : forecast.get().earlierDays();
-    if (!plan.forecast() && earlierDays != null && forecast.filter(Projection::quick).isEmpty()) {
+    if (!plan.forecast()) {
       return answer;
     }
+    int earlierDays = forecast.map(Projection::earlierDays).orElse(0);
     return forecast
         .filter(
             known -> known.hasPast() && !known.present().stream().allMatch(EpochEstimate::isBlank))

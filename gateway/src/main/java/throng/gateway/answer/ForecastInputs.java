@@ -15,17 +15,13 @@ import throng.protocol.EpochSummary;
  *
  * @param today by epoch, the {@link Lessons} of the first of each of the last hours' slots
  * @param phones in the whole service area in the newest epoch
- * @param whole false if storage was too slow with any of it, so that asking again may give more
- * @param quick whether it is only a few days, since the area is yet to be learned
  */
 public record ForecastInputs(
     Recent recent,
     LongToDoubleFunction today,
     Experience experience,
     List<LeavingCrowds.Crowd> crowds,
-    double phones,
-    boolean whole,
-    boolean quick) {
+    double phones) {
 
   /** Every epoch of the last minutes: a place's own counts if it has them, or else the cells'. */
   public record Recent(List<SpanCounts> cells, @Nullable OwnCounts place) {}

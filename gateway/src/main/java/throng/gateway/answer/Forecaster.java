@@ -158,8 +158,7 @@ record Forecaster(
     return new Projection(
         later,
         today.hasTrend() || experience().precedents() > 0,
-        past.whole() ? experience().precedents() : null,
-        past.quick(),
+        experience().precedents(),
         coming,
         elsewhere(now, later),
         past.recent().place() != null);

@@ -61,9 +61,9 @@ public record GridAnswer(
   /**
    * What a predicted epoch's estimates rest on.
    *
-   * @param earlierDays how many days or events had data; null if storage did not give the past
+   * @param earlierDays how many days or events had data
    */
-  public record Outlook(@JsonProperty("earlier_days") @Nullable Integer earlierDays) {}
+  public record Outlook(@JsonProperty("earlier_days") int earlierDays) {}
 
   /** The answer for an epoch that is a gap. */
   public static GridAnswer ofGap(GridQuestion question, Window window) {
@@ -89,7 +89,7 @@ public record GridAnswer(
         coverage,
         blur(sums),
         cells(sums, coverage, past),
-        window.closed() ? null : new Outlook(past.whole() ? past.precedents().all().size() : null),
+        window.closed() ? null : new Outlook(past.precedents().all().size()),
         sums.regions());
   }
 

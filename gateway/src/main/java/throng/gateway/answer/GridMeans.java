@@ -1,6 +1,5 @@
 package throng.gateway.answer;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
@@ -26,7 +25,7 @@ public final class GridMeans {
       Coverage coverage,
       @Nullable Integer blur,
       BigDecimal dataShare,
-      @Nullable Integer earlierDays) {
+      int earlierDays) {
     public static Cell of(Answer answer) {
       return new Cell(
           answer.mean(),
@@ -34,7 +33,7 @@ public final class GridMeans {
           new Coverage(answer.complete(), requireNonNullElse(answer.coverage(), Double.NaN)),
           answer.blur(),
           answer.dataShare(),
-          answer.forecast() == null ? null : answer.forecast().earlierDays());
+          answer.forecast() == null ? 0 : answer.forecast().earlierDays());
     }
   }
 
@@ -45,7 +44,7 @@ public final class GridMeans {
           Coverage.unstated(Double.NaN),
           null,
           BigDecimal.ZERO,
-          null);
+          0);
 
   private GridMeans() {}
 
@@ -56,10 +55,7 @@ public final class GridMeans {
   public static GridAnswer of(GridQuestion question, Window window, List<Cell> cells) {
     Epochs epochs = question.frame().epochs();
     BigDecimal dataShare = Collections.min(Lists.transform(cells, Cell::dataShare));
-    Integer earlierDays =
-        cells.stream().anyMatch(cell -> cell.earlierDays == null)
-            ? null
-            : cells.stream().mapToInt(cell -> requireNonNull(cell.earlierDays)).min().orElseThrow();
+    int earlierDays = Collections.min(Lists.transform(cells, Cell::earlierDays));
     return GridAnswer.of(
         question,
         window,

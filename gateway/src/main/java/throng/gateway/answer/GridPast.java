@@ -28,18 +28,16 @@ import throng.model.Epochs;
  * @param precedents those that have their two epochs among them
  * @param phones in the whole service area in the newest epoch
  * @param cells those that have a past of their own, by their place in the maps
- * @param whole false if storage did not give all of it, so that asking again may give more
  */
 public record GridPast(
     Map<Long, float[]> maps,
     Precedents precedents,
     List<LeavingCrowds.Crowd> crowds,
     double phones,
-    Map<Integer, Cell> cells,
-    boolean whole) {
+    Map<Integer, Cell> cells) {
   /** For a stored epoch, which needs none. */
   public static final GridPast NONE =
-      new GridPast(Map.of(), Precedents.NONE, List.of(), Double.POSITIVE_INFINITY, Map.of(), true);
+      new GridPast(Map.of(), Precedents.NONE, List.of(), Double.POSITIVE_INFINITY, Map.of());
 
   /** A cell's part of the {@link ForecastInputs} of a question about it. */
   public record Cell(
@@ -72,9 +70,8 @@ public record GridPast(
                     .thenComparing(Comparator.naturalOrder())));
   }
 
-  /** Takes whether storage gave all that was asked for those cells. */
-  public GridPast with(Map<Integer, Cell> some, boolean allRead) {
-    return new GridPast(maps, precedents, crowds, phones, some, whole && allRead);
+  public GridPast with(Map<Integer, Cell> some) {
+    return new GridPast(maps, precedents, crowds, phones, some);
   }
 
   /** What a stored epoch teaches, if anything. Takes sums that have all their partitions. */

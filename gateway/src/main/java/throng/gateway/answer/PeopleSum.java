@@ -87,14 +87,13 @@ final class PeopleSum {
    * @param atFirst those of them who are there from the start
    * @param max the sum of the epochs' {@code max}
    */
-  void addPredicted(
-      Total passing, Total atFirst, long max, double admitted, Optional<Projection> forecast) {
+  void addPredicted(Total passing, Total atFirst, long max, double admitted, Projection forecast) {
     boolean followsCells = places.isEmpty() && plan.window().first() <= plan.window().newest();
     brought = passing.count() - (followsCells ? lastCells : atFirst).count();
     passers = passing;
     predictedMax = max;
     Approximation byVectors = EntryEstimator.coming(brought / admitted);
-    coming = forecast.map(lately -> lately.coming(byVectors)).orElse(byVectors);
+    coming = forecast.coming(byVectors);
   }
 
   boolean hasPlace() {

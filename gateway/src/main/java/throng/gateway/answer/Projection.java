@@ -1,7 +1,6 @@
 package throng.gateway.answer;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import throng.index.counts.Approximation;
 
 /**
@@ -10,8 +9,7 @@ import throng.index.counts.Approximation;
  *
  * @param present in each of those epochs
  * @param hasPast whether there was a trend or an earlier day to go on
- * @param earlierDays how many days or events had data; null if storage did not give the past
- * @param quick as in {@link ForecastInputs}
+ * @param earlierDays how many days or events had data
  * @param coming those who will come after the newest epoch, or after the window's first if that is
  *     later, if they come as they lately have
  * @param elsewhere the phones of the service area that are not there then, and so could come
@@ -20,8 +18,7 @@ import throng.index.counts.Approximation;
 public record Projection(
     List<EpochEstimate> present,
     boolean hasPast,
-    @Nullable Integer earlierDays,
-    boolean quick,
+    int earlierDays,
     Approximation coming,
     double elsewhere,
     boolean ofPlace) {

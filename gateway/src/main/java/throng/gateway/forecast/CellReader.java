@@ -1,11 +1,9 @@
 package throng.gateway.forecast;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongToDoubleFunction;
@@ -29,7 +27,6 @@ record CellReader(
     int history,
     long newest,
     List<Precedents> kinds,
-    Deadline deadline,
     QuestionWorker worker,
     DoubleConsumer charge) {
   private static final int MOST_CELLS = 64;
@@ -44,21 +41,15 @@ record CellReader(
         .offLoop()
         .compute(() -> Maps.toMap(past.changingMost(most), cell -> covered(question, cell)))
         .thenCompose(this::read)
-        .thenApply(cells -> past.with(cells, deadline.wasMet()));
+        .thenApply(past::with);
   }
 
-  /** Leaves out those that are late. */
   private CompletableFuture<Map<Integer, GridPast.Cell>> read(Map<Integer, Area> areas) {
-    Map<Integer, GridPast.Cell> cells = new HashMap<>();
-    List<CompletableFuture<?>> reads = new ArrayList<>();
-    areas.forEach(
-        (cell, area) ->
-            reads.add(
-                deadline
-                    .orElse(read(area).thenApply(Optional::of), Optional.<GridPast.Cell>empty())
-                    .thenAccept(found -> found.ifPresent(past -> cells.put(cell, past)))));
-    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-        .thenApply(done -> cells);
+    Map<Integer, CompletableFuture<GridPast.Cell>> reads =
+        ImmutableMap.copyOf(Maps.transformValues(areas, this::read));
+    return CompletableFuture.allOf(reads.values().toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            done -> ImmutableMap.copyOf(Maps.transformValues(reads, CompletableFuture::join)));
   }
 
   private static Area covered(GridQuestion question, int cell) {
@@ -70,7 +61,7 @@ record CellReader(
   private CompletableFuture<GridPast.Cell> read(Area area) {
     Subject subject = Subject.of(area, null, history);
     charge.accept(1 + reader.cost(subject, kinds, newest));
-    CompletableFuture<Recent> recent = reader.recent(subject, newest, deadline, worker);
+    CompletableFuture<Recent> recent = reader.recent(subject, newest, worker);
     CompletableFuture<LongToDoubleFunction> today = reader.today(subject, newest, worker);
     CompletableFuture<Experience> experience = reader.experience(subject, kinds, newest);
     return CompletableFuture.allOf(recent, today, experience)

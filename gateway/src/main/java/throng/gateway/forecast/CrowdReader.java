@@ -136,7 +136,7 @@ final class CrowdReader {
   }
 
   /** What a cache has or is reading, unless that failed. */
-  static <K, T> CompletableFuture<T> cached(
+  private static <K, T> CompletableFuture<T> cached(
       Cache<K, CompletableFuture<T>> cache, K key, Supplier<CompletableFuture<T>> read) {
     CompletableFuture<T> known = cache.getIfPresent(key);
     if (known == null || known.isCompletedExceptionally()) {

@@ -71,17 +71,6 @@ final class Experiences {
     return find(key) != null ? 0 : slots.unread(subject, hours(key, newest), newest);
   }
 
-  /** How many are being learned, or wait for their turn. */
-  int unfinished() {
-    return unfinished;
-  }
-
-  /** Whether {@link #of} would not have to wait. */
-  boolean has(Subject subject, Precedents precedents, long newest) {
-    CompletableFuture<Experience> known = find(key(subject, precedents, newest));
-    return precedents.all().isEmpty() || (known != null && known.isDone());
-  }
-
   CompletableFuture<Experience> of(Subject subject, Precedents precedents, long newest) {
     return of(subject, key(subject, precedents, newest), newest);
   }

@@ -11,7 +11,6 @@ import com.google.common.collect.Range;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongToDoubleFunction;
@@ -43,32 +42,25 @@ import throng.net.loop.Loop;
 import throng.protocol.ReplicaReader;
 
 /**
- * Reads what the forecast of an open window needs of the past, as far as a {@link Deadline} lets
- * it.
+ * Reads what the forecast of an open window needs of the past. It gives all of that or fails, as
+ * any read does, so that a forecast follows from the question and the stored counts alone.
  */
 public final class ForecastReader {
-  static final ReplicaReader.Timeouts TIMEOUTS =
-      new ReplicaReader.Timeouts(100, Deadline.WAIT_MILLIS);
+  static final ReplicaReader.Timeouts TIMEOUTS = new ReplicaReader.Timeouts(100, 10_000);
 
   // An area that is larger changes smoothly, no crowd on foot fills it, and its days are dear to
   // read.
   static final int MAX_OUTLINE_CELLS = 256;
   private static final int MAX_PARTITIONS = 4;
 
-  /** A city's. The sampled epochs of a whole country would not fit in memory. */
-  private static final int MAX_QUICK_PARTITIONS = 16;
-
   private static final int MAX_KINDS_OF_DAYS = 64;
   private static final int LEARNING_AHEAD_SLOTS = 5;
 
-  private final Loop loop;
   private final StorageReaders readers;
   private final Epochs epochs;
   private final SlotReader slots;
   private final Experiences experiences;
   private final CrowdReader crowds;
-  private final QuickReader quickReader;
-  private final LearningBudget budget;
 
   /** Every question of an hour has the same, and they take longer to find than a count. */
   private final LoadingCache<Days, Precedents> earlierDays =
@@ -84,39 +76,11 @@ public final class ForecastReader {
   }
 
   public ForecastReader(Loop loop, StorageReaders readers) {
-    this.loop = loop;
     this.readers = readers;
     epochs = readers.follower().frames().epochs();
     slots = new SlotReader(readers);
     experiences = new Experiences(loop, slots, epochs);
     crowds = new CrowdReader(loop, readers);
-    quickReader = new QuickReader(readers, slots, new SampledEpochs(loop, readers));
-    budget = new LearningBudget(loop);
-  }
-
-  /**
-   * Takes note of a key's question, and says whether it gets a {@linkplain QuickReader quick}
-   * forecast. That is so for a drawn area that is yet to be learned, if the key is over its {@link
-   * LearningBudget}.
-   */
-  public boolean isQuick(String key, QuestionPlan plan) {
-    if (plan.window().closed()
-        || Iterables.getLast(plan.parts()).place() != null
-        || !plan.events().isEmpty()) {
-      return false;
-    }
-    long newest = plan.window().newest();
-    Subject subject = subject(plan, false);
-    Precedents days = precedents(plan, newest).get(0);
-    if (experiences.has(subject, days, newest)
-        || partitions(plan.area()) > MAX_QUICK_PARTITIONS
-        || budget.admits(key, experiences.unfinished())) {
-      return false;
-    }
-    if (plan.area().outlineCells() <= MAX_OUTLINE_CELLS) {
-      budget.inBackground(subject, () -> experiences.of(subject, days, newest));
-    }
-    return true;
   }
 
   /** What a plan is charged for the earlier days or events that this gateway has yet to read. */
@@ -157,58 +121,29 @@ public final class ForecastReader {
         slots, readers.follower().history(), plan, new UsualLevel(epochs, zone), earliest);
   }
 
-  /**
-   * The past of an open window whose area has worked out its partitions. It is empty only for a
-   * named place whose newest count can't be read.
-   */
-  public CompletableFuture<Optional<ForecastInputs>> read(
-      QuestionPlan plan, boolean quick, EpochSnapshot newest, QuestionWorker worker) {
+  /** The past of an open window whose area has worked out its partitions. */
+  public CompletableFuture<ForecastInputs> read(
+      QuestionPlan plan, EpochSnapshot newest, QuestionWorker worker) {
     Place named = Iterables.getLast(plan.parts()).place();
     Subject subject =
         subject(plan, named != null && newest.summary().has(PlaceBlock.partitionOf(named.id())));
     long epoch = newest.summary().epoch();
-    Deadline deadline = new Deadline(loop);
-    CompletableFuture<Recent> recent = recent(subject, epoch, deadline, worker);
-    CompletableFuture<LongToDoubleFunction> people;
-    CompletableFuture<Experience> learned;
-    if (quick) {
-      long ahead = (plan.window().end() - 2 - epoch) / epochs.perSlot() + 1;
-      people =
-          quickReader.read(
-              new Subject(plan.area().within(newest.frame()), null, subject.id()),
-              epoch,
-              (int) Math.min(Experience.HORIZONS, ahead),
-              worker);
-      Precedents days = precedents(List.of(), few(plan.daysAgo()), epoch).get(0);
-      Instant hour = Experience.hourOf(epochs, epoch);
-      learned = people.thenApply(read -> Experience.unfitted(epochs, hour, days, read));
-    } else {
-      people = today(subject, epoch, worker);
-      learned = experience(subject, precedents(plan, epoch), epoch);
-      if (learned.isDone()) {
-        learnAhead(subject, plan, epoch);
-      }
+    CompletableFuture<Recent> recent = recent(subject, epoch, worker);
+    CompletableFuture<LongToDoubleFunction> today = today(subject, epoch, worker);
+    CompletableFuture<Experience> experience = experience(subject, precedents(plan, epoch), epoch);
+    if (experience.isDone()) {
+      learnAhead(subject, plan, epoch);
     }
-    CompletableFuture<LongToDoubleFunction> today = deadline.orElse(people, earlier -> Double.NaN);
-    CompletableFuture<Experience> experience = deadline.orElse(learned, Experience.NONE);
     CompletableFuture<List<Crowd>> near =
         isLarge(plan.area())
             ? completedFuture(List.of())
-            : deadline.orElse(crowds.near(plan.area().within(newest.frame()), newest), List.of());
-    CompletableFuture<Double> phones = phones(newest, deadline, worker);
+            : crowds.near(plan.area().within(newest.frame()), newest);
+    CompletableFuture<Double> phones = phones(newest, worker);
     return CompletableFuture.allOf(recent, today, experience, near, phones)
         .thenApply(
             done ->
-                Optional.of(
-                    new ForecastInputs(
-                        recent.join(),
-                        today.join(),
-                        experience.join(),
-                        near.join(),
-                        phones.join(),
-                        deadline.wasMet(),
-                        quick)))
-        .exceptionally(failure -> Optional.empty());
+                new ForecastInputs(
+                    recent.join(), today.join(), experience.join(), near.join(), phones.join()));
   }
 
   /**
@@ -225,43 +160,33 @@ public final class ForecastReader {
     long epoch = window.newest();
     List<Event> events = question.events().at(epochs, epoch);
     List<Precedents> few = precedents(events, question.allowed(Precedents.FEW_DAYS), epoch);
-    Deadline deadline = new Deadline(loop);
     CompletableFuture<GridPast> ofAll =
         new GridReader(readers, question, newest, worker)
-            .read(few, window.first(), crowds, phones(newest, deadline, worker), deadline);
+            .read(few, window.first(), crowds, phones(newest, worker));
     if (question.cellOutline() > MAX_OUTLINE_CELLS) {
       return ofAll;
     }
     List<Precedents> all = precedents(events, question.allowed(Precedents.ALL_DAYS), epoch);
     int history = readers.follower().history();
     return ofAll.thenCompose(
-        past ->
-            new CellReader(this, history, epoch, all, new Deadline(loop), worker, charge)
-                .addTo(past, question));
+        past -> new CellReader(this, history, epoch, all, worker, charge).addTo(past, question));
   }
 
-  private CompletableFuture<Double> phones(
-      EpochSnapshot newest, Deadline deadline, QuestionWorker worker) {
-    return deadline.orElse(
-        readers.phones().in(newest.summary(), TIMEOUTS, worker), Double.POSITIVE_INFINITY);
+  private CompletableFuture<Double> phones(EpochSnapshot newest, QuestionWorker worker) {
+    return readers.phones().in(newest.summary(), TIMEOUTS, worker);
   }
 
-  CompletableFuture<Recent> recent(
-      Subject subject, long newest, Deadline deadline, QuestionWorker worker) {
+  CompletableFuture<Recent> recent(Subject subject, long newest, QuestionWorker worker) {
     Place place = subject.place();
     long oldest = readers.follower().range().oldest();
     if (place == null) {
       long from = Math.max(oldest, newest - epochs.perSlot());
-      return deadline
-          .orElse(
-              readers.past().read(subject.area(), from, newest + 1, TIMEOUTS, worker), List.of())
+      return readers
+          .past()
+          .read(subject.area(), from, newest + 1, TIMEOUTS, worker)
           .thenApply(cells -> new Recent(cells, null));
     }
     long from = Math.max(oldest, newest - (long) Arrivals.SLOTS * epochs.perSlot());
-    return deadline.orElseRead(own(place, from, newest), () -> own(place, newest, newest));
-  }
-
-  private CompletableFuture<Recent> own(Place place, long from, long newest) {
     PlaceHours hours = readers.places().open(place);
     return readers
         .places()

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import throng.gateway.answer.GridPast;
 import throng.gateway.answer.GridSums;
@@ -44,29 +43,18 @@ final class GridReader {
 
   /** For the forecast of one epoch, from the first kind of precedent that has any data. */
   CompletableFuture<GridPast> read(
-      List<Precedents> kinds,
-      long then,
-      CrowdReader crowds,
-      CompletableFuture<Double> phones,
-      Deadline deadline) {
+      List<Precedents> kinds, long then, CrowdReader crowds, CompletableFuture<Double> phones) {
     long now = newest.summary().epoch();
     CompletableFuture<List<Crowd>> near =
         question.cellOutline() > ForecastReader.MAX_OUTLINE_CELLS
             ? completedFuture(List.of())
-            : deadline.orElse(crowds.near(question.view(), newest), List.of());
+            : crowds.near(question.view(), newest);
     return read(Today.fewestEpochs(epochs, now))
         .thenCompose(done -> read(kinds, now, then))
-        .handle((precedents, failure) -> Optional.ofNullable(precedents))
         .thenCombine(
             near.thenCombine(phones, (found, total) -> found),
             (precedents, found) ->
-                new GridPast(
-                    Map.copyOf(maps),
-                    precedents.orElse(Precedents.NONE),
-                    found,
-                    phones.join(),
-                    Map.of(),
-                    precedents.isPresent() && deadline.wasMet()));
+                new GridPast(Map.copyOf(maps), precedents, found, phones.join(), Map.of()));
   }
 
   /** Gives those of which it has read both epochs. */

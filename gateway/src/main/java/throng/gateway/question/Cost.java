@@ -35,8 +35,6 @@ public final class Cost {
    */
   private static final int EPOCHS_OF_A_FORECAST = 12;
 
-  private static final int EPOCHS_OF_A_QUICK_FORECAST = 60;
-
   /** A heat map pays for a whole city at least. */
   private static final int MIN_PARTITIONS = 16;
 
@@ -73,11 +71,6 @@ public final class Cost {
   /** Reading twelve epochs of each of so many hours, for a forecast to learn from. */
   public static double ofLessons(long hours, int partitions, int outlineCells) {
     return hours * (partitions / SEGMENTS_PER_UNIT + 12 * outlineCells / CELL_READS_PER_UNIT);
-  }
-
-  /** Reading the epochs of a quick forecast, which the gateway has in memory. */
-  public static double ofQuickForecast(int outlineCells) {
-    return EPOCHS_OF_A_QUICK_FORECAST * outlineCells / CELL_READS_PER_UNIT;
   }
 
   public static double ofGrid(int partitions, long cells, boolean regions, boolean predicted) {

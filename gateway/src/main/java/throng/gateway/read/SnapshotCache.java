@@ -5,15 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import throng.index.geometry.ReferenceFrame;
@@ -21,7 +18,6 @@ import throng.index.prediction.DualSpaceIndex;
 import throng.index.prediction.ObjectBuckets;
 import throng.model.Block;
 import throng.model.Grid;
-import throng.model.Placement;
 import throng.net.CallException;
 import throng.net.node.NodeContext;
 import throng.protocol.EpochSummary;
@@ -47,9 +43,6 @@ public final class SnapshotCache {
   private static final int MAX_EPOCHS = 6;
 
   private static final ReplicaReader.Timeouts TIMEOUTS = new ReplicaReader.Timeouts(40, 5000);
-
-  private static final ReplicaReader.Timeouts OF_OLD_HOURS =
-      new ReplicaReader.Timeouts(1500, 30_000);
 
   private record Key(long epoch, int partition) {}
 
@@ -168,21 +161,6 @@ public final class SnapshotCache {
     List<Slice> slices =
         Slice.covering(follower.replicas().placement(), partitions, epoch, epoch + 1);
     return follower.propagation().read(epoch, () -> blocks(slices, TIMEOUTS));
-  }
-
-  /** A partition's encoded blocks in some published epochs, which are in order and far apart. */
-  public CompletableFuture<List<byte[]>> blocks(List<Long> epochs, int partition) {
-    Placement spans = follower.replicas().placement();
-    Map<Long, Slice> slices = new TreeMap<>();
-    for (long epoch : epochs) {
-      Slice slice =
-          slices.computeIfAbsent(
-              spans.span(epoch), span -> new Slice(partition, span, new BitSet()));
-      slice.epochs().set((int) (epoch - spans.firstEpoch(slice.span())));
-    }
-    return follower
-        .propagation()
-        .read(Iterables.getLast(epochs), () -> blocks(List.copyOf(slices.values()), OF_OLD_HOURS));
   }
 
   /** The encoded blocks of some slices, in no order. */

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import throng.gateway.BatchExecutor;
 import throng.gateway.answer.Alert;
-import throng.gateway.answer.Answer;
 import throng.gateway.answer.ItemAnswer;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Batch;
@@ -21,12 +20,6 @@ import throng.gateway.question.Window;
  * Compares each item of a watch with its threshold, now and in the predicted part of its window.
  */
 record Alerts(BatchExecutor batches, Caller caller, Watch watch, Window present, Window window) {
-  /**
-   * A gateway that has yet to read a place's past forecasts without it, and says so. Its alerts
-   * would differ from those of the gateway that the client came from, so it asks so many times.
-   */
-  private static final int TRIES = 5;
-
   /** One item's alert, with the id of its answer. */
   record Found(Batch.Item item, String id, Alert alert) {
     /** The same item's in every epoch, whatever places are added. */
@@ -45,20 +38,11 @@ record Alerts(BatchExecutor batches, Caller caller, Watch watch, Window present,
     Alert.Level level = Alert.Level.of(now.answer(), above);
     return window.closed()
         ? completedFuture(new Found(item, id, new Alert(above, level, null)))
-        : forecast(item, TRIES)
+        : ask(item, new Window(window.split(), window.end(), window.newest()))
             .thenApply(
                 later ->
-                    new Found(item, id, new Alert(above, level, Alert.Level.of(later, above))));
-  }
-
-  private CompletableFuture<Answer> forecast(Batch.Item item, int tries) {
-    return ask(item, new Window(window.split(), window.end(), window.newest()))
-        .thenApply(ItemAnswer::answer)
-        .thenCompose(
-            answer ->
-                tries > 1 && answer.forecast() != null && answer.forecast().earlierDays() == null
-                    ? forecast(item, tries - 1)
-                    : completedFuture(answer));
+                    new Found(
+                        item, id, new Alert(above, level, Alert.Level.of(later.answer(), above))));
   }
 
   private CompletableFuture<ItemAnswer> ask(Batch.Item item, Window epochs) {

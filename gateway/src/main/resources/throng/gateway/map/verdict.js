@@ -51,7 +51,6 @@ export function verdict({ present, future }, limit, k) {
     doubt(present, inPlaceOf(present.peak, present, k)) ??
     doubt(future, inPlaceOfForecast({ present, future }, k));
   if (why) return { state: "unknown", words: why };
-  if (future.forecast?.earlier_days === null) return { state: "unknown", words: "Rough forecast" };
   if (!present.peak.estimate || !future.peak.estimate) {
     return { state: "withheld", words: "Too few to show" };
   }

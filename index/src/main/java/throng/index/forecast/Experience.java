@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import throng.index.forecast.Precedents.Precedent;
 import throng.model.Epochs;
 
@@ -20,9 +19,9 @@ import throng.model.Epochs;
  */
 public final class Experience {
   /** Forecasts reach an hour ahead. */
-  public static final int HORIZONS = 12;
+  static final int HORIZONS = 12;
 
-  public static final int SLOTS_AN_HOUR = 12;
+  static final int SLOTS_AN_HOUR = 12;
 
   /** An analogue is within an hour of this time of day. */
   private static final int WINDOW = 12;
@@ -122,8 +121,11 @@ public final class Experience {
     long firstMillis = hour.toEpochMilli() - SLOTS_BEFORE * Epochs.SLOT_MILLIS;
     List<Analogues.Day> days = new ArrayList<>();
     for (Precedent precedent : precedents.all()) {
-      double[] row = row(bySlot, firstMillis - precedent.millisAgo());
-      if (hasTheHour(row)) {
+      double[] row = new double[ROW_LENGTH];
+      long first = firstMillis - precedent.millisAgo();
+      Arrays.setAll(row, i -> rootAt(bySlot, first + i * Epochs.SLOT_MILLIS));
+      if (Arrays.stream(row, SLOTS_BEFORE, SLOTS_BEFORE + SLOTS_AN_HOUR)
+          .anyMatch(Double::isFinite)) {
         days.add(new Analogues.Day(precedent.ago(), row));
         if (rippled(precedents).contains(precedent)) {
           ripples.add(new Ripple(epochs, hour, precedent, row, people));
@@ -158,51 +160,6 @@ public final class Experience {
         ripples);
   }
 
-  /**
-   * Follows the same moment of a few precedents, with nothing fitted. It serves only the moment
-   * whose {@link #slotsUnfitted} it is given.
-   */
-  public static Experience unfitted(
-      Epochs epochs, Instant hour, Precedents precedents, LongToDoubleFunction people) {
-    LongToDoubleFunction bySlot = slot -> people.applyAsDouble(slot * epochs.perSlot());
-    long firstMillis = hour.toEpochMilli() - SLOTS_BEFORE * Epochs.SLOT_MILLIS;
-    return unfitted(
-        firstMillis,
-        precedents,
-        precedents.all().stream()
-            .map(each -> new Analogues.Day(each.ago(), row(bySlot, firstMillis - each.millisAgo())))
-            .filter(day -> hasTheHour(day.row()))
-            .toList());
-  }
-
-  private static Experience unfitted(long firstMillis, Precedents of, List<Analogues.Day> days) {
-    return days.isEmpty()
-        ? NONE
-        : new Experience(
-            firstMillis,
-            Analogues.Others.of(0, days, of.ofEvents() ? 1 : WEEK, 0),
-            Collections.nCopies(HORIZONS, Regression.PRIOR),
-            0,
-            List.of());
-  }
-
-  /** Those that match a moment in some slot: an hour and a quarter before it, and those ahead. */
-  public static LongStream slotsUnfitted(long slot, int ahead) {
-    return LongStream.concat(LongStream.of(-12, -11, -3, -2), LongStream.rangeClosed(0, ahead + 1))
-        .map(offset -> slot + offset);
-  }
-
-  private static double[] row(LongToDoubleFunction bySlot, long firstMillis) {
-    double[] row = new double[ROW_LENGTH];
-    Arrays.setAll(row, i -> rootAt(bySlot, firstMillis + i * Epochs.SLOT_MILLIS));
-    return row;
-  }
-
-  private static boolean hasTheHour(double[] row) {
-    return Arrays.stream(row, SLOTS_BEFORE, SLOTS_BEFORE + SLOTS_AN_HOUR)
-        .anyMatch(Double::isFinite);
-  }
-
   private static void addExamples(
       Analogues analogues, double[] row, int at, List<List<Regression.Example>> byHorizon) {
     for (int slots = 1; slots <= HORIZONS; slots++) {
@@ -231,7 +188,14 @@ public final class Experience {
         days.add(new Analogues.Day(precedent.ago(), row));
       }
     }
-    return unfitted(epochs.startMillis(now), precedents, days);
+    return days.isEmpty()
+        ? NONE
+        : new Experience(
+            epochs.startMillis(now),
+            Analogues.Others.of(0, days, precedents.ofEvents() ? 1 : WEEK, 0),
+            Collections.nCopies(HORIZONS, Regression.PRIOR),
+            0,
+            List.of());
   }
 
   /** Straight between the first epochs of the slots around a time. */

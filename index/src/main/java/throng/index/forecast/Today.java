@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongToDoubleFunction;
-import java.util.stream.LongStream;
 import throng.index.counts.Approximation;
 import throng.model.Epochs;
 
@@ -71,13 +70,6 @@ public final class Today {
     }
     needed.add((epochs.slot(newest) - SLOTS) * epochs.perSlot());
     return needed;
-  }
-
-  /** The slots that it needs most: all that roughness goes by, and every half-hour of the rest. */
-  public static LongStream fewSlots(long newestSlot) {
-    return LongStream.rangeClosed(newestSlot - SLOTS, newestSlot)
-        .filter(
-            slot -> newestSlot - slot <= ROUGH_SLOTS || slot % (Experience.SLOTS_AN_HOUR / 2) == 0);
   }
 
   /** Whether the epoch that the trend starts from was there. */

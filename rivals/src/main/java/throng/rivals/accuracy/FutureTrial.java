@@ -210,15 +210,12 @@ final class FutureTrial {
                         .add(
                             newest.snapshot,
                             prediction,
-                            Optional.of(
-                                new ForecastInputs(
-                                    new ForecastInputs.Recent(trend, null),
-                                    people(like, zone),
-                                    experience,
-                                    crowds,
-                                    population.phones(),
-                                    true,
-                                    false)))
+                            new ForecastInputs(
+                                new ForecastInputs.Recent(trend, null),
+                                people(like, zone),
+                                experience,
+                                crowds,
+                                population.phones()))
                         .answer(Optional.empty())
                         .mean();
                 Estimate estimate = requireNonNull(mean.estimate());

@@ -22,9 +22,6 @@ final class PlaceForecasts {
       AreaEstimator.hidden(
           Parameters.defaults(new Bounds(10, 45, 11, 46), ClockSource.FEED).initialRules());
 
-  /** {@code -Dquick=true} scores the earlier days of a quick forecast instead. */
-  private static final boolean QUICK = Boolean.getBoolean("quick");
-
   private PlaceForecasts() {}
 
   /** Takes the estimate's value in each earlier epoch, or NaN. */
@@ -33,13 +30,7 @@ final class PlaceForecasts {
     Instant hour = Experience.hourOf(EPOCHS, newest);
     return new Forecast(
         new Today(EPOCHS, newest, now, earlier),
-        QUICK
-            ? Experience.unfitted(
-                EPOCHS,
-                hour,
-                precedents.only(day -> Precedents.FEW_DAYS.contains(day.ago())),
-                earlier)
-            : Experience.learn(EPOCHS, hour, precedents, earlier, FEWEST),
+        Experience.learn(EPOCHS, hour, precedents, earlier, FEWEST),
         new Vectors(EPOCHS, newest, now.value(), epoch -> 0, Vectors.Counted.BY_OUTLINE),
         LeavingCrowds.NONE,
         Double.POSITIVE_INFINITY);
