@@ -16,11 +16,13 @@ THRONG_PROXY_OPTS='-Xmx1g -Dthrong.proxy.maxReports=150000' checker/record/recor
 | Sorted | 1 | One | Held |
 
 **Cause.** A feed left shed rows out of `received`, but entered the bad rows of every phone, since it refuses a row before it asks whether the phone is shed.
-With a sixth of the phones taken, half a percent of stray late rows read as 3%. The tables had no part in it.
+With a sixth of the phones taken, the run's 0.2% of late rows read as over 1%. The tables had no part in it.
 The same mismatch made a backlog look six times as large to `delayed`. It also added the refused phones of the whole crowd to what an area lacked, beside present phones that were only the sixth.
 
 **Fix.** An account is now of all phones: a shed row is received, and may be delayed. That needs no knowledge of the share, which moves within an epoch and over the carry that the rule sums.
 Where rows are turned into counted phones, the epoch's share is applied. Entering only the bad rows of admitted phones was no option, since a skipped or unreadable row has no phone.
 A source's usual rows, by which a hole is judged, no longer shrink in an overload either. `ShedBadRowsTest` fails without the fix, and holds that 2% of bad rows still break the rule.
+
+The command above then broke no promise, in one run.
 
 **Cost.** None.

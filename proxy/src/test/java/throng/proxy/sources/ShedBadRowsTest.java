@@ -2,13 +2,14 @@ package throng.proxy.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import throng.model.SourceRule;
 import throng.proxy.ProxyCluster;
 import throng.proxy.sources.Scenario.Reading;
 
-/** A feed refuses the bad rows of all phones, and sends the good rows of only a sixth of them. */
+/** A feed refuses the bad rows of all phones, and sends the good rows of only some of them. */
 class ShedBadRowsTest extends TwoTowns {
   private static final int SURGE = 20 * PHONES;
 
@@ -36,5 +37,27 @@ class ShedBadRowsTest extends TwoTowns {
     east.phones = SURGE / 50;
     run(40_000);
     assertThat(failed("west")).contains(SourceRule.REFUSED);
+  }
+
+  @Test
+  void refusedPhonesAreMissingOnlyAsFarAsTheyWouldHaveBeenTaken() {
+    use(ProxyCluster.inRacks(1, "   ", 4000));
+    start(cluster.feed("east"));
+    for (Town town : scenario.towns) {
+      town.periodMillis = 10_000;
+      town.phones = SURGE / 2;
+    }
+    run(40_000);
+    Town refused = town(Town.WEST + 1e-5, 2 * PHONES, east.feed);
+    refused.periodMillis = east.periodMillis;
+    refused.spoil = Flaw.FUTURE;
+    refused.spoiledPercent = 101;
+    run(35_000);
+    // For a carry, the rows of phones that were never counted might be copies.
+    unseen = lastEpochs(3);
+    run(30_000);
+
+    assertThat(now(west)).matches(Reading::numbered);
+    assertThat(now(west).counted()).isLessThan(now(east).counted() - 2 * DOUBT);
   }
 }
