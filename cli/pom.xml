@@ -51,6 +51,12 @@
       <version>4.53.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.commonmark</groupId>
+      <artifactId>commonmark-ext-heading-anchor</artifactId>
+      <version>0.33.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>
@@ -102,8 +108,8 @@
         <configuration>
           <!-- The tests' own JVM shares the cores with the cluster that it drives. -->
           <argLine>-XX:TieredStopAtLevel=1</argLine>
-          <!-- One cluster at a time for each eight cores, and always at least one. -->
-          <forkCount>0.125C</forkCount>
+          <!-- One cluster at a time for each six cores, and always at least one. -->
+          <forkCount>0.17C</forkCount>
           <!-- So that the longest, PromisesIT, starts early. -->
           <runOrder>reversealphabetical</runOrder>
           <systemPropertyVariables>
@@ -113,4 +119,30 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <!-- WalkThroughsIT starts the broker in a process of its own. A build without tests skips it. -->
+    <profile>
+      <id>broker</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>throng</groupId>
+          <artifactId>throng-broker</artifactId>
+          <version>${project.version}</version>
+          <type>pom</type>
+          <scope>test</scope>
+          <exclusions>
+            <exclusion>
+              <groupId>*</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+          </exclusions>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import throng.kafka.format.Format;
 
-/** A broker and a busy topic, for the walk-through in {@code docs/kafka.md}. */
+/** A broker and a busy topic, for the walk-through in {@code docs/walkthroughs/kafka.md}. */
 public final class Demo {
   private static final int PHONES = 20_000;
 
