@@ -43,6 +43,7 @@ These were measured on the Java classes, each against the same code without it:
 | An analogue is within as many slots as there are days, not an hour: a day with no match after one with | 1.71 / 5.85 | 1.00 / 1.00 |
 | A single day's change is believed only beyond 1.5 in roots: day 2 at Cologne, Dodgers and the arenas, 15 minutes | 1.14, 1.02, 0.80 | 1.04, 0.99, 0.85 |
 | The present range is a floor, not added in squares: Hangzhou's range holds | 97% / 93% | 94% / 90% |
+| With under three precedents, a change errs by a quarter of itself. A lone analogue disagrees with nothing, so a second match's station read 608 (0 to 699). Cologne, told of one earlier match: the range holds, and its score | 98% / 87%; 298 / 617 | 98% / 88%; 300 / 620 |
 | Leaving out analogues four times as far as the nearest | No change on real series | Kept, for steep slopes with one earlier day |
 
 The steady quarter of an hour, the narrower window and leaving out far analogues were tried in one run, and are told apart only by the scenes that they bear on. The rules for a step, for growth that has stopped, and for a gathered crowd were carried over with their tests; their entries are est-3, est-11 and est-1.
@@ -92,8 +93,7 @@ Told nothing, a day later at the same local time, it read up to 41% low: earlier
 
 ## A slow read
 
-Every gateway must give the same bytes, and no question may lose its estimate. Both can't hold while storage is silent. The first forecast gave none then. This one waits two seconds, goes by what it has, and says `earlier_days: null`.
-Such an answer is not cached, and the read goes on. Waiting for as long as it takes would hold up the exact numbers too.
+Every gateway must give the same bytes, and no question may lose its estimate. Both can't hold while storage is silent. The first forecast gave none then. This one at first went by what it had after two seconds. It now waits, and then refuses ([est-61](bug-est-61-quick-and-learned-forecasts-differ.md)).
 
 What is learned is shared among keys. So a partner who guesses another's exact polygon could tell, by the time taken, that it was asked about in this hour. A cache for each key would read the same days again for each.
 

@@ -22,6 +22,9 @@ public final class Forecast {
   /** Nor is so small a change of the root on those days believed. */
   private static final double CHANCE = 1.5;
 
+  /** Too few days to disagree can't show how far a change varies, so it errs by this share. */
+  private static final double SIZE_ERROR = 0.25;
+
   private final boolean isPattern;
   private final Today today;
   private final Experience experience;
@@ -58,7 +61,10 @@ public final class Forecast {
               .after(slots)
               .plusAlike(Approximation.normal(experience.ripple(vectors.newest(), epoch), 0));
       if (!isPattern) {
-        change = change.at(change.value() * Course.belief(change.value(), CHANCE));
+        change =
+            change
+                .blurred(SIZE_ERROR * Math.abs(change.value()))
+                .at(change.value() * Course.belief(change.value(), CHANCE));
       }
       Approximation usual = people(present.value(), change);
       then =

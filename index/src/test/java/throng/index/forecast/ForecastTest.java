@@ -166,6 +166,11 @@ class ForecastTest {
   }
 
   @Test
+  void oneEarlierDayDoesNotShowHowLargeTheCrowdCanBe() {
+    assertThat(later(90, yesterday(1000, 8000)).high()).isGreaterThan(1.3 * 8000);
+  }
+
+  @Test
   void anEarlierDayThatLookedDifferentHasNoSay() {
     assertThat(later(60, yesterday(3000, 8000)).value()).isCloseTo(1000, withinPercentage(3));
   }

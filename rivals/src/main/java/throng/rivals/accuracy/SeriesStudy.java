@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
@@ -43,6 +44,8 @@ public final class SeriesStudy {
 
   /** A blank place fills if it has so many an hour later. */
   private static final double FILLED = 200;
+
+  private static final Function<Instant, Optional<Precedents>> NO_EVENTS = now -> Optional.empty();
 
   /** One forecast of each horizon, and what came. */
   private record Asked(double now, List<Approximation> forecasts, List<Double> truths) {}
@@ -86,8 +89,9 @@ public final class SeriesStudy {
           RealSeries.table(declared).stream()
               .map(row -> new Event(instant(row[1]), instant(row[2])))
               .toList();
-      add(name, "around events, told nothing", trials, trial -> trial.around(events, List.of()));
-      add(name, "around events, declared", trials, trial -> trial.around(events, events));
+      add(name, "around events, told nothing", trials, trial -> trial.around(events, 0));
+      add(name, "around events, told of one earlier", trials, trial -> trial.around(events, 1));
+      add(name, "around events, declared", trials, trial -> trial.around(events, events.size()));
     }
   }
 
@@ -146,14 +150,14 @@ public final class SeriesStudy {
     }
 
     List<Asked> withHistory() {
-      return ask(time -> hasHistory(time) && !isBlank(time), Long.MAX_VALUE, List.of());
+      return ask(time -> hasHistory(time) && !isBlank(time), Long.MAX_VALUE, NO_EVENTS);
     }
 
     List<Asked> aboutToFill() {
       return ask(
           time -> hasHistory(time) && isBlank(time) && truth(time, 60) >= FILLED,
           Long.MAX_VALUE,
-          List.of());
+          NO_EVENTS);
     }
 
     List<Asked> onDays(int first, int last) {
@@ -163,17 +167,21 @@ public final class SeriesStudy {
             return first <= day && day <= last && !isBlank(time);
           },
           LIFE_DAYS * DAY_MILLIS,
-          List.of());
+          NO_EVENTS);
     }
 
-    List<Asked> around(List<Event> events, List<Event> declared) {
+    /** Takes how many of the earlier ones are declared. */
+    List<Asked> around(List<Event> events, int declared) {
       return ask(
           time ->
               hasHistory(time)
                   && !isBlank(time)
                   && Precedents.events(Instant.ofEpochMilli(time), events).isPresent(),
           Long.MAX_VALUE,
-          declared);
+          now ->
+              Precedents.events(now, events)
+                  .filter(all -> declared > 0)
+                  .map(all -> all.latest(declared)));
     }
 
     /** Four weeks, or two in a short series. */
@@ -191,7 +199,8 @@ public final class SeriesStudy {
     }
 
     /** Only at a row's own time, so that the straight line to the next row shows no future. */
-    private List<Asked> ask(LongPredicate when, long lifeMillis, List<Event> events) {
+    private List<Asked> ask(
+        LongPredicate when, long lifeMillis, Function<Instant, Optional<Precedents>> events) {
       return new ArrayList<>(series.rows().keySet())
           .parallelStream()
               .filter(time -> time % ASKED_MILLIS == 0 && when.test(time))
@@ -200,7 +209,7 @@ public final class SeriesStudy {
               .toList();
     }
 
-    private Asked ask(long time, long born, List<Event> events) {
+    private Asked ask(long time, long born, Function<Instant, Optional<Precedents>> events) {
       long newest = EPOCHS.at(time) - 1;
       LongToDoubleFunction people =
           epoch ->
@@ -211,7 +220,8 @@ public final class SeriesStudy {
                       : series.people(epoch);
       Instant hour = Experience.hourOf(EPOCHS, newest);
       Precedents precedents =
-          Precedents.events(EPOCHS.start(newest), events)
+          events
+              .apply(EPOCHS.start(newest))
               .orElseGet(() -> Precedents.days(hour, ZoneOffset.UTC, Precedents.ALL_DAYS))
               .within(time - born + DAY_MILLIS);
       Approximation now = series.estimate(newest);
