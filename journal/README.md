@@ -63,6 +63,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Declaring lost data a gap](declared-gaps.md)
 - [Reading two versions, and rules that change](rules-by-epoch.md)
 - [Version 5: formats that grow by parts](version-5.md)
+- [Upgrades that roll](rolling-upgrades.md)
 - [Backing up servers that are running](backups.md)
 - [Tying every answer to one history](one-history.md)
 - [Holding every node to the same parameters](fixed-parameters.md)

@@ -43,6 +43,8 @@ class Cluster:
         self.has_disk_faults = any("disk:" in fault for fault in options.faults)
         self.processes, self.spawned, self.status = {}, [], ""
         self.relay_lock = threading.Lock()
+        self.program, self.programs = THRONG, dict.fromkeys(self.nodes, THRONG)
+        self.drained = None  # the gateway whose questions go to the other
 
     def create(self):
         done = self.command("init", self.write_cluster_file(), "--dir", self.dir, timeout=900)
@@ -156,7 +158,7 @@ class Cluster:
         }
         with self.log(node).open("a") as log:
             self.processes[node] = self.spawn(
-                [THRONG, "serve", "--dir", self.dir / "nodes" / node],
+                [self.programs[node], "serve", "--dir", self.dir / "nodes" / node],
                 shim if self.has_disk_faults else {},
                 stdin=subprocess.DEVNULL,
                 stdout=log,
@@ -182,7 +184,7 @@ class Cluster:
 
     def command(self, *args, timeout=120):
         return subprocess.run(
-            [THRONG, *args], capture_output=True, text=True, timeout=timeout, env=self.env
+            [self.program, *args], capture_output=True, text=True, timeout=timeout, env=self.env
         )
 
     def connect(self, node, timeout):

@@ -10,6 +10,8 @@ import subprocess
 import threading
 import time
 
+import upgrade
+from cluster import THRONG
 from util import in_background, say
 from world import FEEDS, GATEWAYS
 
@@ -57,6 +59,10 @@ class Faults:
             sites = [cluster.site[proxy] for proxy in cluster.proxies]
             while sites.count(cluster.site[cluster.leader()]) < 2:
                 self.cause("pause:leader@3+2")
+        elif parts in ("upgrade", "back"):
+            upgrade.move_nodes(self, self.options.later if parts == "upgrade" else THRONG)
+        elif parts == "finish":
+            upgrade.finish(cluster)
         elif parts == "rolling":
             nodes = cluster.proxies + cluster.storage[:2]
             for node in self.chance.sample(nodes, len(nodes)):

@@ -6,6 +6,7 @@ import json
 import random
 import time
 
+from cluster import HTTP
 from util import in_background
 from world import AREAS, GATEWAYS, PLACES, epoch_of, polygon, start_of
 
@@ -29,7 +30,12 @@ class Partner:
     def connect(self, gateway):
         return self.cluster.connect(gateway, timeout=30)
 
-    def post(self, connection, question):
+    def post(self, connection, gateway, question):
+        """Like a load balancer, it passes over a gateway that is drained."""
+        chosen = next(name for name in [gateway, *GATEWAYS] if name != self.cluster.drained)
+        if connection.port != (port := self.cluster.port[chosen] + HTTP):
+            connection.close()
+            connection.port = port
         headers = {"Authorization": "Bearer " + self.cluster.key}
         try:
             connection.request("POST", "/v1/count", json.dumps(question), headers)
@@ -43,7 +49,7 @@ class Partner:
         question = {"place": what} if what in PLACES else {"area": polygon(AREAS[what])}
         question.update({"from": start_of(start), "to": start_of(end)} if start else {}, **more)
         asked = time.time()
-        status, body = self.post(connection, question)
+        status, body = self.post(connection, gateway, question)
         window = (what, start, end, tuple(more.items()))
         self.answers.append((asked, time.time(), gateway, why, *window, status, body))
 
@@ -56,7 +62,7 @@ class Partner:
         connection = self.connect(gateway)
         while self.asking:
             asked = time.time()
-            status, body = self.post(connection, {"area": polygon(AREAS["west"])})
+            status, body = self.post(connection, gateway, {"area": polygon(AREAS["west"])})
             epoch = epoch_of(json.loads(body)["from"]) if status == 200 else 0
             self.polls.append((asked, time.time(), gateway, status, epoch, b"" if epoch else body))
             self.newest = max(self.newest, epoch)

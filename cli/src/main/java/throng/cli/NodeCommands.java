@@ -1,6 +1,7 @@
 package throng.cli;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -10,6 +11,7 @@ import throng.cluster.LocalCluster;
 import throng.cluster.NodeAdmin;
 import throng.cluster.NodeProcess;
 import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.StopCheck;
 import throng.cluster.folder.Addresses;
 import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.LedgerRecovery;
@@ -23,6 +25,7 @@ import throng.model.Role;
     subcommands = {
       NodeCommands.Start.class,
       NodeCommands.Stop.class,
+      NodeCommands.OkToStop.class,
       NodeCommands.Drain.class,
       NodeCommands.Resume.class,
       NodeCommands.Add.class,
@@ -64,6 +67,26 @@ final class NodeCommands {
         cluster.stop(List.of(node));
         System.out.println(name + (running ? " is stopped" : " was not running on this machine"));
       }
+    }
+  }
+
+  @Command(
+      name = "ok-to-stop",
+      description =
+          "Wait until a node can be restarted without losing a report, a visitor or an answer.")
+  static final class OkToStop extends OfNode {
+    @Option(
+        names = "--wait",
+        paramLabel = "TIME",
+        description = "Exit with 1 if it is not safe by then. Default: 10m.")
+    private Duration wait = Duration.ofMinutes(10);
+
+    @Override
+    public void run() throws IOException {
+      try (AdminClient admin = AdminClient.open(dir())) {
+        StopCheck.await(admin, name, wait, OutputOption::note);
+      }
+      System.out.println(name + " is safe to stop");
     }
   }
 

@@ -19,11 +19,13 @@ import throng.cluster.admin.StorageScrub;
 import throng.cluster.folder.Addresses;
 import throng.cluster.folder.ClusterFolder;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.Epochs;
 import throng.model.Json;
 import throng.model.Parameters;
 import throng.model.Role;
 import throng.model.SourceStatus;
+import throng.net.node.NodeStatus;
 
 /** {@code throng status}. */
 @Command(name = "status", description = "Show how every node is doing, and what is wrong.")
@@ -88,7 +90,8 @@ final class StatusCommand extends ClusterCommand {
               .put("ready", status.ready())
               .put("healthy", status.healthy())
               .put("newest", time(status.newest()).orElse(null))
-              .put("url", status.url().toString());
+              .put("url", status.url().toString())
+              .put("cluster_version", catalog.get(CatalogPart.CLUSTER_VERSION));
       json.set("notes", Json.MAPPER.valueToTree(notes()));
       json.set("sources", sources.json());
       ArrayNode nodes = json.putArray("nodes");
@@ -105,6 +108,9 @@ final class StatusCommand extends ClusterCommand {
             .put("voter", member.node().voter())
             .put("rack", member.node().rack())
             .put("newest", newest(member).orElse(null))
+            .put("release", answer(member).map(NodeStatus::release).orElse(null))
+            .put("cluster_version", answer(member).map(NodeStatus::clusterVersion).orElse(null))
+            .put("newest_version", answer(member).map(NodeStatus::newestVersion).orElse(null))
             .<ObjectNode>set("problems", Json.MAPPER.valueToTree(member.problems()))
             .set("notes", Json.MAPPER.valueToTree(notes(member)));
       }
@@ -113,7 +119,8 @@ final class StatusCommand extends ClusterCommand {
 
     /** The verdict comes last, where it is seen however many nodes there are. */
     String text() {
-      Table table = new Table("NODE", "STATE", "PID", "ADDRESS", "RACK", "NEWEST");
+      Table table =
+          new Table("NODE", "STATE", "PID", "ADDRESS", "RACK", "NEWEST", "RELEASE", "VERSION");
       for (Member member : status.nodes()) {
         table.add(
             member.name(),
@@ -121,7 +128,9 @@ final class StatusCommand extends ClusterCommand {
             pid(member).map(String::valueOf).orElse("-"),
             Addresses.of(member.node()),
             member.node().rack().isEmpty() ? "-" : member.node().rack(),
-            newest(member).orElse("-"));
+            newest(member).orElse("-"),
+            answer(member).map(NodeStatus::release).orElse("-"),
+            answer(member).map(View::versions).orElse("-"));
       }
       if (status.nodes().stream().allMatch(node -> node.state() == ClusterStatus.State.DOWN)) {
         return table + "\n\nThe cluster is down. 'throng up' starts it.";
@@ -136,7 +145,9 @@ final class StatusCommand extends ClusterCommand {
       return table + "\n\n" + String.join("\n  ", verdict);
     }
 
-    /** Weakened privacy, and changes that have yet to begin. Neither is a fault. */
+    /**
+     * Weakened privacy, changes that have yet to begin, and an unfinished upgrade. None is a fault.
+     */
     private List<String> notes() {
       long next = Math.max(status.newest() + 1, 0);
       List<String> notes =
@@ -150,7 +161,30 @@ final class StatusCommand extends ClusterCommand {
                       + ": "
                       + SetCommand.text(change))
           .forEach(notes::add);
+      upgradeNote().ifPresent(notes::add);
       return notes;
+    }
+
+    private Optional<String> upgradeNote() {
+      List<NodeStatus> answers =
+          status.nodes().stream().flatMap(node -> answer(node).stream()).toList();
+      if (answers.stream().map(NodeStatus::release).distinct().count() > 1) {
+        return Optional.of("the nodes run different releases");
+      }
+      return answers.stream().anyMatch(node -> node.newestVersion() > node.clusterVersion())
+          ? Optional.of("nodes can go back to the earlier release until 'throng upgrade finish'")
+          : Optional.empty();
+    }
+
+    private static String versions(NodeStatus node) {
+      return node.clusterVersion()
+          + (node.newestVersion() > node.clusterVersion()
+              ? ", ready for " + node.newestVersion()
+              : "");
+    }
+
+    private static Optional<NodeStatus> answer(Member member) {
+      return Optional.ofNullable(member.answer());
     }
 
     private static List<String> notes(Member member) {
@@ -177,7 +211,7 @@ final class StatusCommand extends ClusterCommand {
     }
 
     private Optional<String> newest(Member member) {
-      return Optional.ofNullable(member.answer()).flatMap(answer -> time(answer.newest()));
+      return answer(member).flatMap(answer -> time(answer.newest()));
     }
 
     private Optional<String> time(long epoch) {

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneId;
-import java.util.Objects;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -28,6 +27,7 @@ import throng.checker.ChaosCommand;
 import throng.cli.feed.FeedCommand;
 import throng.cluster.ErrorMessages;
 import throng.model.Bounds;
+import throng.model.Build;
 import throng.model.Durations;
 
 /** The {@code throng} command. */
@@ -54,6 +54,7 @@ import throng.model.Durations;
       KeyCommands.class,
       AuditCommand.class,
       NodeCommands.class,
+      UpgradeCommands.class,
       GapCommands.class,
       CertCommands.class,
       BackupCommand.class,
@@ -155,8 +156,8 @@ public final class Throng {
   static final class Version implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = Throng.class.getPackage().getImplementationVersion();
-      return new String[] {"throng " + Objects.requireNonNullElse(version, "(not packaged)")};
+
+      return new String[] {"throng " + Build.RELEASE};
     }
   }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,6 +42,23 @@ public final class Installed {
             .start();
     assertThat(tar.waitFor()).as("unpacking %s", archive).isZero();
     launcher = Files.createSymbolicLink(home.resolve("throng"), Path.of("my tools/bin/throng"));
+  }
+
+  private Installed(Path home, Path launcher) {
+    this.home = home;
+    this.launcher = launcher;
+  }
+
+  /** Makes a mock of the next release in a new folder. It knows one more cluster version. */
+  Installed laterRelease(Path folder) throws IOException, InterruptedException {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            "sh", "../checker/later-release", shipped("").toString(), folder.toString());
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    Process script = builder.redirectErrorStream(true).start();
+    String output = new String(script.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(script.waitFor()).as(output).isZero();
+    return new Installed(home, folder.resolve("bin/throng"));
   }
 
   /** A file that came in the archive. */

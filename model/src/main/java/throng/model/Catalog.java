@@ -3,6 +3,7 @@ package throng.model;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -330,6 +331,12 @@ public record Catalog(
   }
 
   public static Catalog decode(byte[] bytes) {
-    return FORMAT.readVersioned(bytes, (in, version) -> Json.read(in.bytes(), Catalog.class));
+    return FORMAT.readVersioned(
+        bytes,
+        (in, version) -> {
+          byte[] json = in.bytes();
+          CatalogParts.requireKnownVersion(Json.read(json, JsonNode.class));
+          return Json.read(json, Catalog.class);
+        });
   }
 }

@@ -12,10 +12,10 @@ import java.util.Map;
  * @param absent its value in a catalog that does not state it, which must never change
  */
 public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
-  /** The newest cluster version that this release can work in. */
-  public static final int NEWEST_CLUSTER_VERSION = 5;
-
-  /** The version of the formats that nodes write. None is written in a version before 5. */
+  /**
+   * The version that nodes write and call by. It only rises, and only by {@code upgrade finish}.
+   * Nothing is written in a version before 5.
+   */
   public static final CatalogPart<Integer> CLUSTER_VERSION =
       new CatalogPart<>("clusterVersion", new TypeReference<>() {}, 5);
 

@@ -23,18 +23,21 @@ public final class CatalogParts {
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   static CatalogParts read(Map<String, JsonNode> stated) {
+
     CatalogParts parts = NONE;
     for (Map.Entry<String, JsonNode> each : stated.entrySet()) {
       parts = parts.withJson(CatalogPart.named(each.getKey()), each.getValue());
     }
-    int version = parts.get(CatalogPart.CLUSTER_VERSION);
-    if (version > CatalogPart.NEWEST_CLUSTER_VERSION) {
-      throw new FormatException(
-          FormatException.Kind.TOO_NEW,
-          "the cluster has version %d, and this release works up to %d"
-              .formatted(version, CatalogPart.NEWEST_CLUSTER_VERSION));
-    }
+
     return parts;
+  }
+
+  /**
+   * Throws a {@link FormatException} if a catalog's JSON states a cluster version that is too new.
+   * Call it before reading the rest, which a later release may lay out in any way.
+   */
+  public static void requireKnownVersion(JsonNode catalog) {
+    Build.requireKnown(catalog.path("parts").path(CatalogPart.CLUSTER_VERSION.name()).asInt());
   }
 
   private <T> CatalogParts withJson(CatalogPart<T> part, JsonNode value) {

@@ -16,8 +16,14 @@ import java.util.stream.Stream;
  * @param names of certificates
  * @param keys the hashes of partners' keys
  * @param superseded as {@link CatalogPart#SUPERSEDED}
+ * @param clusterVersion the highest, which shuts out the releases that don't know it
  */
-public record Revocations(Set<String> names, Set<String> keys, Map<String, Long> superseded) {
+public record Revocations(
+    Set<String> names, Set<String> keys, Map<String, Long> superseded, int clusterVersion) {
+  public Revocations(Set<String> names, Set<String> keys, Map<String, Long> superseded) {
+    this(names, keys, superseded, 0);
+  }
+
   public Revocations(Set<String> names, Set<String> keys) {
     this(names, keys, Map.of());
   }
@@ -32,7 +38,12 @@ public record Revocations(Set<String> names, Set<String> keys, Map<String, Long>
     return new Revocations(
         ImmutableSet.<String>builder().addAll(names).addAll(catalog.revoked()).build(),
         ImmutableSet.<String>builder().addAll(keys).addAll(hashes).build(),
-        supersededWith(catalog));
+        supersededWith(catalog),
+        clusterVersionWith(catalog));
+  }
+
+  private int clusterVersionWith(Catalog catalog) {
+    return Math.max(clusterVersion, catalog.get(CatalogPart.CLUSTER_VERSION));
   }
 
   private Map<String, Long> supersededWith(Catalog catalog) {
@@ -63,7 +74,10 @@ public record Revocations(Set<String> names, Set<String> keys, Map<String, Long>
         Stream.concat(catalog.revoked().stream(), others).distinct().toList(),
         catalog.gaps(),
         catalog.changes(),
-        catalog.parts().with(CatalogPart.SUPERSEDED, supersededWith(catalog)));
+        catalog
+            .parts()
+            .with(CatalogPart.SUPERSEDED, supersededWith(catalog))
+            .with(CatalogPart.CLUSTER_VERSION, clusterVersionWith(catalog)));
   }
 
   /** Whether {@link #applyTo} changes a catalog. */
@@ -79,6 +93,7 @@ public record Revocations(Set<String> names, Set<String> keys, Map<String, Long>
   /** Whether a catalog lets in none of these. */
   public boolean areKeptBy(Catalog catalog) {
     return catalog.revoked().containsAll(names)
+        && catalog.get(CatalogPart.CLUSTER_VERSION) >= clusterVersion
         && supersededWith(catalog).equals(catalog.get(CatalogPart.SUPERSEDED))
         && catalog.keys().stream().allMatch(key -> key.revoked() || !keys.contains(key.hash()));
   }

@@ -30,14 +30,32 @@ class PartsTest {
     CatalogPart<Integer> later = new CatalogPart<>("later", CatalogPart.CLUSTER_VERSION.type(), 0);
     assertThat(failure(() -> Catalog.decode(EMPTY.with(later, 1).encode())))
         .isEqualTo(Kind.TOO_NEW);
-    Catalog raised =
-        EMPTY.with(CatalogPart.CLUSTER_VERSION, CatalogPart.NEWEST_CLUSTER_VERSION + 1);
+    Catalog raised = EMPTY.with(CatalogPart.CLUSTER_VERSION, Build.newestVersion() + 1);
     assertThat(failure(() -> Catalog.decode(raised.encode()))).isEqualTo(Kind.TOO_NEW);
   }
 
   @Test
+  void aLaterVersionsCatalogIsNotTakenForDamageWhateverItsFields() {
+    byte[] json =
+        "{\"nodes\": 7, \"zones\": [], \"parts\": {\"clusterVersion\": 99}}".getBytes(UTF_8);
+    byte[] stored = new Format("catalog", "THCA", 5).wrap(new Output().bytes(json).toByteArray());
+
+    assertThat(failure(() -> Catalog.decode(stored))).isEqualTo(Kind.TOO_NEW);
+  }
+
+  @Test
+  void theClusterVersionOutlivesARestore() {
+    Catalog raised = EMPTY.withVersion(2).with(CatalogPart.CLUSTER_VERSION, 6);
+    Catalog restored = EMPTY.withVersion(3);
+
+    assertThat(restored.follows(raised)).isFalse();
+    assertThat(Revocations.of(raised).plus(restored).applyTo(restored))
+        .isEqualTo(raised.withVersion(3));
+  }
+
+  @Test
   void aCatalogKeepsItsPartsThroughEveryCopy() {
-    Catalog stated = EMPTY.withVersion(2).with(CatalogPart.CLUSTER_VERSION, 4);
+    Catalog stated = EMPTY.withVersion(2).with(CatalogPart.TIME_ZONE, "Europe/Rome");
     assertThat(Format.versionOf(stated.encode())).isEqualTo(5);
     assertThat(
             List.of(
@@ -46,7 +64,7 @@ class PartsTest {
                 stated.withRulesOf(EMPTY),
                 stated.asCreated(),
                 Revocations.of(EMPTY).applyTo(stated)))
-        .allMatch(copy -> copy.get(CatalogPart.CLUSTER_VERSION) == 4);
+        .allMatch(copy -> copy.get(CatalogPart.TIME_ZONE).equals("Europe/Rome"));
   }
 
   @Test

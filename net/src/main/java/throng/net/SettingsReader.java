@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import throng.model.Catalog;
+import throng.model.CatalogParts;
+import throng.model.FormatException;
 import throng.model.Json;
 import throng.model.KeyScope;
 import throng.model.Node;
@@ -41,9 +43,12 @@ final class SettingsReader {
     }
     try {
       if (Json.MAPPER.readTree(Files.readAllBytes(file)) instanceof ObjectNode fields) {
+        CatalogParts.requireKnownVersion(fields.path("catalog"));
         return new SettingsReader(fields).settings(file);
       }
       throw new IllegalArgumentException(file + " must hold a JSON object");
+    } catch (FormatException tooNew) {
+      throw new IllegalArgumentException(file + ": " + tooNew.getMessage(), tooNew);
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(
           file + ", line " + e.getLocation().getLineNr() + ": " + e.getOriginalMessage(), e);

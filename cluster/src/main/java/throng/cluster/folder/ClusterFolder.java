@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import throng.cluster.admin.KeyAdmin;
+import throng.model.Build;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.Node;
@@ -111,6 +112,7 @@ public final class ClusterFolder {
     secrets.forEach((name, secret) -> keys.add(KeyAdmin.own(name, secret)));
     Catalog catalog =
         new Catalog(Catalog.FIRST_VERSION, definition.nodes(), places, keys, List.of())
+            .with(CatalogPart.CLUSTER_VERSION, Build.newestVersion())
             .with(CatalogPart.TIME_ZONE, definition.timeZone().getId());
     CatalogValidator.check(definition.parameters(), catalog);
     CatalogValidator.checkNew(definition.parameters(), places);

@@ -1,15 +1,17 @@
 package throng.ledger.gate;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import throng.ledger.log.LogPosition;
 import throng.ledger.log.MemberConfiguration;
 
 /**
- * What a member tells another about itself.
+ * What a member tells another about itself. One of a later release may tell more.
  *
  * @param term the highest term that it has seen or promised
  * @param last the end of its log, or its gate's floor if that is higher
  * @param roster the members as of {@code last}
  */
+@JsonIgnoreProperties(ignoreUnknown = true)
 public record MemberStatus(
     String name, State state, long term, LogPosition last, MemberConfiguration roster) {
   public enum State {

@@ -11,9 +11,11 @@ import throng.net.http.Routes;
 import throng.net.loop.Loop;
 import throng.net.loop.NettyLoop;
 import throng.net.rpc.Dispatcher;
+import throng.net.rpc.Greeting;
 import throng.net.rpc.Network;
 import throng.net.rpc.NetworkClient;
 import throng.net.rpc.ParameterCheck;
+import throng.net.rpc.VersionCheck;
 import throng.net.tls.Credentials;
 import throng.net.tls.Tls;
 
@@ -39,7 +41,9 @@ public final class ClientEndpoint implements AutoCloseable {
             credentials,
             settings.routes(),
             new Dispatcher(loop::bug),
-            ParameterCheck.ofClient(settings.parameters()));
+            new Greeting(
+                ParameterCheck.ofClient(settings.parameters()),
+                VersionCheck.ofClient(credentials.role(), settings.catalog())));
   }
 
   /** Reads a folder's settings and credentials. Nothing is dialled until it is called. */

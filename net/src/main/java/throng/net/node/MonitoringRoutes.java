@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.http.Routes;
+import throng.net.rpc.VersionCheck;
 import throng.net.tls.Credentials;
 
 /**
@@ -32,16 +33,22 @@ final class MonitoringRoutes {
   private final NodeContext context;
   private final Credentials credentials;
   private final Service service;
+  private final VersionCheck versions;
   private final boolean loopback;
 
   /** Made at the first scrape, since it loads the JVM's management classes. */
   private final Supplier<PrometheusRegistry> process = Suppliers.memoize(this::processMetrics);
 
   MonitoringRoutes(
-      NodeContext context, Credentials credentials, Service service, boolean loopback) {
+      NodeContext context,
+      Credentials credentials,
+      Service service,
+      VersionCheck versions,
+      boolean loopback) {
     this.context = context;
     this.credentials = credentials;
     this.service = service;
+    this.versions = versions;
     this.loopback = loopback;
   }
 
@@ -52,15 +59,15 @@ final class MonitoringRoutes {
     routes.on("GET", "/metrics", this::metrics);
   }
 
-  /** The service's status, and any certificate that is about to expire. */
+  /** The service's status, the cluster's version, and any certificate that is about to expire. */
   NodeStatus status() {
     NodeStatus own = service.status();
     Instant expiry = Comparators.min(credentials.expiry(), credentials.httpsKeyManager().expiry());
-    if (expiry.minus(EXPIRY_NOTICE).toEpochMilli() > context.loop().wallMillis()) {
-      return own;
-    }
+
     List<String> problems = new ArrayList<>(own.problems());
-    problems.add("its certificate must be renewed by " + expiry);
+    if (expiry.minus(EXPIRY_NOTICE).toEpochMilli() <= context.loop().wallMillis()) {
+      problems.add(NodeStatus.RENEWAL + expiry);
+    }
     return new NodeStatus(
         own.ready(),
         own.leader(),
@@ -68,7 +75,10 @@ final class MonitoringRoutes {
         own.catalog(),
         own.drained(),
         problems,
-        own.notes());
+        own.notes(),
+        own.release(),
+        own.newestVersion(),
+        versions.clusterVersion());
   }
 
   private Response readiness(Request request) {

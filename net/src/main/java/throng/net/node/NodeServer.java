@@ -36,9 +36,11 @@ import throng.net.http.Routes;
 import throng.net.loop.NettyLoop;
 import throng.net.rpc.CallServer;
 import throng.net.rpc.Dispatcher;
+import throng.net.rpc.Greeting;
 import throng.net.rpc.Link;
 import throng.net.rpc.NetworkClient;
 import throng.net.rpc.ParameterCheck;
+import throng.net.rpc.VersionCheck;
 import throng.net.tls.Credentials;
 import throng.net.tls.Identity;
 import throng.net.tls.Tls;
@@ -69,6 +71,7 @@ public final class NodeServer implements AutoCloseable {
   private final Node self;
   private final Path data;
   private final ParameterCheck parameters;
+  private final VersionCheck versions;
   private final NettyLoop loop;
   private final Dispatcher dispatcher;
   private final NetworkClient client;
@@ -86,18 +89,20 @@ public final class NodeServer implements AutoCloseable {
     self = findSelf(settings, credentials);
     credentials.setRevoked(Revocations.of(settings.catalog()));
     data = folder.resolve(DATA);
+    versions = VersionCheck.ofNode(self.role(), settings.catalog(), data, this::refused);
     parameters = ParameterCheck.ofNode(settings.parameters(), data, this::refused);
     lock = lock(data);
     loop = new NettyLoop(settings.clockOffsetMillis(), this::broken);
     dispatcher = new Dispatcher(loop::bug);
-    client = new NetworkClient(loop, credentials, settings.routes(), dispatcher, parameters);
-    calls = new CallServer(loop, credentials, dispatcher, parameters.greeting());
+    Greeting greeting = new Greeting(parameters, versions);
+    client = new NetworkClient(loop, credentials, settings.routes(), dispatcher, greeting);
+    calls = new CallServer(loop, credentials, dispatcher, greeting);
   }
 
   /**
    * Runs the node in a folder as this process's whole job. SIGTERM stops it cleanly. A task that
    * throws halts the process with status 1, before any other can act on the broken state. Wrong
-   * parameters give 2.
+   * parameters give 2, as does a release that is too old for its cluster.
    */
   public static void run(Path folder, Factory factory) throws IOException {
     NodeServer server = new NodeServer(folder);
@@ -224,14 +229,15 @@ public final class NodeServer implements AutoCloseable {
             credentials.publisherKey(),
             new SplittableRandom(new SecureRandom().nextLong()),
             new PrometheusRegistry(),
-            catalog -> loop.execute(() -> cutOffRevoked(catalog)));
+            catalog -> loop.execute(() -> adopt(catalog)));
     Service started = factory.start(context, credentials, routes);
     service = started;
     loop.repeat(RECLAIM_MILLIS, this::reclaimData);
     if (context.self().role() == Role.STORAGE) {
       loop.sleepWhenIdle();
     }
-    MonitoringRoutes monitoring = new MonitoringRoutes(context, credentials, started, loopback);
+    MonitoringRoutes monitoring =
+        new MonitoringRoutes(context, credentials, started, versions, loopback);
     dispatcher.answer(NodeStatus.METHOD, request -> monitoring.status());
     monitoring.addTo(routes);
     http.registerMetrics(context.metrics());
@@ -251,7 +257,10 @@ public final class NodeServer implements AutoCloseable {
     return ((InetSocketAddress) bound.channel().localAddress()).getPort();
   }
 
-  /** Puts back the lock and the record of parameters, if the data folder has been deleted. */
+  /**
+   * Puts back the lock and the records of parameters and version, if the data folder has been
+   * deleted.
+   */
   private void reclaimData() {
     if (stopping || !Files.exists(data.resolveSibling(Settings.FILE))) {
       return;
@@ -262,8 +271,19 @@ public final class NodeServer implements AutoCloseable {
         lock = lock(data);
       }
       parameters.keepRecorded(data);
+      versions.keepRecorded(data);
     } catch (IOException e) {
       LOG.warn("can't take {} back yet: {}", data, e.toString());
+    }
+  }
+
+  private void adopt(Catalog catalog) {
+    cutOffRevoked(catalog);
+    int before = versions.clusterVersion();
+    versions.learn(catalog);
+    if (versions.clusterVersion() > before) {
+      LOG.info("the cluster has version {}", versions.clusterVersion());
+      reclaimData();
     }
   }
 

@@ -1,8 +1,8 @@
 package throng.net.node;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
+import throng.model.Build;
+import throng.model.CatalogPart;
 import throng.model.Role;
 import throng.net.rpc.Empty;
 import throng.net.rpc.RpcMethod;
@@ -16,8 +16,10 @@ import throng.net.rpc.RpcMethod;
  * @param catalog the version of its catalog
  * @param drained whether it is draining and nothing depends on it any more
  * @param problems what is wrong, in words for an operator
- * @param notes what an operator should know, though the node is well. A node that has yet to be
- *     upgraded sends none.
+ * @param notes what an operator should know, though the node is well
+ * @param release the one that it runs
+ * @param newestVersion the highest cluster version that its release knows
+ * @param clusterVersion the one that it writes by
  */
 public record NodeStatus(
     boolean ready,
@@ -26,7 +28,13 @@ public record NodeStatus(
     long catalog,
     boolean drained,
     List<String> problems,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> notes) {
+    List<String> notes,
+    String release,
+    int newestVersion,
+    int clusterVersion) {
+  /** How the problem of a certificate that is about to expire begins. */
+  public static final String RENEWAL = "its certificate must be renewed by ";
+
   /** Every node answers this. */
   public static final RpcMethod<Empty, NodeStatus> METHOD =
       RpcMethod.of(1, "status", Empty.class, NodeStatus.class, Role.OPERATOR);
@@ -39,5 +47,27 @@ public record NodeStatus(
       boolean drained,
       List<String> problems) {
     this(ready, leader, newest, catalog, drained, problems, List.of());
+  }
+
+  /** A role's own word. The node's server then fills in the cluster's version. */
+  public NodeStatus(
+      boolean ready,
+      boolean leader,
+      long newest,
+      long catalog,
+      boolean drained,
+      List<String> problems,
+      List<String> notes) {
+    this(
+        ready,
+        leader,
+        newest,
+        catalog,
+        drained,
+        problems,
+        notes,
+        Build.RELEASE,
+        Build.newestVersion(),
+        CatalogPart.CLUSTER_VERSION.absent());
   }
 }

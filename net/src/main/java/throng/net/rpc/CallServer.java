@@ -47,7 +47,7 @@ public final class CallServer {
   private final NettyLoop loop;
   private final Credentials credentials;
   private final Dispatcher dispatcher;
-  private final byte[] greeting;
+  private final Greeting greeting;
   private final SslContext tls;
   private final Set<InboundLink> handshaking = new LinkedHashSet<>();
   private final Set<InboundLink> admitted = new HashSet<>();
@@ -55,7 +55,8 @@ public final class CallServer {
   private final Map<Role, MemoryBudget> callBudgets = new EnumMap<>(Role.class);
   private long bufferedBytes;
 
-  public CallServer(NettyLoop loop, Credentials credentials, Dispatcher dispatcher, byte[] greeting)
+  public CallServer(
+      NettyLoop loop, Credentials credentials, Dispatcher dispatcher, Greeting greeting)
       throws SSLException {
     this.loop = loop;
     this.credentials = credentials;
@@ -75,7 +76,7 @@ public final class CallServer {
   }
 
   ByteBuf greeting() {
-    return Frames.greeting(greeting);
+    return Frames.greeting(greeting.encode());
   }
 
   boolean admit(InboundLink link, Identity caller) {

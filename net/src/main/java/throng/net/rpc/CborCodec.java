@@ -3,11 +3,17 @@ package throng.net.rpc;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.deser.std.StdDelegatingDeserializer;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
+import com.fasterxml.jackson.databind.util.StdConverter;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import com.google.common.base.Throwables;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import throng.model.Catalog;
 import throng.model.FormatException;
 
 /** See {@link Codec#cbor}. */
@@ -16,7 +22,26 @@ record CborCodec<T>(Class<T> type) implements Codec<T> {
       CBORMapper.builder()
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+          .addModule(
+              new SimpleModule()
+                  .addSerializer(Catalog.class, new StdDelegatingSerializer(new ToBytes()))
+                  .addDeserializer(Catalog.class, new StdDelegatingDeserializer<>(new ToCatalog())))
           .build();
+
+  /** A catalog travels as it is stored, so that no reader can skip a field and hand the rest on. */
+  private static final class ToBytes extends StdConverter<Catalog, byte[]> {
+    @Override
+    public byte[] convert(Catalog catalog) {
+      return catalog.encode();
+    }
+  }
+
+  private static final class ToCatalog extends StdConverter<byte[], Catalog> {
+    @Override
+    public Catalog convert(byte[] bytes) {
+      return Catalog.decode(bytes);
+    }
+  }
 
   @Override
   public void write(T message, ByteBuf out) {
@@ -34,8 +59,11 @@ record CborCodec<T>(Class<T> type) implements Codec<T> {
       if (message != null) {
         return message;
       }
-    } catch (IOException e) {
+    } catch (IOException | FormatException e) {
       // The parser's message may quote the bytes, which must not reach a log.
+      if (Throwables.getRootCause(e) instanceof FormatException cause && !cause.isCorrupt()) {
+        throw cause;
+      }
     }
     throw FormatException.corrupt("not a " + type.getSimpleName());
   }

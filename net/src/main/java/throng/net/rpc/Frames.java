@@ -74,9 +74,9 @@ public final class Frames {
     return encode(kind, 0, 0, out -> {});
   }
 
-  /** A server's first frame, which states its parameters. */
-  static ByteBuf greeting(byte[] parameters) {
-    return encode(ALIVE, 0, 0, out -> out.writeBytes(parameters));
+  /** A server's first frame, with its {@link Greeting}. */
+  static ByteBuf greeting(byte[] json) {
+    return encode(ALIVE, 0, 0, out -> out.writeBytes(json));
   }
 
   static ByteBuf failure(int id, CallException failure) {

@@ -38,7 +38,7 @@ public final class NetworkClient implements Network {
   private final Credentials credentials;
   private final Map<String, String> routes;
   private final Dispatcher local;
-  private final ParameterCheck parameters;
+  private final Greeting greeting;
   private final SslContext tls;
   private final NameResolver names;
   private final Map<Address, PeerChannel> peers = new HashMap<>();
@@ -57,13 +57,13 @@ public final class NetworkClient implements Network {
       Credentials credentials,
       Map<String, String> routes,
       Dispatcher local,
-      ParameterCheck parameters)
+      Greeting greeting)
       throws SSLException {
     this.loop = loop;
     this.credentials = credentials;
     this.routes = routes;
     this.local = local;
-    this.parameters = parameters;
+    this.greeting = greeting;
     names = new NameResolver(loop, InetAddress::getByName);
     tls = Tls.forCalling(credentials);
     loop.repeat(PeerChannel.IDLE_MILLIS / 2, this::dropIdle);
@@ -125,7 +125,7 @@ public final class NetworkClient implements Network {
     String route = routes.get(listed.toString());
     HostAndPort target = route == null ? listed : HostAndPort.fromString(route);
     Channel channel = new NioSocketChannel();
-    OutboundLink link = new OutboundLink(loop, channel, tls, peer, credentials.role(), parameters);
+    OutboundLink link = new OutboundLink(loop, channel, tls, peer, credentials.role(), greeting);
     loop.thread().register(channel);
     Loop.Timer deadline = loop.timeout(Link.HANDSHAKE_MILLIS, link::closeUnlessOpen);
     channel.closeFuture().addListener(ended -> deadline.cancel());

@@ -15,7 +15,7 @@ import throng.net.tls.Identity;
 final class OutboundLink extends Link {
   private final PeerChannel peer;
   private final Role self;
-  private final ParameterCheck parameters;
+  private final Greeting greeting;
   private Runnable waiter = () -> {};
   private boolean open;
 
@@ -25,11 +25,11 @@ final class OutboundLink extends Link {
       SslContext tls,
       PeerChannel peer,
       Role self,
-      ParameterCheck parameters) {
+      Greeting greeting) {
     super(loop, channel, tls);
     this.peer = peer;
     this.self = self;
-    this.parameters = parameters;
+    this.greeting = greeting;
   }
 
   void onceGreetedOrClosed(Runnable task) {
@@ -64,7 +64,7 @@ final class OutboundLink extends Link {
   void onFrame(byte kind, int code, int id, ByteBuf body) {
     if (kind == Frames.ALIVE) {
       if (!open) {
-        parameters
+        greeting
             .refusal(peer.identity(), ByteBufUtil.getBytes(body))
             .ifPresentOrElse(this::close, this::open);
       }

@@ -119,8 +119,7 @@ public final class ParameterCheck {
     }
   }
 
-  /** What a node says as a link opens. */
-  public byte[] greeting() {
+  byte[] json() {
     return own;
   }
 
@@ -130,16 +129,7 @@ public final class ParameterCheck {
 
   /** Takes a node's greeting, on the loop, and says why the link can't be used. */
   Optional<String> refusal(Identity node, byte[] greeting) {
-    if (greeting.length == 0) {
-      // A node that has yet to be upgraded states nothing.
-      return Optional.empty();
-    }
-    Optional<String> difference;
-    try {
-      difference = difference(own, greeting, "at " + node.name());
-    } catch (FormatException e) {
-      return Optional.of("its parameters can't be read");
-    }
+    Optional<String> difference = difference(own, greeting, "at " + node.name());
     Path file = unrecorded;
     if (file != null && difference.isEmpty()) {
       record(file);

@@ -110,6 +110,9 @@ public final class CatalogValidator {
     ExclusionValidator.checkChange(parameters, current, next, slot);
     JsonOptOuts.checkPath(next.get(CatalogPart.JSON_OPT_OUT));
     require(next.gaps().containsAll(current.gaps()), "a declared gap can't be taken back");
+    require(
+        next.get(CatalogPart.CLUSTER_VERSION) >= current.get(CatalogPart.CLUSTER_VERSION),
+        "the cluster's version can't be lowered");
     List<Place> before = current.places();
     int newest = before.stream().mapToInt(Place::id).max().orElse(0);
     Map<Integer, Place> added = new HashMap<>(Maps.uniqueIndex(next.places(), Place::id));

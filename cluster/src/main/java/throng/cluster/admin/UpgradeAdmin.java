@@ -1,0 +1,58 @@
+package throng.cluster.admin;
+
+import static throng.model.CatalogPart.CLUSTER_VERSION;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import throng.cluster.admin.ClusterStatus.Member;
+import throng.cluster.folder.TopologyRules;
+import throng.model.Build;
+import throng.model.Catalog;
+import throng.net.node.NodeStatus;
+
+/** Ends an upgrade, by raising the cluster's version to the newest that this release knows. */
+public final class UpgradeAdmin {
+  private UpgradeAdmin() {}
+
+  /** Returns the version that the cluster had. Running it again is harmless. */
+  public static int finish(AdminClient admin) throws IOException {
+    Catalog catalog = admin.catalog();
+    int before = catalog.get(CLUSTER_VERSION);
+    requireUpgraded(admin.ask(catalog.nodes()));
+    if (before < Build.newestVersion()) {
+      catalog =
+          admin.change(
+              current -> {
+                // Another operator may have added a node meanwhile.
+                requireUpgraded(admin.ask(current.catalog().nodes()));
+                CatalogDraft draft = CatalogDraft.after(current.catalog());
+                draft.set(CLUSTER_VERSION, Build.newestVersion());
+                return draft;
+              });
+    }
+    admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
+    return before;
+  }
+
+  static void requireUpgraded(List<Member> nodes) {
+    List<String> others = nodes.stream().flatMap(node -> whyNotUpgraded(node).stream()).toList();
+    if (!others.isEmpty()) {
+      throw new IllegalArgumentException(
+          "nothing was changed: every node must first run this command's release, %s\n%s"
+              .formatted(Build.RELEASE, String.join("\n", others)));
+    }
+  }
+
+  private static Optional<String> whyNotUpgraded(Member node) {
+    NodeStatus answer = node.answer();
+    if (answer == null) {
+      return Optional.of(node.describe() + ". Start it, or remove it if it is gone for good");
+    }
+    return answer.release().equals(Build.RELEASE) && answer.newestVersion() == Build.newestVersion()
+        ? Optional.empty()
+        : Optional.of(
+            "%s runs %s, which works up to version %d"
+                .formatted(node.name(), answer.release(), answer.newestVersion()));
+  }
+}
