@@ -6,7 +6,7 @@ and their ranges held 57%, 43% and 34% of the time. From half an hour after a ma
 **Cause.** Positions are about nine minutes old on average, so counts lag. A manifest [named a tile](coarse-positions.md#ranges) whose share of recent fixes was 2.5 deviations off.
 Under the holdback that takes a change of about 300 phones in one tile. A wide cell spreads 1,500 newcomers over six tiles, and none is named.
 
-**Fix.** A change that is as sure as the range itself, 1.645 deviations, widens it. A tile is judged alone, and with 0.3 of each neighbour. The range reaches four times the change, where it reached two.
+**First fix.** A change that is as sure as the range itself, 1.645 deviations, widens it. A tile is judged alone, and with 0.3 of each neighbour. The range reaches four times the change, where it reached two.
 A cell is crowded from three times the usual load, and a manifest names 256 regions, not 64. All comes from the same held-back sums of one epoch.
 
 **Tried.** A model of the ranges ran 1,728 settings on seven runs (seeds 104 to 108, 402 and 403). The width is the geometric mean, as a share of the value, for areas of 1,000 phones or more.
@@ -33,7 +33,38 @@ An allowance for every area, of 220 to 500 phones for each tile of its breadth, 
 | `port-ansel/500000/middling/705/14:30/70/2` | 95% | 14%, 17% |
 | `halvern/500000/sparse/706/17:45/50/2` | 84% | 17%, 18% |
 
-**Still open.** The last run is one look short of 85%, at 1 and 2 km. And chance names over a tenth of all tiles, so a country fills the list, and its smaller changes go unnamed. No country was run.
+## The second fix
 
-**Likely fix,** which should also win the width back. The count's own trend is far plainer than its recent fixes: it rose by 150 a minute, and nine minutes of that is the 1,350 that were missing.
-But an epoch's estimate must follow from that epoch alone, so that hours can be summed. The sealer would have to know each tile's released weight of five minutes before, even after a restart, and name the tiles that changed.
+The last run was one look short, and chance named a tenth of all tiles, so a country filled the list. More seeds showed worse: 77% with 2 million phones, and 82% with 200,000.
+Leaving out the crowds that a country's list had no room for took the stadium's rows as low as 0%.
+
+| Change | Why, and what it gains |
+|---|---|
+| A coarse fix is recent for eight minutes, not two | Two fixes in three then have the mark, not three in ten, so a change stands twice as far out of the same noise. On nine runs, the narrowest range that held 85% fell from 33% to 26%. The test is 2.5 deviations again, and chance names one tile in 50. |
+| The manifest states the change that an unnamed region may have, and every area allows for it | It is what the holdback hides, or the first crowd that a full list leaves out. It mends the last of a crowd, and the first. |
+| A manifest names one crowd for each four tiles, from 256 to 8,192 | A country of 100 million has about 2,400, and one of 500 million 12,000, going by a fortieth of each. With 256 names and the rest allowed for, a typical range reached 87% each way. |
+| Every area allows for a cell of 1.5 times its blur, not only beside a named crowd | A full stadium in a cell's corner is spread over four tiles, none of which is crowded. Its 1 km circle held 68 to 71%. |
+
+A model of the ranges ran about 5,000 settings on 20 runs, two of them of feeds that report every five minutes. A first choice, from 14 runs, held only 80% on the next new seed; hence the last row.
+
+| New seeds | Worst row | A range reaches down, and up |
+|---|---|---|
+| `halvern/500000/sparse/911/17:45/50/2` | 99% | 16%, 27% |
+| `port-ansel/300000/sparse/912/14:30/70/2` | 97% | 16%, 29% |
+| `halvern/500000/sparse/913/14:30/70/2` | 94% | 14%, 26% |
+| `halvern/500000/usual/914/17:15/70/2` | 96% | 15%, 23% |
+| `halvern/500000/middling/915/14:30/70/2` | 91% | 15%, 27% |
+| `halvern/200000/middling/916/17:15/80/2` | 100% | 21%, 30% |
+
+**Cost.** The width was not won back: what the mark gained went into the misses. Ranges that hold at a stadium hold 99% elsewhere. A country's manifest can have 75 kB of crowds.
+
+**Not built.** The count's own trend is plainer than its recent fixes: it rose by 150 a minute, and nine minutes of that is the 1,350 that were missing.
+But an epoch's estimate must follow from that epoch alone, so that hours can be summed. The sealer would have to know each tile's weight of five minutes before, even after a restart.
+And no trend shows a full stadium that is spread over four tiles.
+
+**Test.** `GatheringCrowdTest`.
+
+## Visits to quiet squares
+
+On GPS feeds, the range of visits held 84% in Halvern's quiet squares, and less with more phones. A motorway takes 1,000 cars through such a square in 20 minutes, and none keeps a vector.
+`EntryEstimator`'s four errors were fitted again on 6,000 squares, for estimator 1 alone. That row then held 95%. The interval score stayed the same, and the median width rose from 105% to about 145% of the truth.

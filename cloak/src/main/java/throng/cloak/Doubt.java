@@ -3,6 +3,7 @@ package throng.cloak;
 import it.unimi.dsi.fastutil.HashCommon;
 import throng.model.Grid;
 import throng.model.Motions;
+import throng.model.PositionDoubt;
 
 /**
  * The tally's key for a position that is <em>in doubt</em>: too old or too coarse to show by itself
@@ -28,13 +29,14 @@ public final class Doubt {
   /** Of those that need a region of twice the tile's side, one in so many vouches for the tile. */
   private static final int NEARLY_ONE_IN = 4;
 
-  /** The mark of a fix that is at most two minutes old. */
+  /**
+   * The mark of a fix that is at most two minutes old, or eight if it is coarse. It tells most when
+   * about half have it, and a network hears from its phones less often than a GPS feed does.
+   */
   static final int RECENT = 1;
 
   /** A mark that a share of the phones have: the root of their accuracy over the greatest blur. */
   static final int BLURRED = 2;
-
-  static final int GREATEST_BLUR_METRES = 6400;
 
   /** The class of a witness from the lowest level that positions in doubt can have. */
   static final int FIRST_CLASS = 57;
@@ -70,8 +72,8 @@ public final class Doubt {
     }
     double lot = (dice >>> Integer.SIZE) * 0x1p-32;
     int marks =
-        (ageMillis <= RECENT_MILLIS ? RECENT : 0)
-            | (lot * lot * GREATEST_BLUR_METRES < accuracyMetres ? BLURRED : 0);
+        (ageMillis <= (accuracyMetres > 0 ? OLD_MILLIS : RECENT_MILLIS) ? RECENT : 0)
+            | (lot * lot * PositionDoubt.MAX_BLUR_METRES < accuracyMetres ? BLURRED : 0);
     return CellTally.key((cell & ~(RECENT | BLURRED)) | marks, tallyClass);
   }
 

@@ -1,11 +1,12 @@
 package throng.cloak;
 
-import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ public final class DoubtSummary {
   private static final int NEGLIGIBLE_ONE_IN = 50;
 
   /** Networks size their cells by the usual load, so one with so many times that has a crowd. */
-  private static final double CROWDED = 3;
+  private static final double CROWDED = 2.5;
 
   private DoubtSummary() {}
 
@@ -54,12 +55,16 @@ public final class DoubtSummary {
                         Map.Entry.<Integer, Square>comparingByValue(comparingInt(Square::phones))
                             .thenComparing(Map.Entry.comparingByKey()))));
     bySquare.keySet().removeAll(listed.keySet());
+    RecentFixes recent = new RecentFixes(grid, tiles, totals.rules().holdback());
+    List<Crowd> crowds = crowds(grid, tiles, regions, recent);
+    int named = Math.min(PositionDoubt.maxCrowds(grid), crowds.size());
     return totals.with(
         ManifestPart.POSITION_DOUBT,
         new PositionDoubt(
             listed,
             square(bySquare.values().stream().flatMap(List::stream).toList()),
-            crowds(grid, tiles, regions, totals.rules().holdback()),
+            ImmutableList.sortedCopyOf(comparingLong(Crowd::region), crowds.subList(0, named)),
+            Math.max(recent.hidden(), named < crowds.size() ? crowds.get(named).mostChange() : 0),
             tiles.stream()
                 .filter(DoubtedRegion::withheld)
                 .mapToInt(DoubtedRegion::phones)
@@ -87,11 +92,12 @@ public final class DoubtSummary {
 
   private static int blurMetres(int blurred, int phones) {
     double share = Math.max(0, Math.min(1, (double) blurred / Math.max(1, phones)));
-    return (int) (share * share * Doubt.GREATEST_BLUR_METRES);
+    return (int) (share * share * PositionDoubt.MAX_BLUR_METRES);
   }
 
+  /** The greatest change comes first. */
   private static List<Crowd> crowds(
-      Grid grid, List<DoubtedRegion> tiles, List<DoubtedRegion> regions, double holdback) {
+      Grid grid, List<DoubtedRegion> tiles, List<DoubtedRegion> regions, RecentFixes recent) {
     long phones = 0;
     long logs = 0;
     for (DoubtedRegion tile : tiles) {
@@ -99,7 +105,6 @@ public final class DoubtSummary {
       logs += Math.round(tile.phones() * StrictMath.log1p(load(grid, crowd(tile, 0))));
     }
     double usualLoad = StrictMath.exp((double) logs / phones);
-    RecentFixes recent = new RecentFixes(grid, tiles, holdback);
     List<Crowd> crowds = new ArrayList<>();
     for (DoubtedRegion each : regions) {
       int change = recent.change(each);
@@ -108,12 +113,8 @@ public final class DoubtSummary {
         crowds.add(crowd(each, change));
       }
     }
-    return crowds.stream()
-        .collect(
-            Comparators.greatest(
-                PositionDoubt.MAX_CROWDS,
-                comparingDouble((Crowd crowd) -> Math.abs(crowd.change()) + load(grid, crowd))
-                    .thenComparingLong(Crowd::region)));
+    crowds.sort(comparingInt(Crowd::mostChange).reversed().thenComparingLong(Crowd::region));
+    return crowds;
   }
 
   private static Crowd crowd(DoubtedRegion of, int change) {

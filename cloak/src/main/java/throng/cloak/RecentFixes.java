@@ -12,11 +12,14 @@ import throng.model.VaguePhones;
 
 /** How far each region's count may lag, by its share of recent fixes. All sums are held back. */
 final class RecentFixes {
-  /** Ranges hold nine times in ten, so a change that is as sure as that must widen them. */
-  private static final double SURE = 1.645;
+  /** In deviations. Chance passes it in about one tile of 50. */
+  private static final double SURE = 2.5;
 
   /** A wide cell spreads its newcomers over the tiles around, so each of those counts this much. */
   private static final double NEIGHBOUR = 0.3;
+
+  /** Half of all normal errors are within so many deviations. */
+  private static final double MEDIAN_ERROR = 0.67;
 
   private final Grid grid;
   private final Map<Integer, DoubtedRegion> byTile;
@@ -42,6 +45,11 @@ final class RecentFixes {
     }
     int together = beyondChance(surplus, variance);
     return Math.abs(together) > Math.abs(alone) ? together : alone;
+  }
+
+  /** The change that the holdback typically hides in a region. */
+  int hidden() {
+    return share > 0 ? (int) (MEDIAN_ERROR * noise / share) : 0;
   }
 
   private int beyondChance(double surplus, double variance) {

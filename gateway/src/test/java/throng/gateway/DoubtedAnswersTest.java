@@ -106,7 +106,7 @@ class DoubtedAnswersTest {
     StationCrowds station = new StationCrowds(1, 0).stay("all", 3000, 0, StationCrowds.ALWAYS);
     station.cluster.publisher.state(
         new PositionDoubt(
-            ImmutableSortedMap.of(), new Square(100_000, 100, metres, 0), List.of(), 0));
+            ImmutableSortedMap.of(), new Square(100_000, 100, metres, 0), List.of(), 0, 0));
     station.publish(0, 40);
     return station;
   }
@@ -116,6 +116,7 @@ class DoubtedAnswersTest {
         ImmutableSortedMap.of(grid.quarterPatch(tile), new Square(30_000, 100, 400, withheld)),
         PositionDoubt.NONE.elsewhere(),
         List.of(crowds),
+        0,
         withheld / 4);
   }
 

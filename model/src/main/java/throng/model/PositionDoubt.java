@@ -2,6 +2,9 @@ package throng.model;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -11,19 +14,25 @@ import java.util.Map;
  *
  * @param squares by patch, the squares of tiles with the most such positions
  * @param elsewhere all other squares together
- * @param crowds the regions whose count is likely to be far off
+ * @param crowds the regions whose count is likely to be far off, in order
+ * @param unnamedChange the {@link Crowd#mostChange} that any other region may have: what the
+ *     holdback hides, or more if the list of crowds is full
  * @param mostWithheld the most that any one tile keeps out of the regions
  */
 public record PositionDoubt(
     ImmutableSortedMap<Integer, Square> squares,
     Square elsewhere,
     List<Crowd> crowds,
+    int unnamedChange,
     int mostWithheld) {
   public static final PositionDoubt NONE =
-      new PositionDoubt(ImmutableSortedMap.of(), new Square(0, 0, 0, 0), List.of(), 0);
+      new PositionDoubt(ImmutableSortedMap.of(), new Square(0, 0, 0, 0), List.of(), 0, 0);
 
   public static final int MAX_SQUARES = 256;
-  public static final int MAX_CROWDS = 256;
+  private static final int MAX_CROWDS = 8192;
+
+  /** No greater blur can be stated. */
+  public static final int MAX_BLUR_METRES = 6400;
 
   /**
    * Some ground's positions in doubt.
@@ -49,10 +58,37 @@ public record PositionDoubt(
    * @param change how many more are in and around it, by recent fixes alone; 0 if that may be
    *     chance
    */
-  public record Crowd(long region, int phones, int blurMetres, int change) {}
+  public record Crowd(long region, int phones, int blurMetres, int change) {
+    /** One of so many phones may have come or gone before recent fixes show it. */
+    private static final int UNSEEN_ONE_IN = 24;
+
+    /** By how many it may have changed either way, whatever its recent fixes show. */
+    public int unseenChange() {
+      return phones / UNSEEN_ONE_IN;
+    }
+
+    public int mostChange() {
+      return Math.max(Math.abs(change), unseenChange());
+    }
+  }
 
   public static PositionDoubt of(EpochTotals totals) {
     return totals.parts().get(ManifestPart.POSITION_DOUBT).orElse(NONE);
+  }
+
+  /** The most that an epoch names: one for each four tiles, within limits. */
+  public static int maxCrowds(Grid grid) {
+    return Ints.constrainToRange(grid.tiles() / 4, MAX_SQUARES, MAX_CROWDS);
+  }
+
+  /** The crowds from one region's number up to another's. */
+  public List<Crowd> crowdsIn(long firstRegion, long endRegion) {
+    return crowds.subList(crowdsBefore(firstRegion), crowdsBefore(endRegion));
+  }
+
+  private int crowdsBefore(long region) {
+    int found = Collections.binarySearch(Lists.transform(crowds, Crowd::region), region);
+    return found < 0 ? -found - 1 : found;
   }
 
   /** All that are stated to be in no region, for lack of witnesses. */
@@ -65,7 +101,7 @@ public record PositionDoubt(
   }
 
   void write(Output out) {
-    elsewhere.write(out.unsigned(mostWithheld));
+    elsewhere.write(out.unsigned(unnamedChange).unsigned(mostWithheld));
     out.unsigned(squares.size());
     int next = 0;
     for (Map.Entry<Integer, Square> square : squares.entrySet()) {
@@ -73,15 +109,18 @@ public record PositionDoubt(
       next = square.getKey() + 1;
     }
     out.unsigned(crowds.size());
+    long region = 0;
     for (Crowd crowd : crowds) {
-      out.unsigned(crowd.region)
+      out.unsigned(crowd.region - region)
           .unsigned(crowd.phones)
           .unsigned(crowd.blurMetres)
           .signed(crowd.change);
+      region = crowd.region + 1;
     }
   }
 
   static PositionDoubt read(Input in) {
+    int unnamedChange = in.count();
     int mostWithheld = in.count();
     Square elsewhere = Square.read(in);
     ImmutableSortedMap.Builder<Integer, Square> squares = ImmutableSortedMap.naturalOrder();
@@ -90,9 +129,12 @@ public record PositionDoubt(
       squares.put(next, Square.read(in));
     }
     ImmutableList.Builder<Crowd> crowds = ImmutableList.builder();
-    for (int left = in.upTo(MAX_CROWDS); left > 0; left--) {
-      crowds.add(new Crowd(in.unsigned(), in.count(), in.count(), (int) in.signed()));
+    long region = 0;
+    for (int left = in.upTo(MAX_CROWDS); left > 0; left--, region++) {
+      region += in.unsigned();
+      crowds.add(new Crowd(region, in.count(), in.count(), (int) in.signed()));
     }
-    return new PositionDoubt(squares.buildOrThrow(), elsewhere, crowds.build(), mostWithheld);
+    return new PositionDoubt(
+        squares.buildOrThrow(), elsewhere, crowds.build(), unnamedChange, mostWithheld);
   }
 }

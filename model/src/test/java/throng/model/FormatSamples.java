@@ -114,7 +114,10 @@ final class FormatSamples {
     return new PositionDoubt(
         ImmutableSortedMap.of(1, square, 2 + random.nextInt(1 << 20), square),
         square,
-        List.of(new PositionDoubt.Crowd(340, 5000, 200, -random.nextInt(5000))),
+        List.of(
+            new PositionDoubt.Crowd(340, 5000, 200, -random.nextInt(5000)),
+            new PositionDoubt.Crowd(681, 900, 400, 0)),
+        50,
         200);
   }
 }

@@ -10,6 +10,7 @@ import throng.model.Epochs;
 import throng.model.Grid;
 import throng.model.Manifest;
 import throng.model.ManifestId;
+import throng.model.PositionDoubt;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.model.legacy.EpochCoverage;
@@ -217,6 +218,7 @@ public final class ReadProtocol {
     Grid grid = frame.grid();
     int entries =
         grid.districts()
+            + PositionDoubt.maxCrowds(grid)
             + Math.max(EpochCoverage.maxPatches(grid), Completeness.maxUnderDistricts(grid));
     return Math.min(MAX_SUMMARIES, MAX_DISTRICTS / entries);
   }

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import throng.index.counts.Approximation;
 import throng.index.geometry.Figure;
 import throng.index.geometry.Rectangle;
@@ -26,11 +28,17 @@ import throng.model.PositionDoubt.Square;
  * @param blurMetres their typical accuracy
  * @param withheld its part of those that are in no region
  * @param crowds those at its outline
+ * @param unnamedChange what the manifest states of the regions that it does not name
  */
 public record AreaDoubt(
-    double share, double most, double blurMetres, Approximation withheld, List<Crowd> crowds) {
+    double share,
+    double most,
+    double blurMetres,
+    Approximation withheld,
+    List<Crowd> crowds,
+    int unnamedChange) {
 
-  public static final AreaDoubt NONE = new AreaDoubt(0, 0, 0, Approximation.NOBODY, List.of());
+  public static final AreaDoubt NONE = new AreaDoubt(0, 0, 0, Approximation.NOBODY, List.of(), 0);
 
   /** The deviation that age adds, as a share of the phones of an area one kilometre broad. */
   private static final double AGE_ERROR = 0.03;
@@ -43,17 +51,20 @@ public record AreaDoubt(
    */
   private static final double GATHERED = 0.5;
 
-  /** A crowd's typical accuracy is of fine fixes too. Its own cell is so many times worse. */
+  /** A typical accuracy is of fine fixes too. A crowd's own cell is so many times worse. */
   private static final double WIDEST_CELL = 1.5;
 
   /** Recent fixes lag too, and show only the part of a crowd that is in a listed tile. */
-  private static final double CHANGE_REACH = 4;
+  private static final double CHANGE_REACH = 6;
 
-  /** A crowd may have changed by this share of its phones without its recent fixes showing it. */
-  private static final double UNSEEN_CHANGE = 0.05;
+  /** An area of this breadth may have all of an unnamed change. */
+  private static final double CHANGE_METRES = 1000;
+
+  /** Newcomers are also spread away from where they gather, so more of them go unnoticed. */
+  private static final double UNNAMED_ARRIVALS = 2.5;
 
   /** An area has at most so many times its share of a crowd's change. */
-  private static final double MOST_CONCENTRATED = 2;
+  private static final double MOST_CONCENTRATED = 3;
 
   /** About how far a crowd walks before most of its phones have been heard again. */
   private static final double WALK_METRES = 800;
@@ -64,7 +75,7 @@ public record AreaDoubt(
     return totals
         .parts()
         .get(ManifestPart.POSITION_DOUBT)
-        .map(stated -> inSquares(stated, grid, squares.get()).near(stated.crowds(), grid, shape))
+        .map(stated -> inSquares(stated, grid, squares.get()).near(stated, grid, shape))
         .orElse(NONE);
   }
 
@@ -107,7 +118,8 @@ public record AreaDoubt(
             sum.most,
             sum.blur / sum.phones,
             Approximation.between(sum.leastWithheld, sum.withheld, sum.mostWithheld),
-            List.of());
+            List.of(),
+            stated.unnamedChange());
   }
 
   /** Of squares, each by the area's share of it. */
@@ -133,16 +145,32 @@ public record AreaDoubt(
   }
 
   /** Only a crowd near the outline matters: one that is well inside stays inside. */
-  private AreaDoubt near(List<Crowd> all, Grid grid, Shape shape) {
+  private AreaDoubt near(PositionDoubt stated, Grid grid, Shape shape) {
     List<Crowd> near =
-        all.stream()
+        withinReach(stated, grid, shape.envelope())
             .filter(crowd -> around(crowd, crowd.blurMetres() / 2.0, grid, shape) != Share.OUTSIDE)
             .filter(
                 crowd ->
                     around(crowd, Math.max(WALK_METRES, crowd.blurMetres()), grid, shape)
                         != Share.WHOLE)
             .toList();
-    return new AreaDoubt(share, most, blurMetres, withheld, near);
+    return new AreaDoubt(share, most, blurMetres, withheld, near, unnamedChange);
+  }
+
+  /** A country names thousands, so only the tiles that the greatest blur reaches are looked at. */
+  private static Stream<Crowd> withinReach(PositionDoubt stated, Grid grid, Rectangle box) {
+    double cells = PositionDoubt.MAX_BLUR_METRES / 2.0 / grid.minCell();
+    double north = cells * grid.cellHeight();
+    return IntStream.rangeClosed(
+            grid.tileRowAt(box.south() - north), grid.tileRowAt(box.north() + north))
+        .mapToObj(
+            row -> {
+              double east = cells * grid.cellWidth(grid.tileInRow(row, box.west()));
+              return stated.crowdsIn(
+                  grid.region(grid.tileInRow(row, box.west() - east), 0, 0),
+                  grid.region(grid.tileInRow(row, box.east() + east) + 1, 0, 0));
+            })
+        .flatMap(List::stream);
   }
 
   private static double blurOf(List<Crowd> some) {
@@ -156,18 +184,15 @@ public record AreaDoubt(
   }
 
   /** How many fewer, or more, there may be by now, where so many were counted. */
-  private Approximation change(double counted) {
-    Approximation all = Approximation.NOBODY;
+  private Approximation change(double counted, Figure figure) {
+    double unnamed = share * unnamedChange * Math.min(1, figure.breadth() / CHANGE_METRES);
+    Approximation all = new Approximation(0, unnamed, UNNAMED_ARRIVALS * unnamed);
     for (Crowd crowd : crowds) {
-      double unseen = crowd.change() == 0 ? UNSEEN_CHANGE * crowd.phones() : 0;
+      double unseen = crowd.unseenChange();
       double part = Math.min(1, MOST_CONCENTRATED * counted / crowd.phones());
-      all =
-          all.plus(
-              new Approximation(0, unseen, unseen)
-                  .holding(crowd.change())
-                  .times(CHANGE_REACH * part));
+      all = all.plus(new Approximation(0, unseen, unseen).holding(crowd.change()).times(part));
     }
-    return all;
+    return all.times(CHANGE_REACH);
   }
 
   private static long around(Crowd crowd, double metres, Grid grid, Shape shape) {
@@ -198,13 +223,13 @@ public record AreaDoubt(
                     AGE_ERROR * Math.sqrt(1000 / figure.breadth()),
                     BLUR_ERROR * Math.min(blurred, 5)));
     // The same positions come of an even spread, and of one crowd in the area's middle.
-    double radii = figure.breadth() / 2 / Math.max(blurMetres, WIDEST_CELL * blurOf(crowds));
+    double radii = 0.5 / (WIDEST_CELL * blurred);
     double ifGathered = -1 / StrictMath.expm1(-GATHERED * radii * radii);
     double above = Math.min(most, doubted * (Math.max(factor, ifGathered) - 1));
     Approximation wide =
         counted
             .plus(new Approximation(0, doubted * (1 - 1 / factor), above))
-            .plus(change(counted.value()));
+            .plus(change(counted.value(), figure));
     return wide.within(0, Double.POSITIVE_INFINITY);
   }
 }

@@ -1,5 +1,6 @@
 package throng.index.estimate;
 
+import java.util.List;
 import throng.index.area.Area;
 import throng.index.counts.Approximation;
 import throng.index.counts.Counts;
@@ -23,16 +24,19 @@ public final class EntryEstimator {
   /** The error is a share of the entries. */
   private static final double ENTRY_ERROR = 0.22;
 
-  /** It is also a share of the idle drift, which may hide movers far more than invent them. */
-  private static final double IDLE_BELOW = 0.17;
+  /** The other errors, by the estimator's version: closed answers must stay as they are. */
+  private static final List<Errors> ERRORS =
+      List.of(new Errors(0.17, 0.3, 21, 12.5), new Errors(0.22, 0.6, 25, 20));
 
-  private static final double IDLE_ABOVE = 0.3;
+  /**
+   * Each has a size for either side of the range.
+   *
+   * @param idleBelow a share of the idle drift, which may hide movers far more than invent them
+   * @param shortBelow an outline of fewer cells may miss every road, or lie along one
+   */
+  private record Errors(double idleBelow, double idleAbove, double shortBelow, double shortAbove) {}
 
-  /** An outline of fewer cells than these may miss every road, or lie along one. */
-  private static final double SHORT_BELOW = 21;
-
-  private static final double SHORT_ABOVE = 12.5;
-
+  private Errors errors = ERRORS.get(0);
   private long epochs;
   private double firstPresent;
   private double lastPresent;
@@ -86,6 +90,7 @@ public final class EntryEstimator {
       idleDrift += at(idle, i);
     }
     outlineCells = terms.outlineCells();
+    errors = ERRORS.get(Math.min(terms.estimator(), ERRORS.size() - 1));
   }
 
   private static double at(double[] column, int epoch) {
@@ -98,9 +103,10 @@ public final class EntryEstimator {
    */
   public Approximation entries() {
     double all = entries + PER_DRIFT * Math.max(0, driftInSlot);
-    double missed = SHORT_BELOW / outlineCells;
-    double below = StrictMath.hypot(all * missed * missed, IDLE_BELOW * idleDrift);
-    double above = StrictMath.hypot(all * SHORT_ABOVE / outlineCells, IDLE_ABOVE * idleDrift);
+    double missed = errors.shortBelow / outlineCells;
+    double below = StrictMath.hypot(all * missed * missed, errors.idleBelow * idleDrift);
+    double above =
+        StrictMath.hypot(all * errors.shortAbove / outlineCells, errors.idleAbove * idleDrift);
     return Approximation.normal(all, all * ENTRY_ERROR)
         .plus(new Approximation(0, below, above).times(Approximation.REACH))
         .holding(Math.max(all, ifWalking))

@@ -45,6 +45,7 @@ public final class EntryTerms {
 
   private long firstSlot;
   private int outlineCells;
+  private int estimator;
   private int size;
 
   /** With room for so many epochs. */
@@ -75,6 +76,7 @@ public final class EntryTerms {
     firstSlot = size == 0 ? slot : firstSlot;
     slots[size++] = (byte) (slot - firstSlot);
     outlineCells = Math.max(1, area.outlineCells());
+    estimator = totals.estimator();
     if (size == slots.length && size > 1) {
       Arrays.setAll(columns, column -> shortened(columns[column]));
     }
@@ -92,6 +94,11 @@ public final class EntryTerms {
 
   int outlineCells() {
     return outlineCells;
+  }
+
+  /** The last epoch's. */
+  int estimator() {
+    return estimator;
   }
 
   long slot(int epoch) {

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import throng.index.area.Area;
+import throng.index.counts.Approximation;
 import throng.index.counts.Counts;
 import throng.index.geometry.BoundaryFlux;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.model.EpochTotals;
+import throng.model.ManifestPart;
 import throng.model.Parameters;
 import throng.model.legacy.EpochCoverage;
 
@@ -36,8 +38,21 @@ class EntryEstimatorTest {
     assertThat(entries(300, epoch -> epoch < 30 ? 428 : 0)).isEqualTo(busy);
   }
 
+  /** A simulated motorway takes about 1,000 through a quiet square, all unseen. */
+  @Test
+  void theRangeHoldsARoadThatLeftoversHideButEarlierEpochsKeepTheirs() {
+    assertThat(entries(EpochTotals.CURRENT_ESTIMATOR, 66, epoch -> 200).high()).isGreaterThan(1000);
+    assertThat(entries(0, 66, epoch -> 200).high()).isCloseTo(547, withinPercentage(1));
+  }
+
   private static double entries(int epochs, IntUnaryOperator mixed) {
-    EpochTotals totals = new EpochTotals.V2(FRAME.rules(), 0, 100, 1, EpochCoverage.FULL);
+    return entries(0, epochs, mixed).value();
+  }
+
+  private static Approximation entries(int version, int epochs, IntUnaryOperator mixed) {
+    EpochTotals totals =
+        new EpochTotals.V2(FRAME.rules(), 0, 100, 1, EpochCoverage.FULL)
+            .with(ManifestPart.ESTIMATOR, version);
     EntryEstimator estimator = new EntryEstimator();
     Area area = Area.circle(FRAME, 10.1, 45.05, 640, "area");
     Counts counts = new Counts(0, epochs);
@@ -46,6 +61,6 @@ class EntryEstimatorTest {
       counts.addDriftRate(epoch, RATE);
       estimator.add(area, counts, epoch, totals, 0);
     }
-    return estimator.entries().value();
+    return estimator.entries();
   }
 }
