@@ -11,8 +11,17 @@ has a `coverage` of 0.163 to 0.165, where 0.986 to 1.000 of the phones are count
 
 It breaks P3 after both surges, and did so in both runs. With 30,000 phones and 45 s of faults the seed passes, with epochs of 2 s and of 4 s.
 
-**Likely cause.** It has not been traced. 0.165 is the city over the city and the surge, so the surge's phones are still expected. In those epochs the feed's source
-breaks `delayed` and `unplaced`, and a faulty source's silent phones are taken to be missing.
+**Cause.** The surge's good rows drowned the bad ones, so the source was sound, and its baseline took the surge in. When the surge ended, the bad rows were over 1% again.
+Every phone that ran out from then on was put down to that fault: two million phones, for a few hundred late rows.
 
-**What is left.** The [promises](../docs/promises.md) allow a `coverage` that is off when phones switch off while their source is down. This source is not down.
-If its rows show that the phones have gone, the proxies should let them go. If they can't, this is that limit, and the checker should not demand the number. No test is marked for it yet.
+| Option | |
+|---|---|
+| Take no baseline while shedding | A surge that fits does the same: 0.31 for 0.98 in `AfterASurgeTest`, with nothing shed. |
+| Give no number beyond the *share* of rows that are bad | A fault that hits idle phones costs more phones than rows, and is promised a number. Not built. |
+| Cap the loss at the bad rows | A guess. Most phones may be held up behind the few late rows, and that looks the same. Not built. |
+| **Give no number beyond the *count* of bad rows** | A bad row keeps one phone out at most. |
+
+**Fix.** The baseline keeps the most phones that the faults since can have kept out: a carry of bad rows at their highest rate. A silence, a hole or a lost table has no such bound.
+A greater loss makes `coverage` `null`.
+
+**Cost.** A phone with three rows in a carry counts three times in the bound. Phones that switch off within that margin still read as missing, as they do while a source is down.

@@ -152,13 +152,6 @@ final class CheckedWorkload implements Closeable, LoadControl {
     for (String name : List.of(population.unrulyFeed().getKey().source(), FeedSpec.JSON)) {
       new SourceAdmin(admin).set(name, source -> source.withArea(corner.declared()));
     }
-    if (Parameters.isLongCarry(parameters.carryMillis())) {
-      // A long surge would drown its bad rows. It would then be complete, and miss the surge later.
-      new SourceAdmin(admin)
-          .set(
-              population.unrulyFeed().getKey().source(),
-              source -> source.withMinPhones(FeedSpec.TOO_MANY_PHONES));
-    }
     connect(population.unrulyFeed(), access.feeds().apply(TestBed.UNRULY_FEED));
     Path json = access.feeds().apply(TestBed.FEED);
     carry(

@@ -135,13 +135,22 @@ public final class ProxyCluster {
 
   /** Three proxies, with the k, holdback and grid that a real cluster has. */
   public static ProxyCluster lifeSize(long seed, Bounds bounds, long maxReports) {
-    return new ProxyCluster(
-        seed, "   ", Parameters.defaults(bounds, ClockSource.WALL), 1 << 26, maxReports);
+    return lifeSize(seed, bounds, maxReports, 30_000);
+  }
+
+  /** The same, with another carry. */
+  public static ProxyCluster lifeSize(long seed, Bounds bounds, long maxReports, long carryMillis) {
+    Parameters parameters = Parameters.defaults(bounds, ClockSource.WALL).withCarry(carryMillis);
+    return new ProxyCluster(seed, "   ", parameters, 1 << 26, maxReports);
   }
 
   /** Three proxies with a carry of five minutes, and so many epochs in it. */
   public static ProxyCluster withLongCarry(int epochs, long maxReports) {
-    long carry = 300_000;
+    return withCarry(300_000, epochs, maxReports);
+  }
+
+  /** The same, with any carry. */
+  public static ProxyCluster withCarry(long carry, int epochs, long maxReports) {
     Parameters parameters = small(carry / epochs, ClockSource.WALL).withCarry(carry);
     return new ProxyCluster(1, "   ", parameters.withHoldback(0.05), 1 << 26, maxReports);
   }

@@ -16,9 +16,6 @@ public record FeedSpec(
   /** The name of the feed that posts JSON, about twice an epoch. */
   public static final String JSON = "json";
 
-  /** The one {@code min-phones} that a run sets, on a source that must never be complete. */
-  public static final long TOO_MANY_PHONES = 10_000_000_000L;
-
   /** A feed that is all of its source, and names no part. */
   public FeedSpec(String source, int firstPhone, int phones, boolean unruly) {
     this(source, 0, 0, firstPhone, phones, unruly);

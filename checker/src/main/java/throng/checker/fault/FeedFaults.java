@@ -111,11 +111,6 @@ final class FeedFaults {
     @Override
     public void heal() {
       load.setSurging(false);
-      long carry = testBed.cluster().parameters().carryMillis();
-      if (Parameters.isLongCarry(carry)) {
-        // Its phones stand for so long, and would make the next round a double fault.
-        testBed.clock().sleep(carry);
-      }
     }
   }
 

@@ -3,7 +3,6 @@ package throng.checker.promise;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
-import throng.checker.evidence.FeedSpec;
 import throng.model.Catalog;
 import throng.model.CatalogStamp;
 import throng.model.EpochTotals;
@@ -30,11 +29,8 @@ final class CatalogCheck {
   void onCatalog(Catalog catalog) {
     if (catalogs.add(catalog)) {
       for (Source source : catalog.sources()) {
-        long set = source.minPhones() == FeedSpec.TOO_MANY_PHONES ? source.minPhones() : 0;
         if (!source.equals(
-            Source.named(source.name(), source.certificate())
-                .withArea(source.area())
-                .withMinPhones(set))) {
+            Source.named(source.name(), source.certificate()).withArea(source.area()))) {
           findings.add(Promise.P5, "storage received limits that nobody set: %s", source);
         }
       }

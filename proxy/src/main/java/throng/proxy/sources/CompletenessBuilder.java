@@ -202,8 +202,8 @@ final class CompletenessBuilder {
     return new Patch(
         key.id(),
         numbered() ? Math.round(present.getOrDefault(key, 0.0)) : 0,
-        Math.round(Math.max(0, missing.getOrDefault(key, 0.0))),
-        Math.round(lapsed.getOrDefault(key, 0.0)),
+        patches.noise().stated(missing.getOrDefault(key, 0.0)),
+        patches.noise().stated(lapsed.getOrDefault(key, 0.0)),
         (int) Math.round(Patch.FULL_SPREAD * Math.min(1, spread(key))),
         requireNonNull(states.get(key)));
   }

@@ -3,6 +3,7 @@ package throng.proxy.sources;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import throng.model.Parameters;
 import throng.model.SourceRule;
 import throng.model.SourceStatus.Failure;
 
@@ -16,6 +17,7 @@ final class Findings {
   private long settlingThrough;
   private double missedMillis;
   private @Nullable Interruption interruption;
+  private @Nullable Interruption suspect;
 
   Findings(EpochFacts facts, SourceState before) {
     this.facts = facts;
@@ -66,6 +68,17 @@ final class Findings {
 
   void interrupt(Interruption another) {
     interruption = another.and(interruption);
+  }
+
+  /** Notes a loss of rows that is too brief to matter, unless phones report together. */
+  void suspect(Failure cause, long phones) {
+    if (Parameters.isLongCarry(facts.rules().carryMillis())) {
+      suspect = new Interruption(cause, facts.heldThrough(), phones, 0).and(suspect);
+    }
+  }
+
+  @Nullable Interruption suspect() {
+    return suspect;
   }
 
   List<Failure> failures() {

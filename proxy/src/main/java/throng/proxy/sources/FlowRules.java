@@ -10,8 +10,8 @@ import throng.proxy.wire.SourceCount;
 record FlowRules(Subject subject, Findings findings) {
   private static final long USUAL_EPOCH_MILLIS = 10_000;
 
-  /** Judges the longest hole that has just ended. */
-  void judgeHole(Rhythm before, long holeMillis, int part, boolean whole) {
+  /** Judges the longest hole that has just ended, given the longest wait for a row. */
+  void judgeHole(Rhythm before, long holeMillis, long silenceMillis, int part, boolean whole) {
     EpochFacts facts = subject.facts();
     Failure hole = new Failure(SourceRule.HOLE, part, Double.NaN);
     boolean overMaxDelay = holeMillis > longestGap() && (whole || judgedAlone(before));
@@ -37,6 +37,8 @@ record FlowRules(Subject subject, Findings findings) {
           overMaxDelay ? subject.newcomersAmong(before.rowsIn(holeMillis, facts.epochMillis())) : 0;
       findings.interrupt(
           new Interruption(hole, facts.heldThrough(), subject.phonesOf(before), unseen));
+    } else if (overMaxDelay || before.clearlyBroken(holeMillis, silenceMillis)) {
+      findings.suspect(hole, subject.phonesOf(before));
     }
   }
 

@@ -34,8 +34,8 @@ public final class Judgement {
   public Judgement(SourceMemory memory, EpochFacts facts, Patches patches) {
     this.facts = facts;
     this.patches = patches;
-    shed = memory.shedThrough(facts);
-    shedMillis = memory.shedMillisThrough(facts);
+    shed = memory.shedThrough(facts, patches.noise());
+    shedMillis = memory.shedMillisThrough(facts, patches.noise());
     Catalog catalog = facts.catalog();
     SortedMap<String, List<Progress>> runs = Declarations.runsBySource(facts);
     Map<String, SourceState> remembered = Maps.uniqueIndex(memory.sources(), SourceState::name);

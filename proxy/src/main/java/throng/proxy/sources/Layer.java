@@ -29,6 +29,14 @@ record Layer(Map<PatchId, Double> shown, @Nullable ToDoubleFunction<PatchId> fai
     return shown.isEmpty();
   }
 
+  /** All the phones that a sample stands for. */
+  Layer times(double weight) {
+    ToDoubleFunction<PatchId> noisy = faint;
+    return new Layer(
+        Map.copyOf(Maps.transformValues(shown, phones -> weight * phones)),
+        noisy == null ? null : key -> weight * noisy.applyAsDouble(key));
+  }
+
   /** With fewer phones in each patch, but never under none in one that shows. */
   Layer less(ToDoubleFunction<PatchId> fewer) {
     ToDoubleFunction<PatchId> noisy = faint;

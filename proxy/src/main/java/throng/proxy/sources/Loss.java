@@ -1,10 +1,12 @@
 package throng.proxy.sources;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Doubles;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import throng.client.wire.Shedding;
 import throng.model.SourceRule;
 import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Patches.PatchLevel;
@@ -60,7 +62,9 @@ record Loss(
     if (lost <= 0) {
       return Optional.of(NONE);
     }
-    if (then.shares() == null) {
+    double slack = patches.noise().floor() + TOLERANCE * (double) then.phones();
+    // Phones that its faults can't account for have switched off, and nobody knows how many more.
+    if (then.shares() == null || lost - (double) then.mostLost() > slack) {
       return Optional.empty();
     }
     Map<PatchId, Double> taken = then.shares().on(patches, facts, Share::own);
@@ -89,10 +93,18 @@ record Loss(
     if (!then.traced()) {
       return Optional.of(even);
     }
-    Layer absent = subject.absent(patches);
+    // Under shedding the tables have a fair sample of them, of a size between these two.
+    Layer sample = subject.absent(patches);
+    Layer absent =
+        sample.times(
+            Doubles.constrainToRange(
+                lost / Math.max(1, sample.of(Patches.WHOLE)),
+                (double) Shedding.ALL / Math.max(1, facts.admitted()),
+                (double) Shedding.ALL
+                    / Math.max(1, Math.min(facts.admitted(), then.leastAdmitted()))));
     // Phones that are neither counted nor absent have said that they left, rightly or not.
     double unaccounted = lost - absent.of(Patches.WHOLE);
-    return unaccounted > patches.noise().floor() + TOLERANCE * (double) then.phones()
+    return unaccounted > slack
         ? Optional.empty()
         : Optional.of(even.locate(absent, subject.count().absent(), patches, fresh));
   }

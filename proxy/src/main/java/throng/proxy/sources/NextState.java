@@ -91,6 +91,7 @@ final class NextState {
             judge.rhythm,
             judge.interruption,
             judge.lost,
+            judge.attrition,
             judge.absences,
             baseline));
   }
@@ -167,7 +168,15 @@ final class NextState {
     if (sound && (judge.interruption == null || last == null || last.shares() == null)) {
       boolean counted = facts.census() && facts.leastAdmitted() == facts.admitted();
       Shares kept = last == null ? null : last.shares();
-      return new Baseline(facts.epoch(), phones, 0, true, true, counted ? shares.get() : kept);
+      return new Baseline(
+          facts.epoch(),
+          phones,
+          0,
+          true,
+          true,
+          facts.leastAdmitted(),
+          subject.spoiledRows(),
+          counted ? shares.get() : kept);
     }
     if (last == null) {
       return null;
@@ -176,7 +185,6 @@ final class NextState {
         last.traced()
             && (before.failing() || last.epoch() == facts.previous())
             && facts.tally() != Tally.TABLE_LOST
-            && !facts.shed()
             && facts.millisSince(last.epoch()) < PhoneTable.MISSING_MILLIS;
     Stream<Failure> causes =
         Stream.concat(
@@ -187,7 +195,22 @@ final class NextState {
         last.moved() + subject.count().moved(),
         traced,
         last.even() && causes.noneMatch(this::mayBeLocal),
+        Math.min(last.leastAdmitted(), facts.leastAdmitted()),
+        failures.stream().anyMatch(this::hidesRows)
+            ? Long.MAX_VALUE
+            : Math.max(last.mostLost(), subject.spoiledRows()),
         last.shares());
+  }
+
+  /** Whether it may cost rows that nobody has counted. */
+  private boolean hidesRows(Failure failure) {
+    return switch (failure.rule()) {
+      case SILENT, HOLE, LOST, TABLE_LOST, MIN_PHONES, SETTLING -> true;
+      case SHED -> !facts.shed();
+      case DELAYED ->
+          judge.interruption != null && judge.interruption.cause().rule() != SourceRule.REFUSED;
+      default -> false;
+    };
   }
 
   /** What the proxies lose, they lose by the phones' hashes. One part of several may be a town. */

@@ -63,7 +63,8 @@ final class PartsJudge {
     List<Declared> entries = subject.declared().of(part.id());
     Optional<Arrivals> came = Arrivals.of(entries, part.rhythm(), true, subject.count(), facts);
     if (came.isPresent() && part.rhythm() != null) {
-      flow.judgeHole(part.rhythm(), came.get().rhythm().last().holeMillis(), part.index(), false);
+      Rhythm.Sample rows = came.get().rhythm().last();
+      flow.judgeHole(part.rhythm(), rows.holeMillis(), rows.silenceMillis(), part.index(), false);
     }
     long received = Declared.sum(entries, Account::received);
     boolean ended =

@@ -64,6 +64,12 @@ public record Rhythm(long arrivalMillis, long newestMillis, List<Sample> samples
     return holeMillis > limit(Sample::holeMillis) && tells(holeMillis, epochMillis);
   }
 
+  /** Rows that come out of order can leave a hole in their newest times, but never a long one. */
+  boolean clearlyBroken(long holeMillis, long silenceMillis) {
+    return silenceMillis > limit(Sample::silenceMillis)
+        || excess(holeMillis) > STRETCH * usual(Sample::holeMillis);
+  }
+
   /** By how much a hole is longer than a usual one can be. */
   double excess(long holeMillis) {
     return Math.max(0, holeMillis - limit(Sample::holeMillis));

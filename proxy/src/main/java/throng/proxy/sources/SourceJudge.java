@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
+import throng.client.wire.Shedding;
 import throng.model.Completeness;
 import throng.model.Parameters;
 import throng.model.SourceRule;
@@ -35,6 +36,7 @@ final class SourceJudge {
   final @Nullable Interruption interruption;
   final Absences absences;
   final LostRows lost;
+  final Attrition attrition;
   final long undeclaredThrough;
 
   SourceJudge(Subject subject) {
@@ -48,6 +50,7 @@ final class SourceJudge {
     parts = new PartsJudge(subject, findings).judge();
     rhythm = judgeFlow();
     judgeRows();
+    attrition = before.attrition().judge(subject, findings);
     interruption = judgeInterruption();
     judgePhones();
     absences = judgeAbsences();
@@ -64,6 +67,9 @@ final class SourceJudge {
   private void judgeProxies() {
     if (facts.shed()) {
       findings.fail(whole(SourceRule.SHED, Double.NaN));
+    }
+    if (facts.admitted() < Shedding.ALL) {
+      findings.suspect(whole(SourceRule.SHED, Double.NaN), before.phones());
     }
     if (facts.tally() == Tally.TABLE_LOST && before.rhythm() != null) {
       findings.hold(whole(SourceRule.TABLE_LOST, Double.NaN));
@@ -89,6 +95,8 @@ final class SourceJudge {
       long unseen = findings.settling() || before.rhythm() == null ? missed : 0;
       findings.interrupt(
           new Interruption(whole(SourceRule.LOST, lately.share()), facts.epoch(), phones, unseen));
+    } else if (lately.through() == facts.heldThrough() && lately.lost() > Subject.SLACK * phones) {
+      findings.suspect(whole(SourceRule.LOST, Double.NaN), phones);
     }
     // A request that never reached this side declares nothing here either.
     boolean unheard =
@@ -98,6 +106,8 @@ final class SourceJudge {
     if (unheard && findings.miss((double) facts.epochMillis())) {
       findings.interrupt(
           new Interruption(whole(SourceRule.LOST, Double.NaN), facts.heldThrough(), phones, 0));
+    } else if (unheard) {
+      findings.suspect(whole(SourceRule.LOST, Double.NaN), phones);
     }
     return lately;
   }
@@ -115,7 +125,8 @@ final class SourceJudge {
     if (last == null) {
       findings.settle();
     } else if (came.isPresent()) {
-      flow.judgeHole(last, now.last().holeMillis(), Failure.WHOLE, true);
+      flow.judgeHole(
+          last, now.last().holeMillis(), now.last().silenceMillis(), Failure.WHOLE, true);
     }
     if (parts.isEmpty() || !parts.stream().allMatch(Part::ended)) {
       flow.judgeSilence(now, Failure.WHOLE, true);
@@ -129,11 +140,12 @@ final class SourceJudge {
       int part = each.part().named() ? (int) each.part().id() : Failure.WHOLE;
       failBeyondSlack(SourceRule.REFUSED, part, Counted.REFUSED, each.refused(), each.received());
     }
+    long refused = refusals.stream().mapToLong(Refusals::refused).reduce(0, LongMath::saturatedAdd);
     failBeyondSlack(
         SourceRule.REFUSED,
         Failure.WHOLE,
         Counted.REFUSED,
-        refusals.stream().mapToLong(Refusals::refused).reduce(0, LongMath::saturatedAdd),
+        refused,
         refusals.stream().mapToLong(Refusals::received).reduce(0, LongMath::saturatedAdd));
     // Refusals are in the proxies' memory alone, and a rolling restart fits into a long carry.
     if (Parameters.isLongCarry(facts.rules().carryMillis())
@@ -142,6 +154,9 @@ final class SourceJudge {
       findings.interrupt(
           new Interruption(
               whole(SourceRule.REFUSED, Double.NaN), facts.heldThrough(), count.phones(), 0));
+    } else if (subject.declared().refusedShare() > Subject.SLACK
+        && subject.over(Counted.REFUSED, refused, Subject.SLACK, count.phones())) {
+      findings.suspect(whole(SourceRule.REFUSED, Double.NaN), count.phones());
     }
     List<Declared> entries = subject.declared().all();
     failBeyondSlack(

@@ -1,5 +1,6 @@
 package throng.proxy.sources;
 
+import com.google.common.collect.Multimaps;
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +12,8 @@ import throng.model.Catalog;
 import throng.model.Parameters;
 import throng.model.Source;
 import throng.model.SourceNames;
+import throng.proxy.sources.SourceNoise.Counted;
+import throng.proxy.wire.SourceCount;
 
 /**
  * What the ledger remembers of the sources from one epoch to the next. Only the newest decision
@@ -38,10 +41,10 @@ public record SourceMemory(
   }
 
   /** What {@link #shed} is after one more epoch. It reaches as far back as any carry can. */
-  List<Shed> shedThrough(EpochFacts facts) {
+  List<Shed> shedThrough(EpochFacts facts, SourceNoise noise) {
     // Phones that were kept lack only the reports that were shed.
     boolean harmless =
-        facts.gap() || (facts.keptShed() && !facts.matters(shedMillisThrough(facts)));
+        facts.gap() || (facts.keptShed() && !facts.matters(shedMillisThrough(facts, noise)));
     int admitted = harmless ? Shedding.ALL : facts.admitted();
     Stream<Shed> earlier =
         shed.stream()
@@ -52,9 +55,25 @@ public record SourceMemory(
         .toList();
   }
 
-  double shedMillisThrough(EpochFacts facts) {
+  /** An epoch in which many new or idle phones report counts for as much more of the carry. */
+  double shedMillisThrough(EpochFacts facts, SourceNoise noise) {
     double share = facts.gap() ? 0 : 1 - (double) facts.admitted() / Shedding.ALL;
-    return facts.faded(shedMillis) + share * (double) facts.epochMillis();
+    double vital = share == 0 ? 0 : vitalShare(facts, noise) * (double) facts.rules().carryMillis();
+    return facts.faded(shedMillis) + share * Math.max(vital, (double) facts.epochMillis());
+  }
+
+  /** The greatest share of any source's phones that would be out without this epoch's reports. */
+  private static double vitalShare(EpochFacts facts, SourceNoise noise) {
+    return Multimaps.asMap(Multimaps.index(facts.counts(), SourceCount::source)).entrySet().stream()
+        .map(each -> SourceCount.sum(each.getKey(), each.getValue()))
+        .mapToDouble(
+            count ->
+                (double)
+                        noise.shown(
+                            Counted.NEWCOMERS, count.source(), count.newcomers() + count.seldom())
+                    / (double) Math.max(1, count.phones()))
+        .max()
+        .orElse(0);
   }
 
   /** With one source's state replaced. */

@@ -106,6 +106,11 @@ public final class SourceNoise {
     return Math.round(spec.mean() + (k - 1) / 2.0);
   }
 
+  /** An estimate of some phones, as the nearest number that is 0 or at least k. */
+  long stated(double phones) {
+    return 2 * phones < k ? 0 : Math.max(k, Math.round(phones));
+  }
+
   /** Whether a patch has enough phones to show, if its noisy count then reaches the floor. */
   boolean mayShow(double count) {
     return count >= k;

@@ -30,6 +30,7 @@ public record SourceState(
     @Nullable Rhythm rhythm,
     @Nullable Interruption interruption,
     LostRows lost,
+    Attrition attrition,
     Absences absences,
     @Nullable Baseline baseline) {
 
@@ -82,6 +83,7 @@ public record SourceState(
         null,
         null,
         LostRows.NONE,
+        Attrition.NONE,
         Absences.NONE,
         null);
   }
@@ -146,6 +148,7 @@ public record SourceState(
         rhythm,
         interruption,
         lost,
+        attrition,
         absences,
         baseline);
   }

@@ -63,6 +63,21 @@ record Subject(
         : 1.0 / facts.carryEpochs();
   }
 
+  /**
+   * The rows that are refused, late or without a fix in a carry, at this epoch's rate. Each keeps
+   * one phone out at most.
+   */
+  long spoiledRows() {
+    double rows =
+        (double) Declared.sum(declared.all(), Account::refused)
+            + (double) Declared.sum(declared.all(), Account::skipped)
+            + (double) Declared.sum(declared.all(), Account::delayed);
+    double sampled =
+        (double) count.lateEpochs() * facts.carryEpochs() + (double) count.fixless().total();
+    return Math.round(
+        rows * facts.carryEpochs() + sampled * Shedding.ALL / Math.max(1, facts.admitted()));
+  }
+
   /** The share of its phones that are out for want of a fix. */
   double fixlessShare() {
     long fixless = count.fixless().total();

@@ -110,13 +110,14 @@ final class Successions {
     Rhythm now = rhythm(next);
     First first = requireNonNull(next.first());
     long hole = first.timeMillis() - before.newestMillis();
-    flow.judgeHole(before, hole, next.index(), false);
+    long silence = first.arrivalMillis() - before.arrivalMillis();
+    flow.judgeHole(before, hole, silence, next.index(), false);
     Sample last = now.last();
     Sample joined =
         new Sample(
             last.rows(),
             Math.max(last.holeMillis(), hole),
-            Math.max(last.silenceMillis(), first.arrivalMillis() - before.arrivalMillis()),
+            Math.max(last.silenceMillis(), silence),
             last.lagMillis());
     Handover handover = old.handover();
     if (old.kept() && !old.ended() && !restarted(old, next)) {
