@@ -4,9 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +15,6 @@ import throng.net.node.NodeContext;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.Decision;
 import throng.proxy.holding.ScanRunner.Job;
-import throng.proxy.phones.EpochScanner.Prepared;
 import throng.proxy.shedding.LoadShedder;
 import throng.proxy.wire.ProxyProtocol.Terms;
 
@@ -41,9 +38,6 @@ final class EarlyScans {
 
   /** This long before the close, most phones that have no row will get none. */
   private static final long ENDING_MILLIS = 800;
-
-  /** Below this part of the share that it guessed, it would add phones only to shed them. */
-  private static final double LEAST_OF_GUESS = 0.8;
 
   private static final Logger LOG = LoggerFactory.getLogger(EarlyScans.class);
 
@@ -110,16 +104,14 @@ final class EarlyScans {
       NavigableMap<Integer, TableRef> bases = bases(last, next);
       long rows = bases.keySet().stream().mapToLong(shard -> open.shards().get(shard).rows()).sum();
       long waiting = rows - rowsDone;
-      if (waiting >= LEAST_ROWS
-          && shedder.admitted(open.epoch()) >= LEAST_OF_GUESS * guess.admitted()) {
+      if (waiting >= LEAST_ROWS && shedder.isNear(open.epoch(), guess.admitted())) {
         List<Job> jobs = new ArrayList<>();
         bases.forEach((shard, base) -> jobs.add(Job.of(shard, base, open.shards().get(shard))));
-        Supplier<CompletableFuture<Prepared>> pass =
-            () -> open.retaining(() -> runner.prepare(guess, jobs, waiting, ending));
         rowsDone = rows;
         running = true;
         loop.when(
-            tallied ? shedder.timingEarly(open.epoch(), pass) : pass.get(),
+            shedder.timingScan(
+                open.epoch(), open.retaining(() -> runner.prepare(guess, jobs, waiting, ending))),
             done -> running = false,
             failure -> {
               running = false;
@@ -134,7 +126,7 @@ final class EarlyScans {
       if (terms == null || terms.epoch() != epoch) {
         rowsDone = 0;
         terms = likely;
-      } else if (terms.admitted() == likely.admitted()) {
+      } else if (terms.admitted() <= likely.admitted()) {
         terms = likely;
       }
       return terms;

@@ -258,6 +258,7 @@ public final class ReportHolder {
 
   private void make(Tallier tallier, Decision decision, List<Integer> shards) {
     Map<Integer, CompletableFuture<RowOutcomes>> outcomes = tallier.apply(decision, shards);
+    outcomes.replaceAll((shard, scan) -> shedder.timingScan(decision.epoch(), scan));
     if (tallier.reports().rows() > 0) {
       rulings.add(decision, tallier.reports().openedAt(), outcomes);
     }
@@ -369,7 +370,7 @@ public final class ReportHolder {
         .thenCombine(
             geography.get(task.terms().rules(), task.terms().catalog()),
             (unreached, indexed) -> unreached)
-        .thenCompose(unreached -> shedder.timing(epoch, () -> tallier.tally(task, unreached)));
+        .thenCompose(unreached -> shedder.timingTally(epoch, tallier.tally(task, unreached)));
   }
 
   private Tallier existing(long epoch) {

@@ -10,7 +10,7 @@ import throng.proxy.wire.ProxyProtocol.Terms;
 public record LikelyTerms(Parameters parameters, LedgerClient ledger, LoadShedder shedder) {
   public Terms of(long epoch) {
     return new EpochDraft(
-            epoch, shedder.admitted(epoch), parameters, ledger.catalog(), ledger.now())
+            epoch, shedder.likelyAdmitted(epoch), parameters, ledger.catalog(), ledger.now())
         .fitting(List.of())
         .terms();
   }

@@ -67,6 +67,15 @@ public final class Capacity {
     return LongStream.of(shardBytes).sum() <= maxBytes / 8 * 5;
   }
 
+  boolean hasRoomToScanEarly(double usedBytes) {
+    return usedBytes < maxBytes * 0.75;
+  }
+
+  /** Whether most of so many reports are scanned before their close, under a steady load. */
+  boolean scansEarly(double reports) {
+    return reports >= FEW_REPORTS && hasRoomToScanEarly(reports * BYTES_PER_REPORT);
+  }
+
   long reports() {
     return maxReports;
   }

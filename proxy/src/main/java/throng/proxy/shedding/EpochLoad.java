@@ -1,15 +1,10 @@
 package throng.proxy.shedding;
 
+import java.util.OptionalInt;
 import throng.client.wire.Shedding;
 
-/** What one proxy knows of an undecided epoch's size, its share, and the time of its tallies. */
+/** What one proxy knows of an epoch's size, its share, and the time of its scans. */
 final class EpochLoad {
-  /**
-   * A tally and its early scans may together take so many times as long as the tally alone. The
-   * standbys' take as long again, and then the cores are nearly full.
-   */
-  private static final double WITH_EARLY_SCANS = 2.5;
-
   int share = Shedding.ALL;
 
   /** The least that another proxy has given. */
@@ -24,32 +19,39 @@ final class EpochLoad {
   /** What it was expected to be offered, shortly before it began. */
   double forecast;
 
-  /** For how long its tallier's rows were being applied before the close. */
-  long earlyMillis;
+  /** In a leap, the share that it seems bound to end with. */
+  OptionalInt projectedShare = OptionalInt.empty();
 
-  private long begunAt = Long.MAX_VALUE / 2;
-  private int tallies;
-  private long busySince;
-  private long busyMillis;
+  /** Whether an epoch of its size is as a rule scanned early. */
+  boolean large;
 
-  void tallyBegan(long nowMillis) {
-    begunAt = Math.min(begunAt, nowMillis);
-    if (tallies++ == 0) {
-      busySince = nowMillis;
-    }
-  }
+  /**
+   * Whether a leap or a backlog stood in the way of that. Its tally then says nothing of others.
+   */
+  boolean hindered;
 
-  void tallyEnded(long nowMillis) {
-    if (--tallies == 0) {
-      busyMillis += nowMillis - busySince;
-    }
+  /** The share that it began with. */
+  int firstShare = Shedding.ALL;
+
+  /** Its scans that are under way, and those of them that are tallies. */
+  int scans;
+
+  int tallies;
+
+  private double tallyMillis;
+  private double busyMillis;
+
+  /** Counts some time towards the scans that are under way. */
+  void spend(double millis) {
+    busyMillis += millis;
+    tallyMillis += tallies > 0 ? millis : 0;
   }
 
   /**
-   * Its tallies so far. The waits between them, as for a new leader, are left out. After the load
-   * has fallen they still carry the phones of the epochs {@code before}, given newest first.
+   * Its scans so far. After the load has fallen they still carry the phones of the epochs {@code
+   * before}, given newest first.
    */
-  Pace.Tally tally(long nowMillis, long lastDecidedAt, Iterable<EpochLoad> before) {
+  Pace.Work work(Iterable<EpochLoad> before) {
     double reports = offered * share;
     double most = offered;
     int kept = share;
@@ -58,12 +60,10 @@ final class EpochLoad {
       reports += Math.max(0, earlier.offered - most) * kept;
       most = Math.max(most, earlier.offered);
     }
-    long closeMillis = busyMillis + (tallies > 0 ? nowMillis - busySince : 0);
-    return new Pace.Tally(
+    return new Pace.Work(
         (long) (reports / Shedding.ALL),
-        Math.max(closeMillis, (long) ((earlyMillis + closeMillis) / WITH_EARLY_SCANS)),
-        share < Shedding.ALL,
-        begunAt - lastDecidedAt,
-        earlyMillis > 0);
+        large && hindered ? 0 : Math.round(tallyMillis),
+        Math.round(busyMillis),
+        share < Shedding.ALL);
   }
 }

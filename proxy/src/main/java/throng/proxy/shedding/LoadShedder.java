@@ -1,16 +1,13 @@
 package throng.proxy.shedding;
 
-import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.Parcel;
@@ -40,34 +37,34 @@ public final class LoadShedder {
   /** A share that falls late wastes the scans done so far, so the cores bear this much more. */
   private static final double FORECAST_ERROR = 1.05;
 
-  /** As many as the default carry reaches. */
-  private static final int RECENT_EPOCHS = 3;
+  /** A scan can lower its share at little cost, and must begin again to raise it. */
+  private static final double PROJECTION_ERROR = 1.1;
+
+  /** Below this part of the share that they guessed, early scans add phones only to shed them. */
+  private static final double LEAST_OF_GUESS = 0.8;
 
   private static final int MAX_EPOCHS = 128;
   private static final int UNSHED_RESERVE_PART = 64;
 
   private final Epochs epochs;
   private final Capacity capacity;
-  private final LongSupplier elapsedMillis;
   private final Pace pace;
+  private final ScanTimes times;
   private final Map<String, Long> paces = new HashMap<>();
   private final TableShare tables;
   private final boolean enabled;
   private final NavigableMap<Long, EpochLoad> loads = new TreeMap<>();
   private long decided = Epochs.NONE;
-  private long decidedAt = Long.MIN_VALUE / 2;
   private long planned = Epochs.NONE;
 
-  /** The last decided epochs', newest first. */
-  private final Deque<EpochLoad> recent = new ArrayDeque<>(List.of(new EpochLoad()));
-
+  private EpochLoad lastDecided = new EpochLoad();
   private long limit;
 
   /** It is not {@code enabled} under the feed clock, where feeds wait for room instead. */
   public LoadShedder(
       Epochs epochs, Capacity capacity, boolean enabled, LongSupplier elapsedMillis) {
-    this.elapsedMillis = elapsedMillis;
     pace = new Pace(capacity.fewReports(), capacity.unprovedReports(), epochs.lengthMillis());
+    times = new ScanTimes(pace, elapsedMillis);
     this.epochs = epochs;
     this.capacity = capacity;
     this.enabled = enabled;
@@ -90,7 +87,7 @@ public final class LoadShedder {
    * memory for phones that may yet be shed. Where nothing is shed, it could take the rows' room.
    */
   public boolean hasRoomToScanEarly(long bytes) {
-    return enabled && bytes < capacity.bytes() / 4 * 3;
+    return enabled && capacity.hasRoomToScanEarly((double) bytes);
   }
 
   /** Whether there is memory for the named places' visitors, given what each shard's take. */
@@ -115,6 +112,17 @@ public final class LoadShedder {
     return load == null ? Shedding.ALL : load.share;
   }
 
+  /** A share for early scans to begin with. The epoch will most likely end with no more. */
+  public int likelyAdmitted(long epoch) {
+    EpochLoad load = load(epoch);
+    return Math.min(load.share, Math.max(LEAST_SHARE, load.projectedShare.orElse(Shedding.ALL)));
+  }
+
+  /** Whether early scans that began with a share are worth going on with. */
+  public boolean isNear(long epoch, int guessed) {
+    return likelyAdmitted(epoch) >= LEAST_OF_GUESS * guessed;
+  }
+
   /** The share of each undecided epoch that sheds. */
   public Map<Long, Integer> shares() {
     return shares(load -> load.share);
@@ -136,10 +144,7 @@ public final class LoadShedder {
 
   /** How many reports of an epoch this proxy can tally in time, or {@link Long#MAX_VALUE}. */
   public long pace() {
-    return pace.reports(
-        loads.isEmpty()
-            ? Pace.Tally.NONE
-            : loads.firstEntry().getValue().tally(elapsedMillis.getAsLong(), decidedAt, recent));
+    return times.pace(loads.values());
   }
 
   /** How many reports of an epoch this proxy takes before it sheds. */
@@ -180,20 +185,14 @@ public final class LoadShedder {
     fit(load);
   }
 
-  /** Runs one of an epoch's tallies, and notes how long it takes. */
-  public <T> CompletableFuture<T> timing(long epoch, Supplier<CompletableFuture<T>> tally) {
-    EpochLoad load = load(epoch);
-    CompletableFuture<T> running = tally.get();
-    load.tallyBegan(elapsedMillis.getAsLong());
-    return running.whenComplete((result, failure) -> load.tallyEnded(elapsedMillis.getAsLong()));
+  /** Notes how long one of an epoch's tallies takes. */
+  public <T> CompletableFuture<T> timingTally(long epoch, CompletableFuture<T> tally) {
+    return times.timing(load(epoch), true, tally);
   }
 
-  /** Runs a part of an epoch's tally ahead of its close, and notes how long it takes. */
-  public <T> CompletableFuture<T> timingEarly(long epoch, Supplier<CompletableFuture<T>> pass) {
-    EpochLoad load = load(epoch);
-    long begun = elapsedMillis.getAsLong();
-    return pass.get()
-        .whenComplete((result, failure) -> load.earlyMillis += elapsedMillis.getAsLong() - begun);
+  /** Notes how long a scan takes that its epoch does not wait for: an early one, or a standby's. */
+  public <T> CompletableFuture<T> timingScan(long epoch, CompletableFuture<T> scan) {
+    return times.timing(load(epoch), false, scan);
   }
 
   /**
@@ -208,6 +207,33 @@ public final class LoadShedder {
     // A new share for the epoch in hand would have its tallies made all over again.
     long inHand = loads.isEmpty() ? decided : Math.min(loads.firstKey(), epochs.at(nowMillis) - 1);
     loads.tailMap(inHand, false).values().forEach(this::fit);
+    loads.forEach((epoch, load) -> follow(epoch, load, nowMillis - epochs.startMillis(epoch)));
+  }
+
+  /** Notes what helps or hinders the early scans of an epoch that began so long ago. */
+  private void follow(long epoch, EpochLoad load, long ageMillis) {
+    if (ageMillis <= 0) {
+      load.firstShare = load.share;
+      return;
+    }
+    if (ageMillis < epochs.lengthMillis() && load.offered > FORECAST_ERROR * load.forecast) {
+      project(load, load.offered * epochs.lengthMillis() / ageMillis);
+    }
+    boolean waiting = epoch > loads.firstKey() || times.isEnding();
+    load.hindered |=
+        (waiting && ageMillis > Pace.BUSY * epochs.lengthMillis())
+            || load.share < LEAST_OF_GUESS * load.firstShare;
+    load.large = capacity.scansEarly(load.offered * load.share / Shedding.ALL);
+  }
+
+  /** Guesses once at a leap's share, and gives the guess up if it proves to have been a burst. */
+  private void project(EpochLoad load, double offered) {
+    double share = Shedding.ALL * (limit / offered);
+    if (load.projectedShare.isPresent() && share > load.projectedShare.getAsInt()) {
+      load.projectedShare = OptionalInt.of(Shedding.ALL);
+    } else if (load.projectedShare.isEmpty() && share < load.firstShare / Pace.TRUST) {
+      load.projectedShare = OptionalInt.of((int) Math.ceil(share * PROJECTION_ERROR));
+    }
   }
 
   private void plan(long nowMillis) {
@@ -217,7 +243,7 @@ public final class LoadShedder {
     }
     planned = next;
     EpochLoad current = load(next - 1);
-    EpochLoad before = loads.getOrDefault(next - 2, recent.getFirst());
+    EpochLoad before = loads.getOrDefault(next - 2, lastDecided);
     current.offeredAtNotice = current.offered;
     // The current epoch will end as the one before did, or with less if the load has fallen.
     double fall =
@@ -229,14 +255,8 @@ public final class LoadShedder {
   public void forgetThrough(long epoch) {
     decided = Math.max(decided, epoch);
     while (!loads.isEmpty() && loads.firstKey() <= decided) {
-      EpochLoad load = loads.pollFirstEntry().getValue();
-      long now = elapsedMillis.getAsLong();
-      pace.add(load.tally(now, decidedAt, recent));
-      decidedAt = now;
-      recent.addFirst(load);
-      if (recent.size() > RECENT_EPOCHS) {
-        recent.removeLast();
-      }
+      lastDecided = loads.pollFirstEntry().getValue();
+      times.decided(lastDecided);
     }
   }
 

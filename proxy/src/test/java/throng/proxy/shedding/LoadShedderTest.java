@@ -69,7 +69,7 @@ class LoadShedderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 1000, 2000", "525, 100, 3000", "4900, 100, 1000", "1000, 4000, 500"})
+  @CsvSource({"0, 1000, 2000", "2400, 100, 3000", "7400, 100, 1000", "1000, 4000, 500"})
   void thePaceGoesByTheScansBeforeTheCloseToo(long earlyMillis, long closeMillis, long pace) {
     AtomicLong now = new AtomicLong();
     shedder = new LoadShedder(epochs, new Capacity(Long.MAX_VALUE, CAPACITY, 1, 1), true, now::get);
@@ -77,10 +77,10 @@ class LoadShedderTest {
       now.set(epochs.startMillis(epoch));
       shedder.held(epoch, new Parcel(1, 0, 0, new byte[1000 * Rows.BYTES]));
       CompletableFuture<Long> early = new CompletableFuture<>();
-      shedder.timingEarly(epoch, () -> early);
+      shedder.timingScan(epoch, early);
       early.complete(now.addAndGet(earlyMillis));
       CompletableFuture<Long> tally = new CompletableFuture<>();
-      shedder.timing(epoch, () -> tally);
+      shedder.timingTally(epoch, tally);
       tally.complete(now.addAndGet(closeMillis));
       shedder.forgetThrough(epoch);
     }
