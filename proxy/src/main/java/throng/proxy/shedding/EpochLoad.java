@@ -25,10 +25,11 @@ final class EpochLoad {
   /** Whether an epoch of its size is as a rule scanned early. */
   boolean large;
 
-  /**
-   * Whether a leap or a backlog stood in the way of that. Its tally then says nothing of others.
-   */
-  boolean hindered;
+  /** Whether an earlier epoch's scans took most of this one's time. */
+  boolean behind;
+
+  /** Whether its share fell far. Then, or if it is behind, much is left for its close. */
+  boolean leapt;
 
   /** The share that it began with. */
   int firstShare = Shedding.ALL;
@@ -62,8 +63,9 @@ final class EpochLoad {
     }
     return new Pace.Work(
         (long) (reports / Shedding.ALL),
-        large && hindered ? 0 : Math.round(tallyMillis),
+        large && (behind || leapt) ? 0 : Math.round(tallyMillis),
         Math.round(busyMillis),
-        share < Shedding.ALL);
+        share < Shedding.ALL,
+        behind);
   }
 }

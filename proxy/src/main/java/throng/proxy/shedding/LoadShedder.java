@@ -220,9 +220,8 @@ public final class LoadShedder {
       project(load, load.offered * epochs.lengthMillis() / ageMillis);
     }
     boolean waiting = epoch > loads.firstKey() || times.isEnding();
-    load.hindered |=
-        (waiting && ageMillis > Pace.BUSY * epochs.lengthMillis())
-            || load.share < LEAST_OF_GUESS * load.firstShare;
+    load.behind |= waiting && ageMillis > Pace.BUSY * epochs.lengthMillis();
+    load.leapt = load.share < LEAST_OF_GUESS * load.firstShare;
     load.large = capacity.scansEarly(load.offered * load.share / Shedding.ALL);
   }
 

@@ -2,6 +2,7 @@ package throng.proxy.shedding;
 
 import static com.google.common.collect.Iterables.getLast;
 
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,8 +30,8 @@ final class Pace {
   /** So many times what was scanned in time is risked to keep an epoch whole. */
   static final double TRUST = 1.5;
 
-  /** In or after an overload, an epoch shows at most so many times its own reports. */
-  private static final double MOST_RISE = 4;
+  /** Past so many times an epoch's reports, the pace rises only by the root of the spare time. */
+  private static final double PROPORTIONAL_RISE = 2.5;
 
   private static final int TELLING_TIMES_FEW = 10;
 
@@ -51,9 +52,10 @@ final class Pace {
    *
    * @param tallyMillis for how long the epoch waited for this proxy's tallies
    * @param busyMillis of all its scans: early and late, as tallier and as standby
+   * @param behind whether it was in a backlog
    */
-  record Work(long reports, long tallyMillis, long busyMillis, boolean shed) {
-    static final Work NONE = new Work(0, 0, 0, false);
+  record Work(long reports, long tallyMillis, long busyMillis, boolean shed, boolean behind) {
+    static final Work NONE = new Work(0, 0, 0, false, false);
   }
 
   /** A tally of {@code fewReports} is not slow because of its size, so the pace is never less. */
@@ -109,7 +111,8 @@ final class Pace {
         believed.removeIf(earlier -> reportsInTime(earlier) >= work.reports);
         trusted = 0;
       } else if (room(work) > 1) {
-        trusted = Longs.max(trusted, (long) (trust * proved), work.shed ? 0 : reportsInALeap(work));
+        trusted =
+            Longs.max(trusted, (long) (trust * proved), tellsLittle(work) ? unprovedReports : 0);
       }
       believed.add(work);
     }
@@ -119,18 +122,20 @@ final class Pace {
   }
 
   /** A quick and small epoch is mostly overhead, so it understates the pace. */
-  private long reportsInALeap(Work whole) {
-    boolean small = room(whole) > 2 && whole.reports / TELLING_TIMES_FEW < fewReports;
-    return Math.max(small ? unprovedReports : 0, (long) (whole.reports * room(whole)));
+  private boolean tellsLittle(Work work) {
+    return !work.shed && room(work) > 2 && work.reports / TELLING_TIMES_FEW < fewReports;
   }
 
+  /** Short scans have the cores to themselves, but long ones share them with the intake. */
   private long reportsInTime(Work work) {
-    return (long) (work.reports * Math.min(MOST_RISE, room(work)));
+    double room = room(work);
+    return (long) (work.reports * Math.min(room, Math.sqrt(PROPORTIONAL_RISE * room)));
   }
 
-  /** How many times its reports would be in time. */
+  /** How many times its reports would be in time. An overload's spare time goes to its backlog. */
   private double room(Work work) {
-    return Math.min(
+    return Doubles.min(
+        work.shed && work.behind ? 1 : Double.MAX_VALUE,
         Math.min(TALLY_MILLIS, epochMillis / 4.0) / Math.max(1, work.tallyMillis),
         BUSY * epochMillis / Math.max(1, work.busyMillis));
   }
@@ -146,7 +151,8 @@ final class Pace {
         work.reports,
         Math.round(part * work.tallyMillis),
         Math.round(part * work.busyMillis),
-        work.shed);
+        work.shed,
+        work.behind);
   }
 
   private boolean overran(Work work) {

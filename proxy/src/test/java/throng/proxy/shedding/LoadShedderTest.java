@@ -69,7 +69,7 @@ class LoadShedderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 1000, 2000", "2400, 100, 3000", "7400, 100, 1000", "1000, 4000, 500"})
+  @CsvSource({"0, 1000, 2000", "2900, 100, 2500", "7400, 100, 1000", "1000, 4000, 500"})
   void thePaceGoesByTheScansBeforeTheCloseToo(long earlyMillis, long closeMillis, long pace) {
     AtomicLong now = new AtomicLong();
     shedder = new LoadShedder(epochs, new Capacity(Long.MAX_VALUE, CAPACITY, 1, 1), true, now::get);

@@ -20,7 +20,7 @@ class PaceTest {
     assertThat(pace.reports(List.of())).isEqualTo(UNPROVED);
     whole(40_000, 4900);
     assertThat(pace.reports(List.of())).isEqualTo(20_000);
-    whole(20_000, 400);
+    whole(20_000, 200);
     assertThat(pace.reports(List.of())).isEqualTo(100_000);
   }
 
@@ -51,8 +51,8 @@ class PaceTest {
   @Test
   void oneThatIsQuickForBeingShedOnlyRaisesIt() {
     whole(40_000, 40_000);
-    pace.add(new Work(2000, 250, 500, true));
-    assertThat(pace.reports(List.of())).isEqualTo(8000);
+    pace.add(new Work(2000, 250, 500, true, false));
+    assertThat(pace.reports(List.of())).isEqualTo(8944);
   }
 
   @Test
@@ -60,7 +60,7 @@ class PaceTest {
     whole(4000, 250);
     assertThat(withInHand(100_000, 9799)).isEqualTo(UNPROVED);
     assertThat(withInHand(100_000, 9800)).isEqualTo(40_000);
-    assertThat(withInHand(100_000, 98_000)).isEqualTo(16_000);
+    assertThat(withInHand(100_000, 98_000)).isEqualTo(17_888);
   }
 
   @Test
@@ -73,9 +73,17 @@ class PaceTest {
   void halfAsMuchAgainIsRiskedToKeepAnEpochWholeUntilThatProvesSlow() {
     IntStream.range(0, 3).forEach(epoch -> whole(100_000, 1600));
     assertThat(pace.reports(List.of())).isEqualTo(150_000);
-    assertThat(pace.reports(List.of(new Work(1, 0, 0, true)))).isEqualTo(125_000);
+    assertThat(pace.reports(List.of(new Work(1, 0, 0, true, false)))).isEqualTo(125_000);
     IntStream.range(0, 4).forEach(epoch -> whole(150_000, 2400));
     assertThat(pace.reports(List.of())).isEqualTo(125_000);
+  }
+
+  @Test
+  void anEpochInABacklogCanLowerItButNeverRaiseIt() {
+    IntStream.range(0, 4).forEach(epoch -> pace.add(new Work(10_000, 500, 1000, true, true)));
+    assertThat(pace.reports(List.of())).isEqualTo(10_000);
+    IntStream.range(0, 3).forEach(epoch -> pace.add(new Work(10_000, 0, 10_000, true, true)));
+    assertThat(pace.reports(List.of())).isEqualTo(7500);
   }
 
   @Test
@@ -85,10 +93,10 @@ class PaceTest {
   }
 
   private void whole(long reports, long millis) {
-    pace.add(new Work(reports, millis, millis, false));
+    pace.add(new Work(reports, millis, millis, false, false));
   }
 
   private long withInHand(long reports, long millis) {
-    return pace.reports(List.of(new Work(reports, millis, millis, false)));
+    return pace.reports(List.of(new Work(reports, millis, millis, false, false)));
   }
 }
