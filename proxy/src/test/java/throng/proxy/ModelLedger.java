@@ -38,6 +38,7 @@ public final class ModelLedger {
   private final Set<String> outlastingPauses = new HashSet<>();
   private Member leader;
   private Member candidate;
+  private boolean timesOut = true;
   private long electAt;
   private long noElectionUntil;
   private long commitGapMillis;
@@ -129,6 +130,11 @@ public final class ModelLedger {
     noElectionUntil = world.nowMillis() + millis;
   }
 
+  /** Leaves a dead leader in place until a proxy stands against it. */
+  public void neverTimeOut() {
+    timesOut = false;
+  }
+
   public int size() {
     return log.size();
   }
@@ -166,7 +172,7 @@ public final class ModelLedger {
 
   private void tick() {
     List<Member> healthy = members.values().stream().filter(Member::healthy).toList();
-    if (leader != null && (!leader.healthy() || 2 * healthy.size() <= members.size())) {
+    if (timesOut && leader != null && (!leader.healthy() || 2 * healthy.size() <= members.size())) {
       depose(500, 1400);
     }
     if (leader == null

@@ -73,6 +73,23 @@ class SlowLeaderTest {
     assertThat(leadersUnderLoad(cluster)).containsExactly(successor);
   }
 
+  /** Each finds it gone at another moment, and two that stood at once would split the vote. */
+  @Test
+  void onlyTheFirstVoterStandsAgainstADeadLeaderEvenIfItIsTheLastToKnow() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 5, 10_000, ClockSource.WALL);
+    cluster.ledger.elect("proxy-4");
+    cluster.world.runFor(2000);
+    cluster.ledger.outlastPausesOf("proxy-0");
+    cluster.proxies.get(0).pause();
+    cluster.ledger.neverTimeOut();
+    cluster.proxies.get(4).crash();
+    cluster.world.runFor(400);
+    cluster.proxies.get(0).resume();
+    cluster.world.runFor(1000);
+
+    assertThat(cluster.proxies.get(0).service().status().leader()).isTrue();
+  }
+
   @Test
   void oneFollowerThatFindsItSlowDoesNotTakeTheLead() {
     ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);

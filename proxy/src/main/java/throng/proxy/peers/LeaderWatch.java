@@ -2,6 +2,7 @@ package throng.proxy.peers;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import throng.ledger.Ledger;
 import throng.model.Node;
@@ -45,15 +46,16 @@ final class LeaderWatch {
     return !slowLeader.equals(before);
   }
 
-  /** Only the first of those who agree stands, so that the vote is not split. */
+  /**
+   * Only one stands, so that the vote is not split. It is the first of those who agree, or of all
+   * who are up if the leader has only just gone, since the rest are about to agree.
+   */
   private Optional<String> successorOf(String leader) {
     List<String> voters = peers.all().stream().filter(Node::voter).map(Node::name).toList();
-    List<String> agreeing =
-        voters.stream()
-            .filter(voter -> voter.equals(self) || peers.findsLeaderSlow(voter, leader))
-            .toList();
-    return Quorum.reached(agreeing.size(), voters.size())
-        ? agreeing.stream().filter(peers::couldLead).findFirst()
+    Predicate<String> agrees = voter -> voter.equals(self) || peers.findsLeaderSlow(voter, leader);
+    boolean justGone = peers.peer(leader).failed && peers.inContact(leader);
+    return Quorum.reached(voters.stream().filter(agrees).count(), voters.size())
+        ? voters.stream().filter(justGone ? peers::up : agrees).filter(peers::couldLead).findFirst()
         : Optional.empty();
   }
 }
