@@ -188,4 +188,5 @@ It holds 15 million entries, or as many as a quarter of the heap does. Past that
 The review's row of 30 phones, with 6 leaving in each epoch before, was missed even by a large sample. One step on each side says too little about what is usual. A stop is now held against the most of up to eight steps on each side, still at five deviations.
 `ShrunkenCrowdTest` has the review's whole table, and k right phones beside 10,000 times as many. All are caught.
 
-**Cost.** A hash lookup a row, without `--to`. A large true file of riders is in doubt more often, since a small excess of stops is no longer lost in a sample: among 10,000 stops an epoch, 5% more will do.
+**Cost.** Without `--to`, `feed` took 25 CPU-seconds for 10 million rows of a million steady phones, against 24, and 33 against 25 for riders. Each is one run. The steady phones took 28 to 33 until rows were filed a slice at a time.
+A large true file of riders is in doubt more often, since a small excess of stops is no longer lost in a sample: among 10,000 stops an epoch, 5% more will do.

@@ -68,6 +68,9 @@ row, and its `km/h` went with it. The rest gave the same reports, or a message w
 "no column reaches a thousand, so a comma is a decimal one" is false for accuracy, where `2,200` would pass as 2.2 m. The row's latitude tells which mark is
 the decimal one.
 
+A later sweep had 50 variants for `feed`, and 61 of a CSV and 48 of GeoJSON for `place add`. It found one fault: a place's radius was not read with its row's decimal comma.
+Every other gave the same result, or a refusal that names the line or field.
+
 ## Cost
 
 Ten million rows into a new cluster, on a machine that other work kept at a load of 80 to 110. Wall times (18 to 24 s for either) say little there, so these

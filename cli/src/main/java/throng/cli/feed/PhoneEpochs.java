@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Collection;
 import java.util.Iterator;
@@ -29,7 +30,7 @@ final class PhoneEpochs {
 
   private static final int BLOCK_BITS = 6;
 
-  /** Phones are read a slice at a time, so that reading them all takes little more memory. */
+  /** Phones are filed and read a slice at a time, which fits the cache and takes little memory. */
   private static final int SLICES = 64;
 
   private static final class Block {
@@ -46,6 +47,11 @@ final class PhoneEpochs {
       Stream.<Long2ObjectSortedMap<Block>>generate(Long2ObjectAVLTreeMap::new)
           .limit(SLICES)
           .toList();
+
+  /** Each slice's phones and epochs since the last call of any method but {@link #add}. */
+  private final List<LongArrayList> unfiled =
+      Stream.generate(LongArrayList::new).limit(SLICES).toList();
+
   private final LongSortedSet overfullBlocks = new LongAVLTreeSet();
   private long room;
 
@@ -54,14 +60,27 @@ final class PhoneEpochs {
   }
 
   void add(long phone, long epoch) {
+    LongArrayList rows = unfiled.get((int) HashCommon.murmurHash3(phone) & (SLICES - 1));
+    rows.add(phone);
+    rows.add(epoch);
+  }
+
+  private void fileRows() {
+    for (int slice = 0; slice < SLICES; slice++) {
+      LongArrayList rows = unfiled.get(slice);
+      for (int at = 0; at < rows.size(); at += 2) {
+        file(slices.get(slice), rows.getLong(at), rows.getLong(at + 1));
+      }
+      rows.clear();
+    }
+  }
+
+  private void file(Long2ObjectSortedMap<Block> blocks, long phone, long epoch) {
     long number = epoch >> BLOCK_BITS;
     if (overfullBlocks.contains(number)) {
       return;
     }
-    Block block =
-        slices
-            .get((int) HashCommon.murmurHash3(phone) & (SLICES - 1))
-            .computeIfAbsent(number, (long any) -> new Block(number));
+    Block block = blocks.computeIfAbsent(number, (long any) -> new Block(number));
     long before = block.epochsOf.get(phone);
     block.epochsOf.put(phone, before | 1L << epoch);
     block.epochs |= 1L << epoch;
@@ -76,11 +95,13 @@ final class PhoneEpochs {
 
   /** Whether all phones of a stretch had room. */
   boolean knows(long after, long last) {
+    fileRows();
     return overfullBlocks.subSet((after + 1) >> BLOCK_BITS, (last >> BLOCK_BITS) + 1).isEmpty();
   }
 
   /** Forgets every epoch but these. */
   void retain(Collection<Long> epochs) {
+    fileRows();
     Long2LongOpenHashMap kept = new Long2LongOpenHashMap();
     epochs.forEach(epoch -> kept.addTo(epoch >> BLOCK_BITS, 1L << epoch));
     overfullBlocks.retainAll(kept.keySet());
@@ -108,6 +129,7 @@ final class PhoneEpochs {
 
   /** Tells a new reader each phone's epochs of a stretch, in order, and then hands it on. */
   <T extends LongConsumer> void read(long after, long last, Supplier<T> reader, Consumer<T> done) {
+    fileRows();
     for (Long2ObjectSortedMap<Block> slice : slices) {
       Collection<Block> blocks =
           slice.subMap((after + 1) >> BLOCK_BITS, (last >> BLOCK_BITS) + 1).values();

@@ -96,6 +96,7 @@ final class PlaceTable {
       return;
     }
     var position = feature.putObject("geometry").put("type", "Point").putArray("coordinates");
+    boolean decimalComma = false;
     for (List<String> names : List.of(LONGITUDES, LATITUDES)) {
       String column = names.stream().filter(header::contains).findFirst().orElseThrow();
       Double degrees =
@@ -105,6 +106,15 @@ final class PlaceTable {
         return;
       }
       position.add(degrees);
+      decimalComma |= properties.path(column).asText().contains(",");
+    }
+    String radius = properties.path("radius").asText();
+    if (decimalComma && radius.matches(".*\\.\\d{3}")) {
+      faults.accept(
+          "%s: radius may have a thousands separator; write it without one".formatted(line));
+      return;
+    } else if (decimalComma && radius.contains(",")) {
+      properties.put("radius", radius.replace(',', '.'));
     }
     (properties.path("location_type").asText().equals("1") ? stations : features)
         .put(line, feature);

@@ -78,6 +78,19 @@ class PlaceFileTest {
   }
 
   @Test
+  void aRadiusHasTheDecimalMarkOfItsRow() throws IOException {
+    Map<String, PlaceDefinition> clean =
+        read(
+            Files.writeString(
+                folder.resolve("clean.csv"), "name,lat,lon,radius\nB,45.1,10,90.5\n"));
+
+    assertThat(add("name;lat;lon;radius\nB;45,1;10;90,5\n")).isEqualTo(clean);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> add("name;lat;lon;radius\nA;45,1;10;1.200\n", "--grow"))
+        .withMessageContaining("line 2: radius may have a thousands separator");
+  }
+
+  @Test
   void whatCouldBeMisreadIsRefused() throws IOException {
     Path latin =
         Files.writeString(folder.resolve("latin.csv"), "name,lat,lon\nSüd,45,10\n", ISO_8859_1);
