@@ -23,7 +23,6 @@ The sum runs before the hole is known too, since phones whose period is the whol
 Our first rate had no allowance for its own error. A source of 3,000 phones that had been complete for three minutes then read `false` 14 minutes after a harmless hole. It now allows one standard error.
 
 The admitted phones are a sample of the shed ones. So an epoch of overload also counts by the share of a source's phones that were new or idle and reported in it.
-We thought that this would do without a watch, but a deep overload leaves too small a sample to show.
 
 **Cost.** A crowd that switches off within a carry of a brief loss makes the source incomplete until that carry is over. So does a brief overload by many new phones, rightly: the shed ones are out until they report again.
 

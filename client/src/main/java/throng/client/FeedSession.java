@@ -109,7 +109,8 @@ final class FeedSession {
     proxies =
         new ProxyMetadata(
             settings, run.origin().source(), loop, network, this::flush, this::restarted);
-    HeldParts parts = new HeldParts(run.origin(), run.part(), parameters, proxies.rules());
+    HeldParts parts =
+        new HeldParts(run.origin(), run.part(), parameters, proxies.rules(), proxies.exclusions);
     accumulator = new ReportAccumulator(loop, parameters, parts, this::early, this::flush);
     tracker = new VerdictTracker(loop, accumulator, proxies, listener);
     sender = new Sender(feed, loop, proxies, accumulator, tracker, sentCounts, this::review);

@@ -17,6 +17,7 @@ import throng.model.Source;
 /** The accounts of the parts that a feed holds, or held lately. Its caller holds a lock. */
 final class HeldParts {
   private final Parameters parameters;
+  private final ExclusionFollower exclusions;
   private final Map<Integer, PartAccounts> held = new TreeMap<>();
 
   /** They are declared until their epochs are published. */
@@ -27,12 +28,14 @@ final class HeldParts {
   private Rules rules;
   private long maxDelayMillis = Source.DEFAULT_MAX_DELAY_MILLIS;
 
-  HeldParts(Origin origin, int part, Parameters parameters, Rules rules) {
+  HeldParts(
+      Origin origin, int part, Parameters parameters, Rules rules, ExclusionFollower exclusions) {
+    this.exclusions = exclusions;
     this.origin = origin;
     this.parameters = parameters;
     this.rules = rules;
     if (part != FeedSource.NO_PART) {
-      current = new PartAccounts(part, parameters, rules);
+      current = new PartAccounts(part, parameters, rules, exclusions);
       held.put(part, current);
     }
   }
@@ -48,7 +51,7 @@ final class HeldParts {
     for (int part : parts) {
       PartAccounts accounts = released.remove(part);
       if (accounts == null) {
-        accounts = new PartAccounts(part, parameters, rules);
+        accounts = new PartAccounts(part, parameters, rules, exclusions);
       } else if (!before.contains(part)) {
         accounts.restart();
       }

@@ -26,8 +26,12 @@ final class PartAccounts {
   /** Rows come out of order, so among a run's first the newest time jumps with no hole. */
   private static final int FIRST_ROWS = 50;
 
+  /** In place of a tile, for all excluded ground. */
+  private static final long EXCLUDED = Long.MIN_VALUE;
+
   private final int part;
   private final Parameters parameters;
+  private final ExclusionFollower exclusions;
   private final Epochs epochs;
   private final TreeMap<Long, Entry> entries = new TreeMap<>();
 
@@ -55,6 +59,16 @@ final class PartAccounts {
       Box box = grid.servedTileBox(tile);
       latitude = Rows.units(grid.latitude(box.south() / 2.0 + box.north() / 2.0));
       longitude = Rows.units(grid.longitude(box.west() / 2.0 + box.east() / 2.0));
+    }
+
+    TileRows(int latitude, int longitude) {
+      this.latitude = latitude;
+      this.longitude = longitude;
+    }
+
+    void add(boolean ofBacklog) {
+      backlog += ofBacklog ? 1 : 0;
+      refused += ofBacklog ? 0 : 1;
     }
 
     Tile tile() {
@@ -113,7 +127,8 @@ final class PartAccounts {
     }
   }
 
-  PartAccounts(int part, Parameters parameters, Rules rules) {
+  PartAccounts(int part, Parameters parameters, Rules rules, ExclusionFollower exclusions) {
+    this.exclusions = exclusions;
     this.part = part;
     this.parameters = parameters;
     this.rules = rules;
@@ -162,6 +177,13 @@ final class PartAccounts {
   void refused(long arrivalMillis, long lateMillis, int latitude, int longitude) {
     Entry entry = arrived(arrivalMillis, lateMillis);
     boolean backlog = lateMillis != NEVER && newestTime - lateMillis <= maxDelayMillis;
+    if (latitude != Rows.NO_POSITION && exclusions.excludes(latitude, longitude)) {
+      entry
+          .tiles
+          .computeIfAbsent(EXCLUDED, unused -> new TileRows(Rows.NO_POSITION, 0))
+          .add(backlog);
+      return;
+    }
     entry.received++;
     entry.delayed += backlog ? 1 : 0;
     entry.refused += backlog ? 0 : 1;
@@ -242,13 +264,12 @@ final class PartAccounts {
     int tile = grid.nearestTileTo(longitude, latitude);
     TileRows rows = entry.tiles.get(grid.globalTile(tile));
     if (rows == null) {
-      if (entry.tiles.size() == Account.MAX_TILES) {
+      if (entry.tiles.size() >= Account.MAX_TILES - 1) {
         return;
       }
       rows = new TileRows(grid, tile);
       entry.tiles.put(grid.globalTile(tile), rows);
     }
-    rows.backlog += backlog ? 1 : 0;
-    rows.refused += backlog ? 0 : 1;
+    rows.add(backlog);
   }
 }

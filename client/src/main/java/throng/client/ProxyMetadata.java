@@ -61,6 +61,7 @@ final class ProxyMetadata {
 
   private static final int MAX_SHED_EPOCHS = 128;
 
+  final ExclusionFollower exclusions;
   private final Loop loop;
   private final Network network;
   private final boolean feedClock;
@@ -130,6 +131,7 @@ final class ProxyMetadata {
       Runnable onPublished,
       Consumer<String> onRestart) {
     source = SourceStatus.unjudged(Source.named(sourceName, null));
+    exclusions = new ExclusionFollower(settings.parameters(), loop, network);
     this.loop = loop;
     this.network = network;
     this.onPublished = onPublished;
@@ -350,6 +352,7 @@ final class ProxyMetadata {
       timeHeardAt = now;
     }
     if (view.rules() != null && view.published() >= published) {
+      exclusions.follow(proxy, view.excluded());
       rules = view.rules();
       changes = view.changes() == null ? List.of() : view.changes();
     }

@@ -209,7 +209,8 @@ public final class ProxyService implements Service {
         .router()
         .answer(AdminProtocol.SOURCES, empty -> new AdminProtocol.Sources(directory.all()));
     SourceMetrics.register(context.metrics(), directory::all);
-    new VerdictHandler(context, clock, peers, ledgerClient, rulings, shedder, directory)
+    new VerdictHandler(
+            context, clock, peers, ledgerClient, rulings, shedder, directory, geographies)
         .serve(context.router());
     new CatalogHandler(context, clock, ledgerClient, reconciler, publisher.catalogs())
         .serve(context.router());

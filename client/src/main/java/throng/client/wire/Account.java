@@ -47,7 +47,10 @@ public record Account(
     }
   }
 
-  /** Rows that were not sent, in the tile that holds a position, in 1e-7 degree. */
+  /**
+   * Rows that were not sent, in the tile that holds a position, in 1e-7 degree. Those from excluded
+   * ground have {@link Rows#NO_POSITION}, and are in no other number of their account.
+   */
   public record Tile(int latitude, int longitude, long refused, long backlog) {
     public Tile {
       Preconditions.checkArgument((refused | backlog) >= 0, "a tile has a negative number");

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.Verdict;
+import throng.model.CellSet;
 import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Role;
@@ -57,6 +58,7 @@ public final class FeedProtocol {
    * @param admitted for each open epoch that {@linkplain Shedding sheds}, the share that it takes.
    *     An epoch's share only ever falls, so the least that any proxy has given holds.
    * @param source how the feed's stands
+   * @param excluded the version of the {@link Excluded} ground; 0 if there is none
    */
   public record View(
       long boot,
@@ -67,16 +69,23 @@ public final class FeedProtocol {
       @Nullable Rules rules,
       @Nullable List<RuleChange> changes,
       @Nullable Map<Long, Integer> admitted,
-      @Nullable SourceStatus source) {
+      @Nullable SourceStatus source,
+      long excluded) {
     public static final long NO_TIME = Long.MIN_VALUE;
 
     /** A view that leaves the rules as a feed has them. */
     public View(long boot, long nowMillis, long published, long catalog, List<Node> proxies) {
-      this(boot, nowMillis, published, catalog, proxies, null, null, null, null);
+      this(boot, nowMillis, published, catalog, proxies, null, null, null, null, 0);
     }
   }
 
   public static final RpcMethod<Watch, View> WATCH = cbor(101, "watch", Watch.class, View.class);
+
+  /** The cells that are excluded now, on the grid of some rules. */
+  public record Excluded(long version, Rules rules, CellSet cells) {}
+
+  public static final RpcMethod<Empty, Excluded> EXCLUDED =
+      cbor(106, "excluded", Empty.class, Excluded.class);
 
   /**
    * How many of a feed's rows an epoch should count.

@@ -4,7 +4,6 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -20,6 +19,7 @@ import throng.index.geometry.Rectangle;
 import throng.index.geometry.Shape;
 import throng.index.geometry.Share;
 import throng.model.Box;
+import throng.model.CellSet;
 import throng.model.Grid;
 
 /**
@@ -30,22 +30,26 @@ public final class ExcludedCells {
   private final Grid grid;
   private final BitSet tiles = new BitSet();
 
-  /** In turn, the first cell of a run of excluded ones and the first after it. */
-  private final long[] edges;
+  private final CellSet cells;
 
   /** Takes regions of any level, which may overlap. */
   ExcludedCells(Grid grid, LongStream regions) {
     this.grid = grid;
-    RangeSet<Long> cells = TreeRangeSet.create();
+    RangeSet<Long> runs = TreeRangeSet.create();
     regions.forEach(
         region -> {
           tiles.set(grid.tile(region));
-          cells.add(Range.closedOpen(firstCell(region), firstCell(region) + size(region)));
+          runs.add(Range.closedOpen(firstCell(region), firstCell(region) + size(region)));
         });
-    edges =
-        cells.asRanges().stream()
-            .flatMapToLong(run -> LongStream.of(run.lowerEndpoint(), run.upperEndpoint()))
-            .toArray();
+    cells =
+        new CellSet(
+            runs.asRanges().stream()
+                .flatMapToLong(run -> LongStream.of(run.lowerEndpoint(), run.upperEndpoint()))
+                .toArray());
+  }
+
+  public CellSet cells() {
+    return cells;
   }
 
   /** The regions that make up the cells which a shape in degrees overlaps. */
@@ -85,12 +89,12 @@ public final class ExcludedCells {
   }
 
   public boolean isEmpty() {
-    return edges.length == 0;
+    return cells.edges().length == 0;
   }
 
   /** Takes a cell as {@link Grid#cellAt} numbers it. */
   public boolean contains(long cell) {
-    return tiles.get(grid.tileOfCell(cell)) && edgesUpTo(cell) % 2 == 1;
+    return tiles.get(grid.tileOfCell(cell)) && cells.contains(cell);
   }
 
   /**
@@ -126,23 +130,17 @@ public final class ExcludedCells {
       if (share == Share.OUTSIDE) {
         return;
       }
-      int before = edgesUpTo(firstCell(region));
       // A sliver's share may be 0, and it still overlaps.
       double ground =
           (double) Math.max(1, share) * (box.east() - box.west()) * (box.north() - box.south());
-      if (before != edgesUpTo(firstCell(region) + size(region) - 1)) {
+      if (!cells.allOrNone(firstCell(region), firstCell(region) + size(region) - 1)) {
         quarters(grid, region).forEach(this::add);
-      } else if (before % 2 == 1) {
+      } else if (cells.contains(firstCell(region))) {
         excluded += ground;
       } else {
         open += ground;
       }
     }
-  }
-
-  private int edgesUpTo(long cell) {
-    int found = Arrays.binarySearch(edges, cell);
-    return found >= 0 ? found + 1 : -found - 1;
   }
 
   private long firstCell(long region) {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import throng.client.wire.Account;
+import throng.client.wire.Rows;
 import throng.model.Completeness;
 import throng.model.Completeness.State;
 import throng.model.SourceRule;
@@ -52,7 +53,9 @@ public final class Shortfall {
   /** Those that are not even roughly anywhere. */
   final long nowhere;
 
-  /** The phones that sources lack, beyond those, on ground that nobody can tell. */
+  /**
+   * The phones that sources lack, beyond those, on ground that is excluded or that nobody can tell.
+   */
   double unlocated;
 
   final Refill refill;
@@ -73,6 +76,7 @@ public final class Shortfall {
     lapses = new Lapses(patches, all);
     boolean onlySlight = all.stream().allMatch(Shortfall::slight);
     Predicate<Judged> counts = each -> onlySlight || !slight(each);
+    double excluded = 0;
     PatchSums refusing = patches.sum(TileCounts.NONE);
     for (Judged each : all) {
       // Its loss is of the phones that it had. It may also refuse a town that is new to it.
@@ -80,8 +84,11 @@ public final class Shortfall {
           each.state().lacksPhones() && counts.test(each)
               ? addIncomplete(each, phones - each.state().phones())
               : Set.of();
-      addRefused(each.subject(), lossy, refusing);
+      excluded += addRefused(each.subject(), lossy, refusing);
     }
+    // Only the service area's own count has the phones on excluded ground, or lacks them.
+    long hidden = patches.noise().shown(Counted.EXCLUDED, ALL_SOURCES, Math.round(excluded));
+    unlocated += (double) hidden > Subject.SLACK * phones ? (double) hidden : 0;
     Set<Integer> known =
         all.stream().map(each -> each.subject().number()).collect(Collectors.toSet());
     boolean undeclaredRows =
@@ -219,17 +226,27 @@ public final class Shortfall {
                 .shown()));
   }
 
-  /** Turns rows into phones by the source's own ratio of the two. The sums are exact. */
-  private void addRefused(Subject subject, Set<PatchId> except, PatchSums sums) {
+  /**
+   * Turns rows into phones by the source's own ratio of the two. The sums are exact. Gives those on
+   * excluded ground, which are in none of them.
+   */
+  private double addRefused(Subject subject, Set<PatchId> except, PatchSums sums) {
     sums.add(subject.count().fixless().only(tile -> !patches.within(Patches.tile(tile), except)));
+    double excluded = 0;
     double perRow = subject.phonesPerRow() * facts.admittedShare();
     for (Refusals part : subject.declared().refusals()) {
       for (Account.Tile rows : part.tiles()) {
+        double phones = perRow * (rows.refused() + (double) rows.backlog() * facts.carryEpochs());
+        if (rows.latitude() == Rows.NO_POSITION) {
+          excluded += phones;
+          continue;
+        }
         int tile = patches.grid().nearestTileTo(rows.longitude(), rows.latitude());
         if (!patches.within(Patches.tile(tile), except)) {
-          sums.add(tile, perRow * (rows.refused() + (double) rows.backlog() * facts.carryEpochs()));
+          sums.add(tile, phones);
         }
       }
     }
+    return excluded;
   }
 }

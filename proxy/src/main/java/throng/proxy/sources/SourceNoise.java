@@ -43,7 +43,8 @@ public final class SourceNoise {
     CARRIED_UNSHED,
     CARRIED_BACK,
     FIXLESS,
-    REPORTING
+    REPORTING,
+    EXCLUDED
   }
 
   public SourceNoise(Holdback holdback, int k, long epoch) {

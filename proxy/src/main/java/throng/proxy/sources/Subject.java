@@ -58,8 +58,11 @@ record Subject(
   double phonesPerRow() {
     double sent =
         declared.refusals().stream().mapToDouble(each -> each.received() - each.refused()).sum();
-    return count.phones() > 0 && sent > 0
-        ? count.phones() / facts.admittedShare() / sent
+    double phones =
+        (double) count.phones()
+            + (double) count.excluded() * facts.admitted() / Math.max(1, facts.leastAdmitted());
+    return phones > 0 && sent > 0
+        ? phones / facts.admittedShare() / sent
         : 1.0 / facts.carryEpochs();
   }
 

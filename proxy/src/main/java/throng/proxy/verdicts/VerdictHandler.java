@@ -19,6 +19,8 @@ import throng.model.Parameters;
 import throng.net.CallException;
 import throng.net.node.NodeContext;
 import throng.net.rpc.Router;
+import throng.proxy.catalog.ExclusionHandler;
+import throng.proxy.catalog.GeographyCache;
 import throng.proxy.catalog.GrowingCarry;
 import throng.proxy.catalog.SourceDirectory;
 import throng.proxy.clock.ClusterClock;
@@ -49,6 +51,7 @@ public final class VerdictHandler {
   private final RulingStore rulings;
   private final LoadShedder shedder;
   private final SourceDirectory sources;
+  private final ExclusionHandler exclusions;
 
   public VerdictHandler(
       NodeContext context,
@@ -57,7 +60,9 @@ public final class VerdictHandler {
       LedgerClient ledgerClient,
       RulingStore rulings,
       LoadShedder shedder,
-      SourceDirectory sources) {
+      SourceDirectory sources,
+      GeographyCache geographies) {
+    exclusions = new ExclusionHandler(context.settings().parameters(), geographies);
     this.sources = sources;
     this.context = context;
     this.clock = clock;
@@ -71,6 +76,11 @@ public final class VerdictHandler {
   public void serve(Router router) {
     router.on(FeedProtocol.WATCH, this::watch);
     router.on(FeedProtocol.ASK, this::ask);
+    router.on(
+        FeedProtocol.EXCLUDED,
+        empty ->
+            exclusions.ground(
+                ledgerClient.catalog(), Math.max(clock.current(), ledgerClient.now().published())));
   }
 
   private CompletableFuture<View> watch(Watch watch) {
@@ -102,7 +112,8 @@ public final class VerdictHandler {
             .filter(change -> change.from() > epoch)
             .toList(),
         shedder.sharesForFeeds(),
-        sources.of(source));
+        sources.of(source),
+        exclusions.version(catalog, epoch));
   }
 
   private CompletableFuture<Rulings> ask(Ask ask) {
