@@ -46,6 +46,7 @@ def check_answers(history, epochs, memory):
             check_failure(history, answer, f"{answer.why} {answer.what}")
             continue
         reply = json.loads(answer.body)
+        check_estimates(history, answer, reply)
         if answer.why == "acked":
             check_acknowledged(history, answer, reply, epochs.get(answer.start))
         if not reply["closed"]:
@@ -56,8 +57,18 @@ def check_answers(history, epochs, memory):
         first = first_bodies.setdefault(question, answer.body)
         if first != answer.body:
             history.report("C16", f"{name}:\n {first[:600]}\n {answer.body[:600]}")
-        check_window(history, name, answer, reply, memory)
+        if answer.what != "clinic":
+            check_window(history, name, answer, reply, memory)
     return closed
+
+
+def check_estimates(history, answer, reply):
+    for numbers in [reply["people"], reply["peak"], reply["mean"], *reply.get("series", [])]:
+        estimate = numbers.get("estimate")
+        if estimate:
+            high = np.inf if estimate["high"] is None else estimate["high"]
+            if not estimate["low"] <= estimate["value"] <= high:
+                history.report("E1", f"{answer.why} {answer.what}: {estimate}")
 
 
 def check_acknowledged(history, answer, reply, epoch):

@@ -5,12 +5,14 @@ import collections
 import numpy as np
 
 from world import AREAS, COUNTED, DUPLICATE, FEED, FEEDS, NONE, OUTSIDE, PLACES, SPARSE, VERDICTS
-from world import TILE_HEIGHT, TILE_WIDTH, K
+from world import EXCLUDED, TILE_HEIGHT, TILE_WIDTH, K, sides
 
 EDGE = 2e-5  # degrees: a phone this near an edge may be on either side
 MOST_IN_A_TILE = 179  # of the rest object's phones
+SMALLEST_SIDE = 100  # of a region, in metres
 ANCHOR_EPOCHS = 12
 SETTLED_EPOCHS = 4  # every source has then sent for a carry
+LONGEST_PERIOD = 32  # seconds between reports, beyond which phones are out over 5% of the time
 FEWEST_PHONES = 8000  # of an area to which the promises of coverage apply
 
 
@@ -24,6 +26,11 @@ def share(region, box):
 
 def tile_at(lon, lat):
     return int(lon // TILE_WIDTH), int(lat // TILE_HEIGHT)
+
+
+def tiles_met(box):
+    (west, south), (east, north) = tile_at(*box[:2]), tile_at(*box[2:])
+    return (east - west + 1) * (north - south + 1)
 
 
 def tile_box(column, row):
@@ -112,6 +119,7 @@ class Epoch:
         self.slack = int((doubtful & history.outside).sum())  # each may take a phone away
         self.objects = history.objects[number]
         self.cells = [stored for stored in self.objects if stored.kind == "cell"]
+        self.releasing = {tile_at(cell.box[0] + 1e-6, cell.box[1] + 1e-6) for cell in self.cells}
         self.weights = np.array([cell.weight for cell in self.cells])
         self.total = sum(stored.weight for stored in self.objects)
         self.whole = self.least.total - self.slack <= self.total  # no carried phone was forgotten
@@ -142,7 +150,9 @@ class Epoch:
         older = self.counted & (history.time < self.newest_times(self.least.winners))
         if self.whole and self.within_budget and older.any():
             self.report("F4", f"{older.sum()} older reports won")
-        won = np.isin(history.verdict, (COUNTED, SPARSE, OUTSIDE)) & (history.epoch <= number)
+        won = np.isin(history.verdict, (COUNTED, SPARSE, OUTSIDE, EXCLUDED)) & (
+            history.epoch <= number
+        )
         rivals = (won | history.hidden & (history.soonest_epoch <= number)) & history.positioned
         duplicates = self.judged & (history.verdict == DUPLICATE)
         unbeaten = duplicates & (self.newest_times(rivals) < history.time)
@@ -156,6 +166,7 @@ class Epoch:
         wrong = sum(
             least[tile] >= K + 2 if self.sparse[report] else most[tile] < K - 1
             for report, tile in zip(self.acknowledged.placed, self.acknowledged.tiles())
+            if not self.history.coarse[report]  # it may have been spread into the next tile
         )
         if wrong:
             self.report("V7", f"{wrong} reports counted in a thin tile, or sparse in a full one")
@@ -163,6 +174,8 @@ class Epoch:
     def check_objects(self):
         if (self.weights % K).any():
             self.report("V2", "a weight is no multiple of k")
+        if any(min(sides(cell.box)) < SMALLEST_SIDE for cell in self.cells):
+            self.report("V2", "a region is under the minimum area")
         if not self.exact:
             return
         boxes = np.array([cell.box for cell in self.cells]).reshape(-1, 4)
@@ -172,27 +185,46 @@ class Epoch:
             if held > self.most.inside(box, EDGE).sum():
                 self.report("V2", f"{box} holds fewer phones than its weight {held}")
 
-    def scan(self, area):
+    def scan_cells(self, box):
+        shares, weights = np.array([share(cell.box, box) for cell in self.cells]), self.weights
+        return (
+            (weights * shares).sum(),
+            weights[shares > 1 - 1e-9].sum(),
+            weights[shares > 1e-9].sum(),
+        )
+
+    def room(self, box, doubted):
+        """The most that the box's tiles can leave to the rest object, if none withholds anybody."""
+        blank = tiles_met(box) - sum(share(tile_box(*tile), box) > 0 for tile in self.releasing)
+        return (tiles_met(box) + blank * doubted) * MOST_IN_A_TILE
+
+    def scan(self, area, doubted=False):
         """`count`, `min` and `max`, by the arithmetic of docs/counts.md over the stored objects."""
         box = AREAS[area]
-        shares = np.array([share(cell.box, box) for cell in self.cells])
+        count, least, most = self.scan_cells(box)
         rest = sum(stored.weight for stored in self.objects if stored.kind == "rest")
-        (west, south), (east, north) = tile_at(*box[:2]), tile_at(*box[2:])
-        room = (east - west + 1) * (north - south + 1) * MOST_IN_A_TILE
+        room = self.room(box, doubted)
         rest_at_most = rest if area == "all" or rest < 2 * K else min(rest, room)
-        releasing = {tile_at(cell.box[0] + 1e-6, cell.box[1] + 1e-6) for cell in self.cells}
-        regions = [tile_box(*tile) for tile in releasing] or [AREAS["all"]]
+        regions = [tile_box(*tile) for tile in self.releasing] or [AREAS["all"]]
         rest_share = sum(share(region, box) for region in regions) / len(regions)
-        return (
-            (self.weights * shares).sum() + min(rest_at_most, rest * rest_share),
-            self.weights[shares > 1 - 1e-9].sum(),
-            self.weights[shares > 1e-9].sum() + rest_at_most,
-        )
+        return count + min(rest_at_most, rest * rest_share), least, most + rest_at_most
+
+    def equals_scan(self, area, answered):
+        # A manifest states positions in doubt once they are k more than their holdback.
+        surely, perhaps = (np.count_nonzero(crowd.spread) for crowd in (self.surely, self.most))
+        doubts = {surely >= K + 320, perhaps >= K}
+        if area == "all" or self.number < self.history.excluded_from:
+            scans = (self.scan(area, doubted) for doubted in doubts)
+            return any(np.abs(np.subtract(scan, answered)).max() <= 0.02 for scan in scans)
+        # The rest object's share then goes by a number that `dump` does not give.
+        count, least, most = np.subtract(answered, self.scan_cells(AREAS[area]))
+        room = K + self.room(AREAS[area], any(doubts))
+        return least == 0 and -0.02 <= count <= most + 0.02 and most <= room
 
     def check_area(self, area, memory):
         box, point, scan = AREAS[area], self.history.series[area][self.number], self.scan(area)
         answered = point["count"], point["min"], point["max"]
-        if self.total and np.abs(np.subtract(scan, answered)).max() > 0.02:
+        if self.total and not self.equals_scan(area, answered):
             self.report("C8", f"{area}: {answered} for a scan of {scan}")
         least, most = self.surely.inside(box, -EDGE).sum(), self.most.inside(box, EDGE).sum()
         if self.exact and (least > point["max"] or most < point["min"]):
@@ -215,6 +247,9 @@ class Epoch:
             self.report("C21", f"{area}: coverage {coverage} beside complete {point['complete']}")
         if not self.fully_loaded:
             return
+        if self.history.record["options"]["period"] > LONGEST_PERIOD:
+            self.check_short_carry(area, point)
+            return
         self.check_healthy(area, point)
         truth = f"a true {low:.3f}..{min(1, high):.3f} (count {point['count']} of {on})"
         if point["complete"]:
@@ -228,6 +263,13 @@ class Epoch:
                 self.report("C19", f"{area}: no coverage for {truth}")
         elif not low - 0.02 <= coverage <= high + 0.02:
             self.report("C19", f"{area}: coverage {coverage} for {truth}")
+
+    def check_short_carry(self, area, point):
+        """Nobody can tell until the phones have reported twice."""
+        record = self.history.record
+        seen = self.number * 10 > record["t0"] + 2 * record["options"]["period"]
+        if seen and point["complete"] is not False:
+            self.report("C24", f"{area}: complete is {point['complete']}, with too short a carry")
 
     def check_healthy(self, area, point):
         start, settled = self.number * 10, self.history.record["first"] + SETTLED_EPOCHS

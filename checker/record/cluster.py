@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 from util import HERE, say
-from world import AREAS, GATEWAYS, PLACES, polygon
+from world import AREAS, CLINIC, GATEWAYS, OPTED_OUT_ONE_IN, PLACES, epoch_of, polygon
 
 THRONG = os.environ.get("THRONG", str(HERE.parents[1] / "throng"))
 BASE_PORT = int(os.environ.get("BASE_PORT", 20000))
@@ -42,6 +42,7 @@ class Cluster:
         self.env = SMALL_NODES | os.environ
         self.has_disk_faults = any("disk:" in fault for fault in options.faults)
         self.processes, self.spawned, self.status = {}, [], ""
+        self.opt_outs = []  # files
         self.relay_lock = threading.Lock()
         self.program, self.programs = THRONG, dict.fromkeys(self.nodes, THRONG)
         self.drained = None  # the gateway whose questions go to the other
@@ -186,6 +187,23 @@ class Cluster:
         return subprocess.run(
             [self.program, *args], capture_output=True, text=True, timeout=timeout, env=self.env
         )
+
+    def operate(self, *args):
+        """The output of an operator's command, which must succeed."""
+        done = self.command(*args, "--dir", self.dir)
+        assert done.returncode == 0, done.stderr
+        return done.stdout
+
+    def exclude(self, phones):
+        """Opts some of the phones out, and gives the epoch from which the clinic is excluded."""
+        names, ground = self.work / "opt-outs.txt", self.work / "clinic.geojson"
+        feature = {"type": "Feature", "properties": {"name": "Clinic"}, "geometry": polygon(CLINIC)}
+        ground.write_text(json.dumps(feature))
+        added = self.operate("exclusion", "add", ground)
+        names.write_text("".join(f"p{n}\n" for n in range(0, phones, OPTED_OUT_ONE_IN)) + "# end\n")
+        self.opt_outs = [names]
+        self.operate("set", f"json-opt-out={names}")
+        return epoch_of(re.search(r"\d\S+Z", added)[0])
 
     def connect(self, node, timeout):
         return http.client.HTTPConnection("127.0.0.1", self.port[node] + HTTP, timeout=timeout)

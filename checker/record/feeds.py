@@ -87,7 +87,10 @@ class CsvFeed(ProcessFeed):
 
     def start(self):
         file, order = self.cluster.work / f"verdicts-{len(self.files)}.csv", []
-        self.launch([THRONG, "feed", "--dir", self.cluster.dir / "csv", "--verdicts", file, "-"])
+        lists = [f"--opt-out={each}" for each in self.cluster.opt_outs]
+        self.launch(
+            [THRONG, "feed", "--dir", self.cluster.dir / "csv", *lists, "--verdicts", file, "-"]
+        )
         print("phone,time,lat,lon,speed,heading,accuracy", file=self.process.stdin, flush=True)
         self.files.append((file, order))
         in_background(self.pipe, self.process, self.queue, order)
@@ -114,7 +117,10 @@ class LibraryFeed(ProcessFeed):
         return f"{report},{CSV_ROW % row}"
 
     def start(self):
-        self.launch([*self.program, self.cluster.dir / "lib"], stdout=subprocess.PIPE)
+        self.launch(
+            [*self.program, self.cluster.dir / "lib", *self.cluster.opt_outs],
+            stdout=subprocess.PIPE,
+        )
         assert self.process.stdout.readline().strip() == "ready", "the library feed did not start"
         in_background(self.pipe, self.process, self.queue, [])
         self.reader = in_background(self.read, self.process)

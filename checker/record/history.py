@@ -15,9 +15,11 @@ import numpy as np
 
 from world import ACCURACY, AREAS, DUE, FEED, FEEDS, HEADING, LAT, LON, PHONE, SPEED, TIME
 from world import COUNTED, DUPLICATE, INACCURATE, NONE, OUTSIDE, SPARSE, UNKNOWN, UNSENT
+from world import CLINIC, COARSE_METRES, EXCLUDED, OPTED_OUT_ONE_IN
 from world import TILE_HEIGHT, TILE_WIDTH, epoch_of, start_of
 
 CARRY_MS = 25000  # before an epoch's start: 30 s from its middle
+SPREAD = 5 * COARSE_METRES / 1.51 / 78000  # degrees: five deviations of a coarse fix's offset
 
 Answer = collections.namedtuple(
     "Answer", "asked answered gateway why what start end more status body"
@@ -35,10 +37,12 @@ class Crowd:
     phone: np.ndarray
     lon: np.ndarray
     lat: np.ndarray
+    spread: np.ndarray  # how far each may be from there
     total: int  # with the phones that have no position
 
     def inside(self, box, margin=0.0):
         west, south, east, north = box
+        margin = margin + np.sign(margin) * self.spread
         across = (self.lon >= west - margin) & (self.lon < east + margin)
         return across & (self.lat >= south - margin) & (self.lat < north + margin)
 
@@ -77,6 +81,11 @@ class History:
         self.phone, self.time = reports[:, PHONE].astype(int), reports[:, TIME]
         self.outside = reports[:, LON] > AREAS["all"][2]
         self.positioned = (reports[:, ACCURACY] <= 25_000) | self.outside  # far out, any fix does
+        self.coarse = reports[:, ACCURACY] == COARSE_METRES
+        self.excluded_from = self.record["excluded_from"]
+        self.opted_out = (self.phone % OPTED_OUT_ONE_IN == 0) & self.record["options"]["exclusions"]
+        positions = reports[:, [LON, LAT]]
+        self.at_clinic = ((positions > CLINIC[:2]) & (positions < CLINIC[2:])).all(axis=1)
         self.sent = self.record["sent"]
         self.verdict = np.where(np.isnan(self.sent), UNSENT, NONE)
         self.epoch, self.answered = np.zeros(len(reports), int), np.full(len(reports), np.nan)
@@ -94,8 +103,8 @@ class History:
         self.ideal_epoch = np.maximum(own, (born - 0.7) // 10)  # with no fault
         self.hidden = np.isin(self.verdict, (UNKNOWN, NONE))
         self.hidden[self.record["hidden"]] = True
-        # `outside` and `inaccurate` don't say whether the report was tallied, so its times must.
-        refused, start = np.isin(self.verdict, (OUTSIDE, INACCURATE)), self.epoch * 10
+        # These refusals don't say whether the report was tallied, so its times must.
+        refused, start = np.isin(self.verdict, (OUTSIDE, INACCURATE, EXCLUDED)), self.epoch * 10
         by_json = self.reports[:, FEED] == FEEDS.index("json")
         doubt = (self.answered < start + 10) | (by_json & (self.answered > start + 16))
         for fault in self.faults:
@@ -128,19 +137,22 @@ class History:
 
     def crowd(self, epoch, taken):
         """The epoch's phones, if it took just these reports. An older one is carried along."""
-        ids = np.nonzero(taken & self.is_recent(epoch))[0]
+        ids = np.nonzero(taken & self.is_recent(epoch) & ~self.opted_out)[0]
         good = ids[self.positioned[ids]]
         good = good[np.lexsort((-self.epoch[good], self.time[good], self.phone[good]))]
         phones = self.phone[good]
         winners = good[np.r_[phones[1:] != phones[:-1], True]] if len(good) else good
-        placed = winners[~self.outside[winners]]
+        inside = winners[~self.outside[winners]]
+        placed = inside[~self.at_clinic[inside]] if epoch >= self.excluded_from else inside
         rows, start = self.reports[placed], epoch * 10000
         seconds = np.where(rows[:, TIME] < start, (start + 5000 - rows[:, TIME]) / 1e3, 0)
         metres, heading = seconds * rows[:, SPEED], np.radians(rows[:, HEADING])
         lat = rows[:, LAT] + metres * np.cos(heading) / 111132
         lon = rows[:, LON] + metres * np.sin(heading) / (111507 * np.cos(np.radians(rows[:, LAT])))
-        total = len(np.unique(self.phone[ids])) - (len(winners) - len(placed))
-        return Crowd(winners, placed, self.phone[placed], lon, lat, total)
+        total = len(np.unique(self.phone[ids])) - (len(winners) - len(inside))
+        return Crowd(
+            winners, placed, self.phone[placed], lon, lat, SPREAD * self.coarse[placed], total
+        )
 
     def faults_between(self, start, end):
         def felt_until(fault):

@@ -8,7 +8,9 @@ import time
 
 from cluster import HTTP
 from util import in_background
-from world import AREAS, GATEWAYS, PLACES, epoch_of, polygon, start_of
+from world import AREAS, CLINIC, GATEWAYS, PLACES, epoch_of, polygon, start_of
+
+BOXES = AREAS | {"clinic": CLINIC}
 
 
 class Partner:
@@ -30,15 +32,15 @@ class Partner:
     def connect(self, gateway):
         return self.cluster.connect(gateway, timeout=30)
 
-    def post(self, connection, gateway, question):
+    def post(self, connection, gateway, question, route="count", key=None):
         """Like a load balancer, it passes over a gateway that is drained."""
         chosen = next(name for name in [gateway, *GATEWAYS] if name != self.cluster.drained)
         if connection.port != (port := self.cluster.port[chosen] + HTTP):
             connection.close()
             connection.port = port
-        headers = {"Authorization": "Bearer " + self.cluster.key}
+        headers = {"Authorization": "Bearer " + (key or self.cluster.key)}
         try:
-            connection.request("POST", "/v1/count", json.dumps(question), headers)
+            connection.request("POST", "/v1/" + route, json.dumps(question), headers)
             response = connection.getresponse()
             return response.status, response.read()
         except (OSError, http.client.HTTPException) as failure:
@@ -46,7 +48,7 @@ class Partner:
             return 0, repr(failure).encode()
 
     def ask(self, connection, gateway, why, what, start, end, **more):
-        question = {"place": what} if what in PLACES else {"area": polygon(AREAS[what])}
+        question = {"place": what} if what in PLACES else {"area": polygon(BOXES[what])}
         question.update({"from": start_of(start), "to": start_of(end)} if start else {}, **more)
         asked = time.time()
         status, body = self.post(connection, gateway, question)
@@ -92,7 +94,7 @@ class Partner:
             connection = self.connect(gateway)
             for what, start, end, more in windows:
                 self.ask(connection, gateway, "again", what, start, end, **dict(more))
-            for what in AREAS | PLACES:
+            for what in BOXES | PLACES:
                 self.ask(
                     connection, gateway, "series", what, self.first, self.newest + 1, step="10s"
                 )

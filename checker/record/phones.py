@@ -2,11 +2,11 @@
 
 import numpy as np
 
-from world import DUE, FEED, FEEDS
+from world import COARSE_METRES, DUE, FEED, FEEDS
 
 METRES_PER_LON, METRES_PER_LAT = 78850, 111130
 ORBIT = 400  # metres: a moving phone circles its home
-TOWNS, STATION, SPARE = 4, 5, 7  # places in the list of groups; the towns come first
+TOWNS, STATION, SPARE, VILLAGE = 4, 5, 7, 8  # places in the list of groups; the towns come first
 
 
 def groups(options):
@@ -20,6 +20,8 @@ def groups(options):
         (10.3, 45.05, 40, 1000, "csv"),  # Station
         (10.0, 44.82, 4000, 200, "lib"),  # the scatter
         (9.85, 45.0, 700, options.spare, "lib"),
+        (9.7143, 45.1115, 60, options.coarse, "csv"),  # the village, in the middle of a tile
+        (10.3, 44.85, 60, 600 * options.exclusions, "json"),  # the clinic
     ]
 
 
@@ -72,7 +74,8 @@ class Phones:
         delay = np.where(self.some(0.02), random.uniform(15, 40, n), random.uniform(1, 7, n))
         due = at + np.where(self.rough, delay, 0)
         feed = np.where(self.roams, random.choice(self.feeds, n), self.feed)
-        accuracy = np.where(self.rough & self.some(0.03), 30_000, 10)
+        usual = np.where(self.group == VILLAGE, COARSE_METRES, 10)
+        accuracy = np.where(self.rough & self.some(0.03), 30_000, usual)
         phone = np.arange(n)
         stamp = np.floor(at + options.ahead * (phone % 100 == 0)) * 1000
         heading = ((np.degrees(angle) + 90) % 360).round(2)

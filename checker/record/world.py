@@ -1,12 +1,13 @@
 """The areas, the default settings and the names that the load and the checks share."""
 
 from datetime import datetime, timezone
+from math import cos, radians
 
 # A record holds a verdict as its place in this list. `none` and `unsent` are the checker's own.
 VERDICTS = """counted duplicate unknown sparse late future outside invalid overloaded unavailable
-    inaccurate none unsent""".split()
+    inaccurate excluded none unsent""".split()
 COUNTED, DUPLICATE, UNKNOWN, SPARSE, LATE, FUTURE, OUTSIDE = range(7)
-INVALID, OVERLOADED, UNAVAILABLE, INACCURATE, NONE, UNSENT = range(7, 13)
+INVALID, OVERLOADED, UNAVAILABLE, INACCURATE, EXCLUDED, NONE, UNSENT = range(7, 14)
 
 # The columns of a record's reports. TIME is in ms; DUE, when it reaches its feed, in seconds.
 PHONE, TIME, LAT, LON, SPEED, HEADING, ACCURACY, FEED, DUE = range(9)
@@ -22,8 +23,12 @@ AREAS = {
     "north": (9.86, 45.17, 9.94, 45.23),
     "corner": (9.99, 45.09, 10.05, 45.13),
     "slice": (9.8451, 44.9973, 9.8567, 45.0102),
+    "village": (9.694, 45.093, 9.735, 45.13),
 }
 PLACES = {"Stadium": (9.755, 44.9565, 9.765, 44.9635), "Station": (10.296, 45.047, 10.304, 45.053)}
+CLINIC = (10.294, 44.845, 10.306, 44.855)  # the ground that a run may exclude
+OPTED_OUT_ONE_IN = 97
+COARSE_METRES = 300  # the accuracy of the village's fixes
 
 K = 20
 TILE_WIDTH, TILE_HEIGHT = 16 * 14038e-7, 16 * 9044e-7  # degrees, in this service area
@@ -33,6 +38,12 @@ def polygon(box):
     west, south, east, north = box
     ring = [[west, south], [east, south], [east, north], [west, north], [west, south]]
     return {"type": "Polygon", "coordinates": [ring]}
+
+
+def sides(box):
+    """In metres."""
+    west, south, east, north = box
+    return (east - west) * 111507 * cos(radians(north)), (north - south) * 111132
 
 
 def start_of(epoch):
