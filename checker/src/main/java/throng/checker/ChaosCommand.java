@@ -24,11 +24,13 @@ import picocli.CommandLine.Spec;
 import throng.checker.fault.FaultKind;
 import throng.checker.fault.Schedule;
 import throng.checker.fault.Schedule.Severity;
+import throng.checker.fault.TestBed;
 import throng.city.Scenario;
 import throng.cluster.folder.ClusterSpec;
 import throng.model.ClockSource;
 import throng.model.Json;
 import throng.model.Parameters;
+import throng.model.Source;
 
 /** {@code throng chaos}. */
 @Command(
@@ -154,6 +156,18 @@ public final class ChaosCommand implements Callable<Integer> {
   @Option(names = "--carry", paramLabel = "T", description = "Default: 3 epochs, and at least 12s.")
   private @Nullable Duration carry;
 
+  @Option(
+      names = "--max-delay",
+      paramLabel = "T",
+      description = "Of the western source (default: 25s).")
+  private Duration maxDelay = Duration.ofMillis(Source.DEFAULT_MAX_DELAY_MILLIS);
+
+  @Option(
+      names = "--min-phones",
+      paramLabel = "N",
+      description = "Of the western source (default: 0).")
+  private long minPhones;
+
   @Option(names = "--holdback", paramLabel = "X", description = "Default: ${DEFAULT-VALUE}.")
   private double holdback = Parameters.DEFAULT_HOLDBACK;
 
@@ -244,12 +258,14 @@ public final class ChaosCommand implements Callable<Integer> {
     }
     Schedule schedule =
         onceEach ? Schedule.onceEach(seed, kinds) : new Schedule(seed, kinds, severity);
+    Source plain = Source.named(TestBed.WESTERN_FEED, null);
+    Source limited = plain.withMaxDelay(maxDelay.toMillis()).withMinPhones(minPhones);
     return new ChaosRun(
             plan(size, parameters),
             schedule.withOldHours(oldHours).withColdStart(coldStart),
             newFolder(),
             this::say)
-        .run(spec);
+        .run(spec, limited.equals(plain) ? List.of() : List.of(limited));
   }
 
   private SeedOutcome withoutFaults(Size size, Path cluster) throws IOException {
@@ -264,6 +280,8 @@ public final class ChaosCommand implements Callable<Integer> {
             "--storage",
             "--epoch",
             "--carry",
+            "--max-delay",
+            "--min-phones",
             "--holdback",
             "--base-port")) {
       if (command.commandLine().getParseResult().hasMatchedOption(option)) {

@@ -1,13 +1,17 @@
 package throng.checker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import throng.checker.evidence.Exclusions;
 import throng.checker.evidence.FaultTimes;
 import throng.checker.evidence.Log;
@@ -27,6 +31,7 @@ import throng.checker.promise.TrafficCheck;
 import throng.city.City;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
+import throng.cluster.admin.SourceAdmin;
 import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.ClusterSpec;
 import throng.cluster.folder.PlaceDefinition;
@@ -34,6 +39,7 @@ import throng.cluster.partner.GatewayClient;
 import throng.model.Catalog;
 import throng.model.Placement;
 import throng.model.Role;
+import throng.model.Source;
 
 /** One seed: a new cluster on this machine, under load and faults, checked for every promise. */
 public final class ChaosRun {
@@ -56,6 +62,9 @@ public final class ChaosRun {
 
   /** And a surge brings that to twice their room. */
   private static final int SURGE = 2 * ROOM - 1;
+
+  private static final Pattern EARLY_SCANS =
+      Pattern.compile("^throng_early_scans_total (\\d+)", Pattern.MULTILINE);
 
   private final LoadPlan plan;
   private final Path folder;
@@ -86,6 +95,11 @@ public final class ChaosRun {
 
   /** Throws only if the cluster can't be started. */
   public SeedOutcome run(ClusterSpec spec) throws IOException {
+    return run(spec, List.of());
+  }
+
+  /** The same, on a cluster whose operator has first set some sources' limits. */
+  public SeedOutcome run(ClusterSpec spec, List<Source> sources) throws IOException {
     // An hour lies between, so that no relative window reaches them.
     long end = Math.floorDiv(clock.now(), Placement.SPAN_MILLIS) - 1;
     OldHours old = new OldHours(spec.parameters(), end - schedule.oldHours(), end, plan.seed());
@@ -116,6 +130,9 @@ public final class ChaosRun {
       new Histories(testBed).write(schedule);
       Exclusions exclusions = exclude(testBed.cluster());
       testBed.cluster().start(waiting -> {});
+      for (Source source : sources) {
+        new SourceAdmin(testBed.cluster().admin()).set(source.name(), unused -> source);
+      }
       TrafficCheck received =
           new TrafficCheck(
               spec.parameters(), testBed.cluster().nodes(Role.STORAGE).size(), findings);
@@ -190,7 +207,12 @@ public final class ChaosRun {
     LeakCheck leaks = workload.newLeakCheck();
     for (NodeProcess node : testBed.cluster().nodes()) {
       if (node.running()) {
-        leaks.search(node.name() + "'s metrics", metrics(node));
+        byte[] metrics = metrics(node);
+        leaks.search(node.name() + "'s metrics", metrics);
+        EARLY_SCANS
+            .matcher(new String(metrics, UTF_8))
+            .results()
+            .forEach(line -> findings.count("early_scans", Long.parseLong(line.group(1))));
       } else {
         findings.add(Promise.AVAILABLE, "%s is down at the end; see %s", node.name(), node.log());
       }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +44,7 @@ import throng.checker.promise.CountedCheck;
 import throng.checker.promise.ExclusionCheck;
 import throng.checker.promise.Findings;
 import throng.checker.promise.LeakCheck;
+import throng.checker.promise.ManifestPartCheck;
 import throng.checker.promise.PatchCheck;
 import throng.checker.promise.Promise;
 import throng.checker.promise.ReportCheck;
@@ -63,6 +65,7 @@ import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
+import throng.model.Source;
 import throng.protocol.BlockReader.StoredEpoch;
 
 /**
@@ -268,8 +271,13 @@ final class CheckedWorkload implements Closeable, LoadControl {
         new CarryModel(parameters, reports, times, shed(), exclusions, findings)
             .phones(stored.isEmpty() ? firstEpoch : stored.lastKey());
     new ReportCheck(parameters, findings).check(reports, phones, stored);
+    new ManifestPartCheck(parameters, findings).check(phones, stored);
     if (!usedBefore) {
-      new PatchCheck(parameters, findings).check(reports, phones, stored);
+      BitSet declared =
+          plan.unruly()
+              ? ScanArea.read(corner.declared()).tiles(parameters.grid(parameters.initialRules()))
+              : new BitSet();
+      new PatchCheck(parameters, declared, findings).check(reports, phones, stored);
     }
     CountCheck counts = new CountCheck(history, catalog.places(), phones, findings);
     ExclusionCheck excluded = new ExclusionCheck(exclusions, findings);
@@ -278,7 +286,10 @@ final class CheckedWorkload implements Closeable, LoadControl {
     counts.check(scannable);
     counts.checkPlaces(usedBefore);
     new RouteCheck(history, findings).check(scannable);
-    new CompletenessCheck(history, reports, phones, times, findings).check(areas());
+    List<Source> sources =
+        catalog.sources().stream().filter(each -> !each.endedIn(catalog)).toList();
+    new CompletenessCheck(history, reports, phones, times, sources, usedBefore, findings)
+        .check(areas());
     new CountedCheck(history, times, findings).check(phones, population, reports.epochs().last());
     List<TimeInterval> unpromised = new ArrayList<>(times.beyondBudget());
     unpromised.add(
@@ -298,9 +309,6 @@ final class CheckedWorkload implements Closeable, LoadControl {
   }
 
   private Ground ground(ScanArea area) {
-    if (!catalog.sources().isEmpty()) {
-      return Ground.UNKNOWN;
-    }
     if (plan.unruly() && area.meets(corner.tile())) {
       return Ground.UNDECLARED;
     }

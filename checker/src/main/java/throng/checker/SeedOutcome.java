@@ -31,7 +31,8 @@ public record SeedOutcome(
           "a complete count", "complete_checked_true",
           "a short count", "short_counts_checked",
           "coverage under 1", "coverages_checked_under_1",
-          "named places' numbers", "place_numbers_checked");
+          "named places' numbers", "place_numbers_checked",
+          "reports that are scanned before their epoch closes", "early_scans");
 
   static SeedOutcome of(LoadPlan plan, Path folder, Findings findings) {
     return new SeedOutcome(

@@ -9,18 +9,23 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import throng.client.Verdict;
 import throng.model.Epochs;
+import throng.model.Source;
 
 /** What one feed was given, and what came of it, by epoch. */
 public final class Deliveries {
+  /** A feed's idea of the time may differ from the checker's by this much. */
+  public static final long CLOCK_DOUBT_MILLIS = 500;
+
   /** Arrivals are kept to this precision, so that a run of any size needs little memory. */
   private static final long SLOT_MILLIS = 20;
 
   private static final Counts NONE = new Counts();
 
   private final Epochs epochs;
-  private final long oldMillis;
+  private final long maxDelayMillis;
   private final NavigableMap<Long, Counts> counts = new TreeMap<>();
 
   /** The times of the reports that arrived in each slot. */
@@ -33,11 +38,20 @@ public final class Deliveries {
     /** Too late or too early to be sent. */
     public int refused;
 
-    /** Older on arrival than the limit that the deliveries were read with. */
+    /** Those of them that were not just late. */
+    public int invalid;
+
+    /** Those that may have been older on arrival than their source's {@code max-delay}. */
     public int old;
+
+    /** Those that surely were. */
+    public int surelyOld;
 
     /** Those that a fault kept out of every epoch, or may have. */
     public int lost;
+
+    /** Those that it surely did, with no overload. */
+    public int surelyLost;
 
     /** Those that a fault kept for a later epoch. */
     public int postponed;
@@ -47,6 +61,9 @@ public final class Deliveries {
 
     /** Those of them whose newest report this was. */
     public final BitSet won = new BitSet();
+
+    /** The phones that reported from outside the service area. */
+    public final BitSet outside = new BitSet();
   }
 
   /**
@@ -56,17 +73,20 @@ public final class Deliveries {
    */
   public record Pause(long fromMillis, long toMillis, long leastJump, long mostJump) {}
 
-  private Deliveries(Epochs epochs, long oldMillis) {
+  private Deliveries(Epochs epochs, long maxDelayMillis) {
     this.epochs = epochs;
-    this.oldMillis = oldMillis;
+    this.maxDelayMillis = maxDelayMillis;
   }
 
   /** Those of each feed that was given anything. */
-  public static Map<FeedSpec, Deliveries> of(Reports reports, Epochs epochs, long oldMillis) {
+  public static Map<FeedSpec, Deliveries> of(
+      Reports reports, Epochs epochs, Function<String, Source> limits) {
     Map<FeedSpec, Deliveries> all = new HashMap<>();
     for (ReportSheet sheet : reports.sheets()) {
       Deliveries feed =
-          all.computeIfAbsent(sheet.lane(), lane -> new Deliveries(epochs, oldMillis));
+          all.computeIfAbsent(
+              sheet.lane(),
+              lane -> new Deliveries(epochs, limits.apply(lane.source()).maxDelayMillis()));
       for (int phone = sheet.lane().firstPhone(); phone < sheet.lane().endPhone(); phone++) {
         if (sheet.received(phone)) {
           feed.add(sheet, phone);
@@ -85,8 +105,11 @@ public final class Deliveries {
         .accept(Math.min(time, sent));
     Counts arrived = counts.computeIfAbsent(epochs.at(sent), epoch -> new Counts());
     arrived.received++;
-    arrived.old += sent - time > oldMillis ? 1 : 0;
+    arrived.old += sent - time > maxDelayMillis - CLOCK_DOUBT_MILLIS ? 1 : 0;
+    arrived.surelyOld += sent - time > maxDelayMillis + CLOCK_DOUBT_MILLIS ? 1 : 0;
     Verdict verdict = sheet.verdict(phone);
+    arrived.invalid += verdict == Verdict.FUTURE || verdict == Verdict.INVALID ? 1 : 0;
+    arrived.surelyLost += verdict == Verdict.UNAVAILABLE ? 1 : 0;
     switch (verdict == null ? Verdict.UNKNOWN : verdict) {
       case LATE, FUTURE, INVALID -> arrived.refused++;
       case UNKNOWN, UNAVAILABLE, OVERLOADED -> arrived.lost++;
@@ -98,6 +121,8 @@ public final class Deliveries {
           taken.won.set(phone);
         }
       }
+      case OUTSIDE ->
+          counts.computeIfAbsent(sheet.epoch(phone), epoch -> new Counts()).outside.set(phone);
       default -> {}
     }
   }

@@ -21,6 +21,7 @@ import throng.model.Partitions;
 import throng.model.PlaceBlock;
 import throng.model.Placement;
 import throng.model.Rules;
+import throng.model.legacy.EpochCoverage;
 import throng.protocol.BlockReader.StoredEpoch;
 import throng.protocol.EpochSummary;
 
@@ -28,7 +29,7 @@ import throng.protocol.EpochSummary;
  * A made-up history from before a run, and so the truth about those hours whatever storage says.
  * Each hour has two epochs of random objects, which gives a server all the files of an hour. The
  * first hours are in version 1: by the seed, up to the middle of those that are asked about, or
- * only the very first.
+ * only the very first. Half of the others are as release 0.4.0 wrote them.
  */
 public final class OldHours {
   /** The oldest hours. A fork shares them, and the partner never asks about them. */
@@ -120,7 +121,10 @@ public final class OldHours {
     }
     PlaceBlock places = drawPlaces(epoch, random);
     partitions.add(places.partition());
-    EpochTotals totals = EpochTotals.V2.of(rules, 0, 0, tiles, Completeness.COMPLETE);
+    EpochTotals totals =
+        epoch <= firstEpoch((upgradeHour + endHour) / 2)
+            ? new EpochTotals.V2(rules, 0, 0, tiles, EpochCoverage.FULL)
+            : EpochTotals.V2.of(rules, 0, 0, tiles, Completeness.COMPLETE);
     return new StoredEpoch(new EpochSummary(epoch, partitions, totals), blocks, List.of(places));
   }
 

@@ -20,6 +20,7 @@ import throng.model.BlockId;
 import throng.model.CatalogStamp;
 import throng.model.Digest;
 import throng.model.EpochTotals;
+import throng.model.Epochs;
 import throng.model.Format;
 import throng.model.Manifest;
 import throng.model.ManifestId;
@@ -44,6 +45,9 @@ public final class Histories {
 
   /** As release 0.3.0 wrote them. */
   private static final Format FIRST_MANIFESTS = new Format("manifest", "THMA", 1);
+
+  /** As release 0.4.0 did. They name no catalog. */
+  private static final Format FOURTH_MANIFESTS = new Format("manifest", "THMA", 4);
 
   /** The other cluster reaches the hour that starts in mid-run, and still has that one in logs. */
   private static final int FOREIGN_HOURS_MORE = 3;
@@ -188,13 +192,23 @@ public final class Histories {
     calls.forEach(CompletableFuture::join);
     ManifestId parent = last.map(Manifest::id).orElse(ManifestId.NONE);
     long expiredBefore = epoch + 1 - parameters.retentionMillis() / parameters.epochMillis();
-    if (stored.summary().totals() instanceof EpochTotals.V2 totals) {
+    if (stored.summary().totals() instanceof EpochTotals.V2 totals
+        && totals.completeness().isPresent()) {
       CatalogStamp stamp = CatalogStamp.of(proxy.settings().catalog(), parameters.epochs(), epoch);
       return Manifest.of(
           epoch, parent, digests, totals.with(ManifestPart.CATALOG, stamp), expiredBefore);
     }
     Output out = new Output().signed(epoch);
     parent.write(out);
+    if (stored.summary().totals() instanceof EpochTotals.V2 totals) {
+      Manifest.writeBlocks(digests, out);
+      totals.rules().write(out);
+      out.unsigned(totals.secretVersion()).unsigned(totals.restWeight());
+      totals.coverage().write(out.unsigned(totals.releasingTiles()));
+      // The last two numbers say that there is no headcount.
+      out.signed(expiredBefore).signed(Epochs.NONE).signed(0);
+      return Manifest.decode(FOURTH_MANIFESTS.wrap(out.toByteArray()));
+    }
     out.unsigned(digests.size());
     digests.values().forEach(digest -> digest.write(out));
     // No rest object, one whole shard of one, and no places.

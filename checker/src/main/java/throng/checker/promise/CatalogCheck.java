@@ -1,7 +1,9 @@
 package throng.checker.promise;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import throng.model.Catalog;
 import throng.model.CatalogStamp;
@@ -19,18 +21,25 @@ final class CatalogCheck {
   private final Epochs epochs;
   private final Findings findings;
   private final Set<Catalog> catalogs = new HashSet<>();
+  private final Map<String, Source> initial = new HashMap<>();
 
   CatalogCheck(Epochs epochs, Findings findings) {
     this.epochs = epochs;
     this.findings = findings;
   }
 
-  /** A run sets only one limit, and no limit tunes itself. */
+  /** Takes the catalog that the operator made. */
+  void startWith(Catalog catalog) {
+    catalog.sources().forEach(source -> initial.put(source.name(), source.withoutCertificate()));
+    onCatalog(catalog);
+  }
+
+  /** A run sets no other limit, and no limit tunes itself. */
   void onCatalog(Catalog catalog) {
     if (catalogs.add(catalog)) {
       for (Source source : catalog.sources()) {
-        if (!source.equals(
-            Source.named(source.name(), source.certificate()).withArea(source.area()))) {
+        Source set = initial.getOrDefault(source.name(), Source.named(source.name(), null));
+        if (!source.withoutCertificate().equals(set.withArea(source.area()))) {
           findings.add(Promise.P5, "storage received limits that nobody set: %s", source);
         }
       }

@@ -2,8 +2,10 @@ package throng.checker.promise;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ import throng.checker.scan.ScanCoverage;
 import throng.checker.scan.StoredObjects;
 import throng.model.Grid;
 import throng.model.Parameters;
+import throng.model.Source;
 
 /**
  * Checks {@code complete} and {@code coverage} (P3), as the scan finds them in some areas, since
@@ -44,6 +47,11 @@ public final class CompletenessCheck {
   private final FaultTimes times;
   private final Findings findings;
   private final Map<String, SourceModel> sources = new TreeMap<>();
+  private final Map<String, Source> listed;
+
+  /** The sources of the catalog that the run does not feed. */
+  private final List<Source> idle;
+
   private final Disturbances disturbances;
   private final UnplacedPhones unplaced;
 
@@ -57,21 +65,23 @@ public final class CompletenessCheck {
     /** The same, and the area is the whole service area. */
     CLEAN_WHOLE,
     /** It meets the declared area of a source that says nothing of what it received. */
-    UNDECLARED,
-    /** The cluster had sources before the run. */
-    UNKNOWN
+    UNDECLARED
   }
 
   /**
    * A check of the epochs in which the feeds ran. Later ones count nobody who is on.
    *
    * @param phones those of all epochs
+   * @param catalog the sources that the cluster had before the run
+   * @param usedBefore whether those may have had rows
    */
   public CompletenessCheck(
       StoredObjects history,
       Reports reports,
       NavigableMap<Long, EpochPhones> phones,
       FaultTimes times,
+      Collection<Source> catalog,
+      boolean usedBefore,
       Findings findings) {
     this.history = history;
     this.times = times;
@@ -79,8 +89,12 @@ public final class CompletenessCheck {
     this.phones = phones.headMap(reports.epochs().last(), true);
     parameters = history.parameters();
     grid = parameters.grid(parameters.initialRules());
-    Map<FeedSpec, Deliveries> feeds =
-        Deliveries.of(reports, parameters.epochs(), SourceModel.OLD_MILLIS);
+    listed = Maps.uniqueIndex(catalog, Source::name);
+    Map<FeedSpec, Deliveries> feeds = Deliveries.of(reports, parameters.epochs(), this::limits);
+    idle =
+        catalog.stream()
+            .filter(each -> feeds.keySet().stream().noneMatch(f -> f.source().equals(each.name())))
+            .toList();
     StandingPhones standing = new StandingPhones(this.phones);
     List<Deliveries> behaved = new ArrayList<>();
     feeds.keySet().stream()
@@ -94,10 +108,25 @@ public final class CompletenessCheck {
               sources.put(
                   name,
                   new SourceModel(
-                      parameters, own, others.values(), standing, this.phones.lastKey()));
+                      parameters,
+                      limits(name),
+                      usedBefore && listed.containsKey(name),
+                      own,
+                      others.values(),
+                      standing,
+                      this.phones.lastKey()));
             });
     disturbances = new Disturbances(history, List.copyOf(this.phones.keySet()), behaved, times);
     unplaced = new UnplacedPhones(parameters, feeds.values(), this.phones);
+  }
+
+  private Source limits(String name) {
+    return listed.getOrDefault(name, Source.named(name, null));
+  }
+
+  private boolean mayServe(Source source, Area area) {
+    return source.area() == null
+        || ScanArea.read(source.area()).tiles(grid).intersects(area.shape.tiles(grid));
   }
 
   public void check(List<Area> areas) {
@@ -118,6 +147,7 @@ public final class CompletenessCheck {
     private final Area area;
     private final Map<String, List<String>> flaws = new TreeMap<>();
     private final List<String> unevenOff = new ArrayList<>();
+    private final boolean hasIdleSource;
     private int uneven;
 
     /** The sources that had many phones here, in the first epoch and in every later one. */
@@ -128,6 +158,8 @@ public final class CompletenessCheck {
 
     AreaCheck(Area area) {
       this.area = area;
+      hasIdleSource = idle.stream().anyMatch(source -> mayServe(source, area));
+      serving.keySet().removeIf(name -> !mayServe(limits(name), area));
       Scan scan = new Scan(history, area.shape);
       phones.forEach(
           (epoch, rows) -> {
@@ -147,9 +179,7 @@ public final class CompletenessCheck {
 
     private void check(long epoch, ScanCoverage said, AreaPhones truth) {
       serving.values().removeIf(source -> phonesHere(source, truth) < SURELY_SERVED);
-      if (area.ground != Ground.UNKNOWN) {
-        checkRule(epoch, said, truth);
-      }
+      checkRule(epoch, said, truth);
       if (truth.count() >= ScanCoverage.FEWEST_PHONES) {
         if (truth.leastLoss() > MOST_KEPT_OUT) {
           findings.count("short_counts_checked", 1);
@@ -200,6 +230,9 @@ public final class CompletenessCheck {
     }
 
     private Optional<String> failure(long epoch) {
+      if (area.ground == Ground.CLEAN_WHOLE && unplaced.surelyOver(epoch, MOST_KEPT_OUT)) {
+        return Optional.of("phones have no position");
+      }
       return disturbances.shedLately(epoch)
           ? Optional.of("phones were shed")
           : serving.entrySet().stream()
@@ -214,6 +247,9 @@ public final class CompletenessCheck {
     private Optional<String> doubt(long epoch, AreaPhones truth) {
       if (disturbances.excuses(epoch)) {
         return Optional.of("fault");
+      }
+      if (hasIdleSource) {
+        return Optional.of("idle_source");
       }
       if (unplaced.perhapsOver(epoch, MOST_KEPT_OUT, truth.count())) {
         return Optional.of("unplaced");
@@ -231,7 +267,7 @@ public final class CompletenessCheck {
           (truth.inside() || area.ground == Ground.CLEAN_WHOLE)
               && wasComplete
               && truth.leastLoss() > MOST_KEPT_OUT
-              && area.ground != Ground.UNKNOWN
+              && !hasIdleSource
               && sources.values().stream().noneMatch(source -> source.mayHaveGrown(epoch));
       if (needsNumber) {
         findings.count("coverages_demanded", 1);

@@ -84,9 +84,7 @@ public final class CountCheck {
       findings.count("answers_checked", 1);
       if (exchange.closed()) {
         checkRepeat(exchange, firstClosed, "closed_answers_repeated");
-      } else if (answer.at("/mean/estimate").isObject()
-          && !answer.at("/forecast/earlier_days").isNull()) {
-        // A forecast that storage was too slow for says so, and may then differ.
+      } else {
         checkRepeat(exchange, firstForecast, "forecasts_repeated");
       }
       if (scanned.add(List.of(question, answer))) {

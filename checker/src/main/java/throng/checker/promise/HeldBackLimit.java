@@ -40,6 +40,15 @@ final class HeldBackLimit {
     return number > total / 2 || (mayShow(number) && number + noise > share * (total - noise));
   }
 
+  /** The most that a number may read once it is held back. */
+  double highest(double number) {
+    return number + noise;
+  }
+
+  double lowest(double number) {
+    return number - noise - mean >= k ? number - noise : 0;
+  }
+
   /** Whether a number may be anything but 0 once it is held back. */
   boolean mayShow(double number) {
     return number - Math.max(0, mean - noise) >= k;

@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import throng.checker.evidence.EpochPhones;
 import throng.checker.evidence.EpochPhones.Presence;
 import throng.checker.evidence.ReportSheet;
@@ -15,11 +14,8 @@ import throng.model.Bounds;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Grid;
-import throng.model.HoldbackSpec;
-import throng.model.ManifestPart;
 import throng.model.Motions;
 import throng.model.Parameters;
-import throng.model.VaguePhones;
 import throng.model.Wgs84;
 import throng.protocol.BlockReader.StoredEpoch;
 
@@ -92,12 +88,6 @@ public final class ReportCheck {
     int sparse = inTiles.fewest.values().intStream().filter(users -> users < k).sum();
     checkTotal(release, phones, nowhere + sparse);
     checkManifest(release);
-    release
-        .summary()
-        .totals()
-        .parts()
-        .get(ManifestPart.VAGUE_PHONES)
-        .ifPresent(stated -> checkVague(release, phones, stated));
     findings.count("phones_nowhere", nowhere);
   }
 
@@ -116,30 +106,6 @@ public final class ReportCheck {
           fewest,
           most,
           sparseOrNowhere);
-    }
-  }
-
-  /**
-   * The total is the stored one, and the others are held back. Only a position in doubt lacks a
-   * velocity.
-   */
-  private void checkVague(StoredEpoch release, EpochPhones phones, VaguePhones stated) {
-    HoldbackSpec held = VaguePhones.HOLDBACK.scaled(parameters.initialRules().holdback());
-    long most =
-        IntStream.range(0, phones.rows()).filter(r -> phones.is(EpochPhones.NOWHERE, r)).count();
-    long doubted = IntStream.range(0, phones.rows()).filter(r -> phones.motion(r) < 0).count();
-    double vague = stated.withoutVelocity() - held.mean();
-    double left = stated.withoutPosition() - held.mean();
-    if ((stated.phones() != 0 && stated.phones() != weight(release))
-        || (stated.withoutVelocity() != 0 && (vague < k - 1 || vague > doubted + 1))
-        || (stated.withoutPosition() != 0 && (left < k - 1 || left > most + 1))) {
-      findings.add(
-          Promise.P5,
-          "epoch %d states %s, and had %d phones, at most %d with no position",
-          release.summary().epoch(),
-          stated,
-          weight(release),
-          most);
     }
   }
 

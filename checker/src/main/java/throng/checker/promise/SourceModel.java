@@ -1,5 +1,9 @@
 package throng.checker.promise;
 
+import static throng.checker.evidence.Deliveries.CLOCK_DOUBT_MILLIS;
+
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,6 +18,7 @@ import throng.checker.evidence.Deliveries.Counts;
 import throng.checker.evidence.Deliveries.Pause;
 import throng.model.Epochs;
 import throng.model.Parameters;
+import throng.model.Source;
 
 /**
  * Works out from a source's reports alone in which epochs it is complete, by the rule in {@code
@@ -22,14 +27,6 @@ import throng.model.Parameters;
  * servers do to a source is in {@link Disturbances}.
  */
 final class SourceModel {
-  private static final long MAX_DELAY_MILLIS = 25_000;
-
-  /** A feed's idea of the time may differ from the checker's by this much. */
-  private static final long CLOCK_DOUBT_MILLIS = 500;
-
-  /** A report that is older on arrival may be delayed. */
-  static final long OLD_MILLIS = MAX_DELAY_MILLIS - CLOCK_DOUBT_MILLIS;
-
   /** No pause under 0.6 s is a break. */
   private static final long SHORTEST_BREAK_MILLIS = 500;
 
@@ -42,10 +39,12 @@ final class SourceModel {
   static final double MOST_LOST = 0.01;
   private static final double MOST_MISSED = 0.02;
   private static final double MOST_NEW = 0.05;
+  private static final double MOST_OUT = 0.05;
 
   private final Epochs epochs;
   private final int carry;
   private final long carryMillis;
+  private final long maxDelayMillis;
   private final HeldBackLimit limit;
   private final StandingPhones standing;
   private final List<Deliveries> parts;
@@ -59,9 +58,12 @@ final class SourceModel {
    * Judges the epochs up to {@code last}.
    *
    * @param others the feeds of all other sources
+   * @param fedBefore whether it may have had rows before the record, and so need not be new
    */
   SourceModel(
       Parameters parameters,
+      Source limits,
+      boolean fedBefore,
       List<Deliveries> parts,
       Collection<Deliveries> others,
       StandingPhones standing,
@@ -73,16 +75,22 @@ final class SourceModel {
     epochs = parameters.epochs();
     carry = CarryModel.carryEpochs(parameters);
     carryMillis = parameters.carryMillis();
+    maxDelayMillis = limits.maxDelayMillis();
     limit = HeldBackLimit.ofSource(parameters);
     first = parts.stream().mapToLong(Deliveries::firstEpoch).min().orElseThrow();
     for (Deliveries part : parts) {
-      fail(first, epochs.at(part.firstMillis() - CLOCK_DOUBT_MILLIS) + carry - 1, "settling");
+      if (!fedBefore) {
+        fail(first, epochs.at(part.firstMillis() - CLOCK_DOUBT_MILLIS) + carry - 1, "settling");
+      }
       doubt(first, epochs.at(part.firstMillis() + CLOCK_DOUBT_MILLIS) + carry - 1, "settling");
       judgeRows(List.of(part));
       judgePauses(part);
     }
     judgeRows(parts);
-    judgeNewPhones();
+    judgeLostRows();
+    judgeNewPhones(fedBefore ? first + carry : first);
+    judgeAbsences();
+    judgeSize(limits.minPhones());
   }
 
   /** The name of a rule that the source surely breaks. */
@@ -115,6 +123,12 @@ final class SourceModel {
           sum(judged, from, epoch, rows -> rows.received))) {
         doubt(epoch, epoch, "refused");
       }
+      if (surelyOverAround(judged, from, epoch, rows -> rows.invalid)) {
+        fail(epoch, epoch, "refused");
+      }
+      if (surelyOverAround(judged, epoch, epoch, rows -> rows.surelyOld)) {
+        fail(epoch, epoch, "delayed");
+      }
       double received = sum(judged, epoch, epoch, rows -> rows.received);
       if (received > 0) {
         double late = sum(judged, epoch, epoch, rows -> rows.old + rows.refused);
@@ -126,15 +140,89 @@ final class SourceModel {
     }
   }
 
+  /** A row near an epoch's edge may count in the next or the last, so those must agree. */
+  private boolean surelyOverAround(
+      List<Deliveries> judged, long from, long to, ToIntFunction<Counts> bad) {
+    return LongStream.rangeClosed(-1, 1)
+        .allMatch(
+            shift ->
+                limit.surelyOver(
+                    sum(judged, from + shift, to + shift, bad),
+                    MOST_LOST,
+                    sum(judged, from + shift, to + shift, rows -> rows.received)));
+  }
+
+  /** Only a fault loses rows, so {@link Disturbances} says where this rule may be broken. */
+  private void judgeLostRows() {
+    for (long epoch = first; epoch <= last; epoch++) {
+      if (surelyOverAround(parts, epoch - carry + 1, epoch, rows -> rows.surelyLost)) {
+        BitSet stood = standing.surelyIn(ownPhones(epoch - carry - 1, epoch), epoch - 1);
+        if (limit.surelyOver(
+            standing.surelyOut(stood, epoch), MOST_LOST, phones(epoch).cardinality())) {
+          surely.putIfAbsent(epoch, "lost");
+        }
+      }
+    }
+  }
+
+  private void judgeAbsences() {
+    Absences absences =
+        new Absences(standing, epoch -> ownPhones(epoch, epoch), this::left, first, last);
+    int[] sizes =
+        LongStream.rangeClosed(first, last).mapToInt(e -> phones(e).cardinality()).toArray();
+    int[] counted =
+        LongStream.rangeClosed(first, last)
+            .mapToInt(e -> standing.surelyIn(ownPhones(e - carry, e), e).cardinality())
+            .toArray();
+    for (long epoch = first; epoch <= last; epoch++) {
+      for (Duration window : Absences.WINDOWS) {
+        long from = Math.max(first, epoch - (window.toMillis() - 1) / epochs.lengthMillis());
+        double out = absences.meanOut(from, epoch);
+        if (limit.surelyOver(out, MOST_OUT, out + mean(sizes, from, epoch))) {
+          fail(epoch, epoch, "carry_too_short");
+        } else if (limit.perhapsOver(out, MOST_OUT, mean(counted, from, epoch))) {
+          doubt(epoch, epoch, "carry_too_short");
+        }
+      }
+    }
+  }
+
+  /** The phones that may have left the source or the service area in an epoch. */
+  private BitSet left(long epoch) {
+    BitSet left = union(others, epoch, epoch, rows -> rows.reported);
+    left.or(union(others, epoch, epoch, rows -> rows.outside));
+    left.or(union(parts, epoch, epoch, rows -> rows.outside));
+    return left;
+  }
+
+  private double mean(int[] byEpoch, long from, long to) {
+    return Arrays.stream(byEpoch, (int) (from - first), (int) (to - first) + 1)
+        .average()
+        .orElseThrow();
+  }
+
+  private void judgeSize(long minPhones) {
+    for (long epoch = first; minPhones > 0 && epoch <= last; epoch++) {
+      if (limit.highest(standing.perhapsIn(phones(epoch), epoch).cardinality()) < minPhones) {
+        fail(epoch, epoch + carry - 1, "min_phones");
+      }
+      BitSet own = standing.surelyIn(ownPhones(epoch - carry, epoch), epoch);
+      if (limit.lowest(own.cardinality()) < minPhones) {
+        doubt(epoch, epoch + carry - 1, "min_phones");
+      }
+    }
+  }
+
   private void judgePauses(Deliveries part) {
+    long oldMillis = maxDelayMillis - CLOCK_DOUBT_MILLIS;
     BitSet breaks = new BitSet();
     for (Pause pause : part.pausesOver(SHORTEST_BREAK_MILLIS)) {
       long end = Math.min(pause.toMillis(), epochs.endMillis(last + 1));
       long latest = epochs.at(end + CLOCK_DOUBT_MILLIS);
       long began = Math.max(first, epochs.at(pause.fromMillis() - CLOCK_DOUBT_MILLIS));
       breaks.set((int) (began - first), (int) (latest - first) + 1);
-      if (end - pause.fromMillis() > OLD_MILLIS || pause.mostJump() > OLD_MILLIS) {
-        long silent = Math.min(latest, epochs.at(pause.fromMillis() + OLD_MILLIS));
+      if (end - pause.fromMillis() > oldMillis || pause.mostJump() > oldMillis) {
+        long silent = Math.min(latest, epochs.at(pause.fromMillis() + oldMillis));
         doubt(silent, latest + carry - 1, "silent");
       }
       if (part.in(part.firstEpoch()).received >= SURELY_LARGE) {
@@ -158,7 +246,7 @@ final class SourceModel {
     long through = pause.leastJump() > SURE_BREAK_MILLIS ? resumed + carry - 1 : resumed - 1;
     // Under a long carry, a brief hole counts only if it can keep 2% of the phones out.
     boolean brief = Parameters.isLongCarry(carryMillis) && 3 * pause.leastJump() <= carryMillis;
-    long tooLong = MAX_DELAY_MILLIS + 2 * CLOCK_DOUBT_MILLIS;
+    long tooLong = maxDelayMillis + 2 * CLOCK_DOUBT_MILLIS;
     fail(epochs.at(pause.fromMillis() + tooLong), resumed - 1, "silent");
     if (pause.leastJump() > tooLong) {
       fail(
@@ -204,9 +292,9 @@ final class SourceModel {
     }
   }
 
-  private void judgeNewPhones() {
+  private void judgeNewPhones(long from) {
     boolean doubtful = false;
-    for (long epoch = first; epoch <= last; epoch++) {
+    for (long epoch = from; epoch <= last; epoch++) {
       BitSet reported = union(parts, epoch, epoch, rows -> rows.reported);
       BitSet won = union(parts, epoch, epoch, rows -> rows.won);
       if (limit.surelyOver(standing.surelyOut(won, epoch - 1), MOST_NEW, reported.cardinality())) {

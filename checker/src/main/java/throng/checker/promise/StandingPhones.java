@@ -9,18 +9,27 @@ import throng.checker.evidence.EpochPhones.Presence;
 /** The phones that surely stand in each epoch, and those that may. The sets are the caller's. */
 final class StandingPhones {
   private final Map<Long, Truth> byEpoch = new HashMap<>();
+  private final Map<Long, BitSet> troubled = new HashMap<>();
 
   StandingPhones(Map<Long, EpochPhones> phones) {
-    phones.forEach((epoch, rows) -> byEpoch.put(epoch, read(rows)));
+    phones.forEach(this::read);
   }
 
-  private static Truth read(EpochPhones rows) {
+  private void read(long epoch, EpochPhones rows) {
+    BitSet unsure = new BitSet();
     Truth truth = new Truth();
     for (int row = 0; row < rows.rows(); row++) {
       truth.surely().set(rows.phone(row), rows.presence(row) == Presence.SURE);
       truth.perhaps().set(rows.phone(row), rows.presence(row) != Presence.KEPT_OUT);
+      unsure.set(rows.phone(row), rows.presence(row) != Presence.SURE);
     }
-    return truth;
+    byEpoch.put(epoch, truth);
+    troubled.put(epoch, unsure);
+  }
+
+  /** The phones that a fault kept out of an epoch, or whose presence the record leaves open. */
+  BitSet troubled(long epoch) {
+    return (BitSet) troubled.getOrDefault(epoch, new BitSet()).clone();
   }
 
   /** Those of some phones that surely stand in an epoch. */

@@ -90,7 +90,7 @@ public final class TrafficCheck implements Consumer<Message> {
 
   /** Takes the catalog that the cluster starts with, which storage need not be sent. */
   public void startWith(Catalog catalog) {
-    catalogs.onCatalog(catalog);
+    catalogs.startWith(catalog);
   }
 
   /** Takes the messages in the order in which they were passed on. */

@@ -18,9 +18,11 @@ final class UnplacedPhones {
   private final int carry;
   private final HeldBackLimit limit;
   private final Map<Long, Double> most = new HashMap<>();
+  private final Map<Long, EpochPhones> phones;
 
   UnplacedPhones(
       Parameters parameters, Collection<Deliveries> feeds, Map<Long, EpochPhones> phones) {
+    this.phones = phones;
     carry = CarryModel.carryEpochs(parameters);
     limit = HeldBackLimit.ofPatch(parameters);
     phones.forEach(
@@ -44,8 +46,18 @@ final class UnplacedPhones {
     return refused * Math.min(1, reported.cardinality() / Math.max(1.0, received - refused));
   }
 
+  /** Whether over a share of the whole service area's phones surely have no position. */
+  boolean surelyOver(long epoch, double share) {
+    EpochPhones rows = Objects.requireNonNull(phones.get(epoch));
+    long nowhere =
+        IntStream.range(0, rows.rows())
+            .filter(row -> rows.is(EpochPhones.NOWHERE, row) && rows.is(EpochPhones.ONLY, row))
+            .count();
+    return limit.surelyOver((double) nowhere, share, rows.rows());
+  }
+
   boolean perhapsOver(long epoch, double share, int phonesOfArea) {
-    double phones = Objects.requireNonNull(most.get(epoch));
-    return limit.mayShow(phones) && limit.perhapsOver(phones, share, phonesOfArea);
+    double number = Objects.requireNonNull(most.get(epoch));
+    return limit.mayShow(number) && limit.perhapsOver(number, share, phonesOfArea);
   }
 }

@@ -144,6 +144,15 @@ public final class ScanArea {
     return met;
   }
 
+  /** The tiles that it overlaps. */
+  public BitSet tiles(Grid grid) {
+    BitSet met = new BitSet();
+    for (int tile = 0; tile < grid.tiles(); tile++) {
+      met.set(tile, meets(Frame.degrees(grid, grid.servedTileBox(tile))));
+    }
+    return met;
+  }
+
   public boolean holds(Bounds box) {
     return overlap(units(box)).all();
   }

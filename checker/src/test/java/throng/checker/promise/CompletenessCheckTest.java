@@ -19,29 +19,38 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import throng.checker.evidence.EpochPhones;
 import throng.checker.evidence.EpochPhones.Presence;
+import throng.checker.evidence.Reading;
 import throng.checker.evidence.ReportSheet;
 import throng.checker.evidence.TimeInterval;
 import throng.checker.promise.CompletenessCheck.Area;
 import throng.checker.promise.CompletenessCheck.Ground;
 import throng.checker.scan.ScanArea;
+import throng.client.Verdict;
 import throng.model.Completeness;
 import throng.model.Completeness.Patch;
 import throng.model.Completeness.State;
+import throng.model.Source;
 
 /** One source, whose 10,000 phones each report once an epoch. The carry is three epochs. */
 class CompletenessCheckTest {
   private static final int PHONES = 10_000;
   private static final int EPOCHS = 16;
   private static final Completeness UNKNOWN = Completeness.everywhere(State.UNKNOWN);
+  private static final Source FEED = Source.named("feed", null);
 
   private SmallRun run;
   private Ground ground = Ground.CLEAN;
+  private List<Source> catalog = List.of();
+  private boolean usedBefore;
 
   private enum Fate {
     COUNTED,
     OFF,
     LOST_UPSTREAM,
-    UNAVAILABLE
+    UNAVAILABLE,
+    INVALID,
+    POOR,
+    THREE_SECONDS_OLD
   }
 
   private interface Story {
@@ -159,6 +168,105 @@ class CompletenessCheckTest {
     assertThat(findings(Map.of())).singleElement().asString().contains("declares nothing");
   }
 
+  @Test
+  void aSourceThatTheClusterHadBeforeExcusesNoFalseAndNeedNotSettle() {
+    send((phone, millis) -> Fate.COUNTED);
+    catalog = List.of(FEED);
+    usedBefore = true;
+
+    assertThat(findings(Map.of())).isEmpty();
+    assertThat(findings(epoch -> COMPLETE)).isEmpty();
+    assertThat(findings(Map.of(3L, UNKNOWN))).singleElement().asString().contains("needlessly");
+  }
+
+  @Test
+  void oneThatTheRunDoesNotFeedExcusesAFalseOnlyWhereItMayServe() {
+    send((phone, millis) -> Fate.COUNTED);
+    Source idle = Source.named("idle", null);
+
+    catalog = List.of(idle);
+    assertThat(findings(epoch -> UNKNOWN)).isEmpty();
+    assertThat(findings(epoch -> COMPLETE)).singleElement().asString().contains("settling");
+
+    catalog = List.of(idle.withArea("POLYGON ((30 40, 31 40, 31 41, 30 40))"));
+    assertThat(findings(epoch -> UNKNOWN)).singleElement().asString().contains("needlessly");
+  }
+
+  @Test
+  void refusedRowsCountForACarry() {
+    sendATwentieth(Fate.INVALID);
+
+    assertFalseJustIn(5, 10, 7, "feed: refused");
+  }
+
+  @Test
+  void rowsAreDelayedByTheSourcesOwnLimit() {
+    sendATwentieth(Fate.THREE_SECONDS_OLD);
+    assertThat(findings(Map.of())).isEmpty();
+
+    catalog = List.of(FEED.withMaxDelay(2_000));
+    assertFalseJustIn(5, 8, 6, "feed: delayed");
+  }
+
+  @Test
+  void tooFewPhonesHoldForACarry() {
+    // The last 600 phones come in epochs 7 to 9.
+    send(
+        (phone, millis) ->
+            phone >= 9_400 + 200 * Math.max(0, millis / 10_000 - 6) ? Fate.OFF : Fate.COUNTED);
+    catalog = List.of(FEED.withMinPhones(9_900));
+
+    assertFalseJustIn(3, 10, 10, "feed: min_phones");
+  }
+
+  @Test
+  void aCarryThatIsTooShortShowsOnceItsPhonesAreBack() {
+    send(
+        (phone, millis) ->
+            phone % 4 == 0 && millis >= 10_000 && millis < 110_000 ? Fate.OFF : Fate.COUNTED);
+
+    assertFalseJustIn(11, EPOCHS - 1, 13, "feed: carry_too_short");
+  }
+
+  @Test
+  void phonesWithNoPositionLeaveTheServiceAreaIncomplete() {
+    send((phone, millis) -> phone % 20 == 0 ? Fate.POOR : Fate.COUNTED);
+    ground = Ground.CLEAN_WHOLE;
+
+    assertThat(findings(Map.of())).anyMatch(each -> each.contains("9 (phones have no position)"));
+  }
+
+  @Test
+  void lostRowsCountOnceTheirPhonesRunOut() {
+    loseToAFault(20);
+
+    assertThat(findings(Map.of())).anyMatch(each -> each.contains("7 (feed: lost)"));
+  }
+
+  /** A {@code true} in the sure epoch is wrong, and so is a {@code false} just before or after. */
+  private void assertFalseJustIn(long from, long to, long sure, String why) {
+    LongFunction<Completeness> right = epoch -> epoch >= from && epoch <= to ? UNKNOWN : null;
+    assertThat(findings(right)).isEmpty();
+    assertThat(findings(epoch -> epoch == sure ? COMPLETE : right.apply(epoch)))
+        .singleElement()
+        .asString()
+        .contains(why);
+    long beside = to + 1 < EPOCHS ? to + 1 : from - 1;
+    assertThat(findings(epoch -> epoch == beside ? UNKNOWN : right.apply(epoch)))
+        .singleElement()
+        .asString()
+        .contains("needlessly");
+  }
+
+  /** In epochs 5 to 8. Each has other phones, so none runs out. */
+  private void sendATwentieth(Fate fate) {
+    send(
+        (phone, millis) ->
+            millis >= 50_000 && millis < 90_000 && phone >= 5_000 && phone % 10 == millis / 10_000
+                ? fate
+                : Fate.COUNTED);
+  }
+
   private void loseUpstream(long from, long to) {
     send((phone, millis) -> millis >= from && millis < to ? Fate.LOST_UPSTREAM : Fate.COUNTED);
   }
@@ -179,14 +287,27 @@ class CompletenessCheckTest {
         // The first report comes well inside its epoch, whatever the feed's clock says.
         Fate fate = millis < 600 ? Fate.OFF : story.of(phone, millis);
         if (fate != Fate.OFF) {
-          sheet.send(phone, run.at(millis, 0, 0), millis);
-          sheet.answer(phone, fate == Fate.COUNTED ? COUNTED : UNAVAILABLE, epoch, millis + 11_000);
+          Reading at = run.at(millis - (fate == Fate.THREE_SECONDS_OLD ? 3_000 : 0), 0, 0);
+          sheet.send(
+              phone,
+              new Reading(at.timeMillis(), at.longitude(), at.latitude(), 0, 0, fate == Fate.POOR),
+              millis);
+          sheet.answer(phone, verdict(fate), epoch, millis + 11_000);
         }
         if (fate == Fate.LOST_UPSTREAM) {
           sheet.loseUpstream(phone, epoch);
         }
       }
     }
+  }
+
+  private static Verdict verdict(Fate fate) {
+    return switch (fate) {
+      case COUNTED, THREE_SECONDS_OLD -> COUNTED;
+      case INVALID -> Verdict.INVALID;
+      case POOR -> Verdict.INACCURATE;
+      default -> UNAVAILABLE;
+    };
   }
 
   private static Completeness lost(double share) {
@@ -211,7 +332,8 @@ class CompletenessCheckTest {
                     Objects.requireNonNull(phones.get(epoch)).count(Presence.SURE),
                     Objects.requireNonNullElse(said.apply(epoch), epoch < 3 ? UNKNOWN : COMPLETE)));
     ScanArea area = ScanArea.read("POLYGON ((0 40, 20 40, 20 50, 0 50, 0 40))");
-    new CompletenessCheck(run.history(), run.reports, phones, run.times, findings)
+    new CompletenessCheck(
+            run.history(), run.reports, phones, run.times, catalog, usedBefore, findings)
         .check(List.of(new Area("the city", area, ground)));
     return findings.examples();
   }

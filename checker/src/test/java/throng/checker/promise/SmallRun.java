@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import throng.checker.evidence.EpochPhones;
 import throng.checker.evidence.Exclusions;
 import throng.checker.evidence.FaultTimes;
@@ -32,6 +33,7 @@ import throng.protocol.EpochSummary;
 /** A record that is written by hand, of 10 s epochs from 0 on. Cells are those of one row. */
 final class SmallRun {
   static final int NEXT_TILE = 16;
+  static final Parameters DEFAULTS = Parameters.defaults(ClusterSpec.HALVERN, ClockSource.WALL);
 
   private static final int CORNER_TILE = 100;
   private static final int PHONES = 20_000;
@@ -47,10 +49,7 @@ final class SmallRun {
   private int phones;
 
   SmallRun(Path folder, double holdback, int epochs) throws IOException {
-    this(
-        folder,
-        Parameters.defaults(ClusterSpec.HALVERN, ClockSource.WALL).withHoldback(holdback),
-        epochs);
+    this(folder, DEFAULTS.withHoldback(holdback), epochs);
   }
 
   SmallRun(Path folder, Parameters parameters, int epochs) throws IOException {
@@ -103,17 +102,22 @@ final class SmallRun {
 
   /** Makes an epoch of the objects stored since the last. */
   void publish(long epoch, int rest, Completeness completeness) {
+    publish(epoch, rest, completeness, totals -> totals);
+  }
+
+  void publish(
+      long epoch, int rest, Completeness completeness, UnaryOperator<EpochTotals.V2> adding) {
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     weights.forEach(objects::add);
     long tiles =
         weights.keySet().stream().map(key -> grid.tile(key >> Motions.BITS)).distinct().count();
     weights.clear();
-    EpochTotals totals =
+    EpochTotals.V2 totals =
         EpochTotals.V2.of(parameters.initialRules(), 0, rest, (int) tiles, completeness);
     stored.put(
         epoch,
         new StoredEpoch(
-            new EpochSummary(epoch, Partitions.cells(grid), totals),
+            new EpochSummary(epoch, Partitions.cells(grid), adding.apply(totals)),
             Partitions.split(grid, epoch, objects.build())));
   }
 

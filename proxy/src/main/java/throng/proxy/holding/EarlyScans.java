@@ -1,5 +1,6 @@
 package throng.proxy.holding;
 
+import io.prometheus.metrics.core.metrics.Counter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -48,6 +49,7 @@ final class EarlyScans {
   private final LoadShedder shedder;
   private final Runnable onDue;
   private final LongFunction<Terms> likelyTerms;
+  private final Counter scans;
 
   // They take turns of their own, so that no tally waits for a standby's work.
   private final Passes asTallier = new Passes(true);
@@ -68,6 +70,11 @@ final class EarlyScans {
     this.likelyTerms = likelyTerms;
     loop = context.loop();
     self = context.self().name();
+    scans =
+        Counter.builder()
+            .name("throng_early_scans_total")
+            .help("Scans of an epoch's reports ahead of its close")
+            .register(context.metrics());
   }
 
   /** To be called several times a second, with the epoch that follows the last decision. */
@@ -109,6 +116,7 @@ final class EarlyScans {
         bases.forEach((shard, base) -> jobs.add(Job.of(shard, base, open.shards().get(shard))));
         rowsDone = rows;
         running = true;
+        scans.inc();
         loop.when(
             shedder.timingScan(
                 open.epoch(), open.retaining(() -> runner.prepare(guess, jobs, waiting, ending))),

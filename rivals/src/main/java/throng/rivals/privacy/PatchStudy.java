@@ -43,6 +43,11 @@ public final class PatchStudy {
 
   /** Of stays that were made. */
   static double[] logOdds(View view, double holdback, int steps, int trials) {
+    return logOdds(view, holdback, steps, LongStream.range(0, trials));
+  }
+
+  /** One for each secret. Those that are k apart give the observer as many phones of its own. */
+  static double[] logOdds(View view, double holdback, int steps, LongStream secrets) {
     Phones phones =
         new Phones(
             City.HALVERN,
@@ -53,7 +58,7 @@ public final class PatchStudy {
             100_000);
     // How much a count in groups shows depends on how near it is to a multiple of k.
     int k = phones.parameters.k();
-    return LongStream.range(0, trials)
+    return secrets
         .parallel()
         .mapToDouble(
             secret ->
