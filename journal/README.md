@@ -108,6 +108,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [A review of new limits, changed tests, the board and keys' scopes](review-of-limits-and-scopes.md)
 - [A review of changed tests, two promises and quick forecasts](review-of-tests-and-quick-forecasts.md)
 - [A review of the checker's rules](review-of-the-checkers-rules.md)
+- [Restoring the checker's rules](restoring-the-checkers-rules.md)
 - [Promises that were weakened, and which are back](weakened-promises.md)
 - [The first version, and what moved the number](first-version.md)
 - [Measuring against other databases](peers.md)

@@ -69,7 +69,7 @@ Once the proxies' faults were fixed:
 
 ## What is left
 
-- The checker never says that a source surely breaks `refused`, `delayed`, `carry-too-short` or `min-phones`. No load of `chaos` breaks only one of those. A fault that makes phones report seldom would leave the rest of its run undecided, since that rule remembers ten minutes.
+- No load of `chaos` breaks only `refused` or `carry-too-short`, though the checker [now has their rules](restoring-the-checkers-rules.md). A fault that makes phones report seldom would leave the rest of its run undecided, since that rule remembers ten minutes.
 - The unruly feeds' refused and poor reports leave most small areas undecided, since all of them are taken to be in each area. A run with `--no-unruly-feeds` held 432 of 944 areas and epochs to `true`, and 260 to `false`.
 - The surge of an overload comes through the unruly feed, so the whole service area's `coverage` is checked under shedding only by `OverloadIT` and `checker/record`.
 - `--full-size` and `--dir` have not been run with these checks.

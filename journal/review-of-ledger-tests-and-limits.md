@@ -37,6 +37,8 @@ The gate still assumes that an unheard candidate is not paused for longer than i
 | `CountCheck` | It does not compare a forecast with `earlier_days: null`. That is as documented, but it would pass if all were so. |
 | promises.md's unseen losses | "160 in one place" is now "in each tile". Phones that never had a fix (under 2%), a small town of seldom phones, and a loss that differs within 400 m or among moving phones are new. |
 
+All but `ReplayEndingTest` and the unseen losses have since been [restored](restoring-the-checkers-rules.md).
+
 These are as strict, or follow a change that the docs state:
 
 - `SavedDataIT`'s 264 is for a new epoch, whose `max` has two holdbacks. Released epochs have no notes, their answers are still compared exactly, and no fixture or correction changed. The changelog has the higher `max`.

@@ -6,6 +6,8 @@ Each says what the checker would let pass, not that the servers do it.
 
 ## Looser, with no changed promise behind it
 
+These have since been [restored](restoring-the-checkers-rules.md), but that poor fixes still bear out a patch's `missing`. A manifest's parts, at the end, now have rules.
+
 | File | What would now pass | Note |
 |---|---|---|
 | `PatchCheck` | A patch with 1 to k - 1 `missing` phones, if k have ever been in it. Only `present` must still be 0 or at least k, and the test `noListedNumberIsUnderK` is gone. Nothing here holds `missing` or `lapsed` to a holdback, so a true "1 missing" in a busy tile passes. | The proxies now share out guesses, which may be under k, so the old rule can't just be put back. But P5 asks as much as before, and this undoes part of [test-13](bug-test-13-the-checker-excused-too-much.md). |
