@@ -48,4 +48,4 @@ One guess was wrong: that a village which withholds nobody leaves `max` alone. O
 - No load of `chaos` breaks only `refused` or `carry-too-short`, so those rules have unit tests and no planted bug.
 - The record has no row without a fix, so there is no rule for `no-fix`. There is none for `lapsed`, and `table-lost` goes by the short count.
 - A holdback is sampled only where the record knows the number to two phones. With the unruly feeds, that was 1 of 35 numbers; without them, 19 for the blank tiles alone.
-- Nothing holds a square's `percent`, a blur, or a crowd's `change` to a holdback. They are no numbers of phones, and are stated only beside one that is held.
+- Nothing holds a square's `percent`, a blur, or a stated change to a holdback. They are no numbers of phones, and are stated only beside one that is held.

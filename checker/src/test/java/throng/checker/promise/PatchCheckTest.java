@@ -44,6 +44,8 @@ class PatchCheckTest {
     assertThat(broken(0, new Patch(id, k, k, k, 0, State.SHORT))).isEmpty();
     for (int few : List.of(1, k - 1)) {
       assertThat(broken(0, tile(0, few, 0))).containsExactly(Promise.P5);
+      assertThat(broken(0, tile(0, 980, few))).containsExactly(Promise.P5);
+      assertThat(broken(0, new Patch(id, 980, 0, few, 0, State.SHORT))).containsExactly(Promise.P5);
     }
   }
 
