@@ -242,6 +242,23 @@ class PartnerIT {
           .containsExactly("UNKNOWN", "UNKNOWN", "CALM");
     }
 
+    @Test
+    void pythonSaysWhatIsExpectedPossibleOrUnknown() throws Exception {
+      String program =
+          """
+          from crowd_alert import verdict
+          for ahead in "above", "possible", "unknown":
+              forecast = {"state": ahead, "estimate": {"value": 2100, "high": 2500}}
+              print(verdict({"alert": {"present": {"state": "below"}, "forecast": forecast}}))
+          """;
+
+      assertThat(run(key, "python3", "-B", "-c", program).out().lines())
+          .containsExactly(
+              "CROWD: about 2,100 people are expected",
+              "UNKNOWN: up to 2,500 people may come",
+              "UNKNOWN: there is no estimate");
+    }
+
     private Result alert(String key, String longitude, int over) throws Exception {
       return run(
           key,

@@ -46,24 +46,27 @@ class PromisesIT {
     Map<String, Long> figures = run(plan, maxCell, Set.of(FaultKind.KILL), Severity.ANY);
 
     assertThat(figures).containsKeys("verdict_sparse", "verdict_counted");
+    if (phones > PHONES) {
+      assertThat(figures.get("early_scans")).isPositive();
+    }
   }
 
-  @Test
-  void killingTheLeaderAndAStorageServerLosesNoAcknowledgedReport() throws IOException {
-    LoadPlan plan =
-        new LoadPlan(SEED, Scenario.STADIUM, PHONES, Duration.ofSeconds(5), PROMISED)
-            .withExclusions();
+  /** Answers with blanks for excluded ground are not scanned, so it also runs with none. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void killingTheLeaderAndAStorageServerLosesNoAcknowledgedReport(boolean excluding)
+      throws IOException {
+    LoadPlan plain = new LoadPlan(SEED, Scenario.STADIUM, PHONES, Duration.ofSeconds(5), PROMISED);
+    LoadPlan plan = excluding ? plain.withExclusions() : plain;
 
     Map<String, Long> figures =
         run(plan, Parameters.DEFAULT_MAX_CELL, Set.of(FaultKind.KILL), Severity.WORST_MOMENT);
 
     assertThat(figures.get("fault_kill")).isGreaterThanOrEqualTo(2);
-    assertThat(figures)
-        .containsKeys(
-            "verdict_counted",
-            "bounds_checked_series",
-            "reports_opted_out",
-            "reports_on_excluded_ground");
+    assertThat(figures).containsKeys("verdict_counted", "bounds_checked_series");
+    if (excluding) {
+      assertThat(figures).containsKeys("reports_opted_out", "reports_on_excluded_ground");
+    }
   }
 
   @Test
