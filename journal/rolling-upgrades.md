@@ -32,3 +32,9 @@ The old side of an upgrade can't be mended afterwards. So each wire and file was
 
 `checker/later-release` edits a few lines of a copy of this source, and makes a release of version 6. The product has no switch for it.
 `MixedReleasesIT` moves nine loaded nodes to it, takes one of each role back and forth, and finishes. `checker/record/record.py --later LATER/bin/throng upgrade back upgrade finish` moves every node three times.
+
+## The last stop
+
+From 0.4.0, the guide first restarted storage and gateways under the old proxies, and then stopped those. That failed questions and made a gap all the same, so it now stops everything once.
+Then nothing needs to work beside 0.4.0, and these went: a greeting or a status that states nothing, a proposal that replaces a change as old commands did, and the rule that a follower leaves the first catalog to the leader, with its test.
+No call was left that only an old program makes. A feed of 0.4.0 is still told why it is refused.

@@ -27,8 +27,7 @@ public final class AdminProtocol {
    * is not the proposal, but for its audit trail, another change came first: apply yours to it and
    * propose again. A change that is not allowed fails as {@code INVALID}, with the reason.
    *
-   * <p>Release 0.4.0 used id 21, which is now refused: its commands and proxies would drop a
-   * catalog's parts without a word.
+   * <p>Never use id 21, by which a command of release 0.4.0 proposes a catalog without its parts.
    */
   public static final RpcMethod<Catalog, Current> PROPOSE =
       RpcMethod.of(25, "propose-catalog", Catalog.class, Current.class, Role.OPERATOR);

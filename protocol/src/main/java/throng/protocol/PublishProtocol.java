@@ -66,7 +66,7 @@ public final class PublishProtocol {
     }
   }
 
-  /** Nobody has signed it, so earlier releases take it for none. */
+  /** Stands for a catalog that a server has lost. Nobody has signed it. */
   public static final Signed LOST_CATALOG = new Signed(new byte[0], new byte[64]);
 
   /** Lets a ledger that has lost its tail go on from what was published, not decide it again. */

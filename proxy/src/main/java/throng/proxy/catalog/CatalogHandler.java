@@ -159,8 +159,8 @@ public final class CatalogHandler {
       RuleChangeValidator.check(parameters, catalog.changes(), next.changes(), slot);
       CatalogValidator.checkChange(inForce, catalog, next, slot);
       checkArgument(
-          catalog.withRulesOf(next).withVersion(next.version()).mayFollow(catalog, parameters),
-          "this would undo an earlier 'throng set'; upgrade the throng command on this machine");
+          catalog.withRulesOf(next).withVersion(next.version()).follows(catalog),
+          "an earlier 'throng set' can't be dropped");
       long latest = (slot + 1) * parameters.epochs().perSlot() - 1;
       Catalog whole = recorded.get();
       return changesRules(catalog, next)

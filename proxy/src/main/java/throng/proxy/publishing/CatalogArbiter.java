@@ -90,10 +90,6 @@ final class CatalogArbiter {
     settingsConfirmed = confirmed;
   }
 
-  boolean settingsConfirmed() {
-    return settingsConfirmed;
-  }
-
   /** Notes a server's answer, and returns whether it has news that rivals the ledger's catalog. */
   boolean show(String server, StorageHighWatermark tip, Catalog ledgers) {
     // Servers that hold one catalog share its memory.

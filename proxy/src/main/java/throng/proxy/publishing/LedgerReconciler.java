@@ -114,9 +114,7 @@ public final class LedgerReconciler {
             .ifPresent(this::append);
       } else if (loop.elapsedMillis() - catalogAgreedAt > PROBE_MILLIS) {
         // The leader may never be shown the change that this proxy has seen.
-        lost.filter(each -> each.wasChanged() || catalogs.settingsConfirmed())
-            .map(this::change)
-            .ifPresent(this::append);
+        lost.map(this::change).ifPresent(this::append);
       }
     }
   }

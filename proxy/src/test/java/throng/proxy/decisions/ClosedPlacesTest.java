@@ -141,31 +141,12 @@ class ClosedPlacesTest {
     assertEverywhere(live);
   }
 
-  /** The leader may be of an earlier release, which records none, and can't read the entry. */
-  @Test
-  void aFollowerLeavesItToTheLeaderToRecordTheFirstCatalog() {
-    cluster.world.runFor(5000);
-    loseTheLedger();
-    cluster.storage.forEach(SimMachine::crash);
-    cluster.proxies.forEach(SimMachine::start);
-    cluster.world.runFor(5000);
-    assertThat(cluster.ledger.isEmpty()).isTrue();
-    cluster.storage.forEach(server -> cluster.world.cut(cluster.ledger.leader(), server.name()));
-    cluster.storage.forEach(SimMachine::start);
-
-    cluster.world.runFor(20_000);
-    assertThat(cluster.ledger.isEmpty()).isTrue();
-
-    cluster.world.heal();
-    cluster.world.runFor(20_000);
-    assertThat(cluster.ledger.isEmpty()).isFalse();
-  }
-
   @Test
   void aCommandThatKnowsNothingOfSettingsCannotDropOne() {
     propose(withLongerCarry());
 
-    assertThatThrownBy(() -> propose(catalog(3, SQUARE, "edge"))).hasMessageContaining("upgrade");
+    assertThatThrownBy(() -> propose(catalog(3, SQUARE, "edge")))
+        .hasMessageContaining("can't be dropped");
 
     assertEverywhere(withLongerCarry());
   }
