@@ -64,5 +64,24 @@ The habit is now [leak-16](bug-leak-16-a-daily-habit.md), and the two stolen key
 `cert rotate` replaces the authority and the phone key of a stopped cluster. A rolling change lost: it must trust the stolen authority meanwhile, and a phone under two keys is two phones, which breaks k.
 The new authority is made in a folder of its own and takes the old one's place last, so a run that is cut short can be repeated (`RenewalTest`).
 
-**Left.** The signing key. Stored manifests, catalogs and backups are verified by it, so each reader needs the old key too, and the last epoch for which that holds. The holdback's secret would change with it, which [shows more](holdback.md) of a person who stays at home.
-`RenewalTest.aRotationReplacesTheSigningKey` is expected to fail.
+## Changing the signing key
+
+`cert rotate` now replaces it too, and with it the holdback's secret. Only the newest manifest and catalog need a signature, since the chain vouches for the rest. So no stored format changed:
+proxies already send both again after a start, and a server now keeps the new signature. `publisher.pem` lists each retired key, with the epoch and the catalog's version at its rotation.
+
+| Reader | Takes a retired key's | Why |
+|---|---|---|
+| A gateway | Nothing | With storage's help, a thief could else show a forged past to one that is starting. |
+| A proxy | Manifests and notices up to that epoch | After a restore it must go on from them. It takes no catalog: it keeps any catalog's revocations, so one forged at a low version would cut feeds off for good. Its settings stand in. |
+| Storage, `dump`, `backup` | Those, and catalogs up to that version | Servers must catch up with each other before proxies can sign anything, and old backups must restore. |
+
+| Option that lost, on paper | Why |
+|---|---|
+| Every reader takes old keys, with no bound | It ends the holdback's leak, but not the forging. |
+| Pin the newest manifest by its digest | The cluster is stopped, so the command can't learn it. Each backup has another. |
+
+**Cost.** Each new secret is a fresh draw for someone who is always at home, so [rotate for cause](holdback.md), not daily. Epochs from before stay open to the thief, as any published bytes would.
+If every ledger disk is lost as well, most storage servers together with the thief can still pass off a false past; a restored backup looks the same.
+
+**Tests.** `RenewalTest`, `RetiredKeyTest`, and `KeyRotationIT`, which also restores a backup of the old key. By hand, a cluster that 0.4.0 had made was rotated twice under the wall clock,
+with one server behind and another started late. A closed count was the same before and after.

@@ -36,6 +36,8 @@ and make a gap of one that lacks any. It needs a new version of the notice and a
 A third way would end the wait and keep every answer, so this stays a bug and is no limit. It has not been built. Once the blocks have their copies, the proxy would store the manifest on a majority as *prepared*,
 where no reader looks, and only then publish it. A new ledger that hears a majority then either finds it and publishes it, or knows that it never left. It can't go into the notice, which a proxy that stands in may overwrite with a later one.
 It costs one more synced round to a majority in every epoch, a file on each server, and a call.
+It was weighed again before version 5 was fixed, and left. It needs no room in that version, since [a later one](rolling-upgrades.md) can add the call and the file while the cluster runs.
+And it has a flaw to solve first: a server that was down can return with a prepared manifest whose epoch has since become a gap, so a second lost ledger would need ballots to choose.
 
 What did change: `status` names the commands that end the wait, and they now work. Changes of the catalog went only to proxies that were ready, which these are not.
 

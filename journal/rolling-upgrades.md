@@ -33,8 +33,14 @@ The old side of an upgrade can't be mended afterwards. So each wire and file was
 `checker/later-release` edits a few lines of a copy of this source, and makes a release of version 6. The product has no switch for it.
 `MixedReleasesIT` moves nine loaded nodes to it, takes one of each role back and forth, and finishes. `checker/record/record.py --later LATER/bin/throng upgrade back upgrade finish` moves every node three times.
 
+One such run, of 31,500 phones on three cores, ended with a kill of the leader. It broke no promise in 1,397,327 reports and 16,330 answers: no gap, no failed count, no lost report, and one `memory_from` throughout.
+The slowest report was counted after 11.8 s. The next node could stop 9 to 17 s after a proxy, and 5 to 8 s after a storage server.
+
 ## The last stop
 
 From 0.4.0, the guide first restarted storage and gateways under the old proxies, and then stopped those. That failed questions and made a gap all the same, so it now stops everything once.
 Then nothing needs to work beside 0.4.0, and these went: a greeting or a status that states nothing, a proposal that replaces a change as old commands did, and the rule that a follower leaves the first catalog to the leader, with its test.
 No call was left that only an old program makes. A feed of 0.4.0 is still told why it is refused.
+
+A cluster of 0.4.0 with 200,000 phones was upgraded by the changelog's steps. It was down for 12 s. Its `dump` was the same, and so were 15 closed answers, but for `complete: null` and a named place's
+`people.estimate.low` (5,556 to 5,494), both of which the changelog lists. The copied folders then gave 0.4.0 its old answers, byte for byte.

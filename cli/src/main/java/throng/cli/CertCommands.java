@@ -3,8 +3,10 @@ package throng.cli;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -100,16 +102,23 @@ final class CertCommands {
 
   @Command(
       name = "rotate",
-      description = "Replace a stopped cluster's authority, phone key and every certificate.")
+      description = "Replace a stopped cluster's authority, shared keys and every certificate.")
   static final class Rotate extends ClusterCommand {
+    @Option(
+        names = "--after",
+        paramLabel = "T",
+        description =
+            "The time of the latest report that was ever fed, in RFC 3339. The old signing key is void for later epochs. Default, under the wall clock: now.")
+    private @Nullable Instant after;
+
     @Mixin private OutputOption output;
 
     @Override
     public void run() throws IOException {
-      print(output, new CertificateAdmin(ClusterFolder.open(dir())).rotate());
+      print(output, new CertificateAdmin(ClusterFolder.open(dir())).rotate(after));
       OutputOption.note(
-          "Copy each folder's .pem files to where it is used, and give partners the new ca.pem. No"
-              + " other folder works any more.");
+          "Copy each folder's .pem files and settings.json to where it is used, and give partners"
+              + " the new ca.pem. No other folder works any more.");
     }
   }
 

@@ -49,7 +49,7 @@ public record Catalog(
    * Version 2 adds {@code gaps}, version 3 {@code changes} and a place's least stay, and version 5
    * {@code parts}. There is no version 4.
    */
-  private static final Format FORMAT = new Format("catalog", "THCA", 1, 5);
+  static final Format FORMAT = new Format("catalog", "THCA", 1, 5);
 
   public Catalog {
     nodes = List.copyOf(nodes);

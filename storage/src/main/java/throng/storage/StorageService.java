@@ -101,7 +101,7 @@ public final class StorageService implements Service {
     assignment = layoutOf(store.catalogs().current(), Set.of());
     writes =
         new WriteHandler(
-            context.loop(), frames, context.publisherKey(), store, metrics, this::isConfirmed);
+            context.loop(), frames, context.publisherKeys(), store, metrics, this::isConfirmed);
     scrubber = new Scrubber(context.loop(), store, writeTimes);
     audit = new FolderAudit(context.loop(), store, scrubber);
     upgrade = new SegmentUpgrade(context.loop(), store.blockStore(), scrubber);
@@ -185,7 +185,7 @@ public final class StorageService implements Service {
         manifest -> confirm(catchUp.onPublished(writes.manifest(manifest))));
     router.answer(PublishProtocol.EXPIRY, this::makeRoom);
     router.on(ReadProtocol.RELAY, relay -> confirm(writes.relay(relay)));
-    router.on(PublishProtocol.CATALOG, catalog -> confirm(writes.catalog(catalog)));
+    router.on(PublishProtocol.CATALOG, catalog -> confirm(writes.catalog(catalog, true)));
     router.answer(
         PublishProtocol.TIP,
         call ->

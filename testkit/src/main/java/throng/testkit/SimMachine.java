@@ -100,7 +100,7 @@ public final class SimMachine<S extends Service> {
             process,
             process.dispatcher(),
             disk.folder(),
-            world.publisherKey(),
+            world.publisherKeys(),
             random,
             new PrometheusRegistry(),
             process::onCatalog);

@@ -6,7 +6,6 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
-import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.spec.NamedParameterSpec;
 import java.time.Instant;
@@ -26,6 +25,7 @@ import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Parameters;
+import throng.model.PublisherKeys;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.CallException;
@@ -43,6 +43,8 @@ public final class World {
 
   private static final long AWAIT_MILLIS = 600_000;
   private static final KeyPair PUBLISHING_KEYS = fixedKeys();
+
+  private final List<PublisherKeys.Retired> retiredKeys = new ArrayList<>();
 
   private record Direction(String from, String to) {}
 
@@ -114,8 +116,13 @@ public final class World {
     this.catalog = catalog;
   }
 
-  public PublicKey publisherKey() {
-    return PUBLISHING_KEYS.getPublic();
+  public PublisherKeys publisherKeys() {
+    return new PublisherKeys(PUBLISHING_KEYS.getPublic(), retiredKeys);
+  }
+
+  /** Has the nodes that start from now on know a key as one that a rotation replaced. */
+  public void retire(PublisherKeys.Retired key) {
+    retiredKeys.add(key);
   }
 
   public PrivateKey signingKey() {

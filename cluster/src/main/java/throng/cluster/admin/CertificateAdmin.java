@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import throng.cluster.folder.ClusterDefinition;
 import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.FolderResolver;
 import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
+import throng.model.ClockSource;
 import throng.model.PartnerKey;
 import throng.model.Revocations;
 import throng.model.Role;
@@ -117,11 +119,25 @@ public final class CertificateAdmin {
     return renewed;
   }
 
-  /** Gives a stopped cluster a new authority and phone key, in every folder that is not revoked. */
-  public List<Issued> rotate() throws IOException {
+  /**
+   * Gives a stopped cluster a new authority and shared keys, in every folder that is not revoked.
+   *
+   * @param after no stored epoch is later; null for the present
+   */
+  public List<Issued> rotate(@Nullable Instant after) throws IOException {
     List<Issued> live;
+    Catalog catalog;
+    long lastEpoch;
     try (AdminClient admin = AdminClient.open(folder.path())) {
-      Catalog catalog = admin.knownCatalog();
+      boolean replay = admin.parameters().clock() == ClockSource.FEED;
+      if (after == null && replay) {
+        throw new IllegalArgumentException(
+            "under the feed clock, give --after: the time of the latest report that was ever fed");
+      }
+      long now = replay ? Long.MIN_VALUE : admin.endpoint().loop().wallMillis();
+      lastEpoch =
+          admin.parameters().epochs().at(after == null ? now : Math.max(now, after.toEpochMilli()));
+      catalog = admin.knownCatalog();
       live =
           list().stream()
               .filter(each -> !each.revoked() && !catalog.revoked().contains(each.name()))
@@ -137,8 +153,9 @@ public final class CertificateAdmin {
       }
     }
     List<Path> folders = live.stream().map(Issued::folder).toList();
-    folder.authority().rotate(folders);
-    AuditAdmin.recordLater(folder.path(), "replaced the authority and the phone key");
+    folder.authority().rotate(folders, lastEpoch, catalog.version());
+    AuditAdmin.recordLater(
+        folder.path(), "replaced the authority, the phone key and the signing key");
     return list().stream().filter(each -> folders.contains(each.folder())).toList();
   }
 

@@ -87,7 +87,7 @@ public final class Backup {
     try (PartitionTasks partitions = new PartitionTasks();
         BackupFolder folder =
             BackupFolder.forWriting(
-                path, admin.endpoint().credentials().publisherKey(), admin.parameters())) {
+                path, admin.endpoint().credentials().publisherKeys(), admin.parameters())) {
       Backup backup = new Backup(admin, path, folder, partitions, progress);
       long since = System.currentTimeMillis() - recheck.toMillis();
       folder.index().spans().stream()

@@ -88,7 +88,7 @@ public final class Restore implements Closeable {
     epochs = admin.parameters().epochs();
     folder =
         BackupFolder.forReading(
-            path, admin.endpoint().credentials().publisherKey(), admin.parameters());
+            path, admin.endpoint().credentials().publisherKeys(), admin.parameters());
     Signed newest = folder.index().manifest();
     if (newest == null) {
       folder.close();

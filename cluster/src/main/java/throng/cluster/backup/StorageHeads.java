@@ -1,7 +1,6 @@
 package throng.cluster.backup;
 
 import java.io.IOException;
-import java.security.PublicKey;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -17,6 +16,7 @@ import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
 import throng.model.Manifest;
 import throng.model.Node;
+import throng.model.PublisherKeys;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.CallException;
@@ -49,12 +49,12 @@ public record StorageHeads(Catalog catalog, Map<Node, Tip> tips, String failure)
                 .call(server.node(), BackupProtocol.TIP, Empty.VALUE, CALL_MILLIS));
       }
     }
-    PublicKey key = admin.endpoint().credentials().publisherKey();
+    PublisherKeys keys = admin.endpoint().credentials().publisherKeys();
     Map<Node, Tip> tips = new LinkedHashMap<>();
     for (Map.Entry<Node, CompletableFuture<Tip>> call : calls.entrySet()) {
       try {
         Tip tip = AdminClient.await(call.getValue());
-        if (present(tip.manifest(), tip.catalog()).allMatch(signed -> signed.verify(key))) {
+        if (present(tip.manifest(), tip.catalog()).allMatch(keys::accepts)) {
           tips.put(call.getKey(), tip);
         } else {
           failure = call.getKey().name() + " sent something that the proxies did not sign";

@@ -130,7 +130,7 @@ public final class StoredEpochs {
   }
 
   private byte[] verified(Signed signed) throws IOException {
-    if (!signed.verify(endpoint.credentials().publisherKey())) {
+    if (!endpoint.credentials().publisherKeys().accepts(signed)) {
       throw new IOException("a storage server sent something that the proxies did not sign");
     }
     return signed.content();

@@ -373,7 +373,7 @@ public final class ManifestFollower {
   }
 
   private void verify(Signed signed) {
-    if (!signed.verify(context.publisherKey())) {
+    if (!signed.verify(context.publisherKeys().current())) {
       throw FormatException.corrupt("the proxies did not sign this");
     }
   }

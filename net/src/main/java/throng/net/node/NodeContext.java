@@ -2,11 +2,11 @@ package throng.net.node;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.file.Path;
-import java.security.PublicKey;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import throng.model.Catalog;
 import throng.model.Node;
+import throng.model.PublisherKeys;
 import throng.net.Settings;
 import throng.net.loop.Loop;
 import throng.net.rpc.Network;
@@ -16,7 +16,7 @@ import throng.net.rpc.Router;
  * All that a node's logic may touch: real in a process, simulated in a test.
  *
  * @param data the folder that holds all of the node's state; use only its own file system
- * @param publisherKey verifies manifests and catalogs
+ * @param publisherKeys verifies manifests and catalogs
  * @param onCatalog to be told of each newer catalog, so that revoked callers are cut off
  */
 public record NodeContext(
@@ -26,7 +26,7 @@ public record NodeContext(
     Network network,
     Router router,
     Path data,
-    PublicKey publisherKey,
+    PublisherKeys publisherKeys,
     RandomGenerator random,
     PrometheusRegistry metrics,
     Consumer<Catalog> onCatalog) {}

@@ -226,7 +226,7 @@ public final class NodeServer implements AutoCloseable {
             client,
             dispatcher,
             data,
-            credentials.publisherKey(),
+            credentials.publisherKeys(),
             new SplittableRandom(new SecureRandom().nextLong()),
             new PrometheusRegistry(),
             catalog -> loop.execute(() -> adopt(catalog)));

@@ -14,11 +14,13 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
@@ -37,6 +39,8 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.jspecify.annotations.Nullable;
+import throng.model.PublisherKeys;
+import throng.model.PublisherKeys.Retired;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.DurableFiles;
@@ -75,9 +79,7 @@ public final class CertificateAuthority {
     }
     try {
       KeyPair publishing = KeyPairGenerator.getInstance(Signed.ALGORITHM).generateKeyPair();
-      DurableFiles.write(
-          home.resolve(Credentials.PUBLISHER_FILE),
-          Pem.encode(Pem.PUBLIC_KEY, publishing.getPublic().getEncoded()));
+      PublisherFile.write(home, new PublisherKeys(publishing.getPublic(), List.of()));
       DurableFiles.writeSecret(home.resolve(Credentials.SIGNING_FILE), privateHalf(publishing));
       DurableFiles.writeSecret(
           home.resolve(Credentials.PHONE_FILE),
@@ -161,16 +163,20 @@ public final class CertificateAuthority {
   }
 
   /**
-   * Replaces this authority and the phone key, and renews these folders under the new ones. Every
-   * other folder stops working. The signing key stays, since stored manifests are verified by it.
-   * If it is cut short, calling it again finishes it.
+   * Replaces this authority and the shared keys, and renews these folders under the new ones. Every
+   * other folder stops working. The old signing key is retired as of an epoch and a version of the
+   * catalog. If it is cut short, calling it again finishes it.
    */
-  public void rotate(List<Path> folders) throws IOException {
+  public void rotate(List<Path> folders, long lastEpoch, long lastCatalog) throws IOException {
     Path nextHome = DurableFiles.createFolders(home.resolve(NEXT_FOLDER));
     Path begun = nextHome.resolve(Credentials.AUTHORITY_FILE);
     CertificateAuthority next = Files.exists(begun) ? open(nextHome) : create(nextHome);
-    for (String kept : List.of(Credentials.PUBLISHER_FILE, Credentials.SIGNING_FILE)) {
-      DurableFiles.writeSecret(nextHome.resolve(kept), read(kept));
+    PublisherKeys old = PublisherFile.read(home);
+    PublicKey fresh = PublisherFile.read(nextHome).current();
+    if (!fresh.equals(old.current())) {
+      List<Retired> retired = new ArrayList<>(old.retired());
+      retired.add(new Retired(old.current(), lastEpoch, lastCatalog));
+      PublisherFile.write(nextHome, new PublisherKeys(fresh, retired));
     }
     for (Path folder : folders) {
       boolean done =
@@ -179,9 +185,10 @@ public final class CertificateAuthority {
               .equals(next.certificate.getSubjectX500Principal());
       next.share(folder, next.renew(folder, done ? next : this));
     }
-    for (String secret : List.of(KEY_FILE, Credentials.PHONE_FILE)) {
+    for (String secret : List.of(KEY_FILE, Credentials.PHONE_FILE, Credentials.SIGNING_FILE)) {
       DurableFiles.writeSecret(home.resolve(secret), next.read(secret));
     }
+    PublisherFile.write(home, PublisherFile.read(nextHome));
     DurableFiles.write(home.resolve(Credentials.AUTHORITY_FILE), Files.readAllBytes(begun));
     Files.delete(begun);
     MoreFiles.deleteRecursively(nextHome, RecursiveDeleteOption.ALLOW_INSECURE);

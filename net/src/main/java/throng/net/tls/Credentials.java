@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
-import java.security.PublicKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -22,6 +21,7 @@ import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 import org.jspecify.annotations.Nullable;
+import throng.model.PublisherKeys;
 import throng.model.Revocations;
 import throng.model.Role;
 import throng.model.Signed;
@@ -48,7 +48,7 @@ public final class Credentials {
   private final PemKeyManager keys;
   private final PemKeyManager httpsKeys;
   private final Identity identity;
-  private final PublicKey publisherKey;
+  private final PublisherKeys publisherKeys;
   private final @Nullable PrivateKey signingKey;
   private final byte @Nullable [] phoneKey;
   private volatile Revocations revoked = new Revocations(Set.of(), Set.of());
@@ -59,7 +59,7 @@ public final class Credentials {
     Path publicFile = folder.resolve(PUBLIC_FILE);
     httpsKeys = Files.exists(publicFile) ? new PemKeyManager(publicFile) : keys;
     identity = Identity.of(keys.certificate());
-    publisherKey = new Pem(folder.resolve(PUBLISHER_FILE)).publicKey(Signed.ALGORITHM);
+    publisherKeys = PublisherFile.read(folder);
     signingKey =
         signs(identity.role())
             ? new Pem(folder.resolve(SIGNING_FILE)).privateKey(Signed.ALGORITHM)
@@ -149,8 +149,8 @@ public final class Credentials {
   }
 
   /** Verifies manifests and catalogs. */
-  public PublicKey publisherKey() {
-    return publisherKey;
+  public PublisherKeys publisherKeys() {
+    return publisherKeys;
   }
 
   /** Signs manifests and catalogs. Only proxies have it. */

@@ -9,11 +9,9 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
-import java.security.PublicKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
-import java.security.spec.X509EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -42,16 +40,19 @@ final class Pem {
 
   /** The blocks with a label, of which there must be at least one. */
   List<byte[]> blocks(String label) throws IOException {
-    List<byte[]> blocks =
-        Pattern.compile("-----BEGIN " + label + "-----([^-]+)-----END ")
-            .matcher(text)
-            .results()
-            .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
-            .toList();
+    List<byte[]> blocks = anyBlocks(label);
     if (blocks.isEmpty()) {
       throw new IOException(file + " has no \"BEGIN " + label + "\" block");
     }
     return blocks;
+  }
+
+  List<byte[]> anyBlocks(String label) {
+    return Pattern.compile("-----BEGIN " + label + "-----([^-]+)-----END ")
+        .matcher(text)
+        .results()
+        .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
+        .toList();
   }
 
   List<X509Certificate> certificates() throws IOException {
@@ -73,15 +74,6 @@ final class Pem {
           .generatePrivate(new PKCS8EncodedKeySpec(blocks(PRIVATE_KEY).get(0)));
     } catch (GeneralSecurityException e) {
       throw new IOException(file + " has no " + algorithm + " private key", e);
-    }
-  }
-
-  PublicKey publicKey(String algorithm) throws IOException {
-    try {
-      return KeyFactory.getInstance(algorithm)
-          .generatePublic(new X509EncodedKeySpec(blocks(PUBLIC_KEY).get(0)));
-    } catch (GeneralSecurityException e) {
-      throw new IOException(file + " has no " + algorithm + " public key", e);
     }
   }
 }

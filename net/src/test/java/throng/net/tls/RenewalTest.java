@@ -13,20 +13,16 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Revocations;
 import throng.model.Role;
 
 class RenewalTest {
   @Test
-  @ExpectedToFail(
-      value = "leak-10: a rotation keeps the signing key",
-      withExceptions = AssertionError.class)
   void aRotationReplacesTheSigningKey(@TempDir Path home) throws IOException {
     CertificateAuthority authority = CertificateAuthority.create(home);
     byte[] before = Files.readAllBytes(home.resolve(Credentials.SIGNING_FILE));
 
-    authority.rotate(List.of());
+    authority.rotate(List.of(), 0, 1);
 
     assertThat(Files.readAllBytes(home.resolve(Credentials.SIGNING_FILE))).isNotEqualTo(before);
   }
@@ -43,8 +39,8 @@ class RenewalTest {
     old.issue(proxy, "proxy-1", Role.PROXY, "127.0.0.1");
     old.issue(stolen, "feed", Role.FEED, "");
 
-    assertThatIOException().isThrownBy(() -> old.rotate(List.of(feed, added, proxy)));
-    CertificateAuthority.open(home).rotate(List.of(feed, proxy));
+    assertThatIOException().isThrownBy(() -> old.rotate(List.of(feed, added, proxy), 0, 1));
+    CertificateAuthority.open(home).rotate(List.of(feed, proxy), 0, 1);
     CertificateAuthority.open(home).issue(added, "added", Role.FEED, "");
 
     Credentials judge = Credentials.load(proxy);
@@ -55,7 +51,10 @@ class RenewalTest {
       assertThat(judge.identify(shown).isPresent()).isEqualTo(good);
       assertThat(Arrays.equals(Credentials.load(folder).phoneKey(), judge.phoneKey()))
           .isEqualTo(good);
-      assertThat(Credentials.load(folder).publisherKey()).isEqualTo(judge.publisherKey());
+      assertThat(Credentials.load(folder).publisherKeys().equals(judge.publisherKeys()))
+          .isEqualTo(good);
+      assertThat(Credentials.load(folder).publisherKeys().first())
+          .isEqualTo(judge.publisherKeys().first());
     }
   }
 

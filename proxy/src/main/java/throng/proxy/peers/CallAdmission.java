@@ -43,7 +43,7 @@ public final class CallAdmission implements Router {
         outside.network(),
         this,
         outside.data(),
-        outside.publisherKey(),
+        outside.publisherKeys(),
         outside.random(),
         outside.metrics(),
         outside.onCatalog());

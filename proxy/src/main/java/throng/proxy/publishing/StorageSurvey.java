@@ -231,7 +231,7 @@ final class StorageSurvey {
    */
   private CompletableFuture<StorageHighWatermark> read(
       Node server, PublishProtocol.Tip tip, long asked) {
-    return loop.offload(() -> StorageHighWatermark.in(tip, context.publisherKey()))
+    return loop.offload(() -> StorageHighWatermark.in(tip, context.publisherKeys()))
         .thenApply(
             shown -> {
               owner.onCatalog(server, shown);

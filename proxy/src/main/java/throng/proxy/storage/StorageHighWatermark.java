@@ -1,6 +1,6 @@
 package throng.proxy.storage;
 
-import java.security.PublicKey;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +8,7 @@ import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.FormatException;
 import throng.model.Manifest;
+import throng.model.PublisherKeys;
 import throng.model.Signed;
 import throng.protocol.Notice;
 import throng.protocol.PublishProtocol.Tip;
@@ -21,12 +22,16 @@ import throng.protocol.PublishProtocol.Tip;
  */
 public record StorageHighWatermark(
     Optional<Manifest> manifest, Optional<Catalog> catalog, boolean lostCatalog, long noticed) {
-  public static StorageHighWatermark in(Tip tip, PublicKey key) {
+  public static StorageHighWatermark in(Tip tip, PublisherKeys keys) {
+    // Any catalog's revocations are taken over, so one that a retired key signed counts as lost.
+    Signed signed = tip.catalog();
+    Optional<Catalog> catalog =
+        genuine(signed, new PublisherKeys(keys.current(), List.of()), Catalog::decode);
     return new StorageHighWatermark(
-        genuine(tip.manifest(), key, Manifest::decode),
-        genuine(tip.catalog(), key, Catalog::decode),
-        tip.catalog() != null && tip.catalog().content().length == 0,
-        genuine(tip.notice(), key, Notice::decode).map(Notice::epoch).orElse(Epochs.NONE));
+        genuine(tip.manifest(), keys, Manifest::decode),
+        catalog,
+        signed != null && catalog.isEmpty() && (signed.content().length == 0 || keys.isOwn(signed)),
+        genuine(tip.notice(), keys, Notice::decode).map(Notice::epoch).orElse(Epochs.NONE));
   }
 
   public StorageHighWatermark with(Optional<Catalog> other) {
@@ -39,13 +44,13 @@ public record StorageHighWatermark(
   }
 
   private static <T> Optional<T> genuine(
-      @Nullable Signed signed, PublicKey key, Function<byte[], T> decoder) {
+      @Nullable Signed signed, PublisherKeys keys, Function<byte[], T> decoder) {
     try {
       return Optional.ofNullable(signed)
-          .filter(each -> each.verify(key))
+          .filter(keys::accepts)
           .map(each -> decoder.apply(each.content()));
     } catch (FormatException e) {
-      if (!e.isCorrupt()) {
+      if (!e.isCorrupt() && signed != null && signed.verify(keys.current())) {
         throw e;
       }
       // One key signs all three, so a server could pass off one as another.

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.PublicKey;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -22,6 +21,7 @@ import throng.index.geometry.ReferenceFrames;
 import throng.model.Digest;
 import throng.model.Json;
 import throng.model.Parameters;
+import throng.model.PublisherKeys;
 import throng.model.Signed;
 import throng.net.DurableFiles;
 import throng.net.rpc.ParameterCheck;
@@ -61,13 +61,13 @@ public final class BackupFolder implements Closeable {
   private final BackupIndex index;
 
   private BackupFolder(
-      Path root, PublicKey publisher, Parameters parameters, @Nullable FileChannel lock)
+      Path root, PublisherKeys publisher, Parameters parameters, @Nullable FileChannel lock)
       throws IOException {
     this.root = root;
     this.lock = lock;
     frames = new ReferenceFrames(parameters);
     index = readIndex(root);
-    if (!index.cluster().equals(Digest.of(publisher.getEncoded()))
+    if (!index.cluster().equals(Digest.of(publisher.first().getEncoded()))
         || !isGenuine(index.manifest(), publisher)
         || !isGenuine(index.catalog(), publisher)) {
       throw new IOException(root + " holds the backup of another cluster");
@@ -80,7 +80,7 @@ public final class BackupFolder implements Closeable {
   }
 
   /** Opens this cluster's backup to add to it, or begins one in a folder that is new or empty. */
-  public static BackupFolder forWriting(Path root, PublicKey publisher, Parameters parameters)
+  public static BackupFolder forWriting(Path root, PublisherKeys publisher, Parameters parameters)
       throws IOException {
     if (!hasIndex(DurableFiles.createFolders(root))
         && !MoreFiles.listFiles(root).stream()
@@ -92,7 +92,7 @@ public final class BackupFolder implements Closeable {
     try {
       lock(root, lock, false);
       if (!hasIndex(root)) {
-        Digest cluster = Digest.of(publisher.getEncoded());
+        Digest cluster = Digest.of(publisher.first().getEncoded());
         write(root, new BackupIndex(cluster, Json.write(parameters), null, null, List.of()));
       }
       return new BackupFolder(root, publisher, parameters, lock);
@@ -103,7 +103,7 @@ public final class BackupFolder implements Closeable {
   }
 
   /** Opens this cluster's backup, which may be on a disk that can't be written. */
-  public static BackupFolder forReading(Path root, PublicKey publisher, Parameters parameters)
+  public static BackupFolder forReading(Path root, PublisherKeys publisher, Parameters parameters)
       throws IOException {
     if (!hasIndex(root)) {
       throw new IOException(root + " holds no backup that 'throng backup' made");
@@ -195,8 +195,8 @@ public final class BackupFolder implements Closeable {
     }
   }
 
-  private static boolean isGenuine(@Nullable Signed signed, PublicKey publisher) {
-    return signed == null || signed.verify(publisher);
+  private static boolean isGenuine(@Nullable Signed signed, PublisherKeys publisher) {
+    return signed == null || publisher.isOwn(signed);
   }
 
   private static String name(Path file) {

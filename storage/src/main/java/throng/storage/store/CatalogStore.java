@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.security.PublicKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +17,7 @@ import throng.model.Format;
 import throng.model.FormatException;
 import throng.model.Output;
 import throng.model.PrivacyRecords;
+import throng.model.PublisherKeys;
 import throng.model.Revocations;
 import throng.model.Signed;
 import throng.protocol.PublishProtocol;
@@ -72,11 +72,11 @@ public final class CatalogStore {
   }
 
   /** Reads the catalogs that were given up before the start, if they are this cluster's. */
-  void recoverGivenUp(Quarantine quarantine, PublicKey publisher) {
+  void recoverGivenUp(Quarantine quarantine, PublisherKeys publisher) {
     for (Path kept : quarantine.copiesOf(file)) {
       try {
         Signed signed = read(kept);
-        if (signed.verify(publisher)) {
+        if (signed.verify(publisher.current())) {
           givenUp.add(new Published(Catalog.decode(signed.content()), signed));
         }
       } catch (IOException | FormatException e) {
@@ -138,6 +138,13 @@ public final class CatalogStore {
       listeners.forEach(listener -> listener.accept(current));
     }
     return disk.replace(file, encode(newest)).thenRun(() -> take(newest));
+  }
+
+  /** Has the next {@link #accept} store a new signature, which proxies send after a rotation. */
+  public void renewSignature(Catalog catalog, Signed signed) {
+    if (offered != null && catalog.equals(offered.catalog)) {
+      offered = new Published(catalog, signed);
+    }
   }
 
   /** Takes another history's catalog, whose origin has been checked, whatever its version. */

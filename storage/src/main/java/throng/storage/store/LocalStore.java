@@ -49,9 +49,9 @@ public record LocalStore(
     List<StorageFiles.Entry> files = folder.list();
     syncLogs(folder, files, device);
     catalogs.recover();
-    catalogs.recoverGivenUp(new Quarantine(folder, disk), context.publisherKey());
+    catalogs.recoverGivenUp(new Quarantine(folder, disk), context.publisherKeys());
     chain.recover(
-        files, ManifestLogs.read(disk, files, damage, context.publisherKey(), catalogs.after(-1)));
+        files, ManifestLogs.read(disk, files, damage, context.publisherKeys(), catalogs.after(-1)));
     VersionOneGrid.check(chain, frames, ParameterCheck.isRecorded(context.data()));
     blockStore.recover(files);
     return new LocalStore(disk, catalogs, new NoticeStore(folder, disk, damage), chain, blockStore);

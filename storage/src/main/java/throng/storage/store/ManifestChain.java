@@ -384,7 +384,8 @@ public final class ManifestChain {
     if (!isWanted(chained)) {
       return;
     }
-    if (chained.isSigned() && chained.epoch() > newest()) {
+    // After a rotation, the newest comes again with a new signature.
+    if (chained.isSigned() && chained.epoch() >= newest()) {
       head = chained;
     }
     files.add(head != null && head.epoch() == chained.epoch() ? head : chained);

@@ -3,7 +3,6 @@ package throng.storage.store;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.PublicKey;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import throng.model.FormatException;
+import throng.model.PublisherKeys;
 import throng.model.Signed;
 import throng.storage.disk.DamageListener;
 import throng.storage.disk.DiskWriter;
@@ -33,7 +33,7 @@ final class ManifestLogs {
       DiskWriter disk,
       List<StorageFiles.Entry> files,
       DamageListener damage,
-      PublicKey publisher,
+      PublisherKeys publisher,
       @Nullable Signed catalog) {
     List<ChainedManifest> own = new ArrayList<>();
     Map<Path, List<ChainedManifest>> foreign = new LinkedHashMap<>();
@@ -42,7 +42,7 @@ final class ManifestLogs {
         List<ChainedManifest> logged = scan(file.path(), damage);
         if (isForeign(logged, publisher)) {
           // It may have been put there while the server ran, and then been added to.
-          logged.removeIf(each -> !each.isSigned() || !each.signed().verify(publisher));
+          logged.removeIf(each -> !each.isSigned() || !publisher.isOwn(each.signed()));
           foreign.put(file.path(), logged);
         }
         own.addAll(logged);
@@ -50,7 +50,7 @@ final class ManifestLogs {
     }
     boolean ours =
         catalog != null
-            ? catalog.verify(publisher)
+            ? publisher.isOwn(catalog)
             : foreign.isEmpty() || own.stream().anyMatch(ChainedManifest::isSigned);
     if (!ours) {
       throw new IllegalArgumentException(
@@ -85,11 +85,11 @@ final class ManifestLogs {
   }
 
   /** The newest signature speaks for all, since the chain leaves out what does not lead to it. */
-  private static boolean isForeign(List<ChainedManifest> logged, PublicKey publisher) {
+  private static boolean isForeign(List<ChainedManifest> logged, PublisherKeys publisher) {
     return logged.stream()
         .filter(ChainedManifest::isSigned)
         .max(Comparator.comparingLong(ChainedManifest::epoch))
-        .filter(newest -> !newest.signed().verify(publisher))
+        .filter(newest -> !publisher.isOwn(newest.signed()))
         .isPresent();
   }
 }

@@ -1,7 +1,6 @@
 package throng.storage.writes;
 
 import com.google.common.base.Throwables;
-import java.security.PublicKey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,6 +27,7 @@ import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Node;
 import throng.model.Partitions;
+import throng.model.PublisherKeys;
 import throng.model.Quorum;
 import throng.model.Role;
 import throng.model.Signed;
@@ -53,7 +53,7 @@ public final class WriteHandler {
 
   private final ReferenceFrames frames;
   private final BlockValidator validator;
-  private final PublicKey publisher;
+  private final PublisherKeys publisher;
   private final BoundedExecutor workers;
   private final LocalStore store;
   private final StorageMetrics metrics;
@@ -70,7 +70,7 @@ public final class WriteHandler {
   public WriteHandler(
       Loop loop,
       ReferenceFrames frames,
-      PublicKey publisher,
+      PublisherKeys publisher,
       LocalStore store,
       StorageMetrics metrics,
       BooleanSupplier confirmed) {
@@ -112,10 +112,18 @@ public final class WriteHandler {
         catalog -> store.catalogs().replace(catalog, signed));
   }
 
+  /** Takes a catalog from a peer or a backup, which a retired key may have signed. */
   public CompletableFuture<?> catalog(Signed signed) {
+    return catalog(signed, false);
+  }
+
+  public CompletableFuture<?> catalog(Signed signed, boolean fromProxy) {
     return take(
         () -> Catalog.decode(verified(signed).content()),
         catalog -> {
+          if (fromProxy) {
+            store.catalogs().renewSignature(catalog, signed);
+          }
           try {
             return store.catalogs().accept(catalog, signed);
           } catch (ConflictException rival) {
@@ -273,7 +281,7 @@ public final class WriteHandler {
 
   private Signed verified(Signed signed) {
     require(signed.content().length < LogRecords.MAX_CONTENT_BYTES / 2, "it is too large");
-    require(signed.verify(publisher), "it is not signed with this cluster's publishing key");
+    require(publisher.accepts(signed), "it is not signed with this cluster's publishing key");
     return signed;
   }
 
