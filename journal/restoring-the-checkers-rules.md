@@ -52,7 +52,7 @@ Each had three cores of a busy machine.
 | The four new planted bugs, two at a time | Caught, in 86 to 95 s each |
 | `chaos --seed 11 --once-each`, on 1bcfc048 | 14 minutes. It found 256 numbers under k, which 690ce636 mends. No other new rule failed. An older one did: `coverage` was off by up to 0.038 when a feed closed just after an overload. |
 | The same with `--faults overload,closed-feed`, on fae942cc, beside another cluster | No number under k. But `coverage` read 0.625 for 0.588 in one epoch of the overload, and was off by up to 0.044. |
-| `PromisesIT`'s night of 150,000 phones, while another cluster started on its cores | P2 failed, at 17.3 s. |
+| `PromisesIT`'s night of 150,000 phones, while another cluster started on its cores | P2 failed, at 17.3 s. Run once more with the cores to itself, it passed, with early scans. |
 | `record.py --seed 6 --scale 0.2 --period 40 --warm 95 --tail 0 --direct` | Nothing broken: no epoch was complete |
 
 ## What is left
