@@ -253,7 +253,7 @@ public final class ProxyCluster {
         () -> proxies.stream().allMatch(each -> each.service().status().ready()), 20_000);
   }
 
-  boolean healthy() {
+  public boolean healthy() {
     return proxies.stream()
         .map(each -> each.service().status())
         .allMatch(status -> status.ready() && status.problems().isEmpty());

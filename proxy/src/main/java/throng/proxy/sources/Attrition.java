@@ -18,8 +18,12 @@ public record Attrition(
     double mean, int epochs, double usual, double excess, @Nullable Interruption suspect) {
   static final Attrition NONE = new Attrition(0, 0, 0, 0, null);
 
-  /** After one more epoch. A suspected loss that proves to keep phones out is a finding. */
-  Attrition judge(Subject subject, Findings findings) {
+  /**
+   * After one more epoch. A suspected loss that proves to keep phones out is a finding.
+   *
+   * @param lostRows one that is not kept, since its rows may yet be sent again
+   */
+  Attrition judge(Subject subject, Findings findings, @Nullable Interruption lostRows) {
     EpochFacts facts = subject.facts();
     Interruption earlier = suspect != null && suspect.through() >= facts.epoch() ? suspect : null;
     Interruption fresh = findings.suspect();
@@ -29,15 +33,16 @@ public record Attrition(
     }
     double standardError = Math.sqrt(mean / Math.max(1, epochs));
     double expected = fresh == null && earlier != null ? usual : mean + standardError;
+    Interruption blamed = loss == null ? lostRows : loss.and(lostRows);
     // A hole is known only when it ends, and its phones may have run out by then.
     boolean quiet = findings.interruption() == null;
-    double left = loss == null && quiet ? 1 - 1.0 / facts.probationEpochs() : 1;
+    double left = blamed == null && quiet ? 1 - 1.0 / facts.probationEpochs() : 1;
     double ranOut = (double) subject.count().ranOut();
     double beyond = Math.max(0, left * excess + ranOut - expected);
-    long phones = loss == null ? subject.before().phones() : loss.phones();
+    long phones = blamed == null ? subject.before().phones() : blamed.phones();
     boolean crowd = subject.over(Counted.RAN_OUT, Math.round(beyond), Subject.SLACK, phones);
-    if (crowd && loss != null) {
-      findings.interrupt(loss.plus(Math.round(beyond)));
+    if (crowd && blamed != null) {
+      findings.interrupt(blamed.plus(Math.round(beyond)));
       return new Attrition(mean, epochs, mean, 0, null);
     }
     if (!quiet || findings.settling() || (crowd && ranOut > mean)) {

@@ -73,7 +73,7 @@ final class Findings {
   /** Notes a loss of rows that is too brief to matter, unless phones report together. */
   void suspect(Failure cause, long phones) {
     if (Parameters.isLongCarry(facts.rules().carryMillis())) {
-      suspect = new Interruption(cause, facts.heldThrough(), phones, 0).and(suspect);
+      suspect = new Interruption(cause, facts.heldThrough(), phones, 0, true).and(suspect);
     }
   }
 

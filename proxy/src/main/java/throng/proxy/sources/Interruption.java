@@ -11,8 +11,14 @@ import throng.model.SourceStatus.Failure;
  * @param through the last epoch in which a phone can be out for that reason
  * @param phones about how many the interrupted part has
  * @param ranOut the source's phones that have run out since it began
+ * @param suspected it is too brief to matter, unless those reported together
  */
-public record Interruption(Failure cause, long through, long phones, long ranOut) {
+public record Interruption(
+    Failure cause, long through, long phones, long ranOut, boolean suspected) {
+  Interruption(Failure cause, long through, long phones, long ranOut) {
+    this(cause, through, phones, ranOut, false);
+  }
+
   /** Both as one, with the cause that affects more phones. */
   Interruption and(@Nullable Interruption other) {
     if (other == null) {
@@ -22,7 +28,8 @@ public record Interruption(Failure cause, long through, long phones, long ranOut
         other.phones > phones ? other.cause : cause,
         Math.max(through, other.through),
         Math.min(phones, other.phones),
-        Math.max(ranOut, other.ranOut));
+        Math.max(ranOut, other.ranOut),
+        suspected && other.suspected);
   }
 
   /** Whether reports have come again since. Only a hole is known to be over. */
@@ -30,7 +37,11 @@ public record Interruption(Failure cause, long through, long phones, long ranOut
     return cause.rule() == SourceRule.HOLE;
   }
 
+  boolean onlySuspects(Failure failure) {
+    return suspected && cause.equals(failure);
+  }
+
   Interruption plus(long moreRanOut) {
-    return new Interruption(cause, through, phones, ranOut + moreRanOut);
+    return new Interruption(cause, through, phones, ranOut + moreRanOut, suspected);
   }
 }

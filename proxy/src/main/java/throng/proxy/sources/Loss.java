@@ -62,7 +62,9 @@ record Loss(
     if (lost <= 0) {
       return Optional.of(NONE);
     }
-    double slack = patches.noise().floor() + TOLERANCE * (double) then.phones();
+    // Shedding leaves a noisier count, and shrinks any error of the coverage by as much.
+    double slack =
+        (patches.noise().floor() + TOLERANCE * (double) then.phones()) / facts.admittedShare();
     // Phones that its faults can't account for have switched off, and nobody knows how many more.
     if (then.shares() == null || lost - (double) then.mostLost() > slack) {
       return Optional.empty();
@@ -127,6 +129,13 @@ record Loss(
     }
     if (state.fails(SourceRule.CARRY_TOO_SHORT)
         || facts.millisSince(then.epoch()) > PARTIAL_MILLIS) {
+      return false;
+    }
+    // Phones that run out after a brief loss of rows may just as well be a crowd that has left.
+    Interruption interruption = state.interruption();
+    if (interruption != null
+        && then.mostLost() < Long.MAX_VALUE
+        && state.failures().stream().anyMatch(interruption::onlySuspects)) {
       return false;
     }
     // A surge that is shed loses nobody else, though its phones are new.

@@ -192,7 +192,7 @@ final class NextState {
     return new Baseline(
         last.epoch(),
         last.phones(),
-        last.moved() + subject.count().moved(),
+        last.moved() + Math.round((double) subject.count().moved() / facts.admittedShare()),
         traced,
         last.even() && causes.noneMatch(this::mayBeLocal),
         Math.min(last.leastAdmitted(), facts.leastAdmitted()),
@@ -204,9 +204,11 @@ final class NextState {
 
   /** Whether it may cost rows that nobody has counted. */
   private boolean hidesRows(Failure failure) {
+    if (judge.interruption != null && judge.interruption.onlySuspects(failure)) {
+      return false;
+    }
     return switch (failure.rule()) {
       case SILENT, HOLE, LOST, TABLE_LOST, MIN_PHONES, SETTLING -> true;
-      case SHED -> !facts.shed();
       case DELAYED ->
           judge.interruption != null && judge.interruption.cause().rule() != SourceRule.REFUSED;
       default -> false;

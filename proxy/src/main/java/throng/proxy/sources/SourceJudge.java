@@ -50,7 +50,7 @@ final class SourceJudge {
     parts = new PartsJudge(subject, findings).judge();
     rhythm = judgeFlow();
     judgeRows();
-    attrition = before.attrition().judge(subject, findings);
+    attrition = before.attrition().judge(subject, findings, lost.suspect(facts, before.phones()));
     interruption = judgeInterruption();
     judgePhones();
     absences = judgeAbsences();
@@ -95,8 +95,6 @@ final class SourceJudge {
       long unseen = findings.settling() || before.rhythm() == null ? missed : 0;
       findings.interrupt(
           new Interruption(whole(SourceRule.LOST, lately.share()), facts.epoch(), phones, unseen));
-    } else if (lately.through() == facts.heldThrough() && lately.lost() > Subject.SLACK * phones) {
-      findings.suspect(whole(SourceRule.LOST, Double.NaN), phones);
     }
     // A request that never reached this side declares nothing here either.
     boolean unheard =

@@ -49,6 +49,43 @@ class ReportingTogetherTest extends TwoTowns {
     assertOutUntilTheirNextTurn();
   }
 
+  @Test
+  void aCrowdThatLeftBeforeHidesNothing() {
+    runToTheirTurn(0.7, Long.MAX_VALUE);
+    west.phones -= 150;
+    run(2 * east.periodMillis);
+    assertWholeThroughout();
+    west.dropped = west.phones;
+    silence(6000);
+    west.dropped = 0;
+    assertOutUntilTheirNextTurn();
+  }
+
+  @Test
+  void rowsThatAreSentAgainAreNotBlamedForACrowdThatLeaves() {
+    runToTheirTurn(0.7, Long.MAX_VALUE);
+    west.phones -= 150;
+    run(carryMillis / 2);
+    cluster.world.throttle("network", 500);
+    run(15_000);
+    cluster.world.throttle("network", 1_000_000);
+    run(carryMillis);
+    assertWholeThroughout();
+  }
+
+  @Test
+  void aCrowdThatLeavesAfterAHoleIsNotSaidToBeMissing() {
+    runToTheirTurn(0.7, Long.MAX_VALUE);
+    west.phones -= 150;
+    run(carryMillis / 2);
+    west.dropped = west.phones;
+    run(6000);
+    west.dropped = 0;
+    run(carryMillis + 20_000);
+    assertThat(sinceEverywhere()).allMatch(each -> each.whole() || !each.numbered());
+    assertWholeNow();
+  }
+
   /** Their period is a share of the carry. */
   private void runToTheirTurn(double period, long maxReports) {
     use(ProxyCluster.withCarry(carryMillis, (int) (carryMillis / 10_000), maxReports));

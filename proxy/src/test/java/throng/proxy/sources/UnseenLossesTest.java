@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import throng.client.Report;
+import throng.proxy.ProxyCluster;
 
 /**
  * The losses that nobody can see. Each has a twin run in which the phones switch off instead, and
  * the feeds get the very same reports. So the same must be stored, and for the twin that is right.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class UnseenLossesTest {
   private static final int PHONES = TwoTowns.PHONES;
 
@@ -54,6 +58,70 @@ class UnseenLossesTest {
         towns.run(15_000);
         remove.accept(PHONES);
         towns.run(70_000);
+      }
+    },
+    A_FEED_NEVER_SENDS_A_ROW {
+      @Override
+      void tell(TwoTowns towns, IntConsumer remove) {
+        towns.build(towns.cluster.feed("east"));
+        remove.accept(PHONES);
+        towns.run(60_000);
+      }
+    },
+    AN_UNNAMED_RUN_DIES_AS_ONE_WITH_AS_MANY_PHONES_STARTS {
+      @Override
+      void tell(TwoTowns towns, IntConsumer remove) {
+        towns.east = towns.town(Town.EAST, PHONES, towns.runOf("both"));
+        towns.settle();
+        towns.west = towns.town(Town.WEST, PHONES, towns.runOf("both"));
+        towns.run(5000);
+        towns.kill(towns.east);
+        remove.accept(PHONES);
+        towns.run(80_000);
+      }
+    },
+    AN_UNNAMED_RUN_DIES_WITH_THE_LEDGER {
+      @Override
+      void tell(TwoTowns towns, IntConsumer remove) {
+        towns.start(towns.runOf("west"));
+        towns.kill(towns.east);
+        remove.accept(PHONES);
+        towns.restart(3, true);
+        towns.run(100_000);
+      }
+    },
+    A_FEW_UNREADABLE_ROWS_ARE_ALL_THAT_IDLE_PHONES_SEND {
+      @Override
+      void tell(TwoTowns towns, IntConsumer remove) {
+        towns.build(null);
+        towns.west.periodMillis = 5000;
+        towns.east.phones = 30;
+        Town garbled = new Town(Town.EAST, 30, towns.west.feed);
+        garbled.spoil = each -> Flaw.NO_PHONE.apply(Flaw.NO_PLACE.apply(each));
+        garbled.spoiledPercent = 101;
+        towns.settle();
+        remove.accept(30);
+        for (int step = 0; step < 120; step++) {
+          garbled
+              .step(towns.cluster.world.nowMillis(), phone -> {})
+              .forEach(row -> towns.cluster.send(garbled.feed, row));
+          towns.run(Town.STEP_MILLIS);
+        }
+      }
+    },
+    A_BRIEF_HOLE_TAKES_FIRST_REPORTS {
+      @Override
+      void tell(TwoTowns towns, IntConsumer remove) {
+        towns.use(ProxyCluster.withLongCarry(15, Long.MAX_VALUE));
+        towns.west = towns.town(Town.WEST, PHONES / 2, towns.cluster.feed("both"));
+        towns.run(400_000);
+        towns.east = towns.town(Town.EAST, PHONES, towns.west.feed);
+        remove.accept(PHONES);
+        towns.west.dropped = towns.west.phones;
+        towns.run(towns.east.periodMillis);
+        towns.west.dropped = 0;
+        towns.east.phones = 0;
+        towns.run(100_000);
       }
     };
 
