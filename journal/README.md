@@ -286,6 +286,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-31: in a deep overload, a sound source reads `refused` and loses its `coverage`](bug-cover-31-refused-while-shedding.md)
 - [cover-32: no `coverage` for a feed that fails within a long carry of an overload](bug-cover-32-a-feed-fails-soon-after-an-overload.md)
 - [cover-33: a brief hole can lose phones that report together](bug-cover-33-phones-that-report-together-in-a-hole.md)
+- [cover-34: `coverage` was too high as shedding eased, if reports came late](bug-cover-34-late-reports-as-shedding-eases.md)
 
 ### Leaks and ways in
 

@@ -24,10 +24,10 @@ Our first rate had no allowance for its own error. A source of 3,000 phones that
 
 The admitted phones are a sample of the shed ones. So an epoch of overload also counts by the share of a source's phones that were new or idle and reported in it.
 
-Our first fix was wrong twice more. It suspected rows that a failover had only pushed into the next epoch. And it stated the phones that ran out as missing: 0.70 for a true 1, when a crowd had left.
+Our first fix was wrong twice more. It suspected rows that were only pushed into the next epoch. And it stated the phones that ran out as missing: 0.70 for a true 1, when a crowd had left.
 Lost rows are now a suspect only until they are sent again, and a suspect has no `coverage`.
 
-**Cost.** A crowd that switches off within a carry of a brief loss makes the source incomplete until that carry is over. So does a brief overload by many new phones, rightly: the shed ones are out until they report again.
+**Cost.** A crowd that switches off within a carry of a brief loss makes the source incomplete until that carry is over. A feed that was cut off for an epoch counts as one, since its account of that epoch comes too late. So does a brief overload by many new phones, rightly: the shed ones are out until they report again.
 
 **What no watch can see.** Phones whose very first reports fall in the hole never run out. And a loss that runs out evenly can hide behind an equal fall in switching off.
 Each has the same input as a run that loses nobody, and they are in the [promises](../docs/promises.md#losses-that-nobody-can-see).

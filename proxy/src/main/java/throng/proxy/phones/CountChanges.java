@@ -24,6 +24,9 @@ final class CountChanges {
   /** Whether the sealer needs to know where the phones are that have no new report. */
   private final boolean easing;
 
+  /** An older report is not new for that purpose, since a phone that was shed has it refused. */
+  private final int newFrom;
+
   private final SourceCounts sources = new SourceCounts();
 
   /** Each is a layer's number, and one of {@link TallyChanges}. */
@@ -48,6 +51,7 @@ final class CountChanges {
     grid = context.geography().grid();
     positions = context.positions();
     easing = context.window().eases();
+    newFrom = context.window().takenOfAllFrom();
     cells = new Pages(pool);
   }
 
@@ -101,9 +105,9 @@ final class CountChanges {
       batch.spare[changed] = cell(counts, old, false, -1);
       batch.spare[changed + 1] = cell(counts, standing, false, 1);
       changed += 2 * Long.signum(old ^ standing);
-      if (easing) {
+      if (easing && high(batch.rows[batch.firstRows[i] + PhoneBatch.ROW_TIME]) >= newFrom) {
         addCell(counts, standing, true, -1);
-        if (!first) {
+        if (!first && isNew(entries, i * WORDS)) {
           addCell(counts, old, true, 1);
         }
       }
@@ -138,7 +142,7 @@ final class CountChanges {
     SourceCounts.Counts counts = sources.of(high(entries[at + MOTION]));
     PhoneNews.addTo(had, counts, news, sign);
     long standing = entries[at + STANDING];
-    if (easing && (news & PhoneNews.REPORTING) != 0) {
+    if (easing && (news & PhoneNews.REPORTING) != 0 && isNew(entries, at)) {
       if (has(standing, Standing.IN_CELL)) {
         addCell(counts, standing, true, -sign);
       } else {
@@ -148,6 +152,11 @@ final class CountChanges {
             .addTo(positions.nearestTile(entries[at + POSITION]), sign);
       }
     }
+  }
+
+  /** Takes an entry that was settled in this epoch. */
+  private boolean isNew(long[] entries, int at) {
+    return EntryTimes.heardTime(entries[at + PhoneEntries.TIMES]) >= newFrom;
   }
 
   private void addStanding(int source, long standing, long position, int sign) {

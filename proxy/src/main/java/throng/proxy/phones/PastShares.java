@@ -47,6 +47,20 @@ public final class PastShares {
     return shares.length == 0;
   }
 
+  /**
+   * The last epoch before some other in which any phones left their tables; else one before {@code
+   * from}.
+   */
+  long lastDrop(long from, long before) {
+    return byEpoch.subMap(from, before).descendingKeySet().stream()
+        .filter(
+            epoch ->
+                byEpoch.getOrDefault(epoch, Shedding.ALL)
+                    < byEpoch.getOrDefault(epoch - 1, Shedding.ALL))
+        .findFirst()
+        .orElse(from - 1);
+  }
+
   /** Whether a phone left its table in some epoch from one on, and before another. */
   boolean dropped(long rank, long from, long before) {
     int level = Shedding.level(rank);

@@ -72,6 +72,12 @@ public record ScanWindow(
         && past.dropped(rank, epoch + Math.floorDiv(time - start, length()), epoch);
   }
 
+  /** From this time on, a report is taken whichever admitted phone it is of. */
+  public int takenOfAllFrom() {
+    long lastDrop = past.lastDrop(epoch - epochsSince(oldest), epoch);
+    return (int) (start + (lastDrop + 1 - epoch) * length());
+  }
+
   /** Whether no epoch of the last carry has shed a phone. */
   public boolean neverShed(long rank) {
     return leastAdmitted == admitted || Shedding.level(rank) < leastAdmitted;

@@ -76,7 +76,10 @@ final class Refill {
     return Spread.of(some, others, patches.noise());
   }
 
-  /** A phone with a new report is in the tables whether it was shed or not, and so is left out. */
+  /**
+   * A phone with a new report is in the tables whether it was shed or not, and so is left out. A
+   * report from before the last phones were dropped is not new.
+   */
   private double lacking() {
     return Math.max(
         0, weight() * (double) unshed.byTile().total() - (double) back.byTile().total());

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.Report;
 import throng.model.Bounds;
 import throng.proxy.ProxyCluster;
 import throng.proxy.sources.Scenario.Reading;
@@ -15,6 +16,8 @@ import throng.testkit.SimMachine;
 /** One town's surge is shed, with the default k and holdback. */
 class LocalSurgeTest extends TwoTowns {
   private static final int TOWN = 8000;
+
+  private long lagMillis;
 
   /** The others' phones are back at once, and those of the surge never are. */
   @ParameterizedTest
@@ -61,11 +64,29 @@ class LocalSurgeTest extends TwoTowns {
     assertShortAndNumbered();
   }
 
+  /** A late report is refused if its phone was shed since, though it is admitted again. */
+  @ParameterizedTest
+  @CsvSource({"12000, 1", "15000, 0"})
+  void orAllReportsComeLate(int lagMillis, int epochsWithTooSmallASample) {
+    this.lagMillis = lagMillis;
+    surge(10_000, 12_000);
+    east.phones = TOWN;
+    for (int phone = 0; phone < 20_000; phone++) {
+      cluster.send(east.feed, new Report("far" + phone, cluster.world.nowMillis(), 45, 11, 0, 0));
+    }
+    run(60_000);
+    assertThat(since(west))
+        .anyMatch(each -> each.counted() < 0.9)
+        .filteredOn(each -> !each.numbered())
+        .hasSizeLessThanOrEqualTo(epochsWithTooSmallASample);
+  }
+
   private void surge(long periodMillis, long maxReports) {
     use(ProxyCluster.lifeSize(1, new Bounds(10, 45, 10.2, 45.05), maxReports));
     west = town(Town.WEST, TOWN, cluster.feed("west"));
     east = town(10.15, TOWN, cluster.feed("east"));
     scenario.towns.forEach(each -> each.periodMillis = periodMillis);
+    scenario.towns.forEach(each -> each.lagMillis = lagMillis);
     settle();
     east.phones = TOWN + 20_000;
   }

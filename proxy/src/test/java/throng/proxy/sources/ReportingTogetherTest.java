@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import throng.client.Report;
 import throng.proxy.ProxyCluster;
+import throng.testkit.SimMachine;
 
 /**
  * Under a long carry, a tenth of a town's phones are idle, and report at one moment. A fault that
@@ -62,13 +63,16 @@ class ReportingTogetherTest extends TwoTowns {
   }
 
   @Test
-  void rowsThatAreSentAgainAreNotBlamedForACrowdThatLeaves() {
+  void failoversAreNotBlamedForACrowdThatLeaves() {
     runToTheirTurn(0.7, Long.MAX_VALUE);
     west.phones -= 150;
     run(carryMillis / 2);
-    cluster.world.throttle("network", 500);
-    run(15_000);
-    cluster.world.throttle("network", 1_000_000);
+    for (SimMachine<?> proxy : cluster.proxies) {
+      proxy.pause();
+      run(8500);
+      proxy.resume();
+      run(32_500);
+    }
     run(carryMillis);
     assertWholeThroughout();
   }

@@ -366,7 +366,8 @@ final class ShardScan {
         counts.newcomers++;
         counts.lateEpochs += window.epochsSince(phone.firstTime);
       }
-    } else if (window.leastAdmitted() < window.admitted()) {
+    }
+    if (window.eases() && (!phone.reported() || phone.heardTime < window.takenOfAllFrom())) {
       addTo(window.neverShed(rank) ? counts.carriedUnshed : counts.carriedBack, phone, position);
     }
     return counts;
