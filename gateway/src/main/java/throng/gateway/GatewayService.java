@@ -88,9 +88,15 @@ public final class GatewayService implements Service {
     BaseMapRoute baseMap = new BaseMapRoute(follower::catalog, context.data().getFileSystem());
     pipeline.on("GET", BaseMapRoute.PATH, (caller, request) -> baseMap.answer(caller));
     registerMetrics(readers);
-    // Each of its thousands of made-up areas would otherwise read twelve weeks.
+    gauge(
+        "forecast_tile_bytes",
+        "The past of tiles that is kept for forecasts.",
+        forecasts::heldBytes);
+    // Only its last few made-up areas learn from earlier days.
     CountExecutor withoutDays = new CountExecutor(readers, sums, places, forecasts, List.of());
-    warmUp = new WarmUp(context.loop(), readers, partners, new CountRoute(follower, withoutDays));
+    warmUp =
+        new WarmUp(
+            context.loop(), readers, partners, new CountRoute(follower, withoutDays), counts);
     serviceArea = new ServiceAreaSums(context.loop(), readers, sums);
     warmUp.ended().thenRun(serviceArea::start);
     warmUp.start();

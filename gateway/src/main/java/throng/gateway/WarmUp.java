@@ -13,6 +13,7 @@ import throng.gateway.read.StoredRange;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Partitions;
 import throng.model.PartnerKey;
+import throng.model.Place;
 import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.loop.Loop;
@@ -22,7 +23,8 @@ import throng.net.loop.Loop;
  * They get its code compiled and the last hour fetched; until then a count costs several times as
  * much, and full load would put it seconds behind. Partners are answered meanwhile, and their
  * questions take the place of the short made-up ones. The long ones fetch the last week's
- * summaries, and warm every storage server.
+ * summaries, and warm every storage server. The last ones fetch the earlier days of the busiest
+ * tiles.
  *
  * <p>A gateway of an empty cluster is ready at once, and does the same after the first data. {@code
  * journal/cold-gateway.md} has the measurements.
@@ -34,7 +36,11 @@ final class WarmUp {
   /** A small city's counts are cheap even when cold, and its gateway should start at once. */
   private static final int OBJECTS_PER_QUESTION = 20;
 
+  /** One area is learned for so many short questions. */
+  private static final int SHORT_PER_LEARNED = 5;
+
   private static final int LONG_QUESTIONS = 32;
+  private static final int MAX_PLACES = 32;
   private static final int LONG_HOURS = 8 * 24;
 
   private static final long WAIT_MILLIS = 20;
@@ -56,17 +62,23 @@ final class WarmUp {
   private final StorageReaders readers;
   private final Partners partners;
   private final CountRoute route;
+
+  /** The same, with forecasts that go by earlier days. */
+  private final CountRoute learning;
+
   private long admittedBefore;
   private long untilMillis = Long.MAX_VALUE;
   private boolean startedEmpty;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
-  WarmUp(Loop loop, StorageReaders readers, Partners partners, CountRoute route) {
+  WarmUp(
+      Loop loop, StorageReaders readers, Partners partners, CountRoute route, CountRoute learning) {
     this.loop = loop;
 
     this.readers = readers;
     this.partners = partners;
     this.route = route;
+    this.learning = learning;
   }
 
   /** Starts once storage is heard. When a short question fails, it is over. */
@@ -129,8 +141,17 @@ final class WarmUp {
     WarmUpQuestions questions =
         new WarmUpQuestions(
             newest.map(EpochSnapshot::frame).orElse(readers.follower().frame()),
-            newest.map(EpochSnapshot::blocks).orElse(List.of()));
+            newest.map(EpochSnapshot::blocks).orElse(List.of()),
+            countedPlaces());
     nextLong(questions, questions.objects() > 0 ? LONG_QUESTIONS : 0);
+  }
+
+  private List<Place> countedPlaces() {
+    long slot = readers.follower().frames().epochs().slot(readers.follower().range().newest());
+    return readers.follower().catalog().places().stream()
+        .filter(place -> place.countedIn(slot))
+        .limit(MAX_PLACES)
+        .toList();
   }
 
   /** These get half the time at most. A history of a day or less has none. */
@@ -148,7 +169,7 @@ final class WarmUp {
       next(questions, Math.min(MAX_QUESTIONS, questions.objects() / OBJECTS_PER_QUESTION));
     } else {
       loop.when(
-          ask(questions.hourly(from, to)),
+          ask(route, questions.hourly(from, to)),
           response -> nextLong(questions, left - 1),
           failure -> nextLong(questions, 0));
     }
@@ -157,16 +178,29 @@ final class WarmUp {
   private void next(WarmUpQuestions questions, int enough) {
     boolean partnersAsk = partners.admitted() > admittedBefore;
     admittedBefore = partners.admitted();
-    if (isOver() || partners.admitted() >= enough) {
+    if (isOver()) {
       end();
+    } else if (partners.admitted() >= enough) {
+      nextLearned(questions, startedEmpty ? 0 : enough / SHORT_PER_LEARNED);
     } else if (partnersAsk || partners.inFlight() > 0) {
       loop.schedule(WAIT_MILLIS, () -> next(questions, enough));
     } else {
       long askedAt = loop.elapsedMillis();
       loop.when(
-          ask(questions.next()),
+          ask(route, questions.next()),
           // Unlike a plain task, a timer lets the loop read its sockets first.
           response -> loop.schedule(restAfter(askedAt), () -> next(questions, enough)),
+          failure -> end());
+    }
+  }
+
+  private void nextLearned(WarmUpQuestions questions, int left) {
+    if (left == 0 || isOver()) {
+      end();
+    } else {
+      loop.when(
+          ask(learning, questions.forecast()),
+          response -> nextLearned(questions, left - 1),
           failure -> end());
     }
   }
@@ -175,10 +209,10 @@ final class WarmUp {
     return startedEmpty ? REST_TIMES_WORK * (loop.elapsedMillis() - askedAt + 1) : 0;
   }
 
-  private CompletableFuture<Response> ask(byte[] body) {
+  private CompletableFuture<Response> ask(CountRoute through, byte[] body) {
     admittedBefore++;
     Request request = Request.of("POST", "/v1/count", Map.of(), body);
     return CompletableFuture.completedFuture(KEY)
-        .thenCompose(key -> partners.admit(key, caller -> route.handle(caller, request)));
+        .thenCompose(key -> partners.admit(key, caller -> through.handle(caller, request)));
   }
 }

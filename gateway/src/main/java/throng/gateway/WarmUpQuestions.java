@@ -11,11 +11,13 @@ import throng.model.CloakedObjects;
 import throng.model.Durations;
 import throng.model.Grid;
 import throng.model.Json;
+import throng.model.Place;
 
 /** Bodies for a {@link WarmUp}: each kind of area and window, around one epoch's objects. */
 final class WarmUpQuestions {
   private static final double MIN_METRES = 100;
   private static final double MIN_DISTRICT_METRES = 500;
+  private static final double MIN_LEARNED_METRES = 180;
   private static final int DOUBLINGS = 4;
   private static final int MAX_CORNERS = 20;
   private static final int MAX_EPOCHS = 120;
@@ -23,11 +25,13 @@ final class WarmUpQuestions {
 
   private final ReferenceFrame frame;
   private final Grid grid;
+  private final List<Place> places;
   private final List<CloakedObjects> partitions;
   private final SplittableRandom random = new SplittableRandom(0);
   private byte[] last = {};
 
-  WarmUpQuestions(ReferenceFrame frame, List<Block> blocks) {
+  WarmUpQuestions(ReferenceFrame frame, List<Block> blocks, List<Place> places) {
+    this.places = places;
     this.frame = frame;
     grid = frame.grid();
     partitions = blocks.stream().map(Block::objects).filter(some -> some.size() > 0).toList();
@@ -39,6 +43,9 @@ final class WarmUpQuestions {
 
   /** There must be some {@link #objects}. One in four repeats the last, as partners do. */
   byte[] next() {
+    if (!places.isEmpty() && random.nextInt(4) == 0) {
+      return rowOfBoard(places.get(random.nextInt(places.size())));
+    }
     if (last.length == 0 || random.nextInt(4) > 0) {
       ObjectNode question = Json.MAPPER.createObjectNode().set("area", area(MIN_METRES));
       switch (random.nextInt(3)) {
@@ -52,6 +59,23 @@ final class WarmUpQuestions {
       last = Json.write(question);
     }
     return last;
+  }
+
+  private byte[] rowOfBoard(Place place) {
+    return Json.write(
+        Json.MAPPER
+            .createObjectNode()
+            .put("place", place.publicId())
+            .put("from", "-" + epochs(MAX_EPOCHS))
+            .put("to", "+" + epochs(MAX_EPOCHS))
+            .put("step", "5m")
+            .put("usual", true));
+  }
+
+  /** An area's next quarter of an hour. */
+  byte[] forecast() {
+    return Json.write(
+        Json.MAPPER.createObjectNode().put("to", "+15m").set("area", area(MIN_LEARNED_METRES)));
   }
 
   /** A district by the hour, over the epochs {@code [from, to)}. */

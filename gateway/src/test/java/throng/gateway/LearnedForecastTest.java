@@ -24,7 +24,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Completeness;
 import throng.model.KeyScope;
 import throng.model.PartnerKey;
+import throng.protocol.CountProtocol;
 import throng.protocol.PlaceProtocol;
+import throng.protocol.Slice;
+import throng.protocol.TileProtocol;
 
 /**
  * A station with earlier days. Epochs count from {@code START}, and only those that a forecast
@@ -85,6 +88,32 @@ class LearnedForecastTest {
           .isEqualTo(in50Minutes(1, hall(at), ""))
           .isEqualTo(in50Minutes(0, hall(at), ""));
     }
+  }
+
+  @Test
+  void aNewAreaWhereAnotherWasLearnedNeedsNoEarlierDayFromStorage() {
+    for (int day = 0; day < 6; day++) {
+      rush(day * DAY, 3000);
+    }
+    now(6 * DAY);
+    in50Minutes(0, hall(99), "");
+    List<Slice> read = new ArrayList<>();
+    cluster.world.tap(
+        delivery -> {
+          delivery
+              .request(TileProtocol.WEIGHTS)
+              .ifPresent(call -> read.addAll(call.request().slices()));
+          delivery
+              .request(CountProtocol.COUNTS)
+              .ifPresent(call -> read.addAll(call.request().slices()));
+        });
+
+    JsonNode answer = in50Minutes(0, hall(0), "");
+
+    assertThat(read).allMatch(slice -> slice.span() >= (START + 6 * DAY) / HOUR - 1);
+    assertAbout(answer, 3000);
+    assertThat(answer.at("/forecast/earlier_days").asInt()).isEqualTo(6);
+    assertThat(answer).isEqualTo(in50Minutes(1, hall(0), ""));
   }
 
   /** Each is a little wider than the last. */

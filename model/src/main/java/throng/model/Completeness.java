@@ -1,13 +1,10 @@
 package throng.model;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Ordering;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Where an epoch's count is whole, and how many phones it lacks elsewhere. The ground is a fixed
@@ -134,10 +131,19 @@ public record Completeness(
     return (int) Math.min(MAX_SQUARES, squares) + Math.min(MAX_TILES, grid.tiles());
   }
 
-  /** Looks a patch up in one of the lists. */
-  public static Optional<Patch> find(List<Patch> patches, int id) {
-    int at = Collections.binarySearch(Lists.transform(patches, Patch::id), id);
-    return at < 0 ? Optional.empty() : Optional.of(patches.get(at));
+  /** The index in one of the lists of the first patch from an id on. It tries a guess first. */
+  public static int ceiling(List<Patch> patches, int id, int guess) {
+    int low = guess > 0 && patches.get(guess - 1).id < id ? guess : 0;
+    int high = guess < patches.size() && patches.get(guess).id >= id ? guess : patches.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (patches.get(middle).id < id) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   /** How many patches it lists, beside the whole. */

@@ -72,6 +72,10 @@ class CodecsTest {
           seed,
           CountProtocol.COUNTS.request(),
           new AnchoredRead<>(id, new CountProtocol.Question(bytes(random), List.of(slice))));
+      check(
+          seed,
+          TileProtocol.WEIGHTS.request(),
+          new AnchoredRead<>(id, new TileProtocol.Question(List.of(0, seed), List.of(slice))));
       check(seed, CountProtocol.COUNTS.response(), List.of(new SliceResult<>(slice, counts)));
       check(
           seed,

@@ -35,6 +35,7 @@ import throng.protocol.ReadProtocol;
 import throng.protocol.RepairProtocol;
 import throng.protocol.ReplicaReader;
 import throng.protocol.Slice;
+import throng.protocol.TileProtocol;
 import throng.storage.backup.RestoreHandler;
 import throng.storage.common.StorageErrors;
 import throng.storage.common.StorageMetrics;
@@ -45,6 +46,7 @@ import throng.storage.reads.PredictionHandler;
 import throng.storage.reads.ReadHandler;
 import throng.storage.reads.SumHandler;
 import throng.storage.reads.SummaryHandler;
+import throng.storage.reads.TileHandler;
 import throng.storage.reads.WatchHandler;
 import throng.storage.repair.FailureDetector;
 import throng.storage.repair.ForkResolver;
@@ -86,6 +88,7 @@ public final class StorageService implements Service {
   private final MaintenanceScheduler maintenance;
   private final ReadHandler reads;
   private final SumHandler sums;
+  private final TileHandler tiles;
   private final PredictionHandler predictions;
   private ReplicaAssignment assignment;
   private boolean warmedUp;
@@ -115,6 +118,7 @@ public final class StorageService implements Service {
     reads = new ReadHandler(context.loop(), store, assignment.replicas().placement(), scrubber);
     AreaCache areas = new AreaCache();
     sums = new SumHandler(context.loop(), frames.epochsPerSpan(), reads, areas);
+    tiles = new TileHandler(context.loop(), frames.epochsPerSpan(), reads);
     predictions =
         new PredictionHandler(
             context.loop(), frames.epochsPerSpan(), reads, areas, () -> store.chain().history());
@@ -239,6 +243,7 @@ public final class StorageService implements Service {
         (at, call) -> summaries.summaries(at, call.range(), id -> id == call.place()));
     onRead(router, early, ReadProtocol.BLOCKS, reads::blocks);
     onRead(router, early, CountProtocol.COUNTS, sums::counts);
+    onRead(router, early, TileProtocol.WEIGHTS, tiles::weights);
     onRead(router, early, PredictionProtocol.PREDICT, predictions::predict);
     onRead(router, early, PlaceProtocol.COLUMNS, reads::columns);
     onRead(router, early, ReadProtocol.SEGMENTS, reads::segments);

@@ -12,6 +12,8 @@ import throng.index.counts.Counts;
 import throng.index.counts.Total;
 import throng.index.estimate.AreaEstimator;
 import throng.index.places.PlaceSample;
+import throng.model.Coverage;
+import throng.model.EpochTotals;
 import throng.protocol.EpochSummary;
 
 /**
@@ -38,8 +40,12 @@ public final class Lessons {
    * since an overload must not hide a crowd's trend.
    */
   public static boolean teaches(Area area, EpochSummary summary) {
-    return !area.coverageIn(summary.totals()).isIncomplete()
-        && !Double.isNaN(reached(area, summary));
+    return teaches(area.coverageIn(summary.totals()), summary.totals());
+  }
+
+  /** The same, for an area with this coverage. */
+  public static boolean teaches(Coverage coverage, EpochTotals totals) {
+    return !coverage.isIncomplete() && !Double.isNaN(reached(coverage, totals));
   }
 
   /**
@@ -47,7 +53,11 @@ public final class Lessons {
    * for. It is NaN if the epoch can't be compared with others.
    */
   public static double reached(Area area, EpochSummary summary) {
-    double reached = area.coverage(summary.totals()) / AreaEstimator.admitted(summary.totals());
+    return reached(area.coverageIn(summary.totals()), summary.totals());
+  }
+
+  private static double reached(Coverage coverage, EpochTotals totals) {
+    double reached = coverage.share() / AreaEstimator.admitted(totals);
     return reached >= LEAST_REACHED ? reached : Double.NaN;
   }
 

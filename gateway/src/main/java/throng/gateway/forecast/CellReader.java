@@ -26,7 +26,7 @@ record CellReader(
     ForecastReader reader,
     int history,
     long newest,
-    List<Precedents> kinds,
+    List<TrainingSet> kinds,
     QuestionWorker worker,
     DoubleConsumer charge) {
   private static final int MOST_CELLS = 64;
@@ -35,7 +35,7 @@ record CellReader(
   private static final int MOST_DAYS = 8 * Precedents.ALL_DAYS.size();
 
   CompletableFuture<GridPast> addTo(GridPast past, GridQuestion question) {
-    int days = kinds.stream().mapToInt(kind -> kind.all().size()).reduce(1, Math::max);
+    int days = kinds.stream().mapToInt(kind -> kind.precedents.all().size()).reduce(1, Math::max);
     int most = Math.min(MOST_CELLS, MOST_DAYS / days);
     return worker
         .offLoop()
@@ -45,11 +45,7 @@ record CellReader(
   }
 
   private CompletableFuture<Map<Integer, GridPast.Cell>> read(Map<Integer, Area> areas) {
-    Map<Integer, CompletableFuture<GridPast.Cell>> reads =
-        ImmutableMap.copyOf(Maps.transformValues(areas, this::read));
-    return CompletableFuture.allOf(reads.values().toArray(CompletableFuture<?>[]::new))
-        .thenApply(
-            done -> ImmutableMap.copyOf(Maps.transformValues(reads, CompletableFuture::join)));
+    return Futures.values(ImmutableMap.copyOf(Maps.transformValues(areas, this::read)));
   }
 
   private static Area covered(GridQuestion question, int cell) {
@@ -63,7 +59,7 @@ record CellReader(
     charge.accept(1 + reader.cost(subject, kinds, newest));
     CompletableFuture<Recent> recent = reader.recent(subject, newest, worker);
     CompletableFuture<LongToDoubleFunction> today = reader.today(subject, newest, worker);
-    CompletableFuture<Experience> experience = reader.experience(subject, kinds, newest);
+    CompletableFuture<Experience> experience = reader.experience(subject, kinds, newest, worker);
     return CompletableFuture.allOf(recent, today, experience)
         .thenApply(
             done ->

@@ -4,11 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.ImmutableList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import throng.gateway.answer.Lessons;
 import throng.gateway.read.EpochSnapshot;
@@ -65,26 +63,17 @@ final class CrowdReader {
             .stream();
     Stream<Integer> places =
         newest.summary().partitions().stream().filter(Partitions::holdsPlaces).filter(lately::has);
-    return joined(
+    return Futures.joined(
         Stream.concat(cells, places)
             .map(
                 partition ->
-                    cached(
+                    Futures.cached(
                         crowds,
                         List.of(key(newest.summary(), partition), key(lately, partition)),
                         () ->
                             Partitions.holdsPlaces(partition)
                                 ? new EmptyingPlaces(loop, readers, newest).since(lately, partition)
                                 : inSquares(newest, then, lately, partition))));
-  }
-
-  /** Several lists as one, in order. */
-  static <T> CompletableFuture<List<T>> joined(Stream<CompletableFuture<List<T>>> lists) {
-    return lists.reduce(
-        completedFuture(List.of()),
-        (some, more) ->
-            some.thenCombine(
-                more, (a, b) -> ImmutableList.<T>builder().addAll(a).addAll(b).build()));
   }
 
   /** An earlier epoch, unless it has other rules or lacks some of the area's people. */
@@ -114,7 +103,7 @@ final class CrowdReader {
   }
 
   private CompletableFuture<Walkers> earlier(EpochSummary then, int partition) {
-    return cached(
+    return Futures.cached(
         earlier,
         key(then, partition),
         () -> walkers(readers.snapshots().readOnce(then, List.of(partition))));
@@ -133,17 +122,6 @@ final class CrowdReader {
 
   private Key key(EpochSummary summary, int partition) {
     return new Key(readers.follower().history(), summary.epoch(), partition);
-  }
-
-  /** What a cache has or is reading, unless that failed. */
-  private static <K, T> CompletableFuture<T> cached(
-      Cache<K, CompletableFuture<T>> cache, K key, Supplier<CompletableFuture<T>> read) {
-    CompletableFuture<T> known = cache.getIfPresent(key);
-    if (known == null || known.isCompletedExceptionally()) {
-      known = read.get();
-      cache.put(key, known);
-    }
-    return known;
   }
 
   private static <K, T> Cache<K, T> newCache() {

@@ -42,11 +42,11 @@ record EmptyingPlaces(Loop loop, StorageReaders readers, EpochSnapshot newest) {
   CompletableFuture<List<Crowd>> since(EpochSummary lately, int partition) {
 
     List<Place> places = readers.follower().catalog().places();
-    return CrowdReader.joined(
+    return Futures.joined(
             Stream.of(lately.epoch(), newest.summary().epoch())
                 .map(epoch -> readers.snapshots().block(epoch, partition)))
         .thenCompose(blocks -> loop.offload(() -> fallingMost(places, blocks)))
-        .thenCompose(falling -> CrowdReader.joined(falling.stream().map(this::read)));
+        .thenCompose(falling -> Futures.joined(falling.stream().map(this::read)));
   }
 
   private List<Outlined> fallingMost(List<Place> places, List<byte[]> blocks) {

@@ -6,8 +6,6 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.HashCode;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,37 +13,54 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongToDoubleFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import throng.gateway.question.Cost;
 import throng.gateway.question.QuestionWorker;
 import throng.index.estimate.AreaEstimator;
 import throng.index.forecast.Experience;
-import throng.index.forecast.Precedents;
 import throng.model.Epochs;
 import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.protocol.ReplicaReader;
 
 /**
- * Learns each subject's {@link Experience} once an hour, and keeps it. The work goes on when the
- * question that began it has stopped waiting, so it has threads of its own.
+ * Learns each subject's {@link Experience} once an hour, and keeps it. A drawn area's earlier days
+ * come from the tiles that all areas share. Storage has to count a place's, a very large area's,
+ * and earlier events.
  */
 final class Experiences {
-  /** At most about 75 MB. */
-  private static final int MAX_KEPT = 1500;
+  /** Of those that storage counted. Each takes at most 25 KB, or 30 with events. */
+  private static final int MAX_COUNTED = 3200;
 
-  /** So many are learned at a time, so that storage is left free for exact answers. */
+  /** Of those that were learned from tiles, which takes only milliseconds. */
+  private static final int MAX_FROM_TILES = 1200;
+
+  private static final int SIGHTINGS = 1 << 16;
+
+  /** So many are read at a time, so that storage is left free for exact answers. */
   private static final int LANES = 4;
 
   static final ReplicaReader.Timeouts TIMEOUTS = new ReplicaReader.Timeouts(500, 10_000);
 
-  /** All that an experience depends on. The last two can change within an hour. */
-  private record Key(
-      HashCode subject, Instant hour, Precedents precedents, long firstHour, double fewest) {}
+  /** All that an experience depends on. */
+  private record Key(HashCode subject, TrainingSet training, double fewest) {
+    static Key of(Subject subject, TrainingSet training) {
+      return new Key(subject.id(), training, AreaEstimator.hidden(subject.area().frame().rules()));
+    }
+  }
 
+  private final Loop loop;
   private final SlotReader slots;
+  private final MarkCache marks;
   private final Epochs epochs;
-  private final QuestionWorker worker;
-  private final Cache<Key, CompletableFuture<Experience>> cache =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_KEPT).build();
+
+  /** Reading may be ahead of any question, so it has threads of its own. */
+  private final QuestionWorker background;
+
+  private final Cache<Key, CompletableFuture<Experience>> counted = newCache(MAX_COUNTED);
+  private final Cache<Key, CompletableFuture<Experience>> fromTiles = newCache(MAX_FROM_TILES);
+
+  /** Hashes of subjects. Keeping those that are asked about only once would push the others out. */
+  private final int[] sightings = new int[SIGHTINGS];
 
   /** The last work that each lane was given. */
   private final List<CompletableFuture<?>> lanes =
@@ -53,10 +68,12 @@ final class Experiences {
 
   private int unfinished;
 
-  Experiences(Loop loop, SlotReader slots, Epochs epochs) {
+  Experiences(Loop loop, SlotReader slots, MarkCache marks, Epochs epochs) {
+    this.loop = loop;
     this.slots = slots;
+    this.marks = marks;
     this.epochs = epochs;
-    worker =
+    background =
         new QuestionWorker() {
           @Override
           public <T> CompletableFuture<T> compute(Supplier<T> work) {
@@ -65,45 +82,89 @@ final class Experiences {
         };
   }
 
-  /** How many hours {@link #of} would have to read. */
-  long unread(Subject subject, Precedents precedents, long newest) {
-    Key key = key(subject, precedents, newest);
-    return find(key) != null ? 0 : slots.unread(subject, hours(key, newest), newest);
-  }
-
-  CompletableFuture<Experience> of(Subject subject, Precedents precedents, long newest) {
-    return of(subject, key(subject, precedents, newest), newest);
-  }
-
-  /** Learns for an epoch of the next hour, if all that it learns from is already stored. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The cache has it, and one that fails is redone.
-  void prepare(Subject subject, Precedents precedents, long later, long newest) {
-    Key key = key(subject, precedents, later);
-    if (find(key) == null
-        && Experience.slotsSampled(key.hour, precedents).stream()
-            .allMatch(sampled -> sampled.upperEndpoint() < epochs.slot(newest))) {
-      of(subject, key, newest);
+  /** What {@link #of} is charged. */
+  double cost(Subject subject, TrainingSet training, long newest) {
+    if (training.hours.isEmpty() || find(subject, training) != null) {
+      return 0;
     }
+    long unread =
+        usesTiles(subject, training)
+            ? marks.unread(subject.area(), training.byTimeOfDay)
+            : slots.unread(subject, training.hours, newest);
+    return Cost.ofLearning(training.hours.size(), subject.area().outlineCells())
+        + ForecastReader.cost(subject, unread);
   }
 
-  private CompletableFuture<Experience> of(Subject subject, Key key, long newest) {
-    if (key.precedents.all().isEmpty()) {
+  CompletableFuture<Experience> of(
+      Subject subject, TrainingSet training, long newest, QuestionWorker worker) {
+    if (training.precedents.all().isEmpty()) {
       return completedFuture(Experience.NONE);
     }
-    CompletableFuture<Experience> known = find(key);
-    if (known != null) {
-      return known;
+    CompletableFuture<Experience> learned = find(subject, training);
+    if (learned != null) {
+      return learned;
     }
-    if (unfinished == MAX_KEPT) {
+    Key key = Key.of(subject, training);
+    if (!usesTiles(subject, training)) {
+      learned = inLane(() -> count(subject, key, newest));
+      counted.put(key, learned);
+      return learned;
+    }
+    learned =
+        tiles(subject, training)
+            .thenCompose(
+                parts ->
+                    worker
+                        .offLoop()
+                        .compute(() -> learn(key, new AreaSeries(epochs, parts).people())));
+    if (isAskedAgain(subject)) {
+      fromTiles.put(key, learned);
+    }
+    return learned;
+  }
+
+  /** Reads what a later hour learns from, if all of that is already stored. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A cache has it, and one that fails is redone.
+  void prepare(Subject subject, TrainingSet later, long newest) {
+    if (later.lastSlot >= epochs.slot(newest)) {
+      return;
+    }
+    if (!usesTiles(subject, later)) {
+      of(subject, later, newest, background);
+    } else if (unfinished == 0 && marks.unread(subject.area(), later.byTimeOfDay) > 0) {
+      tiles(subject, later);
+    }
+  }
+
+  static boolean usesTiles(Subject subject, TrainingSet training) {
+    return subject.suitsTiles() && !training.precedents.ofEvents();
+  }
+
+  private boolean isAskedAgain(Subject subject) {
+    int hash = subject.id().asInt();
+    int slot = Math.floorMod(hash, SIGHTINGS);
+    boolean seen = sightings[slot] == hash;
+    sightings[slot] = hash;
+    return seen;
+  }
+
+  private CompletableFuture<List<MarkCache.Sampled>> tiles(Subject subject, TrainingSet training) {
+    Supplier<CompletableFuture<List<MarkCache.Sampled>>> read =
+        () -> marks.read(subject.area(), training.byTimeOfDay, TIMEOUTS, background);
+    return marks.unread(subject.area(), training.byTimeOfDay) == 0 ? read.get() : inLane(read);
+  }
+
+  private <T> CompletableFuture<T> inLane(Supplier<CompletableFuture<T>> work) {
+    if (unfinished == MAX_COUNTED) {
       return CompletableFuture.failedFuture(
           new CallException(CallException.Code.UNAVAILABLE, "too many areas are being learned"));
     }
     unfinished++;
-    CompletableFuture<Experience> learned =
-        freeLane().thenCompose(turn -> learn(subject, key, newest));
-    lanes.add(learned.handle((done, failure) -> unfinished--));
-    cache.put(key, learned);
-    return learned;
+    // Work whose tiles have come meanwhile ends at once, and a long queue of it would overflow the
+    // stack.
+    CompletableFuture<T> result = freeLane().thenComposeAsync(turn -> work.get(), loop);
+    lanes.add(result.handle((done, failure) -> unfinished--));
+    return result;
   }
 
   /** Takes an idle lane, or else the one that has had no new work for longest. */
@@ -111,15 +172,19 @@ final class Experiences {
     return lanes.remove(Math.max(0, Iterables.indexOf(lanes, CompletableFuture::isDone)));
   }
 
-  private CompletableFuture<Experience> learn(Subject subject, Key key, long newest) {
-    List<Long> inFull = slots.hours(Experience.slotsInFull(key.hour, key.precedents), newest);
+  private CompletableFuture<Experience> count(Subject subject, Key key, long newest) {
+    TrainingSet training = key.training;
+    List<Long> inFull =
+        slots.hours(Experience.slotsInFull(training.hour, training.precedents), newest);
     return slots
-        .read(subject, hours(key, newest), epochs.perSlot(), newest, TIMEOUTS, worker)
-        .thenCombine(slots.read(subject, inFull, 1, newest, TIMEOUTS, worker), Experiences::either)
-        .thenCompose(
-            people ->
-                worker.compute(
-                    () -> Experience.learn(epochs, key.hour, key.precedents, people, key.fewest)));
+        .read(subject, training.hours, epochs.perSlot(), newest, TIMEOUTS, background)
+        .thenCombine(
+            slots.read(subject, inFull, 1, newest, TIMEOUTS, background), Experiences::either)
+        .thenCompose(people -> background.compute(() -> learn(key, people)));
+  }
+
+  private Experience learn(Key key, LongToDoubleFunction people) {
+    return Experience.learn(epochs, key.training.hour, key.training.precedents, people, key.fewest);
   }
 
   private static LongToDoubleFunction either(LongToDoubleFunction one, LongToDoubleFunction other) {
@@ -129,26 +194,14 @@ final class Experiences {
     };
   }
 
-  private @Nullable CompletableFuture<Experience> find(Key key) {
-    CompletableFuture<Experience> known = cache.getIfPresent(key);
+  private @Nullable CompletableFuture<Experience> find(Subject subject, TrainingSet training) {
+    CompletableFuture<Experience> known =
+        (usesTiles(subject, training) ? fromTiles : counted)
+            .getIfPresent(Key.of(subject, training));
     return known == null || known.isCompletedExceptionally() ? null : known;
   }
 
-  private List<Long> hours(Key key, long newest) {
-    return slots.hours(Experience.slotsSampled(key.hour, key.precedents), newest);
-  }
-
-  private Key key(Subject subject, Precedents precedents, long newest) {
-    Instant hour = Experience.hourOf(epochs, newest);
-    // An hour that expires before all that it reads changes nothing.
-    long millisAgo =
-        precedents.all().isEmpty() ? 0 : Iterables.getLast(precedents.all()).millisAgo();
-    long firstNeeded = Duration.ofMillis(hour.toEpochMilli() - millisAgo).minusDays(1).toHours();
-    return new Key(
-        subject.id(),
-        hour,
-        precedents,
-        Math.max(slots.firstHour(), firstNeeded),
-        AreaEstimator.hidden(subject.area().frame().rules()));
+  private static Cache<Key, CompletableFuture<Experience>> newCache(int size) {
+    return CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(size).build();
   }
 }

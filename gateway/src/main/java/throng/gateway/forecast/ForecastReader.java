@@ -3,11 +3,12 @@ package throng.gateway.forecast;
 import static java.time.temporal.ChronoUnit.HOURS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
+import com.google.common.hash.HashCode;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
@@ -56,30 +57,31 @@ public final class ForecastReader {
   private static final int MAX_KINDS_OF_DAYS = 64;
   private static final int LEARNING_AHEAD_SLOTS = 5;
 
+  /** So many subjects' last hours are kept, at about a kilobyte each. */
+  private static final int MAX_TODAYS = 8000;
+
   private final StorageReaders readers;
   private final Epochs epochs;
   private final SlotReader slots;
   private final Experiences experiences;
   private final CrowdReader crowds;
 
-  /** Every question of an hour has the same, and they take longer to find than a count. */
-  private final LoadingCache<Days, Precedents> earlierDays =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumSize(MAX_KINDS_OF_DAYS)
-          .build(CacheLoader.from(Days::precedents));
+  private final MarkCache marks;
+  private final Cache<Days, TrainingSet> earlierDays =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_KINDS_OF_DAYS).build();
+  private final Cache<TodayKey, CompletableFuture<LongToDoubleFunction>> todays =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_TODAYS).build();
 
-  private record Days(Instant hour, ZoneId zone, List<Integer> ago, long keptMillis) {
-    Precedents precedents() {
-      return Precedents.days(hour, zone, ago).within(keptMillis);
-    }
-  }
+  private record Days(int history, Instant hour, ZoneId zone, List<Integer> ago, long firstHour) {}
+
+  private record TodayKey(HashCode subject, long slot, long firstHour) {}
 
   public ForecastReader(Loop loop, StorageReaders readers) {
     this.readers = readers;
     epochs = readers.follower().frames().epochs();
     slots = new SlotReader(readers);
-    experiences = new Experiences(loop, slots, epochs);
+    marks = new MarkCache(loop, readers, slots);
+    experiences = new Experiences(loop, slots, marks, epochs);
     crowds = new CrowdReader(loop, readers);
   }
 
@@ -92,8 +94,8 @@ public final class ForecastReader {
         subject(plan, true), precedents(plan, plan.window().newest()), plan.window().newest());
   }
 
-  double cost(Subject subject, List<Precedents> kinds, long newest) {
-    return cost(subject, experiences.unread(subject, kinds.get(0), newest));
+  double cost(Subject subject, List<TrainingSet> kinds, long newest) {
+    return experiences.cost(subject, kinds.get(0), newest);
   }
 
   static double cost(Subject subject, long hours) {
@@ -130,8 +132,9 @@ public final class ForecastReader {
     long epoch = newest.summary().epoch();
     CompletableFuture<Recent> recent = recent(subject, epoch, worker);
     CompletableFuture<LongToDoubleFunction> today = today(subject, epoch, worker);
-    CompletableFuture<Experience> experience = experience(subject, precedents(plan, epoch), epoch);
-    if (experience.isDone()) {
+    List<TrainingSet> kinds = precedents(plan, epoch);
+    CompletableFuture<Experience> experience = experience(subject, kinds, epoch, worker);
+    if (experience.isDone() || Experiences.usesTiles(subject, kinds.get(0))) {
       learnAhead(subject, plan, epoch);
     }
     CompletableFuture<List<Crowd>> near =
@@ -159,14 +162,18 @@ public final class ForecastReader {
       DoubleConsumer charge) {
     long epoch = window.newest();
     List<Event> events = question.events().at(epochs, epoch);
-    List<Precedents> few = precedents(events, question.allowed(Precedents.FEW_DAYS), epoch);
+    List<TrainingSet> few = precedents(events, question.allowed(Precedents.FEW_DAYS), epoch);
     CompletableFuture<GridPast> ofAll =
         new GridReader(readers, question, newest, worker)
-            .read(few, window.first(), crowds, phones(newest, worker));
+            .read(
+                Lists.transform(few, kind -> kind.precedents),
+                window.first(),
+                crowds,
+                phones(newest, worker));
     if (question.cellOutline() > MAX_OUTLINE_CELLS) {
       return ofAll;
     }
-    List<Precedents> all = precedents(events, question.allowed(Precedents.ALL_DAYS), epoch);
+    List<TrainingSet> all = precedents(events, question.allowed(Precedents.ALL_DAYS), epoch);
     int history = readers.follower().history();
     return ofAll.thenCompose(
         past -> new CellReader(this, history, epoch, all, worker, charge).addTo(past, question));
@@ -201,37 +208,64 @@ public final class ForecastReader {
   CompletableFuture<LongToDoubleFunction> today(
       Subject subject, long newest, QuestionWorker worker) {
     long slot = epochs.slot(newest);
-    List<Long> hours = slots.hours(List.of(Range.closed(slot - Today.SLOTS, slot)), newest);
-    return slots
-        .read(subject, hours, epochs.perSlot(), newest, TIMEOUTS, worker)
-        .thenApply(LongToDoubleFunction.class::cast);
+    return Futures.cached(
+        todays,
+        new TodayKey(subject.id(), slot, slots.firstHour()),
+        () ->
+            read(
+                subject,
+                slots.hours(List.of(Range.closed(slot - Today.SLOTS, slot)), newest),
+                newest,
+                worker));
+  }
+
+  private CompletableFuture<LongToDoubleFunction> read(
+      Subject subject, List<Long> hours, long newest, QuestionWorker worker) {
+    if (!subject.suitsTiles()) {
+      return slots
+          .read(subject, hours, epochs.perSlot(), newest, TIMEOUTS, worker)
+          .thenApply(LongToDoubleFunction.class::cast);
+    }
+    return marks
+        .read(
+            subject.area(),
+            Lists.transform(hours, hour -> slots.together(List.of(hour), newest)),
+            TIMEOUTS,
+            worker)
+        .thenCompose(parts -> worker.compute(new AreaSeries(epochs, parts)::people));
+  }
+
+  /** About how much of the heap the tiles that drawn areas learn from take. */
+  public long heldBytes() {
+    return marks.heapBytes();
   }
 
   /**
-   * Starts on the next hour of a subject that is asked about again. Otherwise a board of many
-   * places would wait for all of them at the top of each hour.
+   * Starts on the next hour of a subject that is asked about again, or whose tiles others share.
+   * Otherwise a board of many places would wait for all of them at the top of each hour.
    */
   private void learnAhead(Subject subject, QuestionPlan plan, long newest) {
     long next = epochs.at(Experience.hourOf(epochs, newest).plus(1, HOURS).toEpochMilli());
     // Each subject has a moment of its own in the hour's second half, which spreads the work.
     long ahead = 1L + Math.floorMod(subject.id().asInt(), LEARNING_AHEAD_SLOTS * epochs.perSlot());
     if (newest >= next - epochs.perSlot() - ahead) {
-      experiences.prepare(subject, precedents(plan, next).get(0), next, newest);
+      experiences.prepare(subject, precedents(plan, next).get(0), newest);
     }
   }
 
   /** That of the first kind of precedent that has any data. */
-  CompletableFuture<Experience> experience(Subject subject, List<Precedents> kinds, long newest) {
+  CompletableFuture<Experience> experience(
+      Subject subject, List<TrainingSet> kinds, long newest, QuestionWorker worker) {
     return experiences
-        .of(subject, kinds.get(0), newest)
+        .of(subject, kinds.get(0), newest, worker)
         .thenCompose(
             learned ->
                 learned.precedents() > 0 || kinds.size() == 1
                     ? completedFuture(learned)
-                    : experience(subject, kinds.subList(1, kinds.size()), newest));
+                    : experience(subject, kinds.subList(1, kinds.size()), newest, worker));
   }
 
-  private List<Precedents> precedents(QuestionPlan plan, long newest) {
+  private List<TrainingSet> precedents(QuestionPlan plan, long newest) {
     List<Integer> days = plan.daysAgo();
     return precedents(plan.events(), isLarge(plan.area()) ? few(days) : days, newest);
   }
@@ -241,17 +275,24 @@ public final class ForecastReader {
   }
 
   /** Earlier events, if one shapes the crowd now, and then earlier days. */
-  private List<Precedents> precedents(List<Event> events, List<Integer> daysAgo, long newest) {
+  private List<TrainingSet> precedents(List<Event> events, List<Integer> daysAgo, long newest) {
     Instant hour = Experience.hourOf(epochs, newest);
     long keptMillis =
         hour.toEpochMilli()
             - epochs.startMillis(
                 (slots.firstHour() - 1) * readers.follower().frames().epochsPerSpan());
-    Precedents days =
-        earlierDays.getUnchecked(
-            new Days(hour, readers.follower().catalog().timeZone(), daysAgo, keptMillis));
+    ZoneId zone = readers.follower().catalog().timeZone();
+    TrainingSet days =
+        earlierDays
+            .asMap()
+            .computeIfAbsent(
+                new Days(readers.follower().history(), hour, zone, daysAgo, slots.firstHour()),
+                absent ->
+                    new TrainingSet(
+                        slots, hour, Precedents.days(hour, zone, daysAgo).within(keptMillis)));
     return Precedents.events(epochs.start(newest), events)
-        .map(earlier -> List.of(earlier.within(keptMillis).latest(daysAgo.size()), days))
+        .map(earlier -> earlier.within(keptMillis).latest(daysAgo.size()))
+        .map(earlier -> List.of(new TrainingSet(slots, hour, earlier), days))
         .orElse(List.of(days));
   }
 

@@ -6,11 +6,14 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.DiscreteDomain;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.common.hash.HashCode;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -36,7 +39,7 @@ import throng.protocol.ReplicaReader;
  * hour.
  */
 final class SlotReader {
-  private static final int SLOTS_AN_HOUR = 12;
+  static final int SLOTS_AN_HOUR = 12;
 
   /** All that 400 areas need at once. */
   private static final long MAX_BYTES = 32 << 20;
@@ -55,19 +58,27 @@ final class SlotReader {
   private record Key(HashCode subject, long hour, int stride, int known) {}
 
   /** Lessons by epoch, or NaN. Each is one number, whose sign says whether it was withheld. */
-  record People(LongToDoubleFunction packed) implements LongToDoubleFunction {
+  record People(Long2ObjectMap<float[]> hours, int perHour, int stride)
+      implements LongToDoubleFunction {
     private static float pack(Lesson lesson) {
       return (float) Math.copySign(lesson.people(), lesson.withheld() ? -1 : 1);
     }
 
     @Override
     public double applyAsDouble(long epoch) {
-      return Math.abs(packed.applyAsDouble(epoch));
+      return Math.abs(packed(epoch));
+    }
+
+    private double packed(long epoch) {
+      long hour = Math.floorDiv(epoch, perHour);
+      int offset = (int) (epoch - hour * perHour);
+      float[] people = offset % stride == 0 ? hours.get(hour) : null;
+      return people == null ? Double.NaN : people[offset / stride];
     }
 
     /** 1 if the epoch was withheld, 0 if it was not, or NaN. */
     double withheld(long epoch) {
-      double people = packed.applyAsDouble(epoch);
+      double people = packed(epoch);
       return Double.isNaN(people) ? people : Math.max(0, -Math.copySign(1, people));
     }
   }
@@ -81,6 +92,10 @@ final class SlotReader {
           .maximumWeight(MAX_BYTES)
           .weigher((Key key, float[] people) -> BYTES_PER_HOUR + Float.BYTES * people.length)
           .build();
+
+  /** Every place of a board asks for the same. */
+  private final Cache<MarkCache.Hours, CompletableFuture<List<EpochSummary>>> marks =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(16).build();
 
   SlotReader(StorageReaders readers) {
     this.readers = readers;
@@ -122,7 +137,7 @@ final class SlotReader {
       long newest,
       ReplicaReader.Timeouts timeouts,
       QuestionWorker worker) {
-    Map<Long, float[]> found = new HashMap<>();
+    Long2ObjectMap<float[]> found = new Long2ObjectOpenHashMap<>(hours.size());
     List<Long> missing = new ArrayList<>();
     for (long hour : hours) {
       float[] known = cache.getIfPresent(key(subject, hour, stride, newest));
@@ -135,7 +150,7 @@ final class SlotReader {
     CompletableFuture<Void> read = completedFuture(null);
     for (List<Long> batch : Lists.partition(missing, BATCH)) {
       read =
-          read.thenCompose(done -> summaries(batch, newest))
+          read.thenCompose(done -> needed(subject, batch, stride, newest))
               .thenCompose(summaries -> people(subject, summaries, stride, timeouts, worker))
               .thenAccept(
                   people -> {
@@ -146,15 +161,37 @@ final class SlotReader {
                     }
                   });
     }
-    return read.thenApply(
-        done ->
-            new People(
-                epoch -> {
-                  float[] people = epoch % stride == 0 ? found.get(hourOf(epoch)) : null;
-                  return people == null
-                      ? Double.NaN
-                      : people[Math.floorMod(epoch, frames.epochsPerSpan()) / stride];
-                }));
+    return read.thenApply(done -> new People(found, frames.epochsPerSpan(), stride));
+  }
+
+  /** Names the marks of some hours, which are in order, up to the newest epoch. */
+  MarkCache.Hours together(List<Long> hours, long newest) {
+    long last = Math.min(newest, (Iterables.getLast(hours) + 1) * frames.epochsPerSpan() - 1);
+    return new MarkCache.Hours(
+        readers.follower().history(), hours, epochs.slot(last) * epochs.perSlot());
+  }
+
+  /** The summaries of those marks. */
+  CompletableFuture<List<EpochSummary>> marks(MarkCache.Hours hours) {
+    return Futures.cached(
+        marks,
+        hours,
+        () ->
+            summaries(hours.all(), hours.lastMark())
+                .thenApply(all -> every(epochs.perSlot(), all)));
+  }
+
+  /** Older epochs don't state whether a min_stay has settled, so the ones between must tell. */
+  private CompletableFuture<List<EpochSummary>> needed(
+      Subject subject, List<Long> hours, int stride, long newest) {
+    Place place = subject.place();
+    return stride == epochs.perSlot() && (place == null || place.minStayMillis() == 0)
+        ? marks(together(List.copyOf(hours), newest))
+        : summaries(hours, newest);
+  }
+
+  private static List<EpochSummary> every(int stride, List<EpochSummary> summaries) {
+    return summaries.stream().filter(each -> each.epoch() % stride == 0).toList();
   }
 
   /** Hours that follow each other are asked for together. */
@@ -184,8 +221,7 @@ final class SlotReader {
       int stride,
       ReplicaReader.Timeouts timeouts,
       QuestionWorker worker) {
-    List<EpochSummary> firsts =
-        summaries.stream().filter(each -> each.epoch() % stride == 0).toList();
+    List<EpochSummary> firsts = every(stride, summaries);
     Place place = subject.place();
     if (place == null) {
       return readers
@@ -194,11 +230,9 @@ final class SlotReader {
           .thenCompose(spans -> worker.compute(() -> Lessons.of(spans, Lessons::teaches)));
     }
     PlaceHours hours = readers.places().open(place);
-    // Older epochs don't state whether a min_stay has settled, so the ones between must tell.
-    List<EpochSummary> needed = place.minStayMillis() > 0 ? summaries : firsts;
     return readers
         .places()
-        .readSome(hours, needed, timeouts)
+        .readSome(hours, summaries, timeouts)
         .thenCompose(done -> worker.compute(() -> ofPlace(subject, hours, firsts)));
   }
 

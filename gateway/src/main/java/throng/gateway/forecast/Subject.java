@@ -25,4 +25,9 @@ record Subject(Area area, @Nullable Place place, HashCode id) {
             .putBytes(area.encode())
             .hash());
   }
+
+  /** Whether its past can be worked out from the {@link MarkCache}. */
+  boolean suitsTiles() {
+    return place == null && MarkCache.suits(area);
+  }
 }

@@ -28,6 +28,7 @@ public final class Cost {
   private static final double PARTITION = 1.25;
 
   private static final double SEGMENTS_PER_UNIT = 5;
+  private static final double LEARNED_HOURS_PER_UNIT = 100;
 
   /**
    * A predicted heat map reads the newest epoch twice, four more of today, and two of each of 3
@@ -71,6 +72,11 @@ public final class Cost {
   /** Reading twelve epochs of each of so many hours, for a forecast to learn from. */
   public static double ofLessons(long hours, int partitions, int outlineCells) {
     return hours * (partitions / SEGMENTS_PER_UNIT + 12 * outlineCells / CELL_READS_PER_UNIT);
+  }
+
+  /** Fitting a forecast to so many hours that the gateway has read. */
+  public static double ofLearning(int hours, int outlineCells) {
+    return hours * (1 / LEARNED_HOURS_PER_UNIT + outlineCells / CELL_READS_PER_UNIT);
   }
 
   public static double ofGrid(int partitions, long cells, boolean regions, boolean predicted) {

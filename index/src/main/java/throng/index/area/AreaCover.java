@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import throng.index.geometry.Rectangle;
 import throng.index.geometry.Share;
@@ -48,6 +49,19 @@ public final class AreaCover {
 
   public PartitionCover of(int partition) {
     return byPartition.getOrDefault(partition, NONE);
+  }
+
+  /** Visits the tiles that are wholly inside. */
+  public void forEachWhole(IntConsumer visitor) {
+    whole.forEach(visitor);
+  }
+
+  /** The tiles that are partly inside. */
+  public List<TileCover> cutTiles() {
+    return byPartition.values().stream()
+        .flatMap(partition -> partition.outline().stream())
+        .filter(tile -> tile.share() != Share.OUTSIDE)
+        .toList();
   }
 
   PatchCover patches() {

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.toList;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -68,19 +67,22 @@ public final class PatchCover {
     double restSize = 0;
     double restInside = 0;
     int listed = 0;
+    List<Patch> level = under.get(0);
+    int next = 0;
     for (Ground child : ground.children.get()) {
-      Optional<Patch> own = Completeness.find(under.get(0), child.id);
-      if (own.isEmpty()) {
+      next = Completeness.ceiling(level, child.id, next);
+      if (next == level.size() || level.get(next).id() != child.id) {
         restSize += child.size;
         restInside += child.size * child.share;
         continue;
       }
+      Patch own = level.get(next++);
       listed++;
-      present -= own.get().present();
-      missing -= own.get().missing();
-      lapsed -= own.get().lapsed();
+      present -= own.present();
+      missing -= own.missing();
+      lapsed -= own.lapsed();
       if (child.share > 0) {
-        add(child, own.get(), under.subList(1, under.size()), sum);
+        add(child, own, under.subList(1, under.size()), sum);
       }
     }
     if (restInside == 0) {

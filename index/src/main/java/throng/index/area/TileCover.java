@@ -10,6 +10,7 @@ import throng.index.series.KeyedTable;
 import throng.index.series.TileRollup;
 import throng.model.Box;
 import throng.model.Grid;
+import throng.model.Motions;
 import throng.model.TileCells;
 
 /**
@@ -36,7 +37,17 @@ public final class TileCover {
     void addDrift(int entry, long rate);
   }
 
-  private record Term(int key, long count, int min, int max, @Nullable BoundaryFlux flux) {}
+  /** Takes a node, and the factors of its subtree's weight in count, min and max. */
+  @FunctionalInterface
+  public interface TermVisitor {
+    void add(int node, long count, int min, int max);
+  }
+
+  private record Term(int key, long count, int min, int max, @Nullable BoundaryFlux flux) {
+    boolean counts() {
+      return count != 0 || min != 0 || max != 0;
+    }
+  }
 
   private static final long UNKNOWN = Long.MIN_VALUE;
 
@@ -60,7 +71,8 @@ public final class TileCover {
     return tile;
   }
 
-  long share() {
+  /** The area's {@link Share} of the tile. */
+  public long share() {
     return share;
   }
 
@@ -75,6 +87,15 @@ public final class TileCover {
     return known;
   }
 
+  /** Visits the terms of count, min and max. */
+  public void forEachTerm(TermVisitor visitor) {
+    for (Term term : terms()) {
+      if (term.counts()) {
+        visitor.add(term.key >> Motions.BITS, term.count, term.min, term.max);
+      }
+    }
+  }
+
   /** Sums a table that has the keys of a {@link TileRollup}. */
   public void sum(KeyedTable table, Sum sum) {
     for (Term term : terms()) {
@@ -82,7 +103,7 @@ public final class TileCover {
       if (entry < 0) {
         continue;
       }
-      if (term.count != 0 || term.min != 0 || term.max != 0) {
+      if (term.counts()) {
         sum.addSubtree(entry, term.count, term.min, term.max);
       }
       if (term.flux != null) {

@@ -3,6 +3,7 @@ package throng.index.area;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import throng.index.series.KeyedTable;
 
 /** A set of tiles, as runs of numbers. Its size follows the outline, not the ground within. */
@@ -18,6 +19,12 @@ final class TileRuns {
       bounds.add(from);
     }
     bounds.add(to);
+  }
+
+  void forEach(IntConsumer visitor) {
+    for (int run = 0; run < bounds.size(); run += 2) {
+      IntStream.range(bounds.getInt(run), bounds.getInt(run + 1)).forEach(visitor);
+    }
   }
 
   /** Visits the entries of a table whose keys it holds, skipping ahead in each by the other. */

@@ -4,10 +4,6 @@ import static throng.index.forecast.Rows.orZero;
 import static throng.index.forecast.Rows.square;
 
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
-import java.util.function.IntToDoubleFunction;
-import java.util.stream.Stream;
 
 /** The earlier moments that were most like one moment, and what they say of the hour after it. */
 final class Analogues {
@@ -36,50 +32,72 @@ final class Analogues {
   private static final double SPREAD_OF_MISMATCH = 0.2;
 
   /**
-   * One precedent's row.
-   *
-   * @param ago in days, or in events
-   */
-  @SuppressWarnings("ArrayRecordComponent") // Nobody compares these.
-  record Day(int ago, double[] row) {}
-
-  /**
    * The days that one day is compared with. Events are all of a kind, so their weekdays have no
    * say.
    *
    * @param window how many slots earlier or later in its day an analogue may be
+   * @param unlike what each day adds to a distance; NaN for the day itself
    * @param weekly the mean of the nearest on the same weekday
    * @param daily the mean of the nearest
    */
   @SuppressWarnings("ArrayRecordComponent") // Nobody compares these.
-  record Others(int ago, List<Day> days, int week, int window, double[] weekly, double[] daily) {
-    static Others of(int ago, List<Day> all, int week, int window) {
-      List<Day> days =
-          all.stream()
-              .filter(day -> day.ago != ago)
-              .sorted(Comparator.comparingInt(day -> Math.abs(day.ago - ago)))
-              .toList();
+  record Others(
+      int ago, Days days, int week, int window, double[] unlike, double[] weekly, double[] daily) {
+    static Others of(int ago, Days days, int week, int window) {
+      double[] unlike = new double[days.size()];
+      for (int day = 0; day < unlike.length; day++) {
+        int apart = days.ago(day) - ago;
+        unlike[day] = apart == 0 ? Double.NaN : apart % week == 0 ? 0 : OTHER_WEEKDAY;
+      }
       return new Others(
           ago,
           days,
           week,
           window,
-          mean(days.stream().filter(day -> (day.ago - ago) % week == 0).limit(WEEKS_IN_PROFILE)),
-          mean(days.stream().limit(DAYS_IN_PROFILE)));
+          unlike,
+          mean(days, nearest(days, ago, week, WEEKS_IN_PROFILE)),
+          mean(days, nearest(days, ago, 1, DAYS_IN_PROFILE)));
     }
 
-    private static double[] mean(Stream<Day> days) {
-      double[] sums = new double[Experience.ROW_LENGTH];
-      int[] counts = new int[sums.length];
-      days.forEachOrdered(
-          day -> {
-            for (int i = 0; i < sums.length; i++) {
-              sums[i] += orZero(day.row[i]);
-              counts[i] += Double.isNaN(day.row[i]) ? 0 : 1;
-            }
-          });
-      Arrays.setAll(sums, i -> sums[i] / counts[i]);
-      return sums;
+    /** The same days, as one of them is compared with. */
+    Others than(int itsAgo) {
+      return of(itsAgo, days, week, window);
+    }
+
+    /** The nearest of the days that are a whole number of steps away. Of two, the later is. */
+    private static int[] nearest(Days days, int ago, int step, int most) {
+      int earlier = 0;
+      while (earlier < days.size() && days.ago(earlier) <= ago) {
+        earlier++;
+      }
+      int later = earlier - 1;
+      int[] nearest = new int[most];
+      int found = 0;
+      while (found < most && (later >= 0 || earlier < days.size())) {
+        boolean isLater =
+            earlier == days.size()
+                || (later >= 0 && ago - days.ago(later) <= days.ago(earlier) - ago);
+        int day = isLater ? later-- : earlier++;
+        if (days.ago(day) != ago && (days.ago(day) - ago) % step == 0) {
+          nearest[found++] = day;
+        }
+      }
+      return Arrays.copyOf(nearest, found);
+    }
+
+    private static double[] mean(Days days, int[] some) {
+      double[] means = new double[Experience.ROW_LENGTH];
+      for (int slot = 0; slot < means.length; slot++) {
+        float[] roots = days.column(slot);
+        double sum = 0;
+        int known = 0;
+        for (int day : some) {
+          sum += orZero(roots[day]);
+          known += Float.isNaN(roots[day]) ? 0 : 1;
+        }
+        means[slot] = sum / known;
+      }
+      return means;
     }
   }
 
@@ -95,34 +113,51 @@ final class Analogues {
   private final Others others;
   private final Moment moment;
 
+  // The moment is so far into this slot.
+  private final int slot;
+  private final double share;
+
   // The nearest so far, in order. Of two that are as near, the one found first stays.
   private final double[] distances;
-  private final double[][] rows;
-  private final double[] positions;
+
+  /** Each is its slot in the high half, and its day in the low. */
+  private final int[] moments;
+
   private int found;
 
+  /** An analogue has to be nearer than this to get in. */
+  private double furthest = Double.POSITIVE_INFINITY;
+
+  private final double[] levels;
+  private final double[] scratch;
   private final double mismatch;
 
   Analogues(Others others, Moment moment) {
     this.others = others;
     this.moment = moment;
-    int wanted = Math.min(MOST, PER_DAY * others.days.size());
+    slot = (int) Math.floor(moment.position());
+    share = moment.position() - slot;
+    int wanted = Math.min(MOST, PER_DAY * (others.days.size() - (others.ago == 0 ? 0 : 1)));
     distances = new double[wanted];
-    rows = new double[wanted][];
-    positions = new double[wanted];
-    for (Day day : others.days) {
-      search(day.row, (day.ago - others.ago) % others.week == 0 ? 0 : OTHER_WEEKDAY);
+    moments = new int[wanted];
+    search(0);
+    for (int apart = 1; apart <= others.window && square(apart / SLOTS_APART) < furthest; apart++) {
+      search(-apart);
+      search(apart);
     }
     // On a steep slope only a few moments are alike, and the others would outvote them.
     while (found > 1 && distances[found - 1] > FURTHER * distances[0] + NEAR_ENOUGH) {
       found--;
     }
+    levels = new double[found];
+    for (int i = 0; i < found; i++) {
+      levels[i] = at(i, 0);
+    }
+    scratch = levels.clone();
     mismatch =
-        found == 0
-            ? Double.NaN
-            : Math.abs(moment.level() - median(i -> at(i, 0)))
-                + orZero(Math.abs(moment.in15() - median(i -> at(i, 0) - at(i, -3))))
-                + orZero(Math.abs(moment.in60() - median(i -> at(i, 0) - at(i, -12))));
+        Math.abs(moment.level() - Rows.median(scratch, found))
+            + orZero(Math.abs(moment.in15() + Rows.median(scratch, changes(-3))))
+            + orZero(Math.abs(moment.in60() + Rows.median(scratch, changes(-12))));
   }
 
   /** How unlike the moment they are, in roots; NaN if there are none. */
@@ -132,12 +167,11 @@ final class Analogues {
 
   /** For so many slots ahead. */
   Outlook outlook(int slots) {
-    double[] changes = new double[found];
-    int known = known(i -> at(i, slots) - at(i, 0), changes);
-    double median = Rows.median(changes, known);
+    int known = changes(slots);
+    double median = Rows.median(scratch, known);
     double disagreement = 0;
     for (int i = 0; i < known; i++) {
-      disagreement += Math.abs(changes[i] - median) / known;
+      disagreement += Math.abs(scratch[i] - median) / known;
     }
     double weekly = Rows.at(others.weekly, moment.position());
     double daily = Rows.at(others.daily, moment.position());
@@ -150,7 +184,9 @@ final class Analogues {
       Rows.at(others.daily, moment.position() + slots) - daily,
       daily - moment.level()
     };
-    Arrays.setAll(signals, i -> orZero(signals[i]));
+    for (int i = 0; i < signals.length; i++) {
+      signals[i] = orZero(signals[i]);
+    }
     return new Outlook(
         signals,
         known == 0
@@ -158,62 +194,69 @@ final class Analogues {
             : LEAST_SPREAD + disagreement + SPREAD_OF_MISMATCH * Math.sqrt(slots / 3.0) * mismatch);
   }
 
-  private void search(double[] row, double unlike) {
-    for (int offset = -others.window; offset <= others.window; offset++) {
-      double distance = unlike + square(offset / SLOTS_APART);
-      if (isTooFar(distance)) {
-        continue;
-      }
-      double position = moment.position() + offset;
-      double level = Rows.at(row, position);
-      distance += square(moment.level() - level);
-      if (Double.isNaN(distance) || isTooFar(distance)) {
-        continue;
-      }
-      distance +=
-          orZero(square(moment.in15() - level + Rows.at(row, position - 3)))
-              + orZero(square(moment.in60() - level + Rows.at(row, position - 12)));
-      if (!isTooFar(distance)) {
-        add(distance, row, position);
+  /**
+   * Looks at every day, so many slots later than the moment. A fit spends most of its time here.
+   */
+  private void search(int offset) {
+    int at = slot + offset;
+    float[] roots = column(at);
+    float[] before15 = column(at - 3);
+    float[] before60 = column(at - 12);
+    double[] unlike = others.unlike;
+    double apart = square(offset / SLOTS_APART);
+    for (int day = 0; day < roots.length; day++) {
+      double level = roots[day];
+      double distance =
+          unlike[day]
+              + apart
+              + square(moment.level() - level)
+              + orZero(square(moment.in15() - level + before15[day]))
+              + orZero(square(moment.in60() - level + before60[day]));
+      if (distance < furthest) {
+        add(distance, (at << Short.SIZE) | day);
       }
     }
   }
 
-  private boolean isTooFar(double distance) {
-    return found == distances.length && distance >= distances[found - 1];
+  /** Each day's root, as far into a slot as the moment is. */
+  private float[] column(int at) {
+    float[] first = others.days.column(at);
+    if (share == 0) {
+      return first;
+    }
+    float[] second = others.days.column(at + 1);
+    float[] between = new float[first.length];
+    for (int day = 0; day < between.length; day++) {
+      between[day] = first[day] + (float) share * (second[day] - first[day]);
+    }
+    return between;
   }
 
-  private void add(double distance, double[] row, double position) {
+  private void add(double distance, int itsMoment) {
     found = Math.min(distances.length, found + 1);
     int at = found - 1;
     for (; at > 0 && distances[at - 1] > distance; at--) {
       distances[at] = distances[at - 1];
-      rows[at] = rows[at - 1];
-      positions[at] = positions[at - 1];
+      moments[at] = moments[at - 1];
     }
     distances[at] = distance;
-    rows[at] = row;
-    positions[at] = position;
+    moments[at] = itsMoment;
+    furthest = found == distances.length ? distances[found - 1] : furthest;
   }
 
   /** An analogue's root, so many slots after it. */
   private double at(int analogue, int slots) {
-    return Rows.at(rows[analogue], positions[analogue] + slots);
+    int at = (moments[analogue] >> Short.SIZE) + slots;
+    int day = (short) moments[analogue];
+    return Rows.between(others.days.column(at)[day], others.days.column(at + 1)[day], share);
   }
 
-  private double median(IntToDoubleFunction ofAnalogue) {
-    double[] values = new double[found];
-    return Rows.median(values, known(ofAnalogue, values));
-  }
-
-  /** Fills in a number for each analogue that has one, and gives how many do. */
-  private int known(IntToDoubleFunction ofAnalogue, double[] into) {
+  /** Puts in {@link #scratch} the change of each that reaches so far, and gives how many do. */
+  private int changes(int slots) {
     int known = 0;
     for (int i = 0; i < found; i++) {
-      double value = ofAnalogue.applyAsDouble(i);
-      if (!Double.isNaN(value)) {
-        into[known++] = value;
-      }
+      scratch[known] = at(i, slots) - levels[i];
+      known += Double.isNaN(scratch[known]) ? 0 : 1;
     }
     return known;
   }

@@ -1,14 +1,14 @@
 package throng.index.forecast;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Range;
-import com.google.common.math.Quantiles;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.LongToDoubleFunction;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import throng.index.forecast.Precedents.Precedent;
 import throng.model.Epochs;
 
@@ -33,11 +33,10 @@ public final class Experience {
 
   private static final int WEEK = 7;
 
-  /** The weights and the range come from so many of the latest days. */
-  private static final int FITTED_DAYS = 28;
+  /** Most questions reach no further, so the horizons beyond these are fitted on first use. */
+  private static final int NEAR_HORIZONS = 3;
 
-  /** They also come from so many slots before and after the hour. */
-  private static final int FIT_MARGIN = 12;
+  private static final Fit UNFITTED = new Fit(Collections.nCopies(HORIZONS, Regression.PRIOR), 0);
 
   /** Two days are half alike if they differ by this much in roots, and by this share of a root. */
   private static final double CHANCE = 4;
@@ -48,30 +47,32 @@ public final class Experience {
   private static final double USUAL = 2;
 
   public static final Experience NONE =
-      new Experience(0, Analogues.Others.of(0, List.of(), WEEK, 0), List.of(), 0, List.of());
+      new Experience(
+          0,
+          Analogues.Others.of(0, new Days(List.of()), WEEK, 0),
+          UNFITTED,
+          () -> UNFITTED,
+          List.of());
 
   /** When the rows begin, had they been of today. */
   private final long firstMillis;
 
   private final Analogues.Others others;
-  private final List<Regression> regressions;
-
-  /** Nine in ten past moments had analogues at least as like them as this. */
-  private final double usualMismatch;
-
+  private final Fit near;
+  private final Supplier<Fit> far;
   private final List<Ripple> ripples;
 
   private Experience(
       long firstMillis,
       Analogues.Others others,
-      List<Regression> regressions,
-      double usual,
+      Fit near,
+      Supplier<Fit> far,
       List<Ripple> ripples) {
     this.ripples = ripples;
     this.firstMillis = firstMillis;
     this.others = others;
-    this.regressions = regressions;
-    usualMismatch = usual;
+    this.near = near;
+    this.far = far;
   }
 
   /** The start of the hour that one experience serves. */
@@ -119,14 +120,14 @@ public final class Experience {
     LongToDoubleFunction bySlot = slot -> people.applyAsDouble(slot * epochs.perSlot());
     List<Ripple> ripples = new ArrayList<>();
     long firstMillis = hour.toEpochMilli() - SLOTS_BEFORE * Epochs.SLOT_MILLIS;
-    List<Analogues.Day> days = new ArrayList<>();
+    List<Days.Day> days = new ArrayList<>();
     for (Precedent precedent : precedents.all()) {
       double[] row = new double[ROW_LENGTH];
       long first = firstMillis - precedent.millisAgo();
       Arrays.setAll(row, i -> rootAt(bySlot, first + i * Epochs.SLOT_MILLIS));
       if (Arrays.stream(row, SLOTS_BEFORE, SLOTS_BEFORE + SLOTS_AN_HOUR)
           .anyMatch(Double::isFinite)) {
-        days.add(new Analogues.Day(precedent.ago(), row));
+        days.add(new Days.Day(precedent.ago(), row));
         if (rippled(precedents).contains(precedent)) {
           ripples.add(new Ripple(epochs, hour, precedent, row, people));
         }
@@ -135,40 +136,13 @@ public final class Experience {
     int week = precedents.ofEvents() ? 1 : WEEK;
     // With few days, some hour of one of them is always alike, and says nothing.
     int window = precedents.ofEvents() ? 0 : Math.min(WINDOW, days.size());
-    List<List<Regression.Example>> examples = new ArrayList<>();
-    IntStream.range(0, HORIZONS).forEach(horizon -> examples.add(new ArrayList<>()));
-    List<Double> mismatches = new ArrayList<>();
-    for (Analogues.Day day : days.subList(0, Math.min(FITTED_DAYS, days.size()))) {
-      Analogues.Others others = Analogues.Others.of(day.ago(), days, week, window);
-      for (int at = SLOTS_BEFORE - FIT_MARGIN;
-          at < SLOTS_BEFORE + SLOTS_AN_HOUR + FIT_MARGIN;
-          at++) {
-        if (Rows.square(day.row()[at]) >= fewest) {
-          Analogues analogues = new Analogues(others, Moment.of(day.row(), at));
-          if (!Double.isNaN(analogues.mismatch())) {
-            mismatches.add(analogues.mismatch());
-            addExamples(analogues, day.row(), at, examples);
-          }
-        }
-      }
-    }
+    Analogues.Others others = Analogues.Others.of(0, new Days(days), week, window);
     return new Experience(
         firstMillis,
-        Analogues.Others.of(0, days, week, window),
-        examples.stream().map(Regression::fit).toList(),
-        mismatches.isEmpty() ? 0 : Quantiles.percentiles().index(90).compute(mismatches),
+        others,
+        Fit.of(others, fewest, 1, NEAR_HORIZONS),
+        Suppliers.memoize(() -> Fit.of(others, fewest, NEAR_HORIZONS + 1, HORIZONS)),
         ripples);
-  }
-
-  private static void addExamples(
-      Analogues analogues, double[] row, int at, List<List<Regression.Example>> byHorizon) {
-    for (int slots = 1; slots <= HORIZONS; slots++) {
-      Analogues.Outlook outlook = analogues.outlook(slots);
-      double change = Rows.at(row, at + slots) - row[at];
-      if (!Double.isNaN(change + outlook.spread())) {
-        byHorizon.get(slots - 1).add(new Regression.Example(outlook, change));
-      }
-    }
   }
 
   /**
@@ -178,23 +152,23 @@ public final class Experience {
   public static Experience glimpse(
       Epochs epochs, long now, long then, Precedents precedents, LongToDoubleFunction byEpoch) {
     double ahead = (double) (then - now) / epochs.perSlot();
-    List<Analogues.Day> days = new ArrayList<>();
+    List<Days.Day> days = new ArrayList<>();
     for (Precedent precedent : precedents.all()) {
       double start = Math.sqrt(byEpoch.applyAsDouble(precedent.matching(epochs, now)));
       double end = Math.sqrt(byEpoch.applyAsDouble(precedent.matching(epochs, then)));
       if (!Double.isNaN(start + end)) {
         double[] row = new double[ROW_LENGTH];
         Arrays.setAll(row, slots -> Rows.between(start, end, slots / ahead));
-        days.add(new Analogues.Day(precedent.ago(), row));
+        days.add(new Days.Day(precedent.ago(), row));
       }
     }
     return days.isEmpty()
         ? NONE
         : new Experience(
             epochs.startMillis(now),
-            Analogues.Others.of(0, days, precedents.ofEvents() ? 1 : WEEK, 0),
-            Collections.nCopies(HORIZONS, Regression.PRIOR),
-            0,
+            Analogues.Others.of(0, new Days(days), precedents.ofEvents() ? 1 : WEEK, 0),
+            UNFITTED,
+            () -> UNFITTED,
             List.of());
   }
 
@@ -224,13 +198,19 @@ public final class Experience {
     return Rows.orZero(Rows.median(known, count));
   }
 
+  private Regression regression(int slots) {
+    return slots <= NEAR_HORIZONS
+        ? near.regressions().get(slots - 1)
+        : far.get().regressions().get(slots - NEAR_HORIZONS - 1);
+  }
+
   /** What it expects after a moment with this root, and these rises of it. */
   Expectation after(long unixMillis, double level, double in5, double in15, double in60) {
     double position = (double) (unixMillis - firstMillis) / Epochs.SLOT_MILLIS;
     Analogues analogues = new Analogues(others, new Moment(position, level, in5, in15, in60));
-    double tolerance = Math.max(USUAL * usualMismatch, CHANCE + SHARE * level);
+    double tolerance = Math.max(USUAL * near.usualMismatch(), CHANCE + SHARE * level);
     return new Expectation(
-        slots -> regressions.get(slots - 1).apply(analogues.outlook(slots)),
+        slots -> regression(slots).apply(analogues.outlook(slots)),
         Double.isNaN(analogues.mismatch())
             ? 0
             : 1 - Course.belief(analogues.mismatch(), tolerance));

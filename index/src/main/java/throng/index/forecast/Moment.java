@@ -7,13 +7,13 @@ package throng.index.forecast;
  * @param position in the rows that it is compared with
  */
 record Moment(double position, double level, double in5, double in15, double in60) {
-  static Moment of(double[] row, int index) {
-    double level = row[index];
+  static Moment of(Days days, int day, int slot) {
+    double level = days.column(slot)[day];
     return new Moment(
-        index,
+        slot,
         level,
-        level - Rows.at(row, index - 1),
-        level - Rows.at(row, index - 3),
-        level - Rows.at(row, index - 12));
+        level - days.column(slot - 1)[day],
+        level - days.column(slot - 3)[day],
+        level - days.column(slot - 12)[day]);
   }
 }

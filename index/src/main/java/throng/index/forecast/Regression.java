@@ -37,7 +37,8 @@ record Regression(double[] weights, double below, double above) {
     }
   }
 
-  static Regression fit(List<Example> examples) {
+  /** Takes how many neighbouring moments each example stands for. */
+  static Regression fit(List<Example> examples, double moments) {
     if (examples.isEmpty()) {
       return PRIOR;
     }
@@ -50,7 +51,7 @@ record Regression(double[] weights, double below, double above) {
       errors[i] = examples.get(i).error(weights) / examples.get(i).outlook.spread();
     }
     Map<Integer, Double> ends = Quantiles.percentiles().indexes(5, 95).computeInPlace(errors);
-    double own = errors.length / (errors.length + PRIOR_ERRORS);
+    double own = errors.length / (errors.length + PRIOR_ERRORS / moments);
     return new Regression(
         weights,
         Rows.between(PRIOR.below, Math.max(0, -requireNonNull(ends.get(5))), own),

@@ -2,6 +2,7 @@ package throng.index.history;
 
 import throng.index.area.Area;
 import throng.index.counts.Counts;
+import throng.model.Output;
 
 /** The blocks of one partition in one span of time, indexed by place. Threads may share it. */
 public sealed interface History permits LiveHistory, Segment {
@@ -10,4 +11,7 @@ public sealed interface History permits LiveHistory, Segment {
    * held gets nothing, so the caller must know that it is a gap or ask elsewhere.
    */
   void count(Area area, Counts into);
+
+  /** Writes a tile in some rising epochs, for {@link TileWeights#read}. One not held has zeros. */
+  void writeWeights(int tile, long[] wanted, Output out);
 }

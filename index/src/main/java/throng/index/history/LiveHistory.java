@@ -23,6 +23,7 @@ import throng.index.series.TileRollup;
 import throng.model.Block;
 import throng.model.CloakedObjects;
 import throng.model.Grid;
+import throng.model.Output;
 import throng.model.Partitions;
 
 /**
@@ -96,6 +97,16 @@ public final class LiveHistory implements History {
                     .addBlankTiles(tiles, occupancy)
                     .addWeights(frame, tiles, tables))
         .finish(frame.k());
+  }
+
+  @Override
+  public void writeWeights(int tile, long[] wanted, Output out) {
+    locked(
+        lock.readLock(),
+        () -> {
+          TileWeights.write(tables.detail(tile), epochs, slots, wanted, out);
+          return out;
+        });
   }
 
   /** About how much of the heap this takes. It visits every series. */

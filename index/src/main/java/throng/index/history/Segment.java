@@ -24,6 +24,7 @@ import throng.model.Block;
 import throng.model.Digest;
 import throng.model.FormatException;
 import throng.model.Input;
+import throng.model.Output;
 
 /**
  * A finished history, read piece by piece from bytes that {@link LiveHistory#compact} made.
@@ -185,6 +186,17 @@ public final class Segment implements History, CompactedBlocks {
         .addBlankTiles(tiles, head.occupancy())
         .addWeights(frame, tiles, new CachedTables())
         .finish(frame.k());
+  }
+
+  /** It reads past the cache, since the gateway keeps what it gets. */
+  @Override
+  public void writeWeights(int tile, long[] wanted, Output out) {
+    int entry = tileSums.find(tile);
+    SeriesTable detail =
+        entry < 0
+            ? PackedTable.EMPTY
+            : SegmentSections.read(piece(sumsPiece(entry) + 1), this::readDetail);
+    TileWeights.write(detail, epochs, epochs.length, wanted, out);
   }
 
   /** Whether, for the moment, {@link #count} would read nothing from the source. */

@@ -162,6 +162,30 @@ public final class Series {
       }
     }
 
+    /** Puts the number at each of some rising slots in its position, and ends the reading. */
+    public void valuesAt(int[] slots, int[] positions, int[] into) {
+      byte[] codes = bytes;
+      int to = slot;
+      int value = 0;
+      int next = 0;
+      for (int at = position, stop = end; at < stop && next < slots.length; ) {
+        int code = codes[at++] & 0xff;
+        to += STEPS[code];
+        while (next < slots.length && slots[next] < to) {
+          into[positions[next++]] = value;
+        }
+        int by = small(code);
+        if (by == LARGE) {
+          by = large(at);
+          at += Integer.BYTES;
+        }
+        value += by;
+      }
+      while (next < slots.length) {
+        into[positions[next++]] = value;
+      }
+    }
+
     int slot() {
       return slot;
     }

@@ -1,5 +1,6 @@
 package throng.index.history;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,8 +10,11 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import throng.index.IndexSamples;
@@ -74,6 +78,63 @@ class HistoryTest {
     }
     assertThat(IndexSamples.rows(counts))
         .isEqualTo(IndexSamples.rows(scanned).subList(skip, skip + counts.length()));
+  }
+
+  @Test
+  void aSampleOfTilesWeightsCountsAsItsHistoriesDo() {
+    IndexSamples.forSeeds(
+        12,
+        samples -> {
+          List<Block> blocks = hour(samples);
+          Map<Integer, History> histories = new HashMap<>();
+          for (int partition : Partitions.cells(samples.grid)) {
+            LiveHistory live = live(samples, partition, blocks);
+            histories.put(
+                partition,
+                partition % 2 == 0 ? live : Segment.of(samples.frame, live.compact(ORIGIN)));
+          }
+          int length = samples.frame.epochsPerSpan();
+          long[] epochs =
+              samples
+                  .random
+                  .ints(12, 0, blocks.size())
+                  .mapToLong(at -> blocks.get(at).epoch())
+                  .distinct()
+                  .sorted()
+                  .toArray();
+          int[] all = IntStream.range(0, epochs.length).toArray();
+          Map<Integer, TileWeights> tiles = new HashMap<>();
+          for (int tile = 0; tile < samples.grid.tiles(); tile++) {
+            Output out = new Output();
+            requireNonNull(histories.get(Partitions.ofTile(samples.grid, tile)))
+                .writeWeights(tile, epochs, out);
+            TileWeights weights = new TileWeights(samples.frame, epochs.length);
+            weights.read(new Input(out.toByteArray()), all);
+            tiles.put(tile, weights);
+          }
+          for (int i = 0; i < 6; i++) {
+            Area area = samples.area();
+            Counts stored = new Counts(SPAN * length, length);
+            histories.values().forEach(history -> history.count(area, stored));
+            EpochSample.Subset subset =
+                new EpochSample.Subset(new EpochSample(area, epochs.length, tiles), all);
+
+            Counts sampled = EpochSample.count(List.of(subset, subset));
+
+            for (int at = 0; at < sampled.length(); at++) {
+              assertThat(withoutFlows(area, sampled, at))
+                  .isEqualTo(withoutFlows(area, stored, epochs[at % epochs.length]));
+            }
+          }
+        });
+  }
+
+  private static List<Object> withoutFlows(Area area, Counts counts, long epoch) {
+    return List.of(
+        area.evidence(counts, epoch),
+        counts.min(epoch),
+        counts.max(epoch),
+        counts.blankTiles(epoch));
   }
 
   @Test

@@ -1,11 +1,16 @@
 package throng.net.http;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import throng.net.tls.Identity;
 
 /** How a route's requests are charged to the server's memory, before their bodies are read. */
 public interface Admission {
+  /** It has failed already, since cancelling a future fills in two stack traces. */
+  CompletableFuture<String> NEVER_OVERDUE =
+      CompletableFuture.failedFuture(new CompletionException("the route has no deadline", null));
+
   /** Charges a body's length to the holder of the client's certificate. */
   Admission BY_CERTIFICATE = new Admission() {};
 
@@ -29,7 +34,7 @@ public interface Admission {
    * waited for. The server cancels it once the body has come.
    */
   default CompletableFuture<String> whenOverdue(Request head) {
-    return new CompletableFuture<>();
+    return NEVER_OVERDUE;
   }
 
   /** The route's form of a 413, 415, 429 or 503. The server adds any headers that go with it. */

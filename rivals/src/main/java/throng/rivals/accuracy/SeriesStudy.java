@@ -45,8 +45,6 @@ public final class SeriesStudy {
   /** A blank place fills if it has so many an hour later. */
   private static final double FILLED = 200;
 
-  private static final Function<Instant, Optional<Precedents>> NO_EVENTS = now -> Optional.empty();
-
   /** One forecast of each horizon, and what came. */
   private record Asked(double now, List<Approximation> forecasts, List<Double> truths) {}
 
@@ -150,14 +148,15 @@ public final class SeriesStudy {
     }
 
     List<Asked> withHistory() {
-      return ask(time -> hasHistory(time) && !isBlank(time), Long.MAX_VALUE, NO_EVENTS);
+      return ask(
+          time -> hasHistory(time) && !isBlank(time), Long.MAX_VALUE, now -> Optional.empty());
     }
 
     List<Asked> aboutToFill() {
       return ask(
           time -> hasHistory(time) && isBlank(time) && truth(time, 60) >= FILLED,
           Long.MAX_VALUE,
-          NO_EVENTS);
+          now -> Optional.empty());
     }
 
     List<Asked> onDays(int first, int last) {
@@ -167,7 +166,7 @@ public final class SeriesStudy {
             return first <= day && day <= last && !isBlank(time);
           },
           LIFE_DAYS * DAY_MILLIS,
-          NO_EVENTS);
+          now -> Optional.empty());
     }
 
     /** Takes how many of the earlier ones are declared. */

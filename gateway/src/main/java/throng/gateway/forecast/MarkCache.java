@@ -1,0 +1,227 @@
+package throng.gateway.forecast;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.base.Ticker;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import throng.gateway.question.QuestionWorker;
+import throng.gateway.read.RulesRun;
+import throng.gateway.read.StorageReaders;
+import throng.index.area.Area;
+import throng.index.geometry.Rectangle;
+import throng.index.history.EpochSample;
+import throng.index.history.TileWeights;
+import throng.model.Grid;
+import throng.model.Partitions;
+import throng.net.MemoryBudget;
+import throng.net.loop.Loop;
+import throng.protocol.ReplicaReader;
+import throng.protocol.TileProtocol;
+
+/**
+ * Keeps tiles' weights at the {@link Marks} that forecasts learn from. All areas share them, so one
+ * that was never asked about needs no call to storage where another has been. Use it on the loop.
+ */
+final class MarkCache {
+  /** Twelve weeks of a city of 4 million, for the five hours around now and the next. */
+  private static final long MAX_BYTES = MemoryBudget.partOfMemory(4);
+
+  private static final int BYTES_PER_TILE = 200;
+
+  /** Each hour's marks take a few kilobytes. */
+  private static final int MAX_HOURS = 4000;
+
+  /** The next hour's marks are read up to half an hour before they are used. */
+  private static final Duration UNUSED = Duration.ofMinutes(35);
+
+  /** An area whose envelope meets more tiles, or cells, would push the others out. */
+  private static final int MAX_TILES = 1024;
+
+  private static final int MAX_CELLS = 128 * 128;
+
+  /**
+   * Hours that are read and kept together.
+   *
+   * @param history the number of the one that the gateway follows
+   * @param lastMark the last epoch that is read
+   */
+  record Hours(int history, List<Long> all, long lastMark) {}
+
+  /** An area at some marks. */
+  record Sampled(Marks marks, EpochSample sample) {}
+
+  private record Key(Marks marks, int tile) {}
+
+  private final StorageReaders readers;
+  private final SlotReader slots;
+  private final Cache<Hours, CompletableFuture<List<Marks>>> marks;
+  private final Cache<Key, CompletableFuture<TileWeights>> tiles =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_BYTES)
+          .weigher(
+              (Key key, CompletableFuture<TileWeights> tile) ->
+                  BYTES_PER_TILE + (Futures.isReady(tile) ? tile.join().heapBytes() : 0))
+          .build();
+
+  MarkCache(Loop loop, StorageReaders readers, SlotReader slots) {
+    this.readers = readers;
+    this.slots = slots;
+    marks =
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(MAX_HOURS)
+            .weigher((Hours hours, CompletableFuture<List<Marks>> found) -> hours.all.size())
+            .expireAfterAccess(UNUSED)
+            .ticker(
+                new Ticker() {
+                  @Override
+                  public long read() {
+                    return TimeUnit.MILLISECONDS.toNanos(loop.elapsedMillis());
+                  }
+                })
+            .<Hours, CompletableFuture<List<Marks>>>removalListener(
+                gone -> forget(requireNonNull(gone.getValue())))
+            .build();
+  }
+
+  /** Whether an area is small enough to be read this way. */
+  static boolean suits(Area area) {
+    Grid grid = area.frame().grid();
+    long tiles = grid.tilesIn(area.shape().envelope().outerBox());
+    return area.outlineCells() <= ForecastReader.MAX_OUTLINE_CELLS
+        && tiles <= MAX_TILES
+        && tiles * grid.regionsPerTile(0) <= MAX_CELLS;
+  }
+
+  /** How many of some hours it would have to ask storage about. */
+  long unread(Area area, List<Hours> wanted) {
+    List<Integer> around = tilesAround(area);
+    long unread = 0;
+    for (Hours hours : wanted) {
+      CompletableFuture<List<Marks>> known = marks.getIfPresent(hours);
+      boolean held =
+          known != null
+              && Futures.isReady(known)
+              && known.join().stream()
+                  .filter(some -> area.isIn(some.run.frame()))
+                  .allMatch(some -> around.stream().allMatch(tile -> holds(some, tile)));
+      unread += held ? 0 : hours.all.size();
+    }
+    return unread;
+  }
+
+  private boolean holds(Marks some, int tile) {
+    return tiles.asMap().containsKey(new Key(some, tile));
+  }
+
+  /** An area at the marks of some hours, but for those whose service area it misses. */
+  CompletableFuture<List<Sampled>> read(
+      Area area, List<Hours> wanted, ReplicaReader.Timeouts timeouts, QuestionWorker worker) {
+    return Futures.joined(wanted.stream().map(this::marks))
+        .thenCompose(
+            all -> Futures.joined(all.stream().map(some -> read(area, some, timeouts, worker))));
+  }
+
+  /** About how much of the heap it takes. */
+  long heapBytes() {
+    return tiles.asMap().values().stream()
+        .filter(Futures::isReady)
+        .mapToLong(tile -> tile.join().heapBytes())
+        .sum();
+  }
+
+  private CompletableFuture<List<Marks>> marks(Hours hours) {
+    return Futures.cached(
+        marks,
+        hours,
+        () ->
+            slots
+                .marks(hours)
+                .thenApply(found -> RulesRun.split(readers.follower().frames(), found))
+                .thenApply(runs -> runs.stream().map(Marks::new).toList()));
+  }
+
+  private CompletableFuture<List<Sampled>> read(
+      Area asked, Marks some, ReplicaReader.Timeouts timeouts, QuestionWorker worker) {
+    if (asked.isIn(some.run.frame())) {
+      return read(asked, some, timeouts);
+    }
+    return worker
+        .offLoop()
+        .compute(() -> asked.in(some.run.frame()))
+        .thenCompose(
+            then -> then.isEmpty() ? completedFuture(List.of()) : read(then.get(), some, timeouts));
+  }
+
+  private CompletableFuture<List<Sampled>> read(
+      Area area, Marks some, ReplicaReader.Timeouts timeouts) {
+    Map<Integer, CompletableFuture<TileWeights>> found = new HashMap<>();
+    List<Integer> missing = new ArrayList<>();
+    for (int tile : tilesAround(area)) {
+      CompletableFuture<TileWeights> known = tiles.getIfPresent(new Key(some, tile));
+      if (known == null || known.isCompletedExceptionally()) {
+        missing.add(tile);
+      } else {
+        found.put(tile, known);
+      }
+    }
+    Grid grid = area.frame().grid();
+    Multimaps.asMap(Multimaps.index(missing, tile -> Partitions.ofTile(grid, tile)))
+        .forEach(
+            (partition, its) ->
+                Lists.partition(its, TileProtocol.MAX_TILES)
+                    .forEach(batch -> fetch(some, partition, batch, timeouts, found)));
+    return Futures.values(found)
+        .thenApply(
+            all -> List.of(new Sampled(some, new EpochSample(area, some.epochs.length, all))));
+  }
+
+  private void fetch(
+      Marks some,
+      int partition,
+      List<Integer> batch,
+      ReplicaReader.Timeouts timeouts,
+      Map<Integer, CompletableFuture<TileWeights>> into) {
+    CompletableFuture<Map<Integer, TileWeights>> read =
+        readers.tiles().read(some.run, partition, batch, timeouts);
+    for (int tile : batch) {
+      Key key = new Key(some, tile);
+      CompletableFuture<TileWeights> own = read.thenApply(all -> requireNonNull(all.get(tile)));
+      tiles.put(key, own);
+      // Weighs it again, once there is something to weigh.
+      into.put(tile, own.whenComplete((weights, failure) -> tiles.asMap().replace(key, own, own)));
+    }
+  }
+
+  private void forget(CompletableFuture<List<Marks>> gone) {
+    if (Futures.isReady(gone)) {
+      tiles.asMap().keySet().removeIf(key -> gone.join().contains(key.marks));
+    }
+  }
+
+  /** Those that its envelope meets, which is quick to tell. */
+  private static List<Integer> tilesAround(Area area) {
+    Grid grid = area.frame().grid();
+    Rectangle around = area.shape().envelope();
+    List<Integer> found = new ArrayList<>();
+    for (int row = grid.tileRowAt(around.south()); row <= grid.tileRowAt(around.north()); row++) {
+      int last = grid.tileInRow(row, around.east());
+      for (int tile = grid.tileInRow(row, around.west()); tile <= last; tile++) {
+        found.add(tile);
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,61 @@
+package throng.gateway.forecast;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import throng.gateway.answer.Lessons;
+import throng.gateway.read.RulesRun;
+import throng.index.area.Area;
+import throng.model.Coverage;
+import throng.model.EpochTotals;
+import throng.model.VaguePhones;
+import throng.protocol.EpochSummary;
+
+/**
+ * Some five-minute marks, the first epochs of their slots, that were stored under the same rules.
+ * It is equal only to itself, and so names them in a cache.
+ */
+final class Marks {
+  final RulesRun run;
+  final long[] epochs;
+
+  /** What each one's counts are scaled up by, for an area like any other. */
+  private final double[] scales;
+
+  /** Those whose loss differs from one area to another. */
+  private final IntList uneven = new IntArrayList();
+
+  Marks(RulesRun run) {
+    this.run = run;
+    epochs = run.present().stream().mapToLong(EpochSummary::epoch).toArray();
+    scales = new double[epochs.length];
+    for (int at = 0; at < epochs.length; at++) {
+      EpochSummary summary = run.present().get(at);
+      if (summary.districts() > 0) {
+        uneven.add(at);
+      }
+      scales[at] = summary.districts() > 0 ? 1 : scale(summary.totals().overall(), summary);
+    }
+  }
+
+  /**
+   * Makes up for the phones that an area's counts lack. It leaves NaN where one teaches nothing.
+   */
+  double[] scaled(Area area, double[] counts) {
+    for (int at = 0; at < counts.length; at++) {
+      counts[at] *= scales[at];
+    }
+    uneven.forEach(
+        at -> {
+          EpochSummary summary = run.present().get(at);
+          counts[at] *= scale(area.coverageIn(summary.totals()), summary);
+        });
+    return counts;
+  }
+
+  private static double scale(Coverage coverage, EpochSummary summary) {
+    EpochTotals totals = summary.totals();
+    return Lessons.teaches(coverage, totals)
+        ? 1 / (coverage.share() * VaguePhones.of(totals).placedShare())
+        : Double.NaN;
+  }
+}

@@ -1,0 +1,139 @@
+package throng.index.history;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import throng.index.area.Area;
+import throng.index.area.TileCover;
+import throng.index.counts.Counts;
+import throng.index.estimate.SubtreeWeights;
+import throng.index.estimate.TileEstimator;
+import throng.index.geometry.Share;
+import throng.model.Grid;
+
+/**
+ * An area in some epochs that lie far apart, and are all in its frame. The tiles' weights are the
+ * same for every area, so a gateway can keep them in memory.
+ *
+ * @param tiles all that the area overlaps
+ */
+public record EpochSample(Area area, int size, Map<Integer, TileWeights> tiles) {
+  /** Some of a sample's epochs. */
+  @SuppressWarnings("ArrayRecordComponent") // Nobody compares these.
+  public record Subset(EpochSample of, int[] positions) {}
+
+  /**
+   * The phones in each epoch, with each region's spread evenly over it. That takes about a fiftieth
+   * as long as an estimate does.
+   */
+  public double[] roughly() {
+    long[] sums = new long[size];
+    area.cover().forEachWhole(tile -> tile(tile).addTo(sums, root(area), Share.WHOLE));
+    for (TileCover cut : area.cover().cutTiles()) {
+      TileWeights weights = tile(cut.tile());
+      cut.forEachTerm((node, count, min, max) -> weights.addTo(sums, node, count));
+    }
+    double[] phones = new double[size];
+    double unit = (double) area.frame().k() / Share.WHOLE;
+    for (int i = 0; i < size; i++) {
+      phones[i] = unit * sums[i];
+    }
+    return phones;
+  }
+
+  /**
+   * What a {@link History} would count, but for the flows, in some epochs of one area's samples.
+   * They are numbered from 0, in the order given.
+   */
+  public static Counts count(List<Subset> subsets) {
+    Area area = subsets.get(0).of.area;
+    int length = subsets.stream().mapToInt(subset -> subset.positions.length).sum();
+    Counts counts = new Counts(0, length);
+    int[] read = new int[length];
+    area.cover()
+        .forEachWhole(
+            tile -> {
+              Joined weights = new Joined(subsets, tile, counts, read);
+              weights.add(root(area), Share.WHOLE, 1, 1);
+              weights.addOccupancy(root(area), Share.WHOLE);
+            });
+    TileEstimator estimator = new TileEstimator(area.frame(), length);
+    for (TileCover cut : area.cover().cutTiles()) {
+      Joined weights = new Joined(subsets, cut.tile(), counts, read);
+      cut.forEachTerm(weights);
+      weights.addOccupancy(root(area), Share.count(cut.share()));
+      if (area.frame().rules().version() > 1) {
+        estimator.add(cut.cut(), weights);
+      }
+    }
+    for (int i = 0; i < length; i++) {
+      counts.addShift(i, estimator.shift(i), estimator.variance(i), estimator.lean(i));
+    }
+    return counts;
+  }
+
+  private TileWeights tile(int tile) {
+    return requireNonNull(tiles.get(tile));
+  }
+
+  private static int root(Area area) {
+    Grid grid = area.frame().grid();
+    return grid.node(grid.topLevel(), 0);
+  }
+
+  /** One tile's weights in several subsets, end to end. */
+  private static final class Joined implements SubtreeWeights, TileCover.TermVisitor {
+    private final List<Subset> subsets;
+    private final TileWeights[] weights;
+    private final Counts counts;
+    private final int[] read;
+    private final long k;
+
+    Joined(List<Subset> subsets, int tile, Counts counts, int[] read) {
+      this.subsets = subsets;
+      this.counts = counts;
+      this.read = read;
+      weights = subsets.stream().map(each -> each.of.tile(tile)).toArray(TileWeights[]::new);
+      k = subsets.get(0).of.area.frame().k();
+    }
+
+    @Override
+    public boolean has(int node) {
+      for (TileWeights each : weights) {
+        if (each.has(node)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    @Override
+    public void read(int node, int[] into) {
+      int from = 0;
+      for (int i = 0; i < weights.length; i++) {
+        weights[i].get(node, subsets.get(i).positions, into, from);
+        from += subsets.get(i).positions.length;
+      }
+    }
+
+    @Override
+    public void add(int node, long count, int min, int max) {
+      if (has(node)) {
+        read(node, read);
+        for (int i = 0; i < read.length; i++) {
+          long phones = k * read[i];
+          counts.add(i, phones * count, phones * min, phones * max);
+        }
+      }
+    }
+
+    void addOccupancy(int root, long share) {
+      read(root, read);
+      for (int i = 0; i < read.length; i++) {
+        counts.addBlankTiles(i, read[i] == 0 ? 1 : 0);
+        counts.addReleasingShare(i, read[i] == 0 ? 0 : share);
+      }
+    }
+  }
+}

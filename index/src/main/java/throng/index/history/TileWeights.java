@@ -1,0 +1,135 @@
+package throng.index.history;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import throng.index.counts.OpenGroundRest;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.series.SeriesTable;
+import throng.index.series.TileRollup;
+import throng.model.Input;
+import throng.model.Motions;
+import throng.model.Output;
+
+/**
+ * One tile's {@linkplain TileRollup subtree weights} in a sample of epochs, each of which is known
+ * by its position in the sample. Once it is filled, threads may share it.
+ *
+ * <p>A region that released anything also passed about a leftover up. So each weight but 0 is kept
+ * with that added, and an area's people are then roughly a weighted sum of these numbers.
+ */
+public final class TileWeights {
+  private static final int BYTES_PER_ARRAY = 32;
+
+  private final int size;
+
+  /** In groups of k. */
+  private final int leftOver;
+
+  /** By node, digit in base 256, and position. Most nodes need one digit, or none. */
+  private final byte[] @Nullable [][] digits;
+
+  /** All zero, for so many epochs. */
+  public TileWeights(ReferenceFrame frame, int size) {
+    this.size = size;
+    leftOver = (int) Math.round(OpenGroundRest.leftOver(frame.rules()) / frame.k());
+    digits = new byte[frame.grid().regionsPerTile()][][];
+  }
+
+  /**
+   * Writes a tile's weights in some rising epochs, for {@link #read}.
+   *
+   * @param epochs of each of the table's first {@code held} slots
+   */
+  static void write(SeriesTable detail, long[] epochs, int held, long[] wanted, Output out) {
+    int[] slots = new int[wanted.length];
+    int[] positions = new int[wanted.length];
+    int found = 0;
+    for (int slot = 0; slot < held && detail.size() > 0; slot++) {
+      int position = Arrays.binarySearch(wanted, epochs[slot]);
+      if (position >= 0) {
+        slots[found] = slot;
+        positions[found++] = position;
+      }
+    }
+    slots = Arrays.copyOf(slots, found);
+    int[] weights = new int[wanted.length];
+    int[] none = new int[wanted.length];
+    for (int entry = 0; entry < detail.size(); entry++) {
+      int node = detail.key(entry) >> Motions.BITS;
+      if (detail.key(entry) == TileRollup.key(node, TileRollup.SUBTREE)) {
+        detail.reader(entry).valuesAt(slots, positions, weights);
+        if (!Arrays.equals(weights, none)) {
+          out.unsigned(node + 1L);
+          for (int weight : weights) {
+            out.unsigned(weight);
+          }
+        }
+      }
+    }
+    out.unsigned(0);
+  }
+
+  /** Fills in some positions. */
+  public void read(Input in, int[] positions) {
+    for (int node = in.upTo(digits.length) - 1; node >= 0; node = in.upTo(digits.length) - 1) {
+      for (int position : positions) {
+        int weight = in.upTo(Integer.MAX_VALUE - leftOver);
+        int left = weight == 0 ? 0 : weight + leftOver;
+        for (int digit = 0; left != 0; digit++, left >>>= Byte.SIZE) {
+          digit(node, digit)[position] = (byte) left;
+        }
+      }
+    }
+  }
+
+  private byte[] digit(int node, int digit) {
+    byte[][] known = digits[node];
+    if (known == null || known.length == digit) {
+      known = known == null ? new byte[1][] : Arrays.copyOf(known, digit + 1);
+      known[digit] = new byte[size];
+      digits[node] = known;
+    }
+    return known[digit];
+  }
+
+  public int heapBytes() {
+    int bytes = Integer.BYTES * digits.length;
+    for (byte[][] node : digits) {
+      bytes += node == null ? 0 : node.length * (BYTES_PER_ARRAY + size);
+    }
+    return bytes;
+  }
+
+  /** False only if the node's weight is 0 in every epoch. */
+  boolean has(int node) {
+    return digits[node] != null;
+  }
+
+  /** Puts a node's weights at some positions into an array, from an index on. */
+  void get(int node, int[] positions, int[] into, int from) {
+    byte[][] known = digits[node];
+    if (known == null) {
+      Arrays.fill(into, from, from + positions.length, 0);
+      return;
+    }
+    for (int i = 0; i < positions.length; i++) {
+      int kept = 0;
+      for (int digit = 0; digit < known.length; digit++) {
+        kept |= Byte.toUnsignedInt(known[digit][positions[i]]) << (Byte.SIZE * digit);
+      }
+      into[from + i] = Math.max(0, kept - leftOver);
+    }
+  }
+
+  /** Adds a node's weight and leftover, times a factor, to each position's sum. */
+  void addTo(long[] sums, int node, long factor) {
+    byte[][] known = digits[node];
+    for (int digit = 0; known != null && digit < known.length; digit++) {
+      byte[] column = known[digit];
+      long worth = factor << (Byte.SIZE * digit);
+      for (int i = 0; i < sums.length; i++) {
+        sums[i] += worth * Byte.toUnsignedInt(column[i]);
+      }
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package throng.storage.reads;
+
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import throng.index.history.History;
+import throng.model.ManifestId;
+import throng.model.Output;
+import throng.net.loop.Loop;
+import throng.protocol.Slice;
+import throng.protocol.SliceResult;
+import throng.protocol.TileProtocol;
+import throng.storage.common.BoundedExecutor;
+import throng.storage.common.StorageErrors;
+
+/** Gives the weights of tiles, which gateways learn their forecasts from. */
+public final class TileHandler {
+  /** An answer stops growing once it holds so many bytes. */
+  private static final int ENOUGH_BYTES = 1 << 20;
+
+  private final int epochsPerSpan;
+  private final ReadHandler reads;
+
+  /** A new gateway asks for weeks of them, and counts must not queue behind that. */
+  private final BoundedExecutor workers;
+
+  public TileHandler(Loop loop, int epochsPerSpan, ReadHandler reads) {
+    this.epochsPerSpan = epochsPerSpan;
+    this.reads = reads;
+    workers = new BoundedExecutor(loop, 2);
+  }
+
+  public CompletableFuture<List<SliceResult<byte[]>>> weights(
+      ManifestId anchor, TileProtocol.Question question) {
+    if (question.slices().stream()
+        .anyMatch(slice -> slice.epochs().cardinality() > TileProtocol.MAX_EPOCHS)) {
+      throw StorageErrors.invalid("a slice has too many epochs");
+    }
+    List<ReadHandler.Part> parts = reads.parts(anchor, question.slices());
+    ReadHandler.frameOf(parts);
+    return workers.run(
+        () -> reads.readEach(parts, slice -> new byte[0], new Collector(question.tiles())));
+  }
+
+  /** Gathers weights for one call, until there are enough. */
+  private final class Collector implements ReadHandler.Reader<byte[]> {
+    private final List<Integer> tiles;
+    private int bytes;
+
+    Collector(List<Integer> tiles) {
+      this.tiles = tiles;
+    }
+
+    @Override
+    public SliceResult<byte[]> read(ReadHandler.Part part) throws IOException {
+      Slice slice = part.slice();
+      if (bytes >= ENOUGH_BYTES || part.copy().frame().isEmpty()) {
+        return new SliceResult<>(slice.within(new BitSet()), new byte[0]);
+      }
+      History history = part.copy().history(slice.epochs());
+      long[] epochs =
+          slice.epochs().stream().mapToLong(at -> slice.span() * epochsPerSpan + at).toArray();
+      Output out = new Output();
+      tiles.forEach(tile -> history.writeWeights(tile, epochs, out));
+      byte[] written = out.toByteArray();
+      bytes += written.length;
+      return new SliceResult<>(slice, written);
+    }
+  }
+}
