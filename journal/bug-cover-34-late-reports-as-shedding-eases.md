@@ -14,3 +14,6 @@ Our first guess was that a feed had followed a lower share than the one that was
 | **Take only a report from after the last drop for new** | The same, but only for as long as the lag. |
 
 **Cost.** In that time the sample's error can be too large for a number. With 16,000 phones, half of them shed and all 12 s late, one epoch is `null`.
+
+**The same refusals hid from `status`.** In `chaos --seed 42006`, a backlog was shed after every proxy had restarted. `status --check` passed as soon as all phones were admitted,
+and two epochs later 0.6% of the reports were still `overloaded`. A proxy now has a problem for as long as it refuses more than the 0.5% that the promise allows.

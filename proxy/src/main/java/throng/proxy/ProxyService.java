@@ -93,6 +93,7 @@ public final class ProxyService implements Service {
   private final PeerClient peers;
   private final Gossip gossip;
   private final GeographyCache geographies;
+  private final RulingStore rulings;
   private final ReportHolder holder;
   private final ReportIntake intake;
   private final LedgerClient ledgerClient;
@@ -172,7 +173,7 @@ public final class ProxyService implements Service {
             context, peers, ledgerClient.ledger(), clock, shedder, this::heldMillis, this::onTime);
     sources = new SourceTracker(epochs, clock);
     closings = new ClosingRecorder(context, sources, ledgerClient);
-    RulingStore rulings = new RulingStore(context, metrics);
+    rulings = new RulingStore(context, metrics);
     geographies = new GeographyCache(context, ledgerClient);
     holder =
         new ReportHolder(
@@ -305,6 +306,8 @@ public final class ProxyService implements Service {
       problems.add(
           "the proxies are overloaded, and take %d%% of the phones"
               .formatted((int) (100 * admitted())));
+    } else if (admitted() == 1 && rulings.refusing()) {
+      problems.add("still refuses late reports of the phones that were shed");
     }
     LedgerRisks.ofDisk(context.data()).ifPresent(problems::add);
     disk.flatMap(DiskProbe::problem).ifPresent(problems::add);

@@ -11,6 +11,8 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.client.Verdict;
@@ -55,12 +57,16 @@ public final class RulingStore {
   /** A feed asks oldest first, so one that asks this many epochs on has had its verdicts. */
   private static final int PASSED_EPOCHS = LedgerState.RECENT / 2;
 
+  /** The share of reports that a healthy cluster may refuse. */
+  private static final double MOST_REFUSED = 0.005;
+
   private final String self;
   private final Loop loop;
   private final ProxyMetrics metrics;
   private final NavigableMap<Long, Ruled> ruled = new TreeMap<>();
   private final NavigableMap<Long, Ruled> old = new TreeMap<>();
   private long published = Epochs.NONE;
+  private final AtomicLong lastOverloaded = new AtomicLong(Epochs.NONE);
 
   /** Rulings by shard, then by feed. */
   private record ShardRulings(Map<Integer, Map<Long, Ruling>> byShard) {}
@@ -200,6 +206,11 @@ public final class RulingStore {
     ruled.values().removeIf(epoch -> epoch.published && epoch.at < expired);
   }
 
+  /** Whether the newest epoch refused reports as overloaded. Late ones outlast the shedding. */
+  public boolean refusing() {
+    return published != Epochs.NONE && lastOverloaded.get() >= published;
+  }
+
   /** Whether feeds may yet ask about an epoch that was opened by some moment. */
   boolean awaited(long openedBy) {
     long collected = loop.elapsedMillis() - COLLECT_MILLIS;
@@ -268,6 +279,10 @@ public final class RulingStore {
     outcomes.forEach((shard, rows) -> byShard.put(shard, rows.join().rule(dense, totals)));
     if (tallied) {
       metrics.ruled(totals);
+      if ((double) totals[Verdict.OVERLOADED.code()]
+          > MOST_REFUSED * (double) LongStream.of(totals).sum()) {
+        lastOverloaded.accumulateAndGet(decision.epoch(), Math::max);
+      }
     }
     return new ShardRulings(byShard);
   }

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Report;
 import throng.model.Bounds;
+import throng.model.Completeness;
 import throng.proxy.ProxyCluster;
 import throng.proxy.sources.Scenario.Reading;
 import throng.testkit.SimMachine;
@@ -74,7 +75,15 @@ class LocalSurgeTest extends TwoTowns {
     for (int phone = 0; phone < 20_000; phone++) {
       cluster.send(east.feed, new Report("far" + phone, cluster.world.nowMillis(), 45, 11, 0, 0));
     }
-    run(60_000);
+    run(30_000);
+    while (newest().totals().completeness().orElseThrow().admitted() < Completeness.WHOLE) {
+      run(10_000);
+      assertThat(afterFault()).hasSizeLessThan(10);
+    }
+    assertThat(cluster.proxies.get(0).service().status().problems())
+        .anyMatch(each -> each.contains("refuses late reports"));
+    run(20_000);
+    assertThat(cluster.healthy()).isTrue();
     assertThat(since(west))
         .anyMatch(each -> each.counted() < 0.9)
         .filteredOn(each -> !each.numbered())
