@@ -170,6 +170,12 @@
         <version>2.0</version>
       </dependency>
       <dependency>
+        <groupId>org.agrona</groupId>
+        <artifactId>agrona</artifactId>
+        <!-- Later ones need a JDK package opened on every JVM's command line. -->
+        <version>1.23.1</version>
+      </dependency>
+      <dependency>
         <groupId>it.unimi.dsi</groupId>
         <artifactId>fastutil-core</artifactId>
         <version>8.5.18</version>

@@ -92,30 +92,47 @@ final class CountChanges {
     }
   }
 
-  /** Takes the chosen phones of some {@link PlainReports}, before they are applied. */
-  void addPlain(PhoneBatch batch, int count, boolean first) {
-    long[] entries = batch.entries;
-    int changed = 0;
-    for (int each = 0; each < count; each++) {
-      int i = batch.chosen[each];
-      SourceCounts.Counts counts = sources.of(high(entries[i * WORDS + MOTION]));
-      counts.reporting += first ? 1 : 0;
-      long old = entries[i * WORDS + STANDING];
-      long standing = (old & ~Standing.KEY) | batch.keys[i];
-      batch.spare[changed] = cell(counts, old, false, -1);
-      batch.spare[changed + 1] = cell(counts, standing, false, 1);
-      changed += 2 * Long.signum(old ^ standing);
-      if (easing && high(batch.rows[batch.firstRows[i] + PhoneBatch.ROW_TIME]) >= newFrom) {
-        addCell(counts, standing, true, -1);
-        if (!first && isNew(entries, i * WORDS)) {
-          addCell(counts, old, true, 1);
-        }
+  /**
+   * Takes the {@link PlainReports} among some rows, of which so many {@code repeats} follow others.
+   */
+  void addPlain(NewRows rows, int repeats, PhoneBatch batch) {
+    if (rows.otherCount == rows.size) {
+      return;
+    }
+    SourceCounts.Counts counts = sources.of(rows.source);
+    counts.reporting += rows.size - rows.otherCount - repeats;
+    if (followsStandings) {
+      addMoves(counts, rows, batch.chosen, batch.spare);
+    }
+    for (int i = 0; easing && i < rows.size; i++) {
+      if (rows.faults[i] == 0 && rows.times[i] >= newFrom) {
+        addCell(counts, rows.newStandings[i], true, -1);
       }
     }
-    if (followsStandings) {
-      cells.put(size, batch.spare, changed);
-      size += changed;
+    for (int each = 0; easing && each < repeats; each++) {
+      int row = rows.repeats[each];
+      if (isNew(rows.entries[PhoneEntries.TIMES][row])) {
+        addCell(counts, rows.entries[STANDING][row], true, 1);
+      }
     }
+  }
+
+  private void addMoves(SourceCounts.Counts counts, NewRows rows, int[] moved, long[] spare) {
+    long[] old = rows.entries[STANDING];
+    for (int i = 0; i < rows.size; i++) {
+      spare[i] = (-((old[i] ^ rows.keys[i]) & Standing.KEY) & (rows.faults[i] - 1)) >>> 63;
+    }
+    int count = 0;
+    for (int i = 0; i < rows.size; i++) {
+      moved[count] = i;
+      count += (int) spare[i];
+    }
+    for (int each = 0; each < count; each++) {
+      spare[2 * each] = cell(counts, old[moved[each]], false, -1);
+      spare[2 * each + 1] = cell(counts, rows.newStandings[moved[each]], false, 1);
+    }
+    cells.put(size, spare, 2 * count);
+    size += 2 * count;
   }
 
   void addAll(PhoneEntries entries) {
@@ -130,7 +147,7 @@ final class CountChanges {
 
   /** Adds the news of a phone whose entry is settled, or takes it back. */
   void addNews(long news, int baseSource, long[] entries, int at, int sign) {
-    if ((news & ~PhoneNews.PLAIN) == PhoneNews.REPORTING && !easing) {
+    if (news == PhoneNews.REPORTING && !easing) {
       sources.of(high(entries[at + MOTION])).reporting += sign;
     } else if (news != 0) {
       addRareNews(news, baseSource, entries, at, sign);
@@ -142,7 +159,7 @@ final class CountChanges {
     SourceCounts.Counts counts = sources.of(high(entries[at + MOTION]));
     PhoneNews.addTo(had, counts, news, sign);
     long standing = entries[at + STANDING];
-    if (easing && (news & PhoneNews.REPORTING) != 0 && isNew(entries, at)) {
+    if (easing && (news & PhoneNews.REPORTING) != 0 && isNew(entries[at + PhoneEntries.TIMES])) {
       if (has(standing, Standing.IN_CELL)) {
         addCell(counts, standing, true, -sign);
       } else {
@@ -154,9 +171,9 @@ final class CountChanges {
     }
   }
 
-  /** Takes an entry that was settled in this epoch. */
-  private boolean isNew(long[] entries, int at) {
-    return EntryTimes.heardTime(entries[at + PhoneEntries.TIMES]) >= newFrom;
+  /** Takes the times of an entry that was settled in this epoch. */
+  private boolean isNew(long times) {
+    return EntryTimes.heardTime(times) >= newFrom;
   }
 
   private void addStanding(int source, long standing, long position, int sign) {

@@ -1,7 +1,6 @@
 package throng.proxy.phones;
 
 import static throng.proxy.phones.DraftRows.NO_ROW;
-import static throng.proxy.phones.Halves.high;
 import static throng.proxy.phones.PhoneBatch.ROW_NAME;
 import static throng.proxy.phones.PhoneBatch.ROW_TIME;
 import static throng.proxy.phones.PhoneBatch.ROW_WORDS;
@@ -9,6 +8,7 @@ import static throng.proxy.phones.PhoneEntries.STANDING;
 import static throng.proxy.phones.PhoneEntries.WORDS;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import throng.client.Verdict;
@@ -24,9 +24,6 @@ import throng.proxy.places.WatchedPhone;
 final class Draft {
   /** A phone with more rows waits for the close, or each pass would take them all again. */
   private static final int FEW_ROWS = 3;
-
-  /** Beside a phone's news: it is in a queue to be settled again. */
-  private static final long QUEUED = Long.MIN_VALUE;
 
   /** Beside a phone's news: its step among the named places is put off until the close. */
   private static final long PUT_OFF = 1L << 61;
@@ -95,10 +92,8 @@ final class Draft {
 
   /** Settles the phones of the new rows. */
   private void settleRows(PhoneBatch batch) {
-    for (int count; (count = rows.readNew(batch)) > 0; ) {
-      entries.findOrAdd(batch.ranks, count, batch.slots, Standing.settledAt(base.tick(), 0));
-      int repeats = takeFirstRows(batch, count);
-      queue(batch, supersede(batch, repeats));
+    while (rows.readNew(batch.newRows, batch.spare)) {
+      takeNewRows(batch);
     }
     settleAgain(batch, repeated);
   }
@@ -118,7 +113,8 @@ final class Draft {
         }
       }
       batch.size = size;
-      log.add(batch, 0);
+      log.addSilent(batch);
+      log.detail(batch);
       batch.noteCounted();
       settle(batch);
     }
@@ -159,7 +155,7 @@ final class Draft {
     ScanWindow window = lower.window();
     rows.refuseBy(window);
     for (int number = 0; number < log.size(); number++) {
-      if (window.sheds(log.rank(number))) {
+      if (window.sheds(entries.rank(log.slot(number)))) {
         log.setLastRow(number, NO_ROW);
         enqueue(number, waiting);
       }
@@ -204,105 +200,104 @@ final class Draft {
     changes.free();
   }
 
+  private void takeNewRows(PhoneBatch batch) {
+    NewRows taken = batch.newRows;
+    entries.findOrAdd(taken.ranks, taken.size, taken.slots, Standing.settledAt(base.tick(), 0));
+    entries.claim(taken, tick);
+    log.addReporting(taken, tick);
+    if (due.allowsPlainReports()) {
+      plain.examine(taken);
+      int repeats = supersede(taken, batch);
+      plain.apply(taken, entries);
+      changes.addPlain(taken, repeats, batch);
+    } else {
+      Arrays.setAll(taken.others, row -> row);
+      taken.otherCount = taken.size;
+    }
+    settleFirstRows(taken, batch);
+    queueRepeats(taken);
+    rows.link(taken);
+  }
+
   /**
-   * Settles the phones for which a batch has the first row. The slots and rows of the others take
-   * the place of its ranks, and it gives how many those are.
+   * Lets the plain ones of the repeats take the place of their phones' last rows. It leaves only
+   * those as {@code repeats}, and gives how many they are.
    */
-  private int takeFirstRows(PhoneBatch batch, int count) {
-    int size = 0;
-    int repeats = 0;
-    for (int i = 0; i < count; i++) {
-      int slot = batch.slots[i];
-      entries.read(slot, batch.entries, size * WORDS);
-      if (Standing.tick(batch.entries[size * WORDS + STANDING]) == tick) {
-        batch.ranks[repeats++] = Halves.pack(slot, i * ROW_WORDS);
-      } else {
-        // Its next row may be in this very batch.
-        entries.setStanding(slot, Standing.settledAt(tick, 0));
-        batch.setRow(size, i * ROW_WORDS);
-        batch.slots[size++] = slot;
+  private int supersede(NewRows taken, PhoneBatch batch) {
+    int count = 0;
+    for (int each = 0; each < taken.repeatCount; each++) {
+      int row = taken.repeats[each];
+      if (taken.faults[row] == 0) {
+        taken.repeats[count] = row;
+        taken.numbers[row] = entries.number(taken.slots[row]);
+        batch.numbers[count++] = taken.numbers[row];
       }
     }
-    batch.size = size;
-    log.add(batch, PlainReports.NEWS);
-    if (due.allowsPlainReports()) {
-      int plainRows = plain.choose(batch);
-      changes.addPlain(batch, plainRows, true);
-      plain.apply(batch, plainRows, entries);
-      batch.retain(batch.others, size - plainRows);
+    log.fetchNotes(batch.numbers, count);
+    for (int each = 0; each < count; each++) {
+      batch.spare[each] = addRow(batch.numbers[each], taken, taken.repeats[each]);
     }
+    rows.fetch(batch.spare, count, batch.chosen);
+    for (int each = 0; each < count; each++) {
+      rows.setOutcome(batch.spare[each], RowOutcomes.of(Verdict.DUPLICATE));
+    }
+    return count;
+  }
+
+  /** Settles the phones whose first rows are among the {@code others}, and leaves only the rest. */
+  private void settleFirstRows(NewRows taken, PhoneBatch batch) {
+    int[] firstRows = taken.repeats;
+    int repeats = 0;
+    batch.size = 0;
+    for (int each = 0; each < taken.otherCount; each++) {
+      int row = taken.others[each];
+      if (taken.isRepeat(row, tick)) {
+        taken.others[repeats++] = row;
+      } else {
+        firstRows[batch.size] = row;
+        taken.addTo(batch, row);
+      }
+    }
+    taken.otherCount = repeats;
+    log.detail(batch);
     batch.noteCounted();
     settle(batch);
-    for (int at = 0; at < count * ROW_WORDS; at += ROW_WORDS) {
-      rows.link(batch.rows[at + ROW_NAME], NO_ROW, (int) batch.rows[at + ROW_TIME]);
+    for (int i = 0; i < batch.size; i++) {
+      taken.links[firstRows[i]] = DraftRows.linkOf(batch.rows[i * ROW_WORDS + ROW_TIME], NO_ROW);
     }
-    return repeats;
   }
 
-  /** Applies plain reports that follow others. It leaves the other rows, and gives how many. */
-  private int supersede(PhoneBatch batch, int repeats) {
-    for (int i = 0; i < repeats; i++) {
-      batch.numbers[i] = entries.number(high(batch.ranks[i]));
+  private void queueRepeats(NewRows taken) {
+    for (int each = 0; each < taken.otherCount; each++) {
+      taken.numbers[each] = entries.number(taken.slots[taken.others[each]]);
     }
-    log.fetchNotes(batch.numbers, repeats);
-    int size = 0;
-    int left = 0;
-    for (int i = 0; i < repeats; i++) {
-      int number = batch.numbers[i];
-      if (log.news(number) == PlainReports.NEWS) {
-        // Yet another row of it in this batch must be queued.
-        log.setNews(number, PhoneNews.REPORTING);
-        batch.spare[size] = log.lastRow(number);
-        batch.numbers[size] = number;
-        batch.slots[size] = high(batch.ranks[i]);
-        entries.read(batch.slots[size], batch.entries, size * WORDS);
-        batch.setRow(size++, (int) batch.ranks[i]);
-      } else {
-        batch.ranks[left++] = batch.ranks[i];
-      }
-    }
-    batch.size = size;
-    rows.fetch(batch.spare, size, batch.chosen);
-    int plainRows = plain.choose(batch);
-    changes.addPlain(batch, plainRows, false);
-    plain.apply(batch, plainRows, entries);
-    for (int each = 0; each < plainRows; each++) {
-      int number = batch.numbers[batch.chosen[each]];
-      rows.setOutcome(log.lastRow(number), RowOutcomes.of(Verdict.DUPLICATE));
-      addRow(number, batch.rows, batch.firstRows[batch.chosen[each]]);
-      log.setNews(number, PlainReports.NEWS);
-    }
-    for (int each = 0; each < size - plainRows; each++) {
-      int i = batch.others[each];
-      batch.ranks[left++] = Halves.pack(batch.slots[i], batch.firstRows[i]);
-    }
-    return left;
-  }
-
-  private void queue(PhoneBatch batch, int repeats) {
-    for (int i = 0; i < repeats; i++) {
-      int number = entries.number(high(batch.ranks[i]));
-      addRow(number, batch.rows, (int) batch.ranks[i]);
-      enqueue(number, (log.news(number) & PUT_OFF) == 0 ? repeated : waiting);
+    log.fetchNotes(taken.numbers, taken.otherCount);
+    for (int each = 0; each < taken.otherCount; each++) {
+      addRow(taken.numbers[each], taken, taken.others[each]);
+      enqueue(taken.numbers[each], repeated);
     }
   }
 
   private void enqueue(int number, IntArrayList queue) {
-    if ((log.news(number) & QUEUED) == 0) {
-      log.setNews(number, log.news(number) | QUEUED);
+    if (!log.setQueued(number, true)) {
       queue.add(number);
     }
   }
 
-  private void addRow(int number, long[] read, int at) {
-    rows.link(read[at + ROW_NAME], log.lastRow(number), (int) read[at + ROW_TIME]);
-    log.setLastRow(number, read[at + ROW_NAME]);
+  /** Makes a row its phone's last, and gives the one that was. */
+  private long addRow(int number, NewRows taken, int row) {
+    long before = log.lastRow(number);
+    taken.links[row] = (taken.links[row] & ~NO_ROW) | before;
+    log.setLastRow(number, taken.names[row]);
+    return before;
   }
 
   private void settleAgain(PhoneBatch batch, IntArrayList queue) {
     for (int from = 0; from < queue.size(); from += PhoneBatch.SIZE) {
       int count = Math.min(PhoneBatch.SIZE, queue.size() - from);
       queue.getElements(from, batch.numbers, 0, count);
+      batch.size = count;
+      log.fetch(batch);
       for (int i = 0; i < count; i++) {
         batch.spare[i] = log.lastRow(batch.numbers[i]);
       }
@@ -310,11 +305,11 @@ final class Draft {
       batch.size = 0;
       for (int i = 0; i < count; i++) {
         int number = batch.numbers[i];
-        if (!closed && rows.exceeds(batch.spare[i], FEW_ROWS)) {
+        if (!closed && (isPutOff(number) || rows.exceeds(batch.spare[i], FEW_ROWS))) {
           waiting.add(number);
         } else {
           batch.numbers[batch.size] = number;
-          batch.slots[batch.size] = log.slot(number);
+          batch.slots[batch.size] = batch.slots[i];
           batch.spare[batch.size++] = batch.spare[i];
         }
       }
@@ -324,18 +319,23 @@ final class Draft {
     queue.clear();
   }
 
+  private boolean isPutOff(int number) {
+    return !log.isPlain(number) && (log.news(number) & PUT_OFF) != 0;
+  }
+
   private void settleAgain(PhoneBatch batch) {
     entries.fetch(batch.slots, batch.size);
-    log.fetchEntries(batch.numbers, batch.size);
     for (int i = 0; i < batch.size; i++) {
-      int number = batch.numbers[i];
       entries.read(batch.slots[i], batch.entries, i * WORDS);
-      changes.addNews(
-          log.news(number) & ~(QUEUED | PUT_OFF), log.source(number), batch.entries, i * WORDS, -1);
     }
+    log.detail(batch);
     batch.noteCounted();
     for (int i = 0; i < batch.size; i++) {
-      log.read(batch.numbers[i], batch.entries, i * WORDS);
+      int number = batch.numbers[i];
+      changes.addNews(
+          log.news(number) & ~PUT_OFF, log.source(number), batch.entries, i * WORDS, -1);
+      log.setQueued(number, false);
+      log.restore(number, batch.entries, i * WORDS);
       entries.writeWatch(batch.slots[i], batch.entries, i * WORDS);
     }
     settle(batch);
@@ -369,15 +369,16 @@ final class Draft {
 
   /** Those that have had another row since are left to their queue. */
   private void takePutOff(PhoneBatch batch) {
-    for (int i = 0; i < batch.size; i++) {
-      batch.slots[i] = log.slot(batch.numbers[i]);
-    }
-    log.fetchEntries(batch.numbers, batch.size);
+    log.fetch(batch);
     entries.fetch(batch.slots, batch.size);
     for (int i = 0; i < batch.size; i++) {
-      if ((log.news(batch.numbers[i]) & QUEUED) == 0) {
+      batch.ranks[i] = entries.rank(batch.slots[i]);
+    }
+    visits.fetchVisitors(batch.ranks, batch.size, batch.others);
+    for (int i = 0; i < batch.size; i++) {
+      if (!log.isQueued(batch.numbers[i])) {
         entries.read(batch.slots[i], batch.entries, i * WORDS);
-        log.readWatch(batch.numbers[i], batch.entries, i * WORDS);
+        log.restoreWatch(batch.numbers[i], batch.entries, i * WORDS);
         takeStep(batch, i);
         write(batch, i);
       }

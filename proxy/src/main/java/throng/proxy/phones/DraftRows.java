@@ -1,10 +1,6 @@
 package throng.proxy.phones;
 
 import static throng.proxy.phones.Halves.pack;
-import static throng.proxy.phones.PhoneBatch.ROW_MOTION;
-import static throng.proxy.phones.PhoneBatch.ROW_NAME;
-import static throng.proxy.phones.PhoneBatch.ROW_POSITION;
-import static throng.proxy.phones.PhoneBatch.ROW_TIME;
 import static throng.proxy.phones.PhoneBatch.ROW_WORDS;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -75,31 +71,39 @@ final class DraftRows {
     return true;
   }
 
-  /** Reads the next rows that may count into a batch, with their ranks, and gives how many. */
-  int readNew(PhoneBatch batch) {
+  /** Fills a batch with the next rows that may count, all of one source. False if none is left. */
+  boolean readNew(NewRows batch, long[] spare) {
     int count = 0;
     while (count < PhoneBatch.SIZE && nextParcel < parcels.size()) {
       HeldParcel parcel = parcels.get(nextParcel);
+      if (count > 0 && parcel.source() != batch.source) {
+        break;
+      }
+      batch.source = parcel.source();
       int end = Math.min(parcel.size(), nextRow + PhoneBatch.SIZE - count);
-      count = readNew(parcel, end, batch, count);
+      count = readNew(parcel, end, batch, spare, count);
       nextParcel += end == parcel.size() ? 1 : 0;
       nextRow = end == parcel.size() ? 0 : end;
     }
-    return count;
+    batch.size = count;
+    return count > 0;
   }
 
-  private int readNew(HeldParcel parcel, int end, PhoneBatch batch, int before) {
+  private int readNew(HeldParcel parcel, int end, NewRows batch, long[] read, int before) {
     int count = before;
-    long[] read = batch.spare;
     parcel.read(nextRow, end, read);
     long name = (long) nextParcel << ROW_BITS | nextRow;
-    int source = parcel.source();
+    int first = firsts.getInt(nextParcel);
     for (int at = 0, last = (end - nextRow) * HeldParcel.WORDS; at < last; at += HeldParcel.WORDS) {
       long time = window.fromMiddle(HeldParcel.timeOf(read[at + 2]));
       Verdict refusal = window.refusal(shard, read[at], time);
       if (refusal == null) {
         batch.ranks[count] = HeldParcel.rank(read[at]);
-        set(batch.rows, count++ * ROW_WORDS, name, source, read[at + 1], read[at + 2]);
+        batch.positions[count] = HeldParcel.positionOf(read[at + 1]);
+        batch.velocities[count] = Integer.toUnsignedLong(HeldParcel.velocityOf(read[at + 2]));
+        batch.times[count] = time;
+        batch.names[count] = name;
+        batch.indexes[count++] = first + ((int) name & ROW_MASK);
       } else {
         link(name, NO_ROW, RowOutcomes.of(refusal));
       }
@@ -150,12 +154,29 @@ final class DraftRows {
     }
     for (int i = 0, at = 0; i < names.size(); i++, at += ROW_WORDS) {
       long name = names.getLong(i);
-      set(batch.rows, at, name, parcelOf(name).source(), batch.rows[at], batch.rows[at + 1]);
+      long third = batch.rows[at + 1];
+      batch.setRow(
+          at,
+          name,
+          HeldParcel.positionOf(batch.rows[at]),
+          pack(parcelOf(name).source(), HeldParcel.velocityOf(third)),
+          window.fromMiddle(HeldParcel.timeOf(third)));
     }
   }
 
-  void link(long name, long before, int outcome) {
-    links.set(indexOf(name), (long) outcome << NAME_BITS | before);
+  /** Stores the links of some rows that have been taken. */
+  void link(NewRows taken) {
+    for (int i = 0; i < taken.size; i++) {
+      links.set(taken.indexes[i], taken.links[i]);
+    }
+  }
+
+  private void link(long name, long before, int outcome) {
+    links.set(indexOf(name), linkOf(outcome, before));
+  }
+
+  static long linkOf(long outcome, long before) {
+    return outcome << NAME_BITS | before;
   }
 
   void setOutcome(long name, int outcome) {
@@ -204,13 +225,6 @@ final class DraftRows {
 
   private long word(long name, int word) {
     return parcelOf(name).word((int) name & ROW_MASK, word);
-  }
-
-  private void set(long[] into, int at, long name, int source, long second, long third) {
-    into[at + ROW_POSITION] = HeldParcel.positionOf(second);
-    into[at + ROW_MOTION] = pack(source, HeldParcel.velocityOf(third));
-    into[at + ROW_TIME] = window.fromMiddle(HeldParcel.timeOf(third)) << Integer.SIZE;
-    into[at + ROW_NAME] = name;
   }
 
   private int compare(long one, long other) {

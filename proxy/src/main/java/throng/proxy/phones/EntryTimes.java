@@ -13,7 +13,7 @@ public final class EntryTimes {
   private static final int TIME_BITS = 25;
   private static final int LOW_BITS = Long.SIZE - 2 * TIME_BITS;
   private static final int FIXLESS = 1 << (LOW_BITS - 1);
-  private static final int MAX_SECONDS = FIXLESS - 1;
+  static final int MAX_SECONDS = FIXLESS - 1;
 
   /** In place of a position's time: no position stands, and the entry's is only a rough one. */
   public static final int NO_FIX = -(1 << (TIME_BITS - 1));
@@ -44,10 +44,13 @@ public final class EntryTimes {
   }
 
   public static long of(int fixTime, int heardTime, boolean fixless, int expectedSeconds) {
-    return (long) fixTime << (TIME_BITS + LOW_BITS)
-        | (heardTime & ((1L << TIME_BITS) - 1)) << LOW_BITS
+    return of(fixTime, heardTime)
         | (fixless ? FIXLESS : 0)
         | Math.min(expectedSeconds, MAX_SECONDS);
+  }
+
+  static long of(long fixTime, long heardTime) {
+    return fixTime << (TIME_BITS + LOW_BITS) | (heardTime & ((1L << TIME_BITS) - 1)) << LOW_BITS;
   }
 
   public static int fixTime(long word) {
@@ -55,7 +58,11 @@ public final class EntryTimes {
   }
 
   public static int heardTime(long word) {
-    return (int) (word << TIME_BITS >> (TIME_BITS + LOW_BITS));
+    return (int) wideHeardTime(word);
+  }
+
+  static long wideHeardTime(long word) {
+    return word << TIME_BITS >> (TIME_BITS + LOW_BITS);
   }
 
   public static boolean fixless(long word) {

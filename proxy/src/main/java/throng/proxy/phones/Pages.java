@@ -1,26 +1,30 @@
 package throng.proxy.phones;
 
+import static org.agrona.UnsafeAccess.UNSAFE;
+
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.agrona.BufferUtil;
 
 /**
  * An array of longs, or of twice as many ints, in a {@link BufferPool}'s memory. New room holds
- * whatever was there before. Even a small one is off the heap, since code that meets two kinds of
- * buffer is much slower.
+ * whatever was there before.
+ *
+ * <p>It checks each index once, and then goes by address. A buffer's further checks take so many
+ * instructions that only half as many cache misses overlap. See {@code journal/a-reports-cost.md}.
  */
 final class Pages {
   private static final int PAGE_LONGS = BufferPool.PAGE_BYTES / Long.BYTES;
   private static final int MASK = PAGE_LONGS - 1;
   private static final int SHIFT = Integer.numberOfTrailingZeros(PAGE_LONGS);
-  private static final LongBuffer[] NONE = {};
+  private static final long FIRST_IN_ARRAY = UNSAFE.arrayBaseOffset(long[].class);
 
   private final BufferPool pool;
   private final List<ByteBuffer> buffers = new ArrayList<>();
-  private LongBuffer[] pages = NONE;
+  private long[] addresses = {};
   private int capacity;
 
   /** Keeps the compiler from dropping the loads of {@link #fetch}. */
@@ -31,22 +35,17 @@ final class Pages {
     this.pool = pool;
   }
 
-  /** The page that holds a long. */
-  LongBuffer page(int index) {
-    return pages[index >>> SHIFT];
-  }
-
-  /** Where a long is in its page. */
-  static int offset(int index) {
-    return index & MASK;
+  private long address(int index) {
+    return addresses[Objects.checkIndex(index, capacity) >>> SHIFT]
+        + (long) (index & MASK) * Long.BYTES;
   }
 
   long get(int index) {
-    return page(index).get(offset(index));
+    return UNSAFE.getLong(address(index));
   }
 
   void set(int index, long value) {
-    page(index).put(offset(index), value);
+    UNSAFE.putLong(address(index), value);
   }
 
   int getInt(int index) {
@@ -60,22 +59,41 @@ final class Pages {
 
   /** Copies out four longs, from a multiple of four. A loop takes twice as long. */
   void getFour(int index, long[] into, int at) {
-    LongBuffer page = page(index);
-    int first = offset(index);
-    into[at] = page.get(first);
-    into[at + 1] = page.get(first + 1);
-    into[at + 2] = page.get(first + 2);
-    into[at + 3] = page.get(first + 3);
+    long address = address(index & -4);
+    into[at] = UNSAFE.getLong(address);
+    into[at + 1] = UNSAFE.getLong(address + Long.BYTES);
+    into[at + 2] = UNSAFE.getLong(address + 2 * Long.BYTES);
+    into[at + 3] = UNSAFE.getLong(address + 3 * Long.BYTES);
+  }
+
+  /**
+   * The same for some multiples of a stride, from an offset, into four columns from that one on.
+   */
+  void gatherFours(int[] multiples, int count, int stride, int offset, long[][] columns) {
+    long[] first = columns[offset];
+    long[] second = columns[offset + 1];
+    long[] third = columns[offset + 2];
+    long[] fourth = columns[offset + 3];
+    for (int i = 0; i < count; i++) {
+      long address = address((multiples[i] * stride + offset) & -4);
+      first[i] = UNSAFE.getLong(address);
+      second[i] = UNSAFE.getLong(address + Long.BYTES);
+      third[i] = UNSAFE.getLong(address + 2 * Long.BYTES);
+      fourth[i] = UNSAFE.getLong(address + 3 * Long.BYTES);
+    }
   }
 
   /** Undoes {@link #getFour}. */
   void setFour(int index, long[] from, int at) {
-    LongBuffer page = page(index);
-    int first = offset(index);
-    page.put(first, from[at]);
-    page.put(first + 1, from[at + 1]);
-    page.put(first + 2, from[at + 2]);
-    page.put(first + 3, from[at + 3]);
+    setFour(index, from[at], from[at + 1], from[at + 2], from[at + 3]);
+  }
+
+  void setFour(int index, long first, long second, long third, long fourth) {
+    long address = address(index & -4);
+    UNSAFE.putLong(address, first);
+    UNSAFE.putLong(address + Long.BYTES, second);
+    UNSAFE.putLong(address + 2 * Long.BYTES, third);
+    UNSAFE.putLong(address + 3 * Long.BYTES, fourth);
   }
 
   /** Brings the longs at some multiples of a stride into the cache. */
@@ -90,11 +108,11 @@ final class Pages {
   /** Copies in the first so many longs of an array, and makes room for them. */
   void put(int index, long[] from, int count) {
     reserve(index + count);
-    for (int done = 0; done < count; ) {
-      int at = (index + done) & MASK;
-      int some = Math.min(count - done, PAGE_LONGS - at);
-      pages[(index + done) >>> SHIFT].put(at, from, done, some);
-      done += some;
+    Objects.checkFromIndexSize(0, count, from.length);
+    for (int done = 0, some; done < count; done += some) {
+      some = Math.min(count - done, PAGE_LONGS - ((index + done) & MASK));
+      long source = FIRST_IN_ARRAY + (long) done * Long.BYTES;
+      UNSAFE.copyMemory(from, source, null, address(index + done), (long) some * Long.BYTES);
     }
   }
 
@@ -112,7 +130,6 @@ final class Pages {
       List<ByteBuffer> spare = buffers.subList(kept, buffers.size());
       pool.giveBack(spare);
       spare.clear();
-      pages = Arrays.copyOf(pages, kept);
       capacity = kept * PAGE_LONGS;
     }
   }
@@ -124,10 +141,10 @@ final class Pages {
       trim(0);
     }
     buffers.add(buffer);
-    if (buffers.size() > pages.length) {
-      pages = Arrays.copyOf(pages, 2 * buffers.size());
+    if (buffers.size() > addresses.length) {
+      addresses = Arrays.copyOf(addresses, 2 * buffers.size());
     }
-    pages[buffers.size() - 1] = buffer.order(ByteOrder.nativeOrder()).asLongBuffer();
-    capacity = buffers.size() * pages[0].capacity();
+    addresses[buffers.size() - 1] = BufferUtil.address(buffer);
+    capacity = buffers.size() * (buffer.capacity() / Long.BYTES);
   }
 }

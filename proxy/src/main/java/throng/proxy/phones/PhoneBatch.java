@@ -60,11 +60,12 @@ final class PhoneBatch {
   final int[] sleeps = new int[SIZE];
 
   final int[] signs = new int[SIZE];
-  final long[] keys = new long[SIZE];
   final long[] seenAt = new long[SIZE];
 
+  final NewRows newRows = new NewRows();
+
   /** For any stage's own use. */
-  final long[] spare = new long[3 * SIZE];
+  final long[] spare = new long[6 * SIZE];
 
   final int[] others = new int[SIZE + 1];
   final int[] chosen = new int[SIZE + 1];
@@ -79,23 +80,11 @@ final class PhoneBatch {
     }
   }
 
-  /** Keeps only so many of its phones, which are given in rising order, before they are settled. */
-  void retain(int[] phones, int count) {
-    for (size = 0; size < count; size++) {
-      int i = phones[size];
-      slots[size] = slots[i];
-      numbers[size] = numbers[i];
-      firstRows[size] = firstRows[i];
-      endRows[size] = endRows[i];
-      System.arraycopy(
-          entries, i * PhoneEntries.WORDS, entries, size * PhoneEntries.WORDS, PhoneEntries.WORDS);
-    }
-  }
-
-  /** Gives a phone one row. */
-  void setRow(int phone, int row) {
-    firstRows[phone] = row;
-    endRows[phone] = row + ROW_WORDS;
+  void setRow(int at, long name, long position, long motion, long time) {
+    rows[at + ROW_POSITION] = position;
+    rows[at + ROW_MOTION] = motion;
+    rows[at + ROW_TIME] = time << Integer.SIZE;
+    rows[at + ROW_NAME] = name;
   }
 
   static void refuse(long[] rows, int row, Verdict verdict) {

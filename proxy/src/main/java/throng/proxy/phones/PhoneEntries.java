@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.nio.LongBuffer;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import throng.proxy.places.WatchedPhone;
 
@@ -28,8 +28,7 @@ final class PhoneEntries {
   static final int TIMES = 6;
   static final int STANDING = 7;
 
-  private static final int SLOT_BITS = 26;
-  private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
+  private static final int MOST_PHONES = (1 << 26) - 1;
   private static final int LEAST_INDEX = 8;
 
   /** To take one phone out of the index costs about as much as to put so many into a new one. */
@@ -38,11 +37,11 @@ final class PhoneEntries {
   private final Pages entries;
   private final Alarms alarms = new Alarms();
 
-  /** Some bits of a rank, and its slot plus one; or 0. It is at most half full. */
+  /** As many bits of a rank as fit, and its slot plus one; or 0. It is at most half full. */
   private final Pages index;
 
   private int indexSize;
-  private int shift;
+  private int indexBits;
   private int size;
 
   PhoneEntries(BufferPool pool) {
@@ -78,8 +77,19 @@ final class PhoneEntries {
     alarms.set(slot, due);
   }
 
-  void setStanding(int slot, long standing) {
-    entries.set(slot * WORDS + STANDING, standing);
+  /**
+   * Reads the entries of some rows, and marks them as settled at a tick. So a phone that has two of
+   * the rows shows as settled, and not plain, the second time.
+   */
+  void claim(NewRows rows, int tick) {
+    entries.gatherFours(rows.slots, rows.size, WORDS, 0, rows.entries);
+    entries.gatherFours(rows.slots, rows.size, WORDS, POSITION, rows.entries);
+    long[] standings = rows.entries[STANDING];
+    for (int i = 0; i < rows.size; i++) {
+      int at = rows.slots[i] * WORDS + STANDING;
+      standings[i] = entries.get(at);
+      entries.set(at, Standing.settledAt(tick, standings[i] & (Standing.FLAGS | Standing.KEY)));
+    }
   }
 
   /** Notes a phone's number in an {@link UndoLog}, in the long that named places can spare. */
@@ -89,13 +99,8 @@ final class PhoneEntries {
 
   /** As {@link #setNumber} and {@link #writeReport}, but for the alarm. */
   void renew(int slot, int number, long position, long motion, long times, long standing) {
-    LongBuffer page = entries.page(slot * WORDS);
-    int at = Pages.offset(slot * WORDS);
-    page.put(at + WatchedPhone.STAYS, ~number);
-    page.put(at + POSITION, position);
-    page.put(at + MOTION, motion);
-    page.put(at + TIMES, times);
-    page.put(at + STANDING, standing);
+    setNumber(slot, number);
+    entries.setFour(slot * WORDS + POSITION, position, motion, times, standing);
   }
 
   int number(int slot) {
@@ -111,14 +116,11 @@ final class PhoneEntries {
     if (2 * (size + count) > indexSize) {
       reindex(size + count);
     }
-    for (int i = 0; i < count; i++) {
-      slots[i] = index.getInt(home(ranks[i]));
-    }
-    for (int i = 0; i < count; i++) {
-      slots[i] = Math.max(0, likelySlot(ranks[i], slots[i]));
-    }
     if (size > 0) {
+      guessSlots(ranks, count, slots);
       fetch(slots, count);
+    } else {
+      Arrays.fill(slots, 0, count, 0);
     }
     for (int i = 0; i < count; i++) {
       if (slots[i] >= size || rank(slots[i]) != ranks[i]) {
@@ -139,7 +141,7 @@ final class PhoneEntries {
         return slotOf(value);
       }
     }
-    checkState(size < SLOT_MASK, "a shard has too many phones");
+    checkState(size < MOST_PHONES, "a shard has too many phones");
     int slot = size++;
     entries.reserve(size * WORDS);
     alarms.assign(slot, rank);
@@ -211,18 +213,41 @@ final class PhoneEntries {
     index.trim(0);
   }
 
-  /** From the index alone, given what is at the phone's home there; -1 if it has none. */
-  private int likelySlot(long rank, int atHome) {
-    int value = atHome;
-    for (int at = home(rank); value != 0 && !mayBe(value, rank); value = index.getInt(at)) {
+  /** Gives each phone some slot, which is nearly always its own, from the index alone. */
+  private void guessSlots(long[] ranks, int count, int[] slots) {
+    for (int i = 0; i < count; i++) {
+      slots[i] = home(ranks[i]) >>> 1;
+    }
+    index.fetch(slots, count, 1);
+    for (int i = 0; i < count; i++) {
+      int tag = valueOf(ranks[i], -1);
+      int least =
+          Math.min(nearest(index.get(slots[i]), tag), nearest(index.get(slots[i] + 1), tag));
+      slots[i] =
+          least < size + Integer.MIN_VALUE ? least - Integer.MIN_VALUE : guessFurther(ranks[i]);
+    }
+  }
+
+  private int guessFurther(long rank) {
+    int at = home(rank) + 3;
+    while (index.getInt(at) != 0 && !mayBe(index.getInt(at), rank)) {
       at = after(at);
     }
-    return slotOf(value);
+    return Math.max(0, slotOf(index.getInt(at)));
+  }
+
+  /**
+   * The slot of whichever of two values has a tag, and otherwise more than any slot. It is counted
+   * from the least int, since only a signed minimum takes no branch.
+   */
+  private static int nearest(long pair, int tag) {
+    return Math.min(
+        ((int) pair ^ tag) + Integer.MAX_VALUE, (Halves.high(pair) ^ tag) + Integer.MAX_VALUE);
   }
 
   private void reindex(int phones) {
     indexSize = HashCommon.nextPowerOfTwo(Math.max(LEAST_INDEX, 2 * phones));
-    shift = HeldParcel.RANK_BITS - Integer.numberOfTrailingZeros(indexSize);
+    indexBits = Integer.numberOfTrailingZeros(indexSize);
     index.trim(indexSize / 2);
     index.reserve(indexSize / 2);
     for (int pair = 0; pair < indexSize / 2; pair++) {
@@ -245,23 +270,24 @@ final class PhoneEntries {
     return at;
   }
 
+  /** Four places share a home, so that nearly every phone is in one of the first four. */
   private int home(long rank) {
-    return (int) (rank >>> shift);
+    return (int) (rank >>> (HeldParcel.RANK_BITS - indexBits)) & -4;
   }
 
   private int after(int at) {
     return (at + 1) & (indexSize - 1);
   }
 
-  private static int valueOf(long rank, int slot) {
-    return (int) rank << SLOT_BITS | (slot + 1);
+  private int valueOf(long rank, int slot) {
+    return (int) rank << indexBits | (slot + 1);
   }
 
-  private static int slotOf(int value) {
-    return (value & SLOT_MASK) - 1;
+  private int slotOf(int value) {
+    return (value & (indexSize - 1)) - 1;
   }
 
-  private static boolean mayBe(int value, long rank) {
-    return (value ^ ((int) rank << SLOT_BITS)) >>> SLOT_BITS == 0;
+  private boolean mayBe(int value, long rank) {
+    return (value ^ ((int) rank << indexBits)) >>> indexBits == 0;
   }
 }

@@ -10,9 +10,6 @@ final class PhoneNews {
   static final long MOVED = 4;
   static final long SELDOM = 1 << 15;
 
-  /** All its rows have been {@link PlainReports}. That is in no count. */
-  static final long PLAIN = 1L << 62;
-
   private static final long NEWCOMER = 8;
   private static final int STEP_SHIFT = 4;
   private static final int WEIGHT_SHIFT = 8;

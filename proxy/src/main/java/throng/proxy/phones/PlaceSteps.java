@@ -44,11 +44,11 @@ final class PlaceSteps {
 
   /** Lists as {@code chosen} the phones that are watched or near a place, and gives how many. */
   int choose(PhoneBatch batch) {
-    visits.findNear(batch.seenAt, batch.size, batch.others);
+    visits.findNear(batch.seenAt, batch.size, batch.spare);
     int count = 0;
     int movers = 0;
     for (int i = 0; i < batch.size; i++) {
-      int near = batch.others[i] & (batch.signs[i] / PhoneBatch.SEEN);
+      int near = (int) batch.spare[i] & (batch.signs[i] / PhoneBatch.SEEN);
       batch.signs[i] |= near * PhoneBatch.NEAR;
       batch.chosen[count] = i;
       count += near | WatchedPhone.watched(batch.entries[i * WORDS]);

@@ -1,20 +1,14 @@
 package throng.proxy.phones;
 
-import static throng.proxy.phones.Halves.high;
-import static throng.proxy.phones.PhoneBatch.ROW_MOTION;
-import static throng.proxy.phones.PhoneBatch.ROW_POSITION;
-import static throng.proxy.phones.PhoneBatch.ROW_TIME;
 import static throng.proxy.phones.PhoneEntries.MOTION;
 import static throng.proxy.phones.PhoneEntries.STANDING;
 import static throng.proxy.phones.PhoneEntries.TIMES;
-import static throng.proxy.phones.PhoneEntries.WORDS;
 
 import throng.client.wire.CoarseFix;
 import throng.client.wire.Rows;
 import throng.client.wire.Shedding;
 import throng.cloak.CellTally;
 import throng.cloak.Doubt;
-import throng.model.Grid;
 import throng.model.Motions;
 import throng.proxy.places.Visits;
 import throng.proxy.places.WatchedPhone;
@@ -22,16 +16,16 @@ import throng.proxy.places.WatchedPhone;
 /**
  * A short cut through {@link PhoneRule} for nine GPS rows in ten. A <em>plain</em> report is a
  * newer, fresh and fine fix, of a phone that stays in the cells and with its source, and that named
- * places take no note of. It replaces the last report, and changes at most the phone's key. The
- * loops have no branches, since the processor could not predict them.
+ * places take no note of. It replaces the last report, and changes at most the phone's key. Each
+ * loop is short and has only longs, or the compiler would not make vector code of it.
  */
 final class PlainReports {
-  static final long NEWS = PhoneNews.REPORTING | PhoneNews.PLAIN;
-
   private static final long FLAGS = Standing.REMEMBERED | Standing.STANDS | Standing.IN_CELL;
   private static final int FULL_TURN = 36_000;
+  private static final long NO_VELOCITY = Integer.toUnsignedLong(Rows.NO_VELOCITY);
+  private static final int MOTION_MASK = (1 << Motions.BITS) - 1;
 
-  private final Grid grid;
+  private final int tileShift;
   private final Motions motions;
   private final PositionRule positions;
   private final ScanWindow window;
@@ -47,7 +41,7 @@ final class PlainReports {
   PlainReports(ScanContext context, int tick, Visits.Step visits) {
     this.tick = tick;
     this.visits = visits;
-    grid = context.geography().grid();
+    tileShift = CellTally.tileShift(context.geography().grid());
     motions = context.geography().motions();
     positions = context.positions();
     window = context.window();
@@ -57,124 +51,134 @@ final class PlainReports {
     freshMillis = Math.min(-window.oldest(), Doubt.FRESH_MILLIS);
   }
 
-  /**
-   * Of a batch whose phones have one row each, lists those whose rows are plain as {@code chosen}
-   * and the others as {@code others}, and gives how many are plain.
-   */
-  int choose(PhoneBatch batch) {
-    findKeys(batch);
-    visits.findNear(batch.seenAt, batch.size, batch.signs);
-    for (int i = 0; i < batch.size; i++) {
-      batch.signs[i] =
-          WatchedPhone.isUnmoved(
-              batch.entries, i * WORDS, batch.seenAt[i], isStill(batch.keys[i]), batch.signs[i]);
+  /** Finds each row's faults, and what it comes to if it has none. */
+  void examine(NewRows rows) {
+    findKeys(rows);
+    visits.findNear(rows.seenAt, rows.size, rows.near);
+    WatchedPhone.findMoved(rows.entries, rows.size, rows.seenAt, rows.keys, rows.near, rows.faults);
+    checkFixes(rows);
+    checkTimes(rows);
+    checkStandings(rows);
+    // A phone that was shed within the carry must have that flag, where any other must not.
+    for (int i = 0; window.eases() && i < rows.size; i++) {
+      long margin = window.leastAdmitted() - 1 - Shedding.level(rows.ranks[i]);
+      rows.faults[i] ^= (margin >> 63) & Standing.ONCE_SHED;
     }
-    for (int i = 0; i < batch.size; i++) {
-      batch.signs[i] &= isZero(differences(batch, i));
-    }
-    int plain = 0;
-    for (int i = 0; i < batch.size; i++) {
-      batch.chosen[plain] = i;
-      batch.others[i - plain] = i;
-      plain += batch.signs[i];
-    }
-    return plain;
+    findResults(rows);
   }
 
-  /** Applies the chosen rows to their phones' entries. */
-  void apply(PhoneBatch batch, int count, PhoneEntries entries) {
-    long[] rows = batch.rows;
-    for (int each = 0; each < count; each++) {
-      int i = batch.chosen[each];
-      int row = batch.firstRows[i];
-      int time = high(rows[row + ROW_TIME]);
-      long key = batch.keys[i];
-      long flags = batch.entries[i * WORDS + STANDING] & Standing.FLAGS;
+  /** Applies the plain rows to their phones' entries, and lists the {@code others}. */
+  void apply(NewRows rows, PhoneEntries entries) {
+    long source = Halves.pack(rows.source, 0);
+    Alarms alarms = entries.alarms();
+    int others = 0;
+    for (int i = 0; i < rows.size; i++) {
+      if (rows.faults[i] != 0) {
+        rows.others[others++] = i;
+        continue;
+      }
       entries.renew(
-          batch.slots[i],
-          batch.numbers[i],
-          rows[row + ROW_POSITION],
-          rows[row + ROW_MOTION],
-          EntryTimes.of(time, time, false, 0),
-          Standing.settledAt(tick, flags | key));
-      batch.sleeps[each] =
-          PhoneRule.epochsUntilDue((time + freshMillis) * isStill(key), epochMillis);
-      PhoneBatch.setOutcome(rows, row, CellTally.tile(grid, key));
+          rows.slots[i],
+          rows.numbers[i],
+          rows.positions[i],
+          source | rows.velocities[i],
+          rows.newTimes[i],
+          rows.newStandings[i]);
+      int still = (((int) rows.newStandings[i] & MOTION_MASK) - 1) >> 31;
+      int quietMillis = ((int) rows.times[i] + freshMillis) & still;
+      alarms.set(rows.slots[i], tick + PhoneRule.epochsUntilDue(quietMillis, epochMillis));
     }
-    for (int each = 0; each < count; each++) {
-      entries.alarms().set(batch.slots[batch.chosen[each]], tick + batch.sleeps[each]);
-    }
+    rows.otherCount = others;
   }
 
   /** Finds where each row would put its phone if it were plain. A key is negative for no cell. */
-  void findKeys(PhoneBatch batch) {
-    long[] rows = batch.rows;
-    int movers = 0;
-    for (int i = 0; i < batch.size; i++) {
-      int row = batch.firstRows[i];
-      batch.seenAt[i] = rows[row + ROW_POSITION];
-      batch.chosen[movers] = i;
-      movers += (Motions.STILL_BELOW_CM - 1 - ((int) rows[row + ROW_MOTION] >>> Short.SIZE)) >>> 31;
+  private void findKeys(NewRows rows) {
+    System.arraycopy(rows.positions, 0, rows.seenAt, 0, rows.size);
+    for (int i = 0; i < rows.size; i++) {
+      rows.keys[i] = CellTally.key(positions.cellOf(rows.positions[i]), Motions.STILL);
     }
-    for (int i = 0; i < batch.size; i++) {
-      batch.keys[i] = CellTally.key(positions.cellOf(batch.seenAt[i]), Motions.STILL);
+    int[] movers = rows.others;
+    int count = 0;
+    for (int i = 0; i < rows.size; i++) {
+      movers[count] = i;
+      count += (Motions.STILL_BELOW_CM - 1 - ((int) rows.velocities[i] >>> Short.SIZE)) >>> 31;
     }
-    for (int each = 0; each < movers; each++) {
-      findMoversKey(batch, batch.chosen[each]);
-    }
+    findMoversKeys(rows, movers, count);
   }
 
-  private void findMoversKey(PhoneBatch batch, int i) {
-    int word = (int) batch.rows[batch.firstRows[i] + ROW_MOTION];
-    if (batch.keys[i] >= 0 && !CoarseFix.is(word)) {
-      int age = PhoneRule.ageOf(high(batch.rows[batch.firstRows[i] + ROW_TIME]), start);
-      long cell = batch.keys[i] >>> Motions.BITS;
-      if (age > 0) {
-        batch.seenAt[i] = positions.at(0, batch.seenAt[i], word, age);
-        cell = positions.cellOf(batch.seenAt[i]);
+  private void findMoversKeys(NewRows rows, int[] movers, int count) {
+    for (int each = 0; each < count; each++) {
+      int i = movers[each];
+      int word = (int) rows.velocities[i];
+      if (rows.keys[i] >= 0 && !CoarseFix.is(word)) {
+        int age = PhoneRule.ageOf((int) rows.times[i], start);
+        long cell = rows.keys[i] >>> Motions.BITS;
+        if (age > 0) {
+          rows.seenAt[i] = positions.at(0, rows.seenAt[i], word, age);
+          cell = positions.cellOf(rows.seenAt[i]);
+        }
+        rows.keys[i] = CellTally.key(cell, motions.classify(word >>> Short.SIZE, (char) word));
       }
-      batch.keys[i] = CellTally.key(cell, motions.classify(word >>> Short.SIZE, (char) word));
     }
   }
 
-  /** No bits, if nothing but named places could keep a row from being plain. */
-  private long differences(PhoneBatch batch, int i) {
-    int row = batch.firstRows[i];
-    long motion = batch.rows[row + ROW_MOTION];
-    long time = high(batch.rows[row + ROW_TIME]);
-    long times = batch.entries[i * WORDS + TIMES];
-    long standing = batch.entries[i * WORDS + STANDING];
-    long slept = (long) ((tick - Standing.tick(standing)) & Alarms.TICK_MASK) * epochMillis;
-    long heard = EntryTimes.heardTime(times) - slept;
-    long noVelocity = -isZero((int) motion ^ Rows.NO_VELOCITY);
-    long negative =
-        batch.keys[i]
-            | (int) motion
-            | ((FULL_TURN - (char) motion) & ~noVelocity)
-            | (time - 1 - heard)
-            | (heard - seldomBefore)
-            | (time + freshMillis);
-    return ((standing & Standing.FLAGS)
-            ^ FLAGS
-            ^ onceShed(batch.entries[i * WORDS])
-            ^ (noVelocity & Standing.WITHOUT_VELOCITY))
-        | (noVelocity & CellTally.tile(grid, (standing & Standing.KEY) ^ batch.keys[i]))
-        | (motion ^ batch.entries[i * WORDS + MOTION]) >>> Integer.SIZE
-        | EntryTimes.expectedSeconds(times)
-        | negative >>> 63;
+  /** A fix must be in a cell, fine and fresh, and of the phone's source. */
+  private void checkFixes(NewRows rows) {
+    long[] motions = rows.entries[MOTION];
+    long source = Halves.pack(rows.source, 0);
+    long fresh = freshMillis;
+    for (int i = 0; i < rows.size; i++) {
+      long velocity = rows.velocities[i];
+      long negative =
+          rows.keys[i]
+              | velocity << Integer.SIZE
+              | ((FULL_TURN - (velocity & 0xffff)) & -(velocity ^ NO_VELOCITY))
+              | (rows.times[i] + fresh);
+      rows.faults[i] |= negative >>> 63 | (motions[i] ^ source) >>> Integer.SIZE;
+    }
   }
 
-  private long onceShed(long first) {
-    long margin =
-        window.eases() ? window.leastAdmitted() - 1 - Shedding.level(WatchedPhone.phone(first)) : 0;
-    return (margin >> 63) & Standing.ONCE_SHED;
+  /** It must be the phone's newest, come in good time, and follow no other kind in this epoch. */
+  private void checkTimes(NewRows rows) {
+    long[] times = rows.entries[TIMES];
+    long[] standings = rows.entries[STANDING];
+    long now = tick;
+    long length = epochMillis;
+    long seldom = seldomBefore;
+    for (int i = 0; i < rows.size; i++) {
+      long slept = Standing.ticksUntil(standings[i], now) * length;
+      long heard = EntryTimes.wideHeardTime(times[i]) - slept;
+      long negative =
+          (rows.times[i] - 1 - heard)
+              | (heard - seldom)
+              | ((slept - 1) & (standings[i] ^ Standing.PLAIN));
+      rows.faults[i] |= negative >>> 63 | (times[i] & EntryTimes.MAX_SECONDS);
+    }
   }
 
-  private static int isStill(long key) {
-    return isZero(key & ((1 << Motions.BITS) - 1));
+  /** The phone must keep its flags. One with no velocity is counted by tile, so must keep that. */
+  private void checkStandings(NewRows rows) {
+    long[] standings = rows.entries[STANDING];
+    long tileBits = Standing.KEY >>> tileShift << tileShift;
+    for (int i = 0; i < rows.size; i++) {
+      long noVelocity = ((rows.velocities[i] ^ NO_VELOCITY) - 1) >> 63;
+      long expected =
+          FLAGS | (noVelocity & Standing.WITHOUT_VELOCITY) | (rows.keys[i] & Standing.KEY);
+      rows.faults[i] |= (standings[i] ^ expected) & (Standing.FLAGS | (noVelocity & tileBits));
+    }
   }
 
-  private static int isZero(long value) {
-    return Long.numberOfLeadingZeros(value) >>> 6;
+  private void findResults(NewRows rows) {
+    long[] standings = rows.entries[STANDING];
+    long settled = Standing.settledAt(tick, Standing.PLAIN);
+    for (int i = 0; i < rows.size; i++) {
+      rows.newStandings[i] = settled | (standings[i] & Standing.FLAGS) | rows.keys[i];
+    }
+    for (int i = 0; i < rows.size; i++) {
+      rows.newTimes[i] = EntryTimes.of(rows.times[i], rows.times[i]);
+    }
+    for (int i = 0; i < rows.size; i++) {
+      rows.links[i] = DraftRows.linkOf(rows.keys[i] >>> tileShift, DraftRows.NO_ROW);
+    }
   }
 }

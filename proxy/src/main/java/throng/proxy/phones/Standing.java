@@ -7,7 +7,7 @@ import throng.model.VaguePhones;
  * from one epoch to the next, and changed only by the standings that change.
  *
  * <pre>
- * the tick at which it was settled (10 bits) | flags (12) | its key in the tally (42)
+ * {@link #PLAIN} (1 bit) | the tick at which it was settled (8) | flags (12) | its key in the tally (42)
  * </pre>
  */
 final class Standing {
@@ -48,6 +48,9 @@ final class Standing {
 
   private static final int TICK_SHIFT = KEY_BITS + FLAG_BITS;
 
+  /** In the epoch of its tick, the phone has had only {@link PlainReports}. That is in no count. */
+  static final long PLAIN = Long.MIN_VALUE;
+
   private Standing() {}
 
   static boolean has(long standing, long anyOf) {
@@ -59,7 +62,12 @@ final class Standing {
   }
 
   static int tick(long standing) {
-    return (int) (standing >>> TICK_SHIFT);
+    return (int) (standing >>> TICK_SHIFT) & Alarms.TICK_MASK;
+  }
+
+  /** From its tick to a later one. */
+  static long ticksUntil(long standing, long tick) {
+    return (tick - (standing >>> TICK_SHIFT)) & Alarms.TICK_MASK;
   }
 
   /** How many of a shard's phones have each flag. */

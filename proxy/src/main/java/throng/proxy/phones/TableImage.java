@@ -44,8 +44,10 @@ public record TableImage(
     for (int number = 0; draft != null && number < draft.log().size(); number++) {
       int slot = draft.log().slot(number);
       if (slot < size) {
-        draft.log().read(number, words, 0);
-        longs(chunks.get(slot / CHUNK_PHONES)).put(slot % CHUNK_PHONES * WORDS, words, 0, WORDS);
+        LongBuffer chunk = longs(chunks.get(slot / CHUNK_PHONES));
+        chunk.get(slot % CHUNK_PHONES * WORDS, words, 0, WORDS);
+        draft.log().restore(number, words, 0);
+        chunk.put(slot % CHUNK_PHONES * WORDS, words, 0, WORDS);
       }
     }
     return new TableImage(state.epoch(), state.tick(), chunks, state.visits(), arena);

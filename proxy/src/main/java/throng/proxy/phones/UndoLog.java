@@ -8,99 +8,201 @@ import static throng.proxy.phones.PhoneEntries.WORDS;
 import throng.proxy.places.WatchedPhone;
 
 /**
- * The phones that a {@link Draft} has settled, by <em>number</em>. Each has its entry in the last
- * table, its slot, its last row and its {@link PhoneNews}.
+ * The phones that a {@link Draft} has settled, by <em>number</em>. Each has its slot, its last row
+ * and the report of its entry in the last table. Only one that has had more than {@link
+ * PlainReports} is <em>detailed</em>, with the rest of that entry and its {@link PhoneNews}.
  */
 final class UndoLog {
-  private final Pages entries;
+  private static final int REPORT_WORDS = WORDS - POSITION;
+  private static final long DETAILED = Long.MIN_VALUE;
+  private static final long QUEUED = DETAILED >>> 1;
 
-  /** Two longs each: the slot and the row's name, and the news. */
+  // A phone's details are the named places' longs, and then these.
+  private static final int SLOT = WatchedPhone.WORDS;
+  private static final int NEWS = SLOT + 1;
+  private static final int DETAIL_WORDS = NEWS + 1;
+
+  private final Pages reports;
+
+  /** Its slot, or {@link #DETAILED} and the index of its details; and then its last row's name. */
   private final Pages notes;
 
+  private final Pages details;
   private int size;
+  private int detailed;
 
   UndoLog(BufferPool pool) {
-    entries = new Pages(pool);
+    reports = new Pages(pool);
     notes = new Pages(pool);
+    details = new Pages(pool);
   }
 
   int size() {
     return size;
   }
 
-  /** Numbers a batch's phones, which have one row each or none, and gives them all some news. */
-  void add(PhoneBatch batch, long news) {
-    for (int i = 0; i < batch.size; i++) {
-      long row =
-          batch.endRows[i] > 0 ? batch.rows[batch.firstRows[i] + PhoneBatch.ROW_NAME] : NO_ROW;
-      batch.numbers[i] = size + i;
-      batch.spare[2 * i] = (long) batch.slots[i] << NAME_BITS | row;
-      batch.spare[2 * i + 1] = news;
+  /**
+   * Numbers the phones of some rows, but for those that are settled at a tick already. It lists
+   * their rows as {@code repeats}.
+   */
+  void addReporting(NewRows rows, int tick) {
+    reserve(rows.size);
+    long[] positions = rows.entries[POSITION];
+    long[] motions = rows.entries[PhoneEntries.MOTION];
+    long[] times = rows.entries[PhoneEntries.TIMES];
+    long[] standings = rows.entries[PhoneEntries.STANDING];
+    int next = size;
+    for (int i = 0; i < rows.size; i++) {
+      rows.numbers[i] = next;
+      rows.repeats[i - (next - size)] = i;
+      // A repeat's record is written over, since a branch here could not be predicted.
+      reports.setFour(next * REPORT_WORDS, positions[i], motions[i], times[i], standings[i]);
+      notes.set(next, noteOf(rows.slots[i], rows.names[i]));
+      next += -(Standing.tick(standings[i]) ^ tick) >>> 31;
     }
-    entries.put(size * WORDS, batch.entries, batch.size * WORDS);
-    notes.put(2 * size, batch.spare, 2 * batch.size);
-    size += batch.size;
+    rows.repeatCount = rows.size - (next - size);
+    size = next;
   }
 
-  /** Reads the half of an entry that is the named places'. */
-  void readWatch(int number, long[] into, int at) {
-    entries.getFour(number * WORDS, into, at);
+  /** Numbers a batch's phones, which have no rows. */
+  void addSilent(PhoneBatch batch) {
+    reserve(batch.size);
+    for (int i = 0; i < batch.size; i++) {
+      batch.numbers[i] = size;
+      reports.setFour(size * REPORT_WORDS, batch.entries, i * WORDS + POSITION);
+      notes.set(size++, noteOf(batch.slots[i], NO_ROW));
+    }
   }
 
-  void read(int number, long[] into, int at) {
-    readWatch(number, into, at);
-    entries.getFour(number * WORDS + POSITION, into, at + POSITION);
+  /** Details those of a batch's phones that are not yet, before any of them takes a step. */
+  void detail(PhoneBatch batch) {
+    int words = 0;
+    for (int i = 0; i < batch.size; i++) {
+      int number = batch.numbers[i];
+      if (isPlain(number)) {
+        int index = detailed + words / DETAIL_WORDS;
+        notes.set(number, DETAILED | noteOf(index, lastRow(number)));
+        System.arraycopy(batch.entries, i * WORDS, batch.spare, words, WatchedPhone.WORDS);
+        batch.spare[words + SLOT] = batch.slots[i];
+        batch.spare[words + NEWS] = PhoneNews.REPORTING;
+        words += DETAIL_WORDS;
+      }
+    }
+    details.put(detailed * DETAIL_WORDS, batch.spare, words);
+    detailed += words / DETAIL_WORDS;
+  }
+
+  boolean isPlain(int number) {
+    return (notes.get(number) & DETAILED) == 0;
+  }
+
+  /** Marks a phone as waiting to be settled again, or not, and tells whether it was. */
+  boolean setQueued(int number, boolean queued) {
+    long note = notes.get(number);
+    notes.set(number, queued ? note | QUEUED : note & ~QUEUED);
+    return (note & QUEUED) != 0;
+  }
+
+  boolean isQueued(int number) {
+    return (notes.get(number) & QUEUED) != 0;
+  }
+
+  /** Gives a phone's entry the named places' half that it had. */
+  void restoreWatch(int number, long[] entry, int at) {
+    if (!isPlain(number)) {
+      int first = detailsOf(number);
+      for (int word = 0; word < WatchedPhone.WORDS; word++) {
+        entry[at + word] = details.get(first + word);
+      }
+    }
+  }
+
+  /** Turns a phone's entry back into the last table's. */
+  void restore(int number, long[] entry, int at) {
+    restoreWatch(number, entry, at);
+    reports.getFour(number * REPORT_WORDS, entry, at + POSITION);
   }
 
   /** Puts the old entries back, each due at some tick. */
   void undo(PhoneEntries changed, int due) {
     long[] entry = new long[WORDS];
     for (int number = 0; number < size; number++) {
-      read(number, entry, 0);
-      changed.writeWatch(slot(number), entry, 0);
-      changed.writeReport(slot(number), entry, 0, due);
+      int slot = slot(number);
+      restore(number, entry, 0);
+      if (!isPlain(number)) {
+        changed.writeWatch(slot, entry, 0);
+      }
+      changed.writeReport(slot, entry, 0, due);
     }
   }
 
-  long rank(int number) {
-    return WatchedPhone.phone(entries.get(number * WORDS));
-  }
-
   int source(int number) {
-    return Halves.high(entries.get(number * WORDS + PhoneEntries.MOTION));
+    return Halves.high(reports.get(number * REPORT_WORDS + PhoneEntries.MOTION - POSITION));
   }
 
   int slot(int number) {
-    return (int) (notes.get(2 * number) >>> NAME_BITS);
+    return isPlain(number) ? indexOf(number) : (int) details.get(detailsOf(number) + SLOT);
   }
 
   long lastRow(int number) {
-    return notes.get(2 * number) & NO_ROW;
+    return notes.get(number) & NO_ROW;
   }
 
   void setLastRow(int number, long name) {
-    notes.set(2 * number, (notes.get(2 * number) & ~NO_ROW) | name);
+    notes.set(number, (notes.get(number) & ~NO_ROW) | name);
   }
 
+  /** Of a detailed phone. */
   long news(int number) {
-    return notes.get(2 * number + 1);
+    return details.get(detailsOf(number) + NEWS);
   }
 
   void setNews(int number, long news) {
-    notes.set(2 * number + 1, news);
+    details.set(detailsOf(number) + NEWS, news);
   }
 
-  /** Brings all but the entries of so many phones into the cache. */
+  /** Brings the last rows of so many phones into the cache. */
   void fetchNotes(int[] numbers, int count) {
-    notes.fetch(numbers, count, 2);
+    notes.fetch(numbers, count, 1);
   }
 
-  void fetchEntries(int[] numbers, int count) {
-    entries.fetch(numbers, count, WORDS);
+  /** Brings all that it has of a batch's phones into the cache, and gives them their slots. */
+  void fetch(PhoneBatch batch) {
+    fetchNotes(batch.numbers, batch.size);
+    reports.fetch(batch.numbers, batch.size, REPORT_WORDS);
+    for (int word = 0; word < DETAIL_WORDS; word += NEWS) {
+      int count = 0;
+      for (int i = 0; i < batch.size; i++) {
+        batch.slots[count] = detailsOf(batch.numbers[i]) + word;
+        count += (int) (notes.get(batch.numbers[i]) >>> 63);
+      }
+      details.fetch(batch.slots, count, 1);
+    }
+    for (int i = 0; i < batch.size; i++) {
+      batch.slots[i] = slot(batch.numbers[i]);
+    }
   }
 
   void free() {
-    entries.trim(0);
+    reports.trim(0);
     notes.trim(0);
+    details.trim(0);
+  }
+
+  private void reserve(int more) {
+    reports.reserve((size + more) * REPORT_WORDS);
+    notes.reserve(size + more);
+  }
+
+  private static long noteOf(int index, long row) {
+    return (long) index << NAME_BITS | row;
+  }
+
+  private int indexOf(int number) {
+    return (int) ((notes.get(number) & ~(DETAILED | QUEUED)) >>> NAME_BITS);
+  }
+
+  private int detailsOf(int number) {
+    return indexOf(number) * DETAIL_WORDS;
   }
 }

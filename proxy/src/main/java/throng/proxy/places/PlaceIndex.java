@@ -141,7 +141,7 @@ public final class PlaceIndex {
   }
 
   /** See {@link SquareSet#find}. */
-  void findWatched(long[] positions, int count, int[] into) {
+  void findWatched(long[] positions, int count, long[] into) {
     watched.find(positions, count, into);
   }
 

@@ -59,12 +59,12 @@ final class SquareSet {
   }
 
   /** Gives 1 for each of so many positions that it holds, and otherwise 0. The misses overlap. */
-  void find(long[] positions, int count, int[] into) {
+  void find(long[] positions, int count, long[] into) {
     for (int i = 0; i < count; i++) {
       into[i] = wordOf((int) positions[i], (int) (positions[i] >> Integer.SIZE));
     }
     for (int i = 0; i < count; i++) {
-      into[i] = bit(into[i], (int) positions[i]);
+      into[i] = bit((int) into[i], (int) positions[i]);
     }
   }
 

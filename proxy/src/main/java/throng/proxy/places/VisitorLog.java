@@ -19,6 +19,7 @@ final class VisitorLog {
   /** A run is at least so many times as long as the next newer one. */
   private static final int GROWTH = 4;
 
+  private static final int USUAL_GUESSES = 3;
   private static final int MOST_GUESSES = 8;
 
   /** The newest first. */
@@ -48,7 +49,7 @@ final class VisitorLog {
       int high = run.length / 2 - 1;
       // Phones are hashes, so each guess tells how far off the phone is. That takes three cache
       // misses where halving takes twenty, and halving takes over if they are not evenly spread.
-      double perPhone = (high + 1.0) / (run[2 * high] + 1.0);
+      double perPhone = perPhone(run);
       long guess = (long) (phone * perPhone);
       int guesses = 0;
       while (low <= high) {
@@ -68,6 +69,27 @@ final class VisitorLog {
       }
     }
     return VisitorRecord.NONE;
+  }
+
+  /** Brings the first guesses of {@link #find} for so many phones into the cache. */
+  void fetch(long[] phones, int count, int[] guesses) {
+    for (long[] run : runs) {
+      int high = run.length / 2 - 1;
+      double perPhone = perPhone(run);
+      for (int i = 0; i < count; i++) {
+        guesses[i] = (int) (phones[i] * perPhone);
+      }
+      for (int round = 0; round < USUAL_GUESSES; round++) {
+        for (int i = 0; i < count; i++) {
+          int guess = Math.max(0, Math.min(high, guesses[i]));
+          guesses[i] = guess + (int) ((phones[i] - run[2 * guess]) * perPhone);
+        }
+      }
+    }
+  }
+
+  private static double perPhone(long[] run) {
+    return run.length / 2.0 / (run[run.length - 2] + 1.0);
   }
 
   /** A run of some pairs. A record's highest bits are its place, so they sort by that. */

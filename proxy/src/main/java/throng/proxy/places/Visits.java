@@ -230,13 +230,18 @@ public final class Visits {
     }
 
     /** The same as 1 or 0, for so many positions at once. A high half is a latitude. */
-    public void findNear(long[] positions, int count, int[] into) {
+    public void findNear(long[] positions, int count, long[] into) {
       index.findWatched(positions, count, into);
     }
 
     /** Brings the places around so many positions into the cache, for phones that will be seen. */
     public void fetch(long[] positions, int count, int[] spare) {
       index.fetch(positions, count, spare);
+    }
+
+    /** The same for what is remembered of so many phones' visits. */
+    public void fetchVisitors(long[] phones, int count, int[] spare) {
+      before.log.fetch(phones, count, spare);
     }
 
     /**

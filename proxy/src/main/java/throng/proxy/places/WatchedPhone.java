@@ -3,6 +3,7 @@ package throng.proxy.places;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import throng.model.Grid;
+import throng.model.Motions;
 import throng.model.Place;
 import throng.model.Wgs84;
 
@@ -143,19 +144,30 @@ public final class WatchedPhone {
   }
 
   /**
-   * 1 if a new report surely changes nothing, for a phone that had a position in the last step;
-   * otherwise 0. The position's high half is its latitude, and the others are 1 or 0.
+   * Gives 0 for each new report that surely changes nothing, of phones that had a position in the
+   * last step; otherwise 1.
+   *
+   * @param words a column for each of the phones' longs
+   * @param keys those of the reports in a tally
    */
-  public static int isUnmoved(long[] rows, int at, long position, int still, int near) {
-    long east = (long) (int) position - (rows[at + 1] >> Integer.SIZE);
-    long north = (position >> Integer.SIZE) - (int) rows[at + 1];
-    // Each of these is negative if all is well.
-    long atAnchor = east * east + north * north - AT_ANCHOR_UNITS * AT_ANCHOR_UNITS;
-    long neverAway = (rows[at] & AWAY_MASK) - 1;
-    long stillWatched = -(rows[at + 2] | near);
-    int rests = (int) ((atAnchor & neverAway & stillWatched & rows[at + STAYS]) >>> 63);
-    int watched = watched(rows[at]);
-    return (watched & still & rests) | ((watched | near) ^ 1);
+  public static void findMoved(
+      long[][] words, int count, long[] positions, long[] keys, long[] near, long[] into) {
+    long[] firsts = words[0];
+    long[] anchors = words[1];
+    long[] places = words[2];
+    long[] stays = words[STAYS];
+    // Each term is negative if all is well.
+    for (int i = 0; i < count; i++) {
+      long east = (positions[i] << Integer.SIZE >> Integer.SIZE) - (anchors[i] >> Integer.SIZE);
+      long north = (positions[i] >> Integer.SIZE) - (anchors[i] << Integer.SIZE >> Integer.SIZE);
+      long atAnchor = east * east + north * north - AT_ANCHOR_UNITS * AT_ANCHOR_UNITS;
+      into[i] = atAnchor & ((keys[i] & ((1 << Motions.BITS) - 1)) - 1) & stays[i];
+    }
+    for (int i = 0; i < count; i++) {
+      long rests = into[i] & ((firsts[i] & AWAY_MASK) - 1) & -(places[i] | near[i]);
+      long watched = firsts[i] >>> AWAY_BITS & 1;
+      into[i] = (watched | near[i]) - (watched & rests >>> 63);
+    }
   }
 
   void startCounting() {

@@ -1,7 +1,5 @@
 package throng.proxy.phones;
 
-import static throng.proxy.phones.PhoneBatch.ROW_NAME;
-import static throng.proxy.phones.PhoneBatch.ROW_WORDS;
 import static throng.proxy.phones.PhoneEntries.STANDING;
 import static throng.proxy.phones.PhoneEntries.WORDS;
 
@@ -76,20 +74,17 @@ public final class FollowingStandby {
         new PlainReports(context, epoch.journal.state().tick(), context.stepFrom(Visits.NONE));
     DraftRows rows = new DraftRows(shard, context.window(), pool);
     rows.extendTo(epoch.parcels);
-    for (int count; (count = rows.readNew(batch)) > 0; ) {
-      batch.size = 0;
-      for (int i = 0; i < count; i++) {
-        batch.ranks[batch.size] = batch.ranks[i];
-        batch.setRow(batch.size, i * ROW_WORDS);
-        batch.size += epoch.journal.plain().get((int) batch.rows[i * ROW_WORDS + ROW_NAME]) ? 1 : 0;
+    NewRows taken = batch.newRows;
+    while (rows.readNew(taken, batch.spare)) {
+      entries.findOrAdd(taken.ranks, taken.size, taken.slots, 0);
+      for (int i = 0; i < taken.size; i++) {
+        taken.entries[STANDING][i] = entries.word(taken.slots[i], STANDING);
       }
-      entries.findOrAdd(batch.ranks, batch.size, batch.slots, 0);
-      plain.findKeys(batch);
-      for (int i = 0; i < batch.size; i++) {
-        batch.chosen[i] = i;
-        batch.entries[i * WORDS + STANDING] = entries.word(batch.slots[i], STANDING);
+      plain.examine(taken);
+      for (int i = 0; i < taken.size; i++) {
+        taken.faults[i] = epoch.journal.plain().get((int) taken.names[i]) ? 0 : 1;
       }
-      plain.apply(batch, batch.size, entries);
+      plain.apply(taken, entries);
     }
     rows.free();
   }

@@ -53,7 +53,7 @@ public final class JournalingTallier {
     BitSet plain = new BitSet();
     IntArrayList slots = new IntArrayList();
     for (int number = 0; number < log.size(); number++) {
-      if (log.news(number) == PlainReports.NEWS) {
+      if (log.isPlain(number)) {
         plain.set((int) log.lastRow(number));
       } else {
         slots.add(log.slot(number));
