@@ -33,7 +33,6 @@ public record CellTally(byte[] bytes) {
   }
 
   /** The bits of a key below its tile. */
-  /** How many of a key's bits are below its tile. */
   public static int tileShift(Grid grid) {
     return 2 * grid.topLevel() + Motions.BITS;
   }
