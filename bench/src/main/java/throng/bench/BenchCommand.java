@@ -34,7 +34,6 @@ import throng.bench.servers.ProcessGauge;
 import throng.bench.servers.ScratchCluster;
 import throng.checker.scan.StoredObjects;
 import throng.client.FeedSource;
-import throng.cluster.LaunchOptions;
 import throng.cluster.LocalCluster;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.ProgressThrottle;
@@ -119,8 +118,7 @@ public final class BenchCommand implements Callable<Integer> {
         writeHistory(cluster);
         say("Starting %d nodes in %s".formatted(cluster.nodes().size(), scratch.dir()));
         if (pinning != null) {
-          LaunchOptions launch = pinning.launch();
-          cluster.launch(node -> launch);
+          cluster.launch(pinning::launch);
         }
         cluster.start(ProgressThrottle.throttled(this::say));
         if (!options.history.isZero()) {

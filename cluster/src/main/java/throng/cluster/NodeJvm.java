@@ -38,6 +38,8 @@ public final class NodeJvm {
       List.of(
           "-XX:+UseSerialGC",
           "-Xmn128m",
+          // Or loading classes would set off full collections, as it does in a failover.
+          "-XX:MetaspaceSize=128m",
           "-XX:MaxRAMPercentage=50",
           // A percentage would turn these off on a large machine, and double every reference.
           "-XX:+UseCompressedOops",
@@ -100,6 +102,9 @@ public final class NodeJvm {
   private static final String DETACHED =
       "trap '' HUP INT; command -v setsid >/dev/null && set -- setsid %s \"$@\"; ";
 
+  private static final String PINNED =
+      "command -v taskset >/dev/null && set -- taskset -c %s \"$@\"; ";
+
   /**
    * Gives the session a nice value, which any user may raise. Linux lets only one session do so in
    * each tenth of a second, hence the tries, which go on in the background.
@@ -157,7 +162,11 @@ public final class NodeJvm {
   static ProcessBuilder detached(
       Path folder, Role role, int servers, LaunchOptions launch, List<String> options) {
     int nice = role == Role.STORAGE ? storageNice(servers) : 0;
-    String detach = DETACHED.formatted(nice > 0 ? YIELDING.formatted(nice) : "");
+    CpuSet allowed = CpuSet.allowed();
+    CpuSet own = allowed.forRole(role);
+    String detach =
+        (own.equals(allowed) ? "" : PINNED.formatted(own))
+            + DETACHED.formatted(nice > 0 ? YIELDING.formatted(nice) : "");
     List<String> all =
         new ArrayList<>(role == Role.PROXY ? List.of("-Xms" + MIN_HEAP_BYTES) : List.of());
     all.addAll(options);
