@@ -5,7 +5,9 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.SignatureException;
+import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An encoded manifest or catalog, with the proxies' signature. Ed25519 is deterministic, so every
@@ -51,5 +53,17 @@ public record Signed(byte[] content, byte[] signature) {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("can't verify with the publishing key", e);
     }
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Signed signed
+        && Arrays.equals(signature, signed.signature)
+        && Arrays.equals(content, signed.content);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(signature);
   }
 }

@@ -78,8 +78,10 @@ public final class RatisSettings {
     Rpc.setTimeoutMax(p, time(ELECTION_MAX));
     LeaderElection.setLeaderStepDownWaitTime(p, TimeDuration.ONE_SECOND);
     RaftServerConfigKeys.setStagingTimeout(p, time(Duration.ofSeconds(10)));
-    // By default a leader backs off for seconds from a follower that was away.
-    Log.Appender.setRetryPolicy(p, "1ms,10,200ms," + Integer.MAX_VALUE);
+    // By default a leader backs off for seconds from a follower that was away. Each try builds a
+    // new
+    // connection, which a new leader can ill afford for the one that has just died.
+    Log.Appender.setRetryPolicy(p, "1ms,2,200ms," + Integer.MAX_VALUE);
 
     Log.Appender.setBufferByteLimit(p, BATCH);
     Log.Appender.setSnapshotChunkSizeMax(p, BATCH);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import throng.model.Epochs;
 import throng.model.Manifest;
 import throng.model.Node;
+import throng.model.PublisherKeys;
 import throng.model.Quorum;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
@@ -61,12 +62,16 @@ final class StorageSurvey {
   /** Those that have answered since this proxy was elected, perhaps by voters with old disks. */
   private Set<String> heardSinceElection = new HashSet<>();
 
+  private @Nullable Verified lastVerified;
   private @Nullable Manifest newest;
   private long noticed = Epochs.NONE;
   private long majoritySince = Long.MAX_VALUE;
   private boolean heardEnough;
   private boolean heardUnconfirmed;
   private String lastFailure = "";
+
+  private record Verified(
+      PublishProtocol.Tip tip, PublisherKeys keys, CompletableFuture<StorageHighWatermark> shown) {}
 
   StorageSurvey(NodeContext context, StorageClient storage, RevocationLease lease, Owner owner) {
     this.context = context;
@@ -231,7 +236,7 @@ final class StorageSurvey {
    */
   private CompletableFuture<StorageHighWatermark> read(
       Node server, PublishProtocol.Tip tip, long asked) {
-    return loop.offload(() -> StorageHighWatermark.in(tip, context.publisherKeys()))
+    return verified(tip)
         .thenApply(
             shown -> {
               owner.onCatalog(server, shown);
@@ -244,5 +249,15 @@ final class StorageSurvey {
               lease.noteAnswer(server.name(), asked);
               return shown;
             });
+  }
+
+  /** Most servers show the same bytes, and a new leader decides nothing until it has read them. */
+  private CompletableFuture<StorageHighWatermark> verified(PublishProtocol.Tip tip) {
+    PublisherKeys keys = context.publisherKeys();
+    if (lastVerified == null || !lastVerified.tip.equals(tip) || !lastVerified.keys.equals(keys)) {
+      lastVerified =
+          new Verified(tip, keys, loop.offload(() -> StorageHighWatermark.in(tip, keys)));
+    }
+    return lastVerified.shown;
   }
 }
