@@ -25,6 +25,10 @@ public final class NodeJvm {
           "-XX:MaxInlineLevel=6",
           "-XX:FreqInlineSize=120",
           "-XX:InlineSmallCode=1000",
+          // By default, so small a code cache is swept after every half megabyte of new code.
+          "-XX:SweeperThreshold=10",
+          // Each sample takes a stack trace.
+          "-Dio.netty.leakDetection.level=disabled",
           "-XX:-UsePerfData",
           "-XX:+ExitOnOutOfMemoryError",
           "-Dorg.slf4j.simpleLogger.showDateTime=true",

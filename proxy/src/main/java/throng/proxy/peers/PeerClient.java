@@ -35,6 +35,7 @@ public final class PeerClient {
   private final Set<Call> calls = new LinkedHashSet<>();
   private final long boot;
   private List<Node> nodes = List.of();
+  private List<Node> others = List.of();
   private Shards shards = new Shards(nodes);
   private boolean allSlow;
   private long lastLossAt = Long.MIN_VALUE;
@@ -58,6 +59,7 @@ public final class PeerClient {
       lastLossAt = loop.elapsedMillis();
     }
     nodes = proxies;
+    others = proxies.stream().filter(node -> !isSelf(node)).toList();
     shards = new Shards(proxies);
   }
 
@@ -66,7 +68,7 @@ public final class PeerClient {
   }
 
   public List<Node> others() {
-    return nodes.stream().filter(node -> !isSelf(node)).toList();
+    return others;
   }
 
   public Shards shards() {
