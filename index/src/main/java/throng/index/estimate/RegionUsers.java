@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import throng.index.counts.OpenGroundRest;
+import throng.model.Rules;
 
 /**
  * The users of a region in each of some epochs: the objects in and under it, and its part of what
@@ -23,6 +25,9 @@ final class RegionUsers {
   /** ...and this much more by the root of its weight in leftovers, for its movers. */
   private static final double CLAIM_BY_WEIGHT = 0.5;
 
+  /** A longer carry is for phones that seldom report. Their old positions all count as still. */
+  private static final long MOVERS_CARRY_MILLIS = 300_000;
+
   final CutRegion cut;
 
   /** By epoch: the weight in and under it, over k. */
@@ -32,25 +37,25 @@ final class RegionUsers {
   final double[] part;
 
   private final SubtreeWeights source;
+  private final Rules rules;
   private final int k;
-  private final double leftOver;
 
   /** Shared out on first use. */
   private RegionUsers @Nullable [] quarters;
 
-  private RegionUsers(CutRegion cut, SubtreeWeights source, int k, double leftOver, int epochs) {
+  private RegionUsers(CutRegion cut, SubtreeWeights source, Rules rules, int epochs) {
     this.cut = cut;
     this.source = source;
-    this.k = k;
-    this.leftOver = leftOver;
+    this.rules = rules;
+    k = rules.k();
     weight = new int[epochs];
     part = new double[epochs];
     source.read(cut.node, weight);
   }
 
-  static RegionUsers ofTile(
-      CutRegion cut, SubtreeWeights source, int k, double leftOver, int epochs) {
-    RegionUsers tile = new RegionUsers(cut, source, k, leftOver, epochs);
+  static RegionUsers ofTile(CutRegion cut, SubtreeWeights source, Rules rules, int epochs) {
+    RegionUsers tile = new RegionUsers(cut, source, rules, epochs);
+    double leftOver = OpenGroundRest.leftOver(rules);
     for (int i = 0; i < epochs; i++) {
       tile.part[i] = tile.weight[i] > 0 ? leftOver : 0;
     }
@@ -66,8 +71,7 @@ final class RegionUsers {
     if (quarters == null) {
       CutRegion[] children = cut.children();
       quarters = new RegionUsers[children.length];
-      Arrays.setAll(
-          quarters, at -> new RegionUsers(children[at], source, k, leftOver, part.length));
+      Arrays.setAll(quarters, at -> new RegionUsers(children[at], source, rules, part.length));
       share();
     }
     return quarters;
@@ -104,7 +108,9 @@ final class RegionUsers {
 
   /** Long counts spend most of their time here, and a loop over the quarters would double it. */
   private void share() {
-    double byGroups = CLAIM_BY_WEIGHT * Math.sqrt(k / leftOver);
+    double leftOver = OpenGroundRest.leftOver(rules);
+    double byGroups =
+        rules.carryMillis() > MOVERS_CARRY_MILLIS ? 0 : CLAIM_BY_WEIGHT * Math.sqrt(k / leftOver);
     double usual = LEFT_OVER_SHARE * leftOver;
     int[] weights0 = weightsOf(0);
     int[] weights1 = weightsOf(1);

@@ -1,8 +1,8 @@
 package throng.index.estimate;
 
 import java.util.Arrays;
-import throng.index.counts.OpenGroundRest;
 import throng.index.geometry.ReferenceFrame;
+import throng.model.Rules;
 
 /**
  * Corrects the count of the tiles that an outline cuts, in each of some epochs.
@@ -46,8 +46,7 @@ public final class TileEstimator {
     }
   }
 
-  private final int k;
-  private final double leftOver;
+  private final Rules rules;
   private final Leans leaning;
 
   /** By epoch: the users who are left spread over the region at hand. */
@@ -61,8 +60,7 @@ public final class TileEstimator {
   private final long[] leans;
 
   public TileEstimator(ReferenceFrame frame, int epochs) {
-    k = frame.k();
-    leftOver = OpenGroundRest.leftOver(frame.rules());
+    rules = frame.rules();
     leaning = new Leans(epochs);
     spread = new double[epochs];
     shift = new double[epochs];
@@ -78,7 +76,7 @@ public final class TileEstimator {
     if (!tile.isCut() || !source.has(tile.node)) {
       return;
     }
-    RegionUsers whole = RegionUsers.ofTile(tile, source, k, leftOver, shift.length);
+    RegionUsers whole = RegionUsers.ofTile(tile, source, rules, shift.length);
     boolean[] reached = new boolean[shift.length];
     Arrays.fill(reached, true);
     descend(whole, whole, reached, source);

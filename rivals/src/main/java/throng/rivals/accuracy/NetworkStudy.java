@@ -27,6 +27,7 @@ import throng.gateway.read.SpanCounts;
 import throng.model.Block;
 import throng.model.Box;
 import throng.model.Grid;
+import throng.model.Parameters;
 import throng.model.PositionDoubt;
 
 /**
@@ -61,7 +62,7 @@ public final class NetworkStudy {
 
   private NetworkStudy(Population population) {
     simulation = population.living(Scenario.STADIUM);
-    pipeline = new Pipeline(population);
+    pipeline = new Pipeline(population, Parameters.MAX_CARRY_MILLIS);
     judged =
         population.city() == City.COUNTRY
             ? new Envelope(PROVINCE)

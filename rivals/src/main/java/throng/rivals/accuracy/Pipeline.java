@@ -39,7 +39,12 @@ final class Pipeline {
   private final Holdback holdback;
 
   Pipeline(Population population) {
-    parameters = Parameters.defaults(population.city().bounds(), ClockSource.FEED);
+    this(population, Parameters.DEFAULT_CARRY_MILLIS);
+  }
+
+  Pipeline(Population population, long carryMillis) {
+    parameters =
+        Parameters.defaults(population.city().bounds(), ClockSource.FEED).withCarry(carryMillis);
     frame = new ReferenceFrame(parameters, parameters.initialRules());
     holdback = new Holdback(Longs.toByteArray(population.seed()), parameters.holdback());
   }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import throng.city.City;
 import throng.city.Fix;
 import throng.city.NetworkEvents;
@@ -38,11 +39,13 @@ import throng.rivals.accuracy.NetworkRun;
  * DriveObserver} does; or the keyed hash too. It is given more than storage has: each pool's
  * groups, and whether it had enough witnesses, even where a release does not show that.
  *
+ * <p>To compare with, it also tests stays of rough GPS phones, knowing the same of them.
+ *
  * <p>The arguments are Halvern's phones and the number of trials, by default 400000 and 256.
  */
 public final class NetworkObserver {
   private static final int AROUND_MINUTES = 240;
-  private static final int RECORDED_MINUTES = 38;
+  private static final int RECORDED_LOOKS = 38;
 
   /** So many keyed hashes tell the observer where a phone is likely to be spread to. */
   private static final int GUESSES = 16;
@@ -62,15 +65,20 @@ public final class NetworkObserver {
   private record Count(long region, Kind kind) {}
 
   private final Phones phones;
-  private final NetworkEvents events;
+
+  /** Null for GPS phones. */
+  private final @Nullable NetworkEvents events;
+
+  private final int epochsALook;
   private final List<Multiset<Count>> others = new ArrayList<>();
 
-  private NetworkObserver(Scenario scenario, LocalTime time, int size) {
+  private NetworkObserver(Scenario scenario, LocalTime time, int size, boolean gps) {
     phones =
         new Phones(
             City.HALVERN, City.HALVERN.bounds(), scenario, time, PrivacyStudy.FIRST_SEED, size);
-    events = new NetworkEvents(phones.simulation, NetworkPlan.USUAL, 0);
-    others.addAll(follow(phones.all(), RECORDED_MINUTES));
+    events = gps ? null : new NetworkEvents(phones.simulation, NetworkPlan.USUAL, 0);
+    epochsALook = gps ? 1 : EPOCHS_A_LOOK;
+    others.addAll(follow(phones.all(), RECORDED_LOOKS));
   }
 
   public static void main(String[] arguments) {
@@ -78,11 +86,13 @@ public final class NetworkObserver {
     int trials = arguments.length > 1 ? Integer.parseInt(arguments[1]) : 256;
     System.out.println(
         "| Rightly sure of (mean log odds) | By its usual regions | By each event | With its keyed hash |\n|---|---|---|---|");
-    new NetworkObserver(Scenario.RUSH, LocalTime.of(17, 0), size)
+    new NetworkObserver(Scenario.RUSH, LocalTime.of(17, 0), size, false)
         .print("A drive", 30, true, trials);
-    NetworkObserver night = new NetworkObserver(Scenario.NIGHT, LocalTime.of(22, 30), size);
-    for (int minutes : new int[] {5, 60, 480}) {
-      night.print("A stay", minutes, false, trials);
+    for (boolean gps : new boolean[] {false, true}) {
+      NetworkObserver night = new NetworkObserver(Scenario.NIGHT, LocalTime.of(22, 30), size, gps);
+      for (int minutes : new int[] {5, 60, 480}) {
+        night.print(gps ? "A GPS phone's stay" : "A stay", minutes, false, trials);
+      }
     }
   }
 
@@ -99,6 +109,7 @@ public final class NetworkObserver {
                         : realKeys(phone, minutes).distinct().count() == 1)
             .limit(trials)
             .toArray();
+    int looks = minutes * EPOCHS_A_LOOK / epochsALook;
     List<double[]> odds =
         Arrays.stream(chosen)
             .parallel()
@@ -106,13 +117,13 @@ public final class NetworkObserver {
                 phone -> {
                   int[] guesses = new int[GUESSES + 1];
                   Arrays.fill(guesses, phone);
-                  List<Multiset<Count>> truth = follow(new int[] {phone}, minutes);
-                  List<Multiset<Count>> likely = follow(guesses, minutes);
+                  List<Multiset<Count>> truth = follow(new int[] {phone}, looks);
+                  List<Multiset<Count>> likely = follow(guesses, looks);
                   Streams.forEachPair(
                       likely.stream(), truth.stream(), Multisets::removeOccurrences);
                   Multiset<Count> usual = HashMultiset.create(Iterables.concat(likely));
                   return new double[] {
-                    logOdds(phone, truth, Collections.nCopies(minutes, usual), GUESSES * minutes),
+                    logOdds(phone, truth, Collections.nCopies(looks, usual), GUESSES * looks),
                     logOdds(phone, truth, likely, GUESSES),
                     logOdds(phone, truth, truth, 1)
                   };
@@ -139,14 +150,17 @@ public final class NetworkObserver {
                     phone, phones.epochs.startMillis(phones.epoch(minute * EPOCHS_A_LOOK)), fix));
   }
 
-  /** By minute, what some phones add to each count. */
-  private List<Multiset<Count>> follow(int[] some, int minutes) {
-    NetworkRun run = new NetworkRun(events, some, phones.parameters, phones.epoch(0));
+  /** By look, what some phones add to each count. */
+  private List<Multiset<Count>> follow(int[] some, int looks) {
+    NetworkRun run =
+        events == null ? null : new NetworkRun(events, some, phones.parameters, phones.epoch(0));
     List<Multiset<Count>> all = new ArrayList<>();
-    while (all.size() < minutes) {
+    while (all.size() < looks) {
       Multiset<Count> counts = HashMultiset.create();
       Long2IntOpenHashMap users = new Long2IntOpenHashMap();
-      Arrays.stream(run.next().keys()).forEach(key -> users.addTo(key, 1));
+      Arrays.stream(run == null ? phones.keys(some, all.size()) : run.next().keys())
+          .filter(key -> key >= 0)
+          .forEach(key -> users.addTo(key, 1));
       users.forEach((key, number) -> add(key, number, counts));
       all.add(counts);
     }
@@ -168,7 +182,7 @@ public final class NetworkObserver {
       long secret, List<Multiset<Count>> truth, List<Multiset<Count>> claimed, double outOf) {
     Holdback holdback = new Holdback(Longs.toByteArray(secret), 1);
     long first = new SplittableRandom(secret).nextInt(1 << 20, 1 << 27);
-    int around = Math.min(AROUND_MINUTES, 4 * truth.size());
+    int around = Math.min(AROUND_MINUTES * EPOCHS_A_LOOK / epochsALook, 4 * truth.size());
     int k = phones.parameters.k();
     Table<HoldbackSpec, Long, SmoothNoise> noises = HashBasedTable.create();
     double logOdds = 0;
@@ -182,21 +196,21 @@ public final class NetworkObserver {
       int step = count.kind == Kind.POOL ? k : count.kind == Kind.SUMS ? 1 : Integer.MAX_VALUE / 2;
       NoiseFilter ifTrue = new NoiseFilter(spec, Spectrum.STAYING, k, step);
       NoiseFilter ifFalse = ifTrue.copy();
-      for (int at = -around * EPOCHS_A_LOOK; at < (truth.size() + around) * EPOCHS_A_LOOK; at++) {
-        int minute = Math.floorDiv(at, EPOCHS_A_LOOK);
-        boolean during = minute >= 0 && minute < truth.size();
-        int known = others.get(Math.floorMod(minute, RECORDED_MINUTES)).count(count);
+      for (int at = -around * epochsALook; at < (truth.size() + around) * epochsALook; at++) {
+        int look = Math.floorDiv(at, epochsALook);
+        boolean during = look >= 0 && look < truth.size();
+        int known = others.get(Math.floorMod(look, RECORDED_LOOKS)).count(count);
         if (known + 1 >= k) {
           int left =
               known
-                  + (during ? truth.get(minute).count(count) : 0)
+                  + (during ? truth.get(look).count(count) : 0)
                   - noises
                       .row(spec)
                       .computeIfAbsent(
                           first + at, epoch -> holdback.noise(Holdback.Stream.CELLS, spec, epoch))
                       .draw(count.region, step % Knots.PARTS);
           int released = left < k ? 0 : k + (left - k) / step * step;
-          double chance = during ? claimed.get(minute).count(count) / outOf : 0;
+          double chance = during ? claimed.get(look).count(count) / outOf : 0;
           logOdds +=
               ifTrue.see(first + at, known, chance, released)
                   - ifFalse.see(first + at, known, 0, released);
