@@ -84,6 +84,13 @@ class DoubtedAnswersTest {
   }
 
   @Test
+  void theRangeHoldsThatASquaresWithheldPositionsAreAllAroundOneTown() {
+    cluster.publisher.state(doubt(20_000));
+
+    assertHolds(ask(publish(20_000), region, 2000).get("people"), CROWD + 20_000);
+  }
+
+  @Test
   void aPlaceThatIsSmallerThanTheBlurHasNoEstimateOrForecast() {
     StationCrowds station = stationWithBlur(6000);
 

@@ -69,6 +69,8 @@ public record AreaDoubt(
   /** About how far a crowd walks before most of its phones have been heard again. */
   private static final double WALK_METRES = 800;
 
+  private static final double TILES_OF_SQUARE = 16;
+
   /** {@code squares} gives the area's share of each square of tiles that it overlaps, by patch. */
   public static AreaDoubt of(
       EpochTotals totals, Grid grid, Shape shape, Supplier<Map<Integer, Double>> squares) {
@@ -109,7 +111,7 @@ public record AreaDoubt(
     if (unlisted > 0) {
       sum.add(
           stated.elsewhere(),
-          unlisted / Math.max(unlisted, grid.tiles() / 16.0 - stated.squares().size()));
+          unlisted / Math.max(unlisted, grid.tiles() / TILES_OF_SQUARE - stated.squares().size()));
     }
     return sum.phones == 0
         ? NONE
@@ -140,7 +142,8 @@ public record AreaDoubt(
       blur += share * square.phones() * square.blurMetres();
       leastWithheld += share * share * square.withheld();
       withheld += share * square.withheld();
-      mostWithheld += Math.sqrt(share) * square.withheld();
+      // They may all be in one tile, beside the mast of a lone town.
+      mostWithheld += Math.sqrt(Math.min(1, share * TILES_OF_SQUARE)) * square.withheld();
     }
   }
 

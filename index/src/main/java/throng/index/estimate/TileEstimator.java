@@ -170,7 +170,7 @@ public final class TileEstimator {
         shared[i] = true;
         double inside =
             parts0[i] * inside0 + parts1[i] * inside1 + parts2[i] * inside2 + parts3[i] * inside3;
-        shift[i] += inside - (region.users(i) - (double) k * groups) * whole;
+        shift[i] += inside - (region.users(i) - (double) rules.k() * groups) * whole;
       }
     }
     for (RegionUsers quarter : region.quarters()) {

@@ -9,6 +9,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.collect.Streams;
 import com.google.common.collect.Table;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.time.LocalTime;
@@ -186,10 +187,14 @@ public final class NetworkObserver {
     int k = phones.parameters.k();
     Table<HoldbackSpec, Long, SmoothNoise> noises = HashBasedTable.create();
     double logOdds = 0;
-    for (Count count : claimed.stream().flatMap(Multiset::stream).distinct().toList()) {
+    for (Count count : claimed.stream().flatMap(counts -> counts.elementSet().stream()).distinct().toList()) {
       if (count.kind == Kind.SUMS
           && phones.grid.level(count.region) < phones.grid.topLevel()
           && others.get(0).count(count) < CROWDED) {
+        continue;
+      }
+      int[] recorded = others.stream().mapToInt(counts -> counts.count(count)).toArray();
+      if (Ints.max(recorded) + 1 < k) {
         continue;
       }
       HoldbackSpec spec = count.kind == Kind.SUMS ? SUMS : HoldbackSpec.STILL;
@@ -199,7 +204,7 @@ public final class NetworkObserver {
       for (int at = -around * epochsALook; at < (truth.size() + around) * epochsALook; at++) {
         int look = Math.floorDiv(at, epochsALook);
         boolean during = look >= 0 && look < truth.size();
-        int known = others.get(Math.floorMod(look, RECORDED_LOOKS)).count(count);
+        int known = recorded[Math.floorMod(look, RECORDED_LOOKS)];
         if (known + 1 >= k) {
           int left =
               known
