@@ -187,7 +187,8 @@ public final class NetworkObserver {
     int k = phones.parameters.k();
     Table<HoldbackSpec, Long, SmoothNoise> noises = HashBasedTable.create();
     double logOdds = 0;
-    for (Count count : claimed.stream().flatMap(counts -> counts.elementSet().stream()).distinct().toList()) {
+    for (Count count :
+        claimed.stream().flatMap(counts -> counts.elementSet().stream()).distinct().toList()) {
       if (count.kind == Kind.SUMS
           && phones.grid.level(count.region) < phones.grid.topLevel()
           && others.get(0).count(count) < CROWDED) {
