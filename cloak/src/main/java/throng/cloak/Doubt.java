@@ -30,8 +30,8 @@ public final class Doubt {
   private static final int NEARLY_ONE_IN = 4;
 
   /**
-   * The mark of a fix that is at most two minutes old, or eight if it is coarse. It tells most when
-   * about half have it, and a network hears from its phones less often than a GPS feed does.
+   * The mark of a fix that is at most two minutes old, or eight if it is coarse and {@link
+   * #isSeldom}.
    */
   static final int RECENT = 1;
 
@@ -62,7 +62,13 @@ public final class Doubt {
    * @param accuracyMetres 0 for a fine fix
    */
   public static long key(
-      Grid grid, long phone, long stated, long cell, int accuracyMetres, int ageMillis) {
+      Grid grid,
+      long phone,
+      long stated,
+      long cell,
+      int accuracyMetres,
+      int ageMillis,
+      long carryMillis) {
     long dice = HashCommon.murmurHash3(phone);
     int level =
         witnessLevel(grid, stated, cell, accuracyMetres, ageMillis, dice % NEARLY_ONE_IN == 0);
@@ -72,7 +78,9 @@ public final class Doubt {
     }
     double lot = (dice >>> Integer.SIZE) * 0x1p-32;
     int marks =
-        (ageMillis <= (accuracyMetres > 0 ? OLD_MILLIS : RECENT_MILLIS) ? RECENT : 0)
+        (ageMillis <= (accuracyMetres > 0 && isSeldom(carryMillis) ? OLD_MILLIS : RECENT_MILLIS)
+                ? RECENT
+                : 0)
             | (lot * lot * PositionDoubt.MAX_BLUR_METRES < accuracyMetres ? BLURRED : 0);
     return CellTally.key((cell & ~(RECENT | BLURRED)) | marks, tallyClass);
   }
@@ -80,6 +88,11 @@ public final class Doubt {
   /** Whether a tally's class has no vector. */
   public static boolean isStill(int tallyClass) {
     return tallyClass == Motions.STILL || tallyClass >= FIRST_CLASS;
+  }
+
+  /** The recent mark tells most when about half have it, and a long carry is for long silences. */
+  static boolean isSeldom(long carryMillis) {
+    return carryMillis > 2 * OLD_MILLIS;
   }
 
   static int lowestLevel(Grid grid) {

@@ -26,7 +26,7 @@ public final class DoubtSummary {
   private static final int NEGLIGIBLE_ONE_IN = 50;
 
   /** Networks size their cells by the usual load, so one with so many times that has a crowd. */
-  private static final double CROWDED = 2.5;
+  private static final double CROWDED = 3;
 
   private DoubtSummary() {}
 
@@ -55,7 +55,7 @@ public final class DoubtSummary {
                         Map.Entry.<Integer, Square>comparingByValue(comparingInt(Square::phones))
                             .thenComparing(Map.Entry.comparingByKey()))));
     bySquare.keySet().removeAll(listed.keySet());
-    RecentFixes recent = new RecentFixes(grid, tiles, totals.rules().holdback());
+    RecentFixes recent = new RecentFixes(tiles, totals.rules());
     List<Crowd> crowds = crowds(grid, tiles, regions, recent);
     int named = Math.min(PositionDoubt.maxCrowds(grid), crowds.size());
     return totals.with(
@@ -64,7 +64,8 @@ public final class DoubtSummary {
             listed,
             square(bySquare.values().stream().flatMap(List::stream).toList()),
             ImmutableList.sortedCopyOf(comparingLong(Crowd::region), crowds.subList(0, named)),
-            Math.max(recent.hidden(), named < crowds.size() ? crowds.get(named).mostChange() : 0),
+            Math.max(
+                recent.hidden(), named < crowds.size() ? crowds.get(named).mostChange(grid) : 0),
             tiles.stream()
                 .filter(DoubtedRegion::withheld)
                 .mapToInt(DoubtedRegion::phones)
@@ -113,7 +114,8 @@ public final class DoubtSummary {
         crowds.add(crowd(each, change));
       }
     }
-    crowds.sort(comparingInt(Crowd::mostChange).reversed().thenComparingLong(Crowd::region));
+    crowds.sort(
+        comparingInt((Crowd crowd) -> -crowd.mostChange(grid)).thenComparingLong(Crowd::region));
     return crowds;
   }
 

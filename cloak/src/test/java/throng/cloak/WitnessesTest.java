@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.model.EpochTotals;
@@ -118,14 +119,15 @@ class WitnessesTest {
     assertThat(stated()).isEqualTo(PositionDoubt.NONE);
   }
 
-  @Test
-  void aKeyChangesOnlyAtTheStepsOfAge() {
+  @ParameterizedTest
+  @ValueSource(longs = {300_000, 3_600_000})
+  void aKeyChangesOnlyAtTheStepsOfAge(long carry) {
     List<Integer> changes =
         IntStream.range(Doubt.FRESH_MILLIS + 1, 3_600_000)
             .filter(
                 age ->
-                    Doubt.key(GRID, 1, HERE, HERE, 0, age)
-                        != Doubt.key(GRID, 1, HERE, HERE, 0, age + 1))
+                    Doubt.key(GRID, 1, HERE, HERE, 0, age, carry)
+                        != Doubt.key(GRID, 1, HERE, HERE, 0, age + 1, carry))
             .boxed()
             .toList();
 
@@ -134,7 +136,9 @@ class WitnessesTest {
 
   private void add(int phones, long stated, long cell, int accuracy, int age) {
     for (int i = 0; i < phones; i++) {
-      keys.add(Doubt.key(GRID, keys.size(), stated, cell, accuracy, age));
+      keys.add(
+          Doubt.key(
+              GRID, keys.size(), stated, cell, accuracy, age, Parameters.DEFAULT_CARRY_MILLIS));
     }
   }
 

@@ -55,20 +55,22 @@ public record PositionDoubt(
    * A region with far more phones to a cell than is usual, or with too few or too many recent
    * fixes.
    *
-   * @param change how many more are in and around it, by recent fixes alone; 0 if that may be
-   *     chance
+   * @param change how many more are in it, by recent fixes alone; 0 if that may be chance
    */
   public record Crowd(long region, int phones, int blurMetres, int change) {
     /** One of so many phones may have come or gone before recent fixes show it. */
     private static final int UNSEEN_ONE_IN = 24;
 
-    /** By how many it may have changed either way, whatever its recent fixes show. */
-    public int unseenChange() {
-      return phones / UNSEEN_ONE_IN;
+    /**
+     * By how many it may have changed either way, whatever its recent fixes show. Nobody crosses a
+     * whole tile so fast.
+     */
+    public int unseenChange(Grid grid) {
+      return grid.level(region) < grid.topLevel() ? phones / UNSEEN_ONE_IN : 0;
     }
 
-    public int mostChange() {
-      return Math.max(Math.abs(change), unseenChange());
+    public int mostChange(Grid grid) {
+      return Math.max(Math.abs(change), unseenChange(grid));
     }
   }
 

@@ -35,16 +35,13 @@ public record AreaDoubt(
     double most,
     double blurMetres,
     Approximation withheld,
-    List<Crowd> crowds,
+    List<Nearby> crowds,
     int unnamedChange) {
 
   public static final AreaDoubt NONE = new AreaDoubt(0, 0, 0, Approximation.NOBODY, List.of(), 0);
 
-  /** The deviation that age adds, as a share of the phones of an area one kilometre broad. */
-  private static final double AGE_ERROR = 0.03;
-
-  /** The deviation that blur adds, where it is as large as the area's breadth. */
-  private static final double BLUR_ERROR = 0.3;
+  /** The deviation that age and blur add, as a share of the phones of an area 1 km broad. */
+  private static final double ERROR = 0.14;
 
   /**
    * A crowd's spread positions are within r of it with a chance of 1 - exp(-this × (r / blur)²).
@@ -55,13 +52,13 @@ public record AreaDoubt(
   private static final double WIDEST_CELL = 1.5;
 
   /** Recent fixes lag too, and show only the part of a crowd that is in a listed tile. */
-  private static final double CHANGE_REACH = 6;
+  private static final double CHANGE_REACH = 8;
 
   /** An area of this breadth may have all of an unnamed change. */
   private static final double CHANGE_METRES = 1000;
 
   /** Newcomers are also spread away from where they gather, so more of them go unnoticed. */
-  private static final double UNNAMED_ARRIVALS = 2.5;
+  private static final double UNNAMED_ARRIVALS = 2;
 
   /** An area has at most so many times its share of a crowd's change. */
   private static final double MOST_CONCENTRATED = 3;
@@ -70,6 +67,9 @@ public record AreaDoubt(
   private static final double WALK_METRES = 800;
 
   private static final double TILES_OF_SQUARE = 16;
+
+  /** A {@link Crowd} at an area's outline. */
+  public record Nearby(int phones, int blurMetres, int change, int unseenChange) {}
 
   /** {@code squares} gives the area's share of each square of tiles that it overlaps, by patch. */
   public static AreaDoubt of(
@@ -149,13 +149,20 @@ public record AreaDoubt(
 
   /** Only a crowd near the outline matters: one that is well inside stays inside. */
   private AreaDoubt near(PositionDoubt stated, Grid grid, Shape shape) {
-    List<Crowd> near =
+    List<Nearby> near =
         withinReach(stated, grid, shape.envelope())
             .filter(crowd -> around(crowd, crowd.blurMetres() / 2.0, grid, shape) != Share.OUTSIDE)
             .filter(
                 crowd ->
                     around(crowd, Math.max(WALK_METRES, crowd.blurMetres()), grid, shape)
                         != Share.WHOLE)
+            .map(
+                crowd ->
+                    new Nearby(
+                        crowd.phones(),
+                        crowd.blurMetres(),
+                        crowd.change(),
+                        crowd.unseenChange(grid)))
             .toList();
     return new AreaDoubt(share, most, blurMetres, withheld, near, unnamedChange);
   }
@@ -176,10 +183,10 @@ public record AreaDoubt(
         .flatMap(List::stream);
   }
 
-  private static double blurOf(List<Crowd> some) {
+  private static double blurOf(List<Nearby> some) {
     double blur = 0;
     double phones = 0;
-    for (Crowd crowd : some) {
+    for (Nearby crowd : some) {
       blur += (double) crowd.phones() * crowd.blurMetres();
       phones += crowd.phones();
     }
@@ -190,7 +197,7 @@ public record AreaDoubt(
   private Approximation change(double counted, Figure figure) {
     double unnamed = share * unnamedChange * Math.min(1, figure.breadth() / CHANGE_METRES);
     Approximation all = new Approximation(0, unnamed, UNNAMED_ARRIVALS * unnamed);
-    for (Crowd crowd : crowds) {
+    for (Nearby crowd : crowds) {
       double unseen = crowd.unseenChange();
       double part = Math.min(1, MOST_CONCENTRATED * counted / crowd.phones());
       all = all.plus(new Approximation(0, unseen, unseen).holding(crowd.change()).times(part));
@@ -220,11 +227,7 @@ public record AreaDoubt(
     double doubted = Math.min(most, share * counted.value());
     double blurred = Math.max(blurMetres, blurOf(crowds)) / figure.breadth();
     double factor =
-        StrictMath.exp(
-            Approximation.REACH
-                * StrictMath.hypot(
-                    AGE_ERROR * Math.sqrt(1000 / figure.breadth()),
-                    BLUR_ERROR * Math.min(blurred, 5)));
+        StrictMath.exp(Approximation.REACH * ERROR * Math.sqrt(1000 / figure.breadth()));
     // The same positions come of an even spread, and of one crowd in the area's middle.
     double radii = 0.5 / (WIDEST_CELL * blurred);
     double ifGathered = -1 / StrictMath.expm1(-GATHERED * radii * radii);

@@ -16,7 +16,7 @@ import throng.proxy.wire.TileCounts;
  * Where a position puts its phone in one epoch: in a cell, outside the service area, or on excluded
  * ground. A position's high half is its latitude.
  */
-public record PositionRule(Grid grid, ExcludedCells excluded) {
+public record PositionRule(Grid grid, ExcludedCells excluded, long carryMillis) {
   /** The position of a phone that has left. No service area holds it, however it is widened. */
   public static final long LEFT = pack(Rows.NO_POSITION, 0);
 
@@ -83,7 +83,7 @@ public record PositionRule(Grid grid, ExcludedCells excluded) {
   /** The tally's key for a fix from the {@code stated} cell, whose phone counts in another. */
   public long key(Motions motions, long rank, long stated, long cell, int word, int ageMillis) {
     return inDoubt(word, ageMillis)
-        ? Doubt.key(grid, rank, stated, cell, CoarseFix.ofNewestFix(word), ageMillis)
+        ? Doubt.key(grid, rank, stated, cell, CoarseFix.ofNewestFix(word), ageMillis, carryMillis)
         : CellTally.key(cell, motions.classify(speed(word), (char) word));
   }
 

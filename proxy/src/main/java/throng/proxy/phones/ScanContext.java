@@ -27,7 +27,8 @@ public record ScanContext(Terms terms, Epochs epochs, Geography geography, PastS
   }
 
   public PositionRule positions() {
-    return new PositionRule(geography.grid(), geography.excluded().in(slot()));
+    return new PositionRule(
+        geography.grid(), geography.excluded().in(slot()), geography.rules().carryMillis());
   }
 
   /** Begins this epoch among the named places. */

@@ -168,9 +168,15 @@ class CoarseFixesTest {
     return CellTally.key(cell(east), PARAMETERS.motions().classify(2000, 9000));
   }
 
-  private static long doubtful(int east, int accuracy, int seconds) {
+  private long doubtful(int east, int accuracy, int seconds) {
     return Doubt.key(
-        GRID, HeldParcel.rank(PHONES[0]), cell(0), cell(east), accuracy, 1000 * seconds);
+        GRID,
+        HeldParcel.rank(PHONES[0]),
+        cell(0),
+        cell(east),
+        accuracy,
+        1000 * seconds,
+        rules.carryMillis());
   }
 
   private static double east(long key) {

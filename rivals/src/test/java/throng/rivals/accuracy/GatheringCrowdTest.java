@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.IntBinaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.GeometryFactory;
 import throng.city.City;
@@ -19,8 +21,11 @@ import throng.model.PositionDoubt;
 
 /** Each tile has 1,000 phones on a network, of which a fifth have been heard lately. */
 class GatheringCrowdTest {
-  private final Pipeline pipeline =
-      new Pipeline(new Population(City.HALVERN, 1, 1), Parameters.MAX_CARRY_MILLIS);
+  private static final long CARRY = Parameters.MAX_CARRY_MILLIS;
+
+  private static final Population CITY = new Population(City.HALVERN, 1, 1);
+
+  private Pipeline pipeline = new Pipeline(CITY, CARRY);
   private final Grid grid = pipeline.frame.grid();
 
   @Test
@@ -56,14 +61,31 @@ class GatheringCrowdTest {
   @Test
   void quartersThatLackWitnessesKeepTheirPhonesFromOneThatHasThem() {
     LongArrayList keys = new LongArrayList();
+    int tile = grid.tileOfCell(grid.cell(320, 320));
     for (int phone = 0; phone < 8192; phone++) {
-      int east = phone % 16;
-      int north = phone / 16 % 16;
-      long cell = grid.cell(320 + east, 320 + north);
-      keys.add(Doubt.key(grid, phone, cell, cell, east < 8 && north < 8 ? 200 : 1000, 0));
+      long cell = 256L * tile + phone % 256;
+      keys.add(Doubt.key(grid, phone, cell, cell, phone % 256 < 64 ? 200 : 1000, 0, CARRY));
     }
+    Box quarter = grid.box(grid.region(tile, grid.topLevel() - 1, 0));
 
-    assertThat(estimate(keys, 320, 328).value()).isBetween(1900L, 2400L);
+    assertThat(estimate(keys, quarter, quarter).value()).isBetween(1900L, 2400L);
+  }
+
+  /** Under an hour's carry every such fix is recent, so the range must allow for any change. */
+  @ParameterizedTest
+  @ValueSource(longs = {300_000, CARRY})
+  void theRangeHoldsThatACrowdHasLeftIfPhonesReportEveryFiveMinutes(long carry) {
+    pipeline = new Pipeline(CITY, carry);
+    LongArrayList keys = new LongArrayList();
+    int tile = grid.tileOfCell(grid.cell(320, 320));
+    for (int phone = 0; phone < 50_000; phone++) {
+      long cell = 256L * (tile + phone / 5000) + phone % 256;
+      int age = phone % 5 < (phone < 5000 ? 1 : 2) ? 60_000 : 200_000;
+      keys.add(Doubt.key(grid, phone, cell, cell, 400, age, carry));
+    }
+    Box left = grid.tileBox(tile);
+
+    assertThat(estimate(keys, left, left).low()).isLessThan(2500);
   }
 
   private void assertHolds(int newcomers, int reach) {
@@ -86,23 +108,25 @@ class GatheringCrowdTest {
       for (int north = -tiles; north <= tiles; north++) {
         for (int phone = 0; phone < 1000 + newcomers.applyAsInt(east, north) / 5; phone++) {
           long cell = grid.cell(16 * (20 + east) + phone % 16, 16 * (20 + north) + phone / 16 % 16);
-          keys.add(Doubt.key(grid, keys.size(), cell, cell, 400, phone < 800 ? 600_000 : 0));
+          keys.add(Doubt.key(grid, keys.size(), cell, cell, 400, phone < 800 ? 600_000 : 0, CARRY));
         }
       }
     }
-    return estimate(keys, 16 * (20 - reach), 16 * (21 + reach));
+    return estimate(keys, diagonal(16 * (20 - reach)), diagonal(16 * (21 + reach) - 1));
   }
 
-  /** Of the cells from one column and row up to another. */
-  private Estimate estimate(LongArrayList keys, int from, int to) {
-    Box first = grid.box(grid.regionOfCell(grid.cell(from, from), 0));
-    Box past = grid.box(grid.regionOfCell(grid.cell(to, to), 0));
+  private Box diagonal(int cells) {
+    return grid.box(grid.regionOfCell(grid.cell(cells, cells), 0));
+  }
+
+  /** Of the square with these corners. */
+  private Estimate estimate(LongArrayList keys, Box first, Box last) {
     Envelope square =
         new Envelope(
             grid.longitude(first.west()),
-            grid.longitude(past.west()),
+            grid.longitude(last.east()),
             grid.latitude(first.south()),
-            grid.latitude(past.south()));
+            grid.latitude(last.north()));
     Area area = Area.of(pipeline.frame, new GeometryFactory().toGeometry(square), "area");
     return Pipeline.people(
             StoredSpan.counts(pipeline.release(1, keys.toLongArray(), 0), List.of(area)).get(0))
