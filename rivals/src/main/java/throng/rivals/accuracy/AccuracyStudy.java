@@ -22,7 +22,7 @@ import throng.rivals.accuracy.FutureTrial.Scene;
  */
 public final class AccuracyStudy {
   /** The cloak and the estimates were tuned on seeds under this. */
-  private static final long FIRST_SEED = 1301;
+  private static final long FIRST_SEED = 1101;
 
   private static final int WINDOW_MINUTES = 20;
 

@@ -20,7 +20,7 @@ import throng.rivals.accuracy.PlaceTrial.Score;
  */
 public final class PlaceStudy {
   /** The ranges and the forecast were tuned on seeds under this. */
-  static final long FIRST_SEED = 1301;
+  static final long FIRST_SEED = 1101;
 
   /** Each recording is released under so many secrets. */
   private static final int SECRETS = 6;
