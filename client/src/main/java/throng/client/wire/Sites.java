@@ -16,7 +16,8 @@ import throng.model.Quorum;
  * there. Each proxy of such a rack is a site of its own, as is one that has no rack.
  */
 public final class Sites {
-  private record Site(String rack, String proxy) {}
+  /** A rack, or a proxy that is a site of its own. */
+  public record Site(String rack, String proxy) {}
 
   private final Map<String, Site> sites = new HashMap<>();
 
@@ -41,7 +42,7 @@ public final class Sites {
     return proxies.stream().map(this::of).distinct().count() >= 2;
   }
 
-  private Site of(String proxy) {
+  public Site of(String proxy) {
     return sites.getOrDefault(proxy, new Site("", proxy));
   }
 }

@@ -1,6 +1,7 @@
 package throng.proxy.decisions;
 
 import com.google.common.primitives.ImmutableIntArray;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -136,5 +137,11 @@ public record Decision(
 
   public static Decision decode(byte[] bytes) {
     return LedgerCodec.read(bytes, "decision", Decision.class);
+  }
+
+  public BitSet denseTileSet() {
+    BitSet dense = new BitSet();
+    denseTiles.forEach(dense::set);
+    return dense;
   }
 }

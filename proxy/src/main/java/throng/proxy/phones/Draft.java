@@ -134,15 +134,10 @@ final class Draft {
     }
     settleAgain(batch, waiting);
     settleDue(batch);
-    Visits next = visits.finish();
     return base.next(
         closing,
         input,
-        new PhoneTable.State(
-            closing.epoch(),
-            tick,
-            totals,
-            closing.terms().forgetsVisitors() ? next.afresh() : next),
+        new PhoneTable.State(closing.epoch(), tick, totals, closing.kept(visits.finish())),
         due.leavesPlacesStale());
   }
 
@@ -162,8 +157,12 @@ final class Draft {
     }
   }
 
-  RowOutcomes outcomes() {
-    return rows.outcomes();
+  DraftRows rows() {
+    return rows;
+  }
+
+  Visits.Step visits() {
+    return visits;
   }
 
   CountChanges changes() {
@@ -403,7 +402,7 @@ final class Draft {
     entries.writeReport(batch.slots[i], batch.entries, i * WORDS, tick + batch.sleeps[i]);
   }
 
-  private static boolean isForgotten(long first, long standing) {
+  static boolean isForgotten(long first, long standing) {
     return !Standing.has(standing, Standing.REMEMBERED) && WatchedPhone.watched(first) == 0;
   }
 }
