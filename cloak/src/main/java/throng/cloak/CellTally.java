@@ -2,6 +2,7 @@ package throng.cloak;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -92,11 +93,11 @@ public record CellTally(byte[] bytes) {
   /** A radix sort on the tile's bits alone: one pass for a city, and two for a country. */
   private static long[] sortByTile(Grid grid, long[] keys, int size) {
     int bits = Integer.SIZE - Integer.numberOfLeadingZeros(grid.tiles());
-    return sortByBits(keys, size, tileShift(grid), bits);
+    return sortByBits(Arrays.copyOf(keys, size), new long[size], size, tileShift(grid), bits);
   }
 
-  /** A copy of some keys, sorted by so many of their bits from the lowest that is given. */
-  static long[] sortByBits(long[] keys, int size, int lowest, int bits) {
+  /** Sorts some keys by so many of their bits from the lowest that is given, into either array. */
+  static long[] sortByBits(long[] keys, long[] spare, int size, int lowest, int bits) {
     int passes = (bits + MAX_DIGIT_BITS - 1) / MAX_DIGIT_BITS;
     int digitBits = (bits + passes - 1) / passes;
     int mask = (1 << digitBits) - 1;
@@ -110,7 +111,7 @@ public record CellTally(byte[] bytes) {
       for (int digit = 1; digit < next.length; digit++) {
         next[digit] += next[digit - 1];
       }
-      long[] to = new long[size];
+      long[] to = pass % 2 == 0 ? spare : keys;
       for (int i = 0; i < size; i++) {
         to[next[(int) (from[i] >>> shift) & mask]++] = from[i];
       }
@@ -131,8 +132,12 @@ public record CellTally(byte[] bytes) {
       last = key;
     }
 
+    /** It may then write another. */
     CellTally finish() {
-      return new CellTally(out.toByteArray());
+      CellTally tally = new CellTally(out.toByteArray());
+      out.clear();
+      last = 0;
+      return tally;
     }
   }
 

@@ -1,33 +1,44 @@
 package throng.cloak;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
 import throng.cloak.CellTally.Cursor;
 import throng.cloak.CellTally.Writer;
 
-/** Makes a {@link CellTally} from others, and from the users that have come and gone since. */
+/**
+ * Makes a {@link CellTally} from others, and from the users that have come and gone since. An
+ * instance serves one thread, and uses its memory again for each tally.
+ */
 public final class TallyChanges {
   public static final CellTally EMPTY = new CellTally(new byte[0]);
 
   /** Fewer are sorted faster by comparing them. */
   private static final int MANY = 512;
 
-  private TallyChanges() {}
+  private final Writer writer = new Writer();
+  private long[] joined = {};
+  private long[] spare = {};
 
   /** A user that comes to a key if the sign is 1, and leaves it if it is -1. */
   public static long of(long key, int sign) {
     return key << 1 | sign >>> 31;
   }
 
-  /** A tally after some changes, which it may overwrite. */
-  public static CellTally apply(CellTally tally, long[] changes) {
-    long[] sorted = sort(changes);
-    Writer writer = new Writer();
+  /** A tally after some changes. */
+  public CellTally apply(CellTally tally, List<long[]> changes) {
+    int size = 0;
+    for (long[] some : changes) {
+      joined = LongArrays.grow(joined, size + some.length, size);
+      System.arraycopy(some, 0, joined, size, some.length);
+      size += some.length;
+    }
+    long[] sorted = sort(size);
     Cursor old = new Cursor(tally);
-    for (int i = 0; i < sorted.length; ) {
+    for (int i = 0; i < size; ) {
       long key = sorted[i] >>> 1;
       int users = 0;
-      for (; i < sorted.length && sorted[i] >>> 1 == key; i++) {
+      for (; i < size && sorted[i] >>> 1 == key; i++) {
         users += 1 - 2 * ((int) sorted[i] & 1);
       }
       write(writer, old, key, users);
@@ -79,17 +90,17 @@ public final class TallyChanges {
     }
   }
 
-  /** A radix sort from the lowest digit, which may leave its result in another array. */
-  private static long[] sort(long[] values) {
-    if (values.length < MANY) {
-      Arrays.sort(values);
-      return values;
+  /** Sorts so many of the joined changes, into either array. */
+  private long[] sort(int size) {
+    if (size < MANY) {
+      Arrays.sort(joined, 0, size);
+      return joined;
     }
     long any = 1;
-    for (long value : values) {
-      any |= value;
+    for (int i = 0; i < size; i++) {
+      any |= joined[i];
     }
-    return CellTally.sortByBits(
-        values, values.length, 0, Long.SIZE - Long.numberOfLeadingZeros(any));
+    spare = LongArrays.grow(spare, size, 0);
+    return CellTally.sortByBits(joined, spare, size, 0, Long.SIZE - Long.numberOfLeadingZeros(any));
   }
 }

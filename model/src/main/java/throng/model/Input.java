@@ -19,6 +19,17 @@ public final class Input {
   }
 
   public long unsigned() {
+    if (end - position < 2 || (bytes[position] & bytes[position + 1]) < 0) {
+      return anyUnsigned();
+    }
+    // Most numbers take one byte or two, and a branch between those could not be predicted.
+    int second = bytes[position] >> 7;
+    int value = (bytes[position] & 0x7f) | (bytes[position + 1] << 7 & second);
+    position += 1 - second;
+    return value;
+  }
+
+  private long anyUnsigned() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE && position < end; shift += 7) {
       byte next = bytes[position++];

@@ -11,6 +11,18 @@ public final class Output {
 
   public Output unsigned(long value) {
     reserve(LONGEST_NUMBER);
+    if (value >>> 14 != 0) {
+      return longUnsigned(value);
+    }
+    // Most numbers take one byte or two, and a branch between those could not be predicted.
+    int second = (0x7f - (int) value) >>> 31;
+    bytes[size] = (byte) ((int) value | second << 7);
+    bytes[size + 1] = (byte) (value >>> 7);
+    size += 1 + second;
+    return this;
+  }
+
+  private Output longUnsigned(long value) {
     long rest = value;
     while ((rest & ~0x7fL) != 0) {
       bytes[size++] = (byte) (rest | 0x80);
@@ -40,6 +52,11 @@ public final class Output {
 
   public byte[] toByteArray() {
     return Arrays.copyOf(bytes, size);
+  }
+
+  /** Empties it, and keeps its memory. */
+  public void clear() {
+    size = 0;
   }
 
   /** The bytes of memory that it holds. */

@@ -164,9 +164,9 @@ final class CountChanges {
         addCell(counts, standing, true, -sign);
       } else {
         counts
-            .reportingUnplaced
+            .notCarried
             .get(side(standing))
-            .addTo(positions.nearestTile(entries[at + POSITION]), sign);
+            .addTo(positions.nearestTile(entries[at + POSITION]), -sign);
       }
     }
   }
@@ -220,6 +220,7 @@ final class CountChanges {
 
   /** Its changes of cells by layer and partition. It then has none left. */
   List<Dealt> deal(TilePartitions partitions) {
+    sources.all().forEach(counts -> counts.standing.settle());
     int[] bins = new int[size];
     int[] sizes = new int[size == 0 ? 0 : 4 * sources.all().size() * partitions.count()];
     for (int i = 0; i < size; i++) {

@@ -373,7 +373,7 @@ final class Draft {
     for (int i = 0; i < batch.size; i++) {
       batch.ranks[i] = entries.rank(batch.slots[i]);
     }
-    visits.fetchVisitors(batch.ranks, batch.size, batch.others);
+    visits.fetchToCount(batch.ranks, batch.seenAt, batch.size, batch.others);
     for (int i = 0; i < batch.size; i++) {
       if (!log.isQueued(batch.numbers[i])) {
         entries.read(batch.slots[i], batch.entries, i * WORDS);

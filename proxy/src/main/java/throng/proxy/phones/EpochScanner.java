@@ -4,14 +4,11 @@ import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.model.VaguePhones;
 import throng.proxy.phones.CountChanges.Dealt;
@@ -25,8 +22,7 @@ import throng.proxy.wire.SourceCount;
 public final class EpochScanner {
   private final BufferPool pool;
 
-  /** As many as have been in use at once. */
-  private final Deque<PhoneBatch> idle = new ConcurrentLinkedDeque<>();
+  private final Scratch<PhoneBatch> batches = new Scratch<>(PhoneBatch::new);
 
   /** A shard's last table, if it has one, and its parcels in any order. */
   public record Input(int shard, @Nullable PhoneTable base, List<HeldParcel> parcels) {}
@@ -72,7 +68,7 @@ public final class EpochScanner {
     Cores.forPhones(newRows)
         .map(
             inputs.size(),
-            index -> withBatch(batch -> prepare(context, inputs.get(index), ending, batch)));
+            index -> batches.lend(batch -> prepare(context, inputs.get(index), ending, batch)));
     return new Prepared();
   }
 
@@ -87,7 +83,8 @@ public final class EpochScanner {
     Cores cores = Cores.forPhones(inputs.stream().mapToLong(EpochScanner::phones).sum());
     List<Closed> closed =
         cores.map(
-            inputs.size(), index -> withBatch(batch -> close(context, inputs.get(index), batch)));
+            inputs.size(),
+            index -> batches.lend(batch -> close(context, inputs.get(index), batch)));
     List<Scanned> shards = closed.stream().map(Closed::scanned).toList();
     return tally ? tally(context, inputs, closed, cores) : new Output(shards, List.of(), Map.of());
   }
@@ -102,7 +99,8 @@ public final class EpochScanner {
         Cores.forPhones(inputs.stream().mapToLong(EpochScanner::phones).sum())
             .map(
                 inputs.size(),
-                index -> withBatch(batch -> follow(context, inputs.get(index), journals, batch)));
+                index ->
+                    batches.lend(batch -> follow(context, inputs.get(index), journals, batch)));
     return new Output(shards, List.of(), Map.of());
   }
 
@@ -214,12 +212,5 @@ public final class EpochScanner {
   private static long phones(Input input) {
     long rows = input.parcels.stream().mapToLong(HeldParcel::size).sum();
     return Math.max(rows, input.base == null ? 0 : input.base.size());
-  }
-
-  private <T> T withBatch(Function<PhoneBatch, T> work) {
-    PhoneBatch batch = Objects.requireNonNullElseGet(idle.poll(), PhoneBatch::new);
-    T result = work.apply(batch);
-    idle.push(batch);
-    return result;
   }
 }

@@ -38,7 +38,6 @@ final class PlaceSteps {
       batch.signs[batch.size] = (char) phone;
       batch.seenAt[batch.size] = later.getLong(resumed++);
     }
-    visits.fetch(batch.seenAt, batch.size, batch.others);
     return batch.size > 0;
   }
 

@@ -61,7 +61,7 @@ final class PlainReports {
     checkStandings(rows);
     // A phone that was shed within the carry must have that flag, where any other must not.
     for (int i = 0; window.eases() && i < rows.size; i++) {
-      long margin = window.leastAdmitted() - 1 - Shedding.level(rows.ranks[i]);
+      long margin = window.leastAdmitted() - 1L - Shedding.level(rows.ranks[i]);
       rows.faults[i] ^= (margin >> 63) & Standing.ONCE_SHED;
     }
     findResults(rows);

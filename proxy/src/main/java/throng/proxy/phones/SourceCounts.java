@@ -1,8 +1,5 @@
 package throng.proxy.phones;
 
-import static throng.proxy.phones.StandingCounts.byTile;
-
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -31,7 +28,10 @@ final class SourceCounts {
 
     // The rest is the news of one epoch.
     final Map<Long, SourceCount.Run> runs = new HashMap<>();
-    final List<Int2IntOpenHashMap> reportingUnplaced = List.of(byTile(), byTile());
+
+    /** By side, what the phones that report take from the unplaced ones, to leave the carried. */
+    final List<TileSum> notCarried = List.of(new TileSum(), new TileSum());
+
     final long[] absentEpochs = new long[CarrySteps.COUNT];
     long reporting;
     long newcomers;
@@ -49,8 +49,8 @@ final class SourceCounts {
     /** Adds the news of another's phones. */
     void addNews(Counts other) {
       other.runs.forEach((feed, run) -> runs.merge(feed, run, SourceCount.Run::plus));
-      for (int side = 0; side < reportingUnplaced.size(); side++) {
-        StandingCounts.add(reportingUnplaced.get(side), other.reportingUnplaced.get(side), 1);
+      for (int side = 0; side < notCarried.size(); side++) {
+        notCarried.get(side).add(other.notCarried.get(side));
       }
       Arrays.setAll(absentEpochs, step -> absentEpochs[step] + other.absentEpochs[step]);
       reporting += other.reporting;

@@ -1,6 +1,5 @@
 package throng.proxy.phones;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
 
@@ -14,29 +13,25 @@ final class StandingCounts {
   static final int ONCE_SHED = 1;
 
   final long[] phones = new long[2];
-  final List<Int2IntOpenHashMap> unplaced = List.of(byTile(), byTile());
-  final Int2IntOpenHashMap withoutVelocity = byTile();
-  final Int2IntOpenHashMap lapsed = byTile();
-  final Int2IntOpenHashMap fixless = byTile();
-  final Int2IntOpenHashMap absentByTile = byTile();
+  final List<TileSum> unplaced = List.of(new TileSum(), new TileSum());
+  final TileSum withoutVelocity = new TileSum();
+  final TileSum lapsed = new TileSum();
+  final TileSum fixless = new TileSum();
+  final TileSum absentByTile = new TileSum();
   final Long2IntOpenHashMap absentByKey = new Long2IntOpenHashMap(0);
   final long[] excluded = new long[2];
   long gone;
-
-  static Int2IntOpenHashMap byTile() {
-    return new Int2IntOpenHashMap(0);
-  }
 
   void add(StandingCounts other) {
     for (int side = 0; side < phones.length; side++) {
       phones[side] += other.phones[side];
       excluded[side] += other.excluded[side];
-      add(unplaced.get(side), other.unplaced.get(side), 1);
+      unplaced.get(side).add(other.unplaced.get(side));
     }
-    add(withoutVelocity, other.withoutVelocity, 1);
-    add(lapsed, other.lapsed, 1);
-    add(fixless, other.fixless, 1);
-    add(absentByTile, other.absentByTile, 1);
+    withoutVelocity.add(other.withoutVelocity);
+    lapsed.add(other.lapsed);
+    fixless.add(other.fixless);
+    absentByTile.add(other.absentByTile);
     absentByKey.ensureCapacity(absentByKey.size() + other.absentByKey.size());
     other
         .absentByKey
@@ -50,21 +45,10 @@ final class StandingCounts {
     gone += other.gone;
   }
 
-  /** Adds some counts to others, or takes them away, and keeps no zero. */
-  static void add(Int2IntOpenHashMap sum, Int2IntOpenHashMap more, int sign) {
-    if (more.isEmpty()) {
-      return;
-    }
-    // Keys that come in the order of their hashes would pile up in a map that grows meanwhile.
-    sum.ensureCapacity(sum.size() + more.size());
-    more.int2IntEntrySet()
-        .fastForEach(
-            each -> {
-              int count = sign * each.getIntValue();
-              if (sum.addTo(each.getIntKey(), count) == -count) {
-                sum.remove(each.getIntKey());
-              }
-            });
+  /** {@linkplain TileSum#settle Settles} its counts by tile. */
+  void settle() {
+    unplaced.forEach(TileSum::settle);
+    List.of(withoutVelocity, lapsed, fixless, absentByTile).forEach(TileSum::settle);
   }
 
   boolean isEmpty() {

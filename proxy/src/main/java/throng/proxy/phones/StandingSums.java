@@ -6,8 +6,6 @@ import static throng.proxy.phones.StandingCounts.ONCE_SHED;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
-import com.google.common.primitives.Longs;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -58,39 +56,45 @@ final class StandingSums {
           .filter(counts -> !counts.isEmpty())
           .forEach(counts -> sources.of(counts.source).standing.add(counts.standing));
     }
+    sources.all().forEach(counts -> counts.standing.settle());
     ImmutableListMultimap<Integer, Dealt> byPartition = Multimaps.index(changes, Dealt::partition);
+    Scratch<TallyChanges> mergers = new Scratch<>(TallyChanges::new);
     cells =
         cores.map(
             partitions.count(),
             index ->
-                next(
-                    earlier.stream().map(each -> each.cells.get(index)).toList(),
-                    byPartition.get(index)));
+                mergers.lend(
+                    merger ->
+                        next(
+                            merger,
+                            earlier.stream().map(each -> each.cells.get(index)).toList(),
+                            byPartition.get(index))));
   }
 
-  private static Partition next(List<Partition> earlier, List<Dealt> changes) {
+  private static Partition next(TallyChanges merger, List<Partition> earlier, List<Dealt> changes) {
     Map<Layer, CellTally> byLayer = new HashMap<>();
     for (Partition each : earlier) {
       each.byLayer.forEach((layer, tally) -> byLayer.merge(layer, tally, TallyChanges::sum));
     }
     byLayer.keySet().removeIf(Layer::carried);
     Map<Layer, Collection<Dealt>> changed = Multimaps.index(changes, Dealt::layer).asMap();
-    apply(byLayer, Maps.filterKeys(changed, layer -> !layer.carried()));
+    apply(merger, byLayer, Maps.filterKeys(changed, layer -> !layer.carried()));
     byLayer.values().removeIf(tally -> tally.bytes().length == 0);
     CellTally all = TallyChanges.sum(List.copyOf(byLayer.values()));
-    apply(byLayer, Maps.filterKeys(changed, Layer::carried));
+    apply(merger, byLayer, Maps.filterKeys(changed, Layer::carried));
     return new Partition(byLayer, all);
   }
 
-  private static void apply(Map<Layer, CellTally> byLayer, Map<Layer, Collection<Dealt>> changed) {
+  private static void apply(
+      TallyChanges merger, Map<Layer, CellTally> byLayer, Map<Layer, Collection<Dealt>> changed) {
     changed.forEach(
         (layer, dealt) ->
             byLayer.put(
                 layer,
-                TallyChanges.apply(
+                merger.apply(
                     byLayer.getOrDefault(
                         new Layer(layer.source(), layer.side(), false), TallyChanges.EMPTY),
-                    Longs.concat(dealt.stream().map(Dealt::changes).toArray(long[][]::new)))));
+                    dealt.stream().map(Dealt::changes).toList())));
   }
 
   int shards() {
@@ -125,7 +129,7 @@ final class StandingSums {
 
   private SourceCount countOf(SourceCounts.Counts counts, boolean census, boolean easing) {
     StandingCounts standing = counts.standing;
-    TileCounts unplaced = TileCounts.sum(standing.unplaced.stream().map(TileCounts::of).toList());
+    TileCounts unplaced = TileCounts.sum(standing.unplaced.stream().map(TileSum::counts).toList());
     return new SourceCount(
         counts.source,
         counts.runs,
@@ -145,10 +149,10 @@ final class StandingSums {
         absent(standing),
         easing ? carried(counts, NEVER_SHED) : PlotCounts.NONE,
         easing ? carried(counts, ONCE_SHED) : PlotCounts.NONE,
-        TileCounts.of(standing.lapsed),
-        TileCounts.of(standing.fixless),
+        standing.lapsed.counts(),
+        standing.fixless.counts(),
         unplaced,
-        TileCounts.of(standing.withoutVelocity));
+        standing.withoutVelocity.counts());
   }
 
   private PlotCounts census(int source, TileCounts unplaced) {
@@ -159,15 +163,17 @@ final class StandingSums {
   }
 
   private PlotCounts carried(SourceCounts.Counts counts, int side) {
-    Int2IntOpenHashMap unplaced = counts.standing.unplaced.get(side).clone();
-    StandingCounts.add(unplaced, counts.reportingUnplaced.get(side), -1);
-    PlotCounts.Builder plots = inTiles(TileCounts.of(unplaced));
+    TileSum unplaced = new TileSum();
+    unplaced.add(counts.standing.unplaced.get(side));
+    unplaced.add(counts.notCarried.get(side));
+    unplaced.settle();
+    PlotCounts.Builder plots = inTiles(unplaced.counts());
     addCells(plots, new Layer(counts.source, side, true));
     return plots.build();
   }
 
   private PlotCounts absent(StandingCounts standing) {
-    PlotCounts.Builder plots = inTiles(TileCounts.of(standing.absentByTile));
+    PlotCounts.Builder plots = inTiles(standing.absentByTile.counts());
     standing
         .absentByKey
         .long2IntEntrySet()

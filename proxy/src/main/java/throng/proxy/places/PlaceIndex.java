@@ -150,6 +150,11 @@ public final class PlaceIndex {
     locator.fetch(positions, count, spare);
   }
 
+  /** The same for {@link #isWellInside}. */
+  void fetchCores(long[] positions, int count, int[] spare) {
+    cores.fetch(positions, count, spare);
+  }
+
   /** See {@link PlaceLocator#at}. */
   long at(int longitudeE7, int latitudeE7, long slot) {
     return locator.at(longitudeE7, latitudeE7, slot);

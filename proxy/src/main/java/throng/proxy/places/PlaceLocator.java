@@ -3,7 +3,6 @@ package throng.proxy.places;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.doubles.DoubleList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -46,14 +45,19 @@ final class PlaceLocator {
   /** A square's side is 2<sup>shift</sup> units. Each place takes the finest that it is few of. */
   private static final int FINEST_SHIFT = 15;
 
+  private static final int PART_BITS = 3;
+  private static final int DOUBLES_A_LINE = 8;
   private static final int SHIFT_STEP = 3;
   private static final int MAX_SQUARES_ACROSS = 8;
 
   private final List<PlaceShapes.Shape> shapes;
   private final double[] flat;
 
-  /** Where each candidate begins in {@link #flat}, by the hash of its square. */
-  private final int[] candidates;
+  /**
+   * Two longs for each candidate, by the hash of its square: a bit for each of the square's 8 by 8
+   * parts that its box touches; and where it begins (high half) and ends in {@link #flat}.
+   */
+  private final long[] candidates;
 
   /** Where each hash's candidates begin, and where the last one's end. */
   private final int[] firsts;
@@ -65,29 +69,30 @@ final class PlaceLocator {
     IntSortedSet used = new IntRBTreeSet();
     DoubleList all = new DoubleArrayList();
     LongArrayList squares = new LongArrayList();
-    IntArrayList starts = new IntArrayList();
+    LongArrayList parts = new LongArrayList();
+    LongArrayList spans = new LongArrayList();
     for (int i = 0; i < shapes.size(); i++) {
       double[] place = flatten(i);
-      used.add(addSquares(place, squares));
-      while (starts.size() < squares.size()) {
-        starts.add(all.size());
+      used.add(addSquares(place, squares, parts));
+      while (spans.size() < squares.size()) {
+        spans.add((long) all.size() << Integer.SIZE | (all.size() + place.length));
       }
       all.addElements(all.size(), place);
     }
     shifts = used.toIntArray();
-    all.size(all.size() + 3 * RINGS);
+    all.add(0);
     flat = all.toDoubleArray();
     firsts = new int[HashCommon.nextPowerOfTwo(2 * squares.size() + 1) + 1];
     long[] sorted =
         IntStream.range(0, squares.size())
-            .mapToLong(i -> (long) hash(squares.getLong(i)) << Integer.SIZE | starts.getInt(i))
+            .mapToLong(i -> (long) hash(squares.getLong(i)) << Integer.SIZE | i)
             .sorted()
-            .distinct()
             .toArray();
-    candidates = new int[sorted.length + 1];
+    candidates = new long[2 * sorted.length + 1];
     for (int i = 0; i < sorted.length; i++) {
-      candidates[i] = (int) sorted[i];
-      firsts[(int) (sorted[i] >>> Integer.SIZE) + 1]++;
+      candidates[2 * i] = parts.getLong((int) sorted[i]);
+      candidates[2 * i + 1] = spans.getLong((int) sorted[i]);
+      firsts[(int) (sorted[i] >>> Integer.SIZE) + 1] += 2;
     }
     for (int hash = 1; hash < firsts.length; hash++) {
       firsts[hash] += firsts[hash - 1];
@@ -95,26 +100,47 @@ final class PlaceLocator {
   }
 
   /**
-   * Brings the first candidate for each of so many positions into the cache, in loops whose misses
+   * Brings the candidates for each of so many positions into the cache, in loops whose misses
    * overlap. A high half is a latitude.
    */
   void fetch(long[] positions, int count, int[] spare) {
     for (int shift : shifts) {
       for (int i = 0; i < count; i++) {
-        spare[i] =
-            firsts[
-                hash(
-                    key(
-                        shift,
-                        (int) positions[i] >> shift,
-                        (int) (positions[i] >> (Integer.SIZE + shift))))];
+        spare[i] = firsts[hash(shift, (int) positions[i], (int) (positions[i] >> Integer.SIZE))];
       }
       for (int i = 0; i < count; i++) {
-        spare[i] = candidates[spare[i]];
+        spare[i] = (int) candidates[spare[i]];
       }
+      int lines = 0;
       for (int i = 0; i < count; i++) {
-        spare[i] = (int) (flat[spare[i]] + flat[spare[i] + LENGTH] + flat[spare[i] + 2 * LENGTH]);
+        lines =
+            addLines(shift, (int) positions[i], (int) (positions[i] >> Integer.SIZE), spare, lines);
       }
+      touch(spare, lines);
+    }
+  }
+
+  private int addLines(int shift, int longitudeE7, int latitudeE7, int[] lines, int before) {
+    int count = before;
+    int hash = hash(shift, longitudeE7, latitudeE7);
+    long part = part(shift, longitudeE7, latitudeE7);
+    for (int i = firsts[hash]; i < firsts[hash + 1]; i += 2) {
+      int last = (int) candidates[i + 1] - 1;
+      int at = (int) (candidates[i + 1] >> Integer.SIZE);
+      for (; (candidates[i] & part) != 0 && at < last + DOUBLES_A_LINE; at += DOUBLES_A_LINE) {
+        if (count == lines.length) {
+          touch(lines, count);
+          count = 0;
+        }
+        lines[count++] = Math.min(at, last);
+      }
+    }
+    return count;
+  }
+
+  private void touch(int[] lines, int count) {
+    for (int i = 0; i < count; i++) {
+      lines[i] = (int) Double.doubleToRawLongBits(flat[lines[i]]);
     }
   }
 
@@ -125,10 +151,14 @@ final class PlaceLocator {
     double y = (latitudeE7 + 0.5) / Grid.UNITS_PER_DEGREE;
     long ids = 0;
     for (int shift : shifts) {
-      int hash = hash(key(shift, longitudeE7 >> shift, latitudeE7 >> shift));
-      for (int i = firsts[hash]; i < firsts[hash + 1]; i++) {
-        int at = candidates[i];
-        if (flat[at + FROM] <= slot && slot < flat[at + UNTIL] && holds(at, x, y)) {
+      int hash = hash(shift, longitudeE7, latitudeE7);
+      long part = part(shift, longitudeE7, latitudeE7);
+      for (int i = firsts[hash]; i < firsts[hash + 1]; i += 2) {
+        int at = (int) (candidates[i + 1] >> Integer.SIZE);
+        if ((candidates[i] & part) != 0
+            && flat[at + FROM] <= slot
+            && slot < flat[at + UNTIL]
+            && holds(at, x, y)) {
           ids = inserted(ids, (int) flat[at + ID]);
         }
       }
@@ -192,8 +222,8 @@ final class PlaceLocator {
     return flat.toDoubleArray();
   }
 
-  /** Adds the keys of its squares, and gives their shift. */
-  private static int addSquares(double[] place, LongArrayList keys) {
+  /** Adds the keys and touched parts of its squares, and gives their shift. */
+  private static int addSquares(double[] place, LongArrayList keys, LongArrayList parts) {
     double side = Math.max(place[EAST] - place[WEST], place[NORTH] - place[SOUTH]);
     int shift = FINEST_SHIFT;
     while (side * Grid.UNITS_PER_DEGREE > (long) MAX_SQUARES_ACROSS << shift) {
@@ -202,9 +232,34 @@ final class PlaceLocator {
     for (int y = square(place[SOUTH], shift); y <= square(place[NORTH], shift); y++) {
       for (int x = square(place[WEST], shift); x <= square(place[EAST], shift); x++) {
         keys.add(key(shift, x, y));
+        parts.add(touchedParts(place, shift, x, y));
       }
     }
     return shift;
+  }
+
+  private static long touchedParts(double[] place, int shift, int x, int y) {
+    int fine = shift - PART_BITS;
+    int west = Math.max(x << PART_BITS, square(place[WEST], fine));
+    int east = Math.min(((x + 1) << PART_BITS) - 1, square(place[EAST], fine));
+    int north = Math.min(((y + 1) << PART_BITS) - 1, square(place[NORTH], fine));
+    long parts = 0;
+    for (int row = Math.max(y << PART_BITS, square(place[SOUTH], fine)); row <= north; row++) {
+      for (int column = west; column <= east; column++) {
+        parts |= part(shift, column << fine, row << fine);
+      }
+    }
+    return parts;
+  }
+
+  private static long part(int shift, int longitudeE7, int latitudeE7) {
+    int fine = shift - PART_BITS;
+    int mask = (1 << PART_BITS) - 1;
+    return 1L << ((latitudeE7 >> fine & mask) << PART_BITS | (longitudeE7 >> fine & mask));
+  }
+
+  private int hash(int shift, int longitudeE7, int latitudeE7) {
+    return hash(key(shift, longitudeE7 >> shift, latitudeE7 >> shift));
   }
 
   private int hash(long key) {

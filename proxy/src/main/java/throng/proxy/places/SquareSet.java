@@ -26,8 +26,10 @@ final class SquareSet {
   private final int columns;
   private final int rows;
 
-  /** Where each page begins among the bits, and last where an empty one does. */
-  private final int[] starts;
+  /**
+   * By how many longs each page is from where it would be if none were shared. The first is empty.
+   */
+  private final int[] offsets;
 
   private final long[] bits;
 
@@ -44,10 +46,11 @@ final class SquareSet {
     boxes.forEach(box -> add(pages, box));
     LongArrayList joined = new LongArrayList();
     IdentityHashMap<long[], Integer> placed = new IdentityHashMap<>();
-    starts = new int[pages.length];
+    offsets = new int[pages.length];
     for (int page = 0; page < pages.length; page++) {
-      starts[page] = placed.computeIfAbsent(pages[page], unused -> joined.size());
-      if (starts[page] == joined.size()) {
+      int start = placed.computeIfAbsent(pages[page], unused -> joined.size());
+      offsets[page] = start - page * Long.SIZE;
+      if (start == joined.size()) {
         joined.addElements(joined.size(), pages[page]);
       }
     }
@@ -55,29 +58,42 @@ final class SquareSet {
   }
 
   boolean holds(int longitudeE7, int latitudeE7) {
-    return bit(wordOf(longitudeE7, latitudeE7), longitudeE7) == 1;
+    return bit(indexOf(squareOf(longitudeE7, latitudeE7))) == 1;
   }
 
-  /** Gives 1 for each of so many positions that it holds, and otherwise 0. The misses overlap. */
+  /**
+   * Gives 1 for each of so many positions that it holds, and otherwise 0. The first loop is vector
+   * code, and the others are so short that many of their misses overlap.
+   */
   void find(long[] positions, int count, long[] into) {
     for (int i = 0; i < count; i++) {
-      into[i] = wordOf((int) positions[i], (int) (positions[i] >> Integer.SIZE));
+      into[i] =
+          squareOf(positions[i] << Integer.SIZE >> Integer.SIZE, positions[i] >> Integer.SIZE);
     }
     for (int i = 0; i < count; i++) {
-      into[i] = bit((int) into[i], (int) positions[i]);
+      into[i] = indexOf(into[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      into[i] = bit(into[i]);
     }
   }
 
-  private int wordOf(int longitudeE7, int latitudeE7) {
-    int y = (latitudeE7 >> SQUARE_BITS) - south;
-    int column = ((longitudeE7 >> SQUARE_BITS) - west) >>> PAGE_BITS;
-    int row = y >>> PAGE_BITS;
-    return starts[column < columns && row < rows ? row * columns + column : starts.length - 1]
-        + (y & PAGE_MASK);
+  /** Its page, and its row and column there; or 0 if it is in none. */
+  private long squareOf(long longitudeE7, long latitudeE7) {
+    long x = (longitudeE7 >> SQUARE_BITS) - west;
+    long y = (latitudeE7 >> SQUARE_BITS) - south;
+    long inside = ((-1 - (x | y)) & ((x >> PAGE_BITS) - columns) & ((y >> PAGE_BITS) - rows)) >> 63;
+    long page = 1 + (y >> PAGE_BITS) * columns + (x >> PAGE_BITS);
+    return ((page << PAGE_BITS | (y & PAGE_MASK)) << PAGE_BITS | (x & PAGE_MASK)) & inside;
   }
 
-  private int bit(int word, int longitudeE7) {
-    return (int) (bits[word] >>> ((longitudeE7 >> SQUARE_BITS) - west)) & 1;
+  /** A square's index among all the bits. */
+  private long indexOf(long square) {
+    return square + ((long) offsets[(int) (square >>> (2 * PAGE_BITS))] << PAGE_BITS);
+  }
+
+  private long bit(long index) {
+    return bits[(int) (index >>> PAGE_BITS)] >>> index & 1;
   }
 
   private void add(long[][] pages, Envelope box) {
@@ -87,12 +103,12 @@ final class SquareSet {
     int top = square(box.getMaxY()) - south;
     for (int row = bottom >> PAGE_BITS; row <= top >> PAGE_BITS; row++) {
       for (int column = left >> PAGE_BITS; column <= right >> PAGE_BITS; column++) {
-        long[] page = pages[row * columns + column].clone();
+        long[] page = pages[1 + row * columns + column].clone();
         long across = span(left, right, column);
         for (long up = span(bottom, top, row); up != 0; up &= up - 1) {
           page[Long.numberOfTrailingZeros(up)] |= across;
         }
-        pages[row * columns + column] = Arrays.equals(page, FULL) ? FULL : page;
+        pages[1 + row * columns + column] = Arrays.equals(page, FULL) ? FULL : page;
       }
     }
   }

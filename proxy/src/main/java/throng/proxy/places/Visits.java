@@ -241,8 +241,10 @@ public final class Visits {
       index.fetch(positions, count, spare);
     }
 
-    /** The same for what is remembered of so many phones' visits. */
-    public void fetchVisitors(long[] phones, int count, int[] spare) {
+    /** The same for all that it takes to count so many phones. */
+    public void fetchToCount(long[] phones, long[] positions, int count, int[] spare) {
+      index.fetch(positions, count, spare);
+      index.fetchCores(positions, count, spare);
       before.log.fetch(phones, count, spare);
     }
 

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Phones by tile, in order of the tiles. A country has too many tiles to send them as a map. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -57,6 +58,16 @@ public record TileCounts(int[] tiles, int[] counts) {
       sums[size] = (own <= others ? counts[i++] : 0) + (others <= own ? other.counts[j++] : 0);
     }
     return new TileCounts(Arrays.copyOf(both, size), Arrays.copyOf(sums, size));
+  }
+
+  public TileCounts withoutZeros() {
+    int[] kept = IntStream.range(0, tiles.length).filter(i -> counts[i] != 0).toArray();
+    TileCounts some = new TileCounts(new int[kept.length], new int[kept.length]);
+    for (int i = 0; i < kept.length; i++) {
+      some.tiles[i] = tiles[kept[i]];
+      some.counts[i] = counts[kept[i]];
+    }
+    return some;
   }
 
   /** Their sum. */

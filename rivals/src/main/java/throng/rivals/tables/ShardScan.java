@@ -105,10 +105,7 @@ final class ShardScan {
     parcels.forEach(
         parcel -> sources.addRows(parcel, context.epochs().startMillis(context.epoch())));
     reports.sort(input.shard(), parcels, window, outcomes);
-    long age =
-        base == null
-            ? Long.MAX_VALUE
-            : context.epochs().startMillis(context.epoch() - base.epoch());
+    long age = base == null ? 0 : context.epochs().startMillis(context.epoch() - base.epoch());
     if (base == null || age > MISSING_MILLIS - window.oldest()) {
       merge(new SortedTable.Cursor(List.of()), 0, reports.words);
     } else {
