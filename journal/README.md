@@ -207,6 +207,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [feed-29: an unset coordinate in proto3 gives a short count that reads complete](bug-feed-29-an-unset-coordinate-in-proto3.md)
 - [feed-30: a partition that an open transaction blocks looks healthy](bug-feed-30-an-open-transaction-looks-healthy.md)
 - [feed-31: tombstones make a whole source incomplete](bug-feed-31-tombstones-make-a-source-incomplete.md)
+- [feed-32: a feed that heard the time late called punctual reports `future`](bug-feed-32-punctual-reports-called-future.md)
 
 ### The operator's tools
 

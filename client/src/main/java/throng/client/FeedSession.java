@@ -154,8 +154,8 @@ final class FeedSession {
     if (feedClock || (closedThrough != Epochs.NONE && epoch <= closedThrough + 2)) {
       return false;
     }
-    long now = clockEpoch();
-    return now != Epochs.NONE && epoch > now + 1;
+    long now = proxies.nowMillis();
+    return now != View.NO_TIME && epoch > epochs.at(now + proxies.heldUpMillis) + 1;
   }
 
   private boolean early(long epoch) {

@@ -93,6 +93,9 @@ final class ProxyMetadata {
 
   private volatile long stalledWhenTimeHeard;
 
+  /** For how long the last answer was held up. The cluster's time may be later by as much. */
+  volatile long heldUpMillis;
+
   /** A name alone is not enough: a false membership may give a proxy another address. */
   private record Address(String name, String host, int port) {
     Address(Node proxy) {
@@ -304,6 +307,7 @@ final class ProxyMetadata {
       return;
     }
     long stalledBefore = loop.stalledMillis();
+    long due = loop.elapsedMillis() + FeedProtocol.WATCH_MILLIS;
     loop.when(
         network.call(
             proxy, FeedProtocol.WATCH, new Watch(seen, immediately, source.name()), CALL_MILLIS),
@@ -311,6 +315,7 @@ final class ProxyMetadata {
           // An answer that waited through a pause tells a time that is long past.
           boolean stale = stalledSince(stalledBefore);
           if (!stale) {
+            heldUpMillis = Math.max(0, loop.elapsedMillis() - due);
             learn(link, view);
           }
           watch(proxy, link, view.published(), stale);

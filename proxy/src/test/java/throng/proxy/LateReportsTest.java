@@ -61,6 +61,22 @@ class LateReportsTest {
   }
 
   @Test
+  void aFeedThatHearsTheTimeLateCallsNoPunctualReportFuture() {
+    ProxyCluster brisk = ProxyCluster.withDefaults(1, 3, 2000, ClockSource.WALL);
+    Feed feed = brisk.feed("a");
+    brisk.world.delay("a", 1900);
+    brisk.world.runFor(60_000);
+    // The phones' clocks are a second fast, which is within the next epoch.
+    for (int step = 0; step < 20; step++) {
+      brisk.sendCrowd(feed, 1, brisk.world.nowMillis() + 1000);
+      brisk.world.runFor(100);
+    }
+    assertThat(brisk.sent).noneMatch(each -> each.verdict == Verdict.FUTURE);
+    assertThat(brisk.sendCrowd(feed, 1, brisk.world.nowMillis() + 10_000))
+        .allMatch(each -> each.verdict == Verdict.FUTURE);
+  }
+
+  @Test
   void noMomentAroundAnEpochsCloseLosesAReport() {
     Feed feed = cluster.feed("a");
     for (int millis = 0; millis < 4000; millis += 10) {
