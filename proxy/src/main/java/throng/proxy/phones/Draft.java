@@ -206,6 +206,9 @@ final class Draft {
     log.addReporting(taken, tick);
     if (due.allowsPlainReports()) {
       plain.examine(taken);
+      if (due.looksUpPlaces()) {
+        PlainReports.excludeWatched(taken);
+      }
       int repeats = supersede(taken, batch);
       plain.apply(taken, entries);
       changes.addPlain(taken, repeats, batch);

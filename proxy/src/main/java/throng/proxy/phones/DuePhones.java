@@ -28,6 +28,7 @@ final class DuePhones {
   private final boolean failingChanged;
   private final boolean placesStale;
   private final boolean plain;
+  private final boolean looksUpPlaces;
 
   /** Some levels of shedding. */
   private record Levels(int from, int until) {
@@ -68,7 +69,8 @@ final class DuePhones {
             || Place.silentMillis(carry) != Place.silentMillis(carryBefore)
             || context.window().forgetsAfter(age.millis());
     ticks = all ? Alarms.TICK_MASK : age.ticks();
-    plain = !all && age.ticks() < Alarms.LONGEST;
+    plain = !context.window().forgetsAfter(age.millis()) && age.ticks() < Alarms.LONGEST;
+    looksUpPlaces = all && newSlot;
 
     shed =
         terms.keepsShed() != before.keepsShed() || age.ticks() > 1
@@ -79,9 +81,14 @@ final class DuePhones {
         before.failing().length > 0 && !Arrays.equals(before.failing(), terms.failing());
   }
 
-  /** Whether {@link PlainReports} may take the terms to mean what they did for any phone. */
+  /** Whether {@link PlainReports} can tell how old the entries are, and may go on from them. */
   boolean allowsPlainReports() {
     return plain;
+  }
+
+  /** Whether every watched phone must look its places up, however plain its report. */
+  boolean looksUpPlaces() {
+    return looksUpPlaces;
   }
 
   /** Whether places have changed since phones at rest last looked theirs up. */

@@ -67,6 +67,13 @@ final class PlainReports {
     findResults(rows);
   }
 
+  /** Gives a fault to each examined row whose phone is watched. */
+  static void excludeWatched(NewRows rows) {
+    for (int i = 0; i < rows.size; i++) {
+      rows.faults[i] |= WatchedPhone.watched(rows.entries[0][i]);
+    }
+  }
+
   /** Applies the plain rows to their phones' entries, and lists the {@code others}. */
   void apply(NewRows rows, PhoneEntries entries) {
     long source = Halves.pack(rows.source, 0);
