@@ -21,7 +21,8 @@ The old side of an upgrade can't be mended afterwards. So each wire and file was
 | A restore, or old disks | The older catalog could win, and lower the version over newer data. | The version adds up with the revocations. |
 | Other CBOR fields, calls and failure codes | Skipped; `INVALID`; `INTERNAL` | The same. |
 | Manifest and ledger parts | Refused as too new | The same. They wait for the version. |
-| Feeds | | They are not held to the version. The library is inside other people's programs, and stores nothing. A later feed can say in a new field what it reads, so nothing was needed now. |
+| Feeds | | They are not held to the version. The library is inside other people's programs, and stores nothing. A later feed can say in a new field what it reads, so nothing was needed now. A tester, a model, found that `finish` wrote the version into the feeds' settings, so an old feed died at its next restart. They now get only what a feed needs. |
+| A later backup | The same tester got a stack trace about a manifest's part. | Its catalog's version is read first. |
 
 ## When the next node may stop
 

@@ -1,6 +1,7 @@
 package throng.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
@@ -18,12 +19,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import throng.client.Feed;
 import throng.client.Verdict;
 import throng.cluster.LaunchOptions;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeAdmin;
 import throng.cluster.NodeProcess;
 import throng.cluster.admin.StopCheck;
+import throng.cluster.backup.Restore;
 import throng.cluster.folder.Addresses;
 import throng.cluster.partner.GatewayClient;
 import throng.model.Build;
@@ -108,6 +111,11 @@ class MixedReleasesIT {
     users.stop();
 
     nothingWasLostSince(from);
+    Feed.connect(cluster.feedFolder(), (tag, epoch, verdict, sent, at) -> {}).close();
+    later.ok("backup", "backup", "--dir", DIR);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Restore(cluster.admin(), home.resolve("backup"), progress -> {}))
+        .withMessageContaining(TOO_OLD);
     for (NodeProcess node : oneOfEach) {
       cannotGoBack(node);
     }

@@ -157,7 +157,8 @@ public final class ClusterFolder {
       throws IOException {
     Path folder = DurableFiles.createFolders(client(name));
     authority.issue(folder, name, role, "");
-    new Settings(name, parameters, catalog, "", Map.of(), 0).write(folder);
+    new Settings(name, parameters, FolderResolver.heldIn(folder, catalog), "", Map.of(), 0)
+        .write(folder);
   }
 
   /** Updates the catalog in the settings of {@code dir}, or of every folder of its cluster. */

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.Node;
 import throng.model.Role;
 import throng.net.DurableFiles;
@@ -123,7 +124,27 @@ public final class FolderResolver {
   /** Brings a folder's list of nodes up to date, so that it can find the cluster as it is now. */
   public static synchronized void remember(Path folder, Catalog catalog) throws IOException {
     if (Settings.read(folder).catalog().version() < catalog.version()) {
-      Settings.replaceCatalog(folder, catalog);
+      Settings.replaceCatalog(folder, heldIn(folder, catalog));
     }
+  }
+
+  /**
+   * What a folder's settings hold of a catalog. A feed may stay on an old release, so once the
+   * cluster's version is raised it gets only what it needs, and not the version.
+   */
+  static Catalog heldIn(Path folder, Catalog catalog) throws IOException {
+    if (catalog.get(CatalogPart.CLUSTER_VERSION).equals(CatalogPart.CLUSTER_VERSION.absent())
+        || Credentials.load(folder).role() != Role.FEED) {
+      return catalog;
+    }
+    return new Catalog(
+            catalog.version(),
+            catalog.nodes(),
+            List.of(),
+            List.of(),
+            catalog.revoked(),
+            List.of(),
+            catalog.changes())
+        .with(CatalogPart.SUPERSEDED, catalog.get(CatalogPart.SUPERSEDED));
   }
 }

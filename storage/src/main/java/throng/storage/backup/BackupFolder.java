@@ -18,7 +18,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import throng.index.geometry.ReferenceFrames;
+import throng.model.Catalog;
 import throng.model.Digest;
+import throng.model.FormatException;
 import throng.model.Json;
 import throng.model.Parameters;
 import throng.model.PublisherKeys;
@@ -72,6 +74,7 @@ public final class BackupFolder implements Closeable {
         || !isGenuine(index.catalog(), publisher)) {
       throw new IOException(root + " holds the backup of another cluster");
     }
+    requireKnownVersion(index.catalog());
     Optional<String> difference =
         ParameterCheck.difference(parameters, index.parameters(), "in the backup");
     if (difference.isPresent()) {
@@ -192,6 +195,16 @@ public final class BackupFolder implements Closeable {
   private static void lock(Path root, FileChannel file, boolean shared) throws IOException {
     if (file.tryLock(0, Long.MAX_VALUE, shared) == null) {
       throw new IOException(root + " is in use by another backup or restore");
+    }
+  }
+
+  private void requireKnownVersion(@Nullable Signed catalog) {
+    try {
+      if (catalog != null) {
+        Catalog.decode(catalog.content());
+      }
+    } catch (FormatException tooNew) {
+      throw new IllegalArgumentException(root + ": " + tooNew.getMessage(), tooNew);
     }
   }
 
