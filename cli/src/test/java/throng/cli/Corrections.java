@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
@@ -100,8 +101,10 @@ final class Corrections {
     }
     // No release before 0.5.0 stored whether an epoch was complete.
     for (JsonNode caveats : answers.findParents("data_share")) {
-      caveats.path("series").forEach(point -> ((ObjectNode) point).putNull("complete"));
-      ((ObjectNode) caveats).putNull("complete");
+      caveats
+          .path("series")
+          .forEach(point -> ((ObjectNode) point).putIfAbsent("complete", NullNode.instance));
+      ((ObjectNode) caveats).putIfAbsent("complete", NullNode.instance);
     }
     return answers;
   }

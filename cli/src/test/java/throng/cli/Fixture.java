@@ -24,7 +24,10 @@ record Fixture(Path folder) {
 
   private static final String DUMP = "dump.csv.gz";
 
-  /** The nodes' {@code data/} folders, and the operator's settings. */
+  /**
+   * The nodes' {@code data/} folders and the operator's settings; from version 5, all settings and
+   * a backup.
+   */
   Path archive() {
     return folder.resolve("data.tar.gz");
   }

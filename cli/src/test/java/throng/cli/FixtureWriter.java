@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -21,14 +22,21 @@ import throng.city.Fix;
 import throng.city.Scenario;
 import throng.city.Simulation;
 import throng.client.Feed;
+import throng.client.FeedSource;
 import throng.client.Report;
 import throng.cluster.LaunchOptions;
 import throng.cluster.LocalCluster;
+import throng.cluster.export.StoredEpochs;
 import throng.cluster.folder.ClusterSpec;
 import throng.cluster.partner.GatewayClient;
+import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.ClockSource;
+import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Json;
+import throng.model.ManifestPart;
+import throng.model.ManifestParts;
 import throng.model.Parameters;
 
 /** Saves a new {@link Fixture}. It runs only when it is asked for by name; see docs/storage.md. */
@@ -45,7 +53,7 @@ class FixtureWriter {
       new LaunchOptions(List.of("-Dthrong.ledger.snapshotAfterBytes=50000"), List.of());
 
   /**
-   * The hour turns at 17:00. One circle lies in the convoy's way, and the last three at the fair.
+   * The hour turns at 17:00. One circle lies in the convoy's way, and the last five at the fair.
    */
   private static final String QUESTIONS =
       """
@@ -59,11 +67,20 @@ class FixtureWriter {
         "from": "now", "to": "+6m", "step": "2m", "forecast": false},
        {"area": {"type": "Circle", "center": [10.2004, 45.1022], "radius": 150}, "from": %2$s},
        {"area": {"type": "Circle", "center": [10.2004, 45.1004], "radius": 200}, "from": %2$s},
-       {"area": {"type": "Circle", "center": [10.2004, 45.1004], "radius": 99000}, "from": %2$s}]
+       {"area": {"type": "Circle", "center": [10.2004, 45.1004], "radius": 99000}, "from": %2$s},
+       {"area": {"type": "Circle", "center": [10.2004, 45.1022], "radius": 400},
+        "from": "2027-01-05T17:00:30Z"},
+       {"place": "Café Square", "from": "2027-01-05T17:00:00Z", "to": "2027-01-05T17:01:00Z"}]
       """
           .formatted(
               "{\"type\": \"Circle\", \"center\": [10.0, 45.0], \"radius\": 3000}",
               "\"2027-01-05T17:00:40Z\"");
+
+  private static final String CLINIC =
+      """
+      {"type": "Feature", "properties": {"name": "Clinic"},
+       "geometry": {"type": "Point", "coordinates": [10.02, 45.0]}}
+      """;
 
   private final Simulation city =
       new Simulation(City.HALVERN, Scenario.RUSH, 1, PHONES, Fixture.FROM.toEpochMilli());
@@ -82,17 +99,37 @@ class FixtureWriter {
         throng.ok("feed", "--dir", dir, Crowd.write(home, rows(-90, -89)));
         Path square = Files.writeString(home.resolve("square.json"), Crowd.SQUARE);
         throng.ok("place", "add", "--dir", dir, square);
-        throng.ok("feed", "--dir", dir, Crowd.write(home, rows(-60, 3)));
+        Path stop =
+            Files.writeString(home.resolve("stop.csv"), "id,name,lat,lon\nS1,Halt,45.2,9.9\n");
+        throng.ok("place", "add", "--dir", dir, "--min-stay=20s", stop);
+        Path clinic = Files.writeString(home.resolve("clinic.json"), CLINIC);
+        throng.ok("exclusion", "add", "--dir", dir, "--radius=300", clinic);
+        throng.ok("feed", "--dir", dir, Crowd.write(home, rows(-60, -20)));
+        // While ground is excluded, the crowd that a test adds later would not be counted exactly.
+        throng.ok("exclusion", "remove", "--dir", dir, "Clinic");
+        throng.ok("feed", "--dir", dir, Crowd.write(home, rows(-20, 3)));
         Installed.await("compaction", () -> compacted(dir));
-        cluster.stop();
 
-        // What follows is in the ledger's log, and in no snapshot.
-        cluster.launch(node -> LaunchOptions.USUAL);
+      } finally {
+        cluster.stop();
+      }
+    }
+    throng.ok("cert", "rotate", "--dir", dir, "--after", Crowd.epoch(2));
+
+    // What follows is in the ledger's log, and in no snapshot.
+    try (LocalCluster cluster = LocalCluster.open(dir)) {
+      cluster.tether();
+      try {
         cluster.start(progress -> {});
+        throng.ok("reopen", "--dir", dir, "--after", Crowd.epoch(2));
         String key = throng.ok("key", "create", "--dir", dir, "test-only").out().strip();
         Files.writeString(fixture.testKey("partner.key"), key + "\n");
         feedAFairAndDie(dir, 3);
         throng.ok("feed", "--dir", dir, Crowd.write(home, rows(4, 6)));
+        useTheOtherParts(throng, dir);
+        requireEveryPart(cluster);
+        throng.ok("backup", dir.resolve(SavedDataIT.BACKUP), "--dir", dir);
+        throng.ok("status", "--dir", dir);
         fixture.saveDump(SavedDataIT.dump(throng, dir));
         Files.writeString(fixture.placesDump(), SavedDataIT.dump(throng, dir, "--places"));
         saveAnswers(cluster.partner(), fixture.answers());
@@ -104,21 +141,87 @@ class FixtureWriter {
       Files.write(fixture.testKey(key), Files.readAllBytes(dir.resolve("authority").resolve(key)));
     }
     List<String> words = new ArrayList<>(List.of("--owner=0", "--group=0", "-czf"));
-    words.addAll(List.of(fixture.archive().toString(), "operator/settings.json"));
-    files(dir).filter(file -> file.matches("nodes/[^/]+/data")).forEach(words::add);
+    words.addAll(List.of(fixture.archive().toString(), "operator/catalog", SavedDataIT.BACKUP));
+    files(dir)
+        .filter(file -> file.matches("nodes/[^/]+/data|.*/settings.json"))
+        .forEach(words::add);
     Fixture.tar(dir, words.toArray(String[]::new));
   }
 
-  /** Its phones are missing from later epochs. A quarter of them have no position. */
+  private static void useTheOtherParts(Installed throng, Path dir) throws Exception {
+    throng.ok("cert", "add", "feed", "spare", "--dir", dir);
+    throng.ok("cert", "revoke", "spare", "--old", "--dir", dir);
+    throng.ok(
+        "source",
+        "set",
+        "fair",
+        "max-delay=30s",
+        "min-phones=100",
+        "area=square.json",
+        "--dir",
+        dir);
+    throng.ok(
+        "key",
+        "create",
+        "scoped",
+        "--dir",
+        dir,
+        "--places=S1",
+        "--area=square.json",
+        "--history=7d",
+        "--min-step=5m",
+        "--expires=2099-01-01T00:00:00Z",
+        "--origin=https://board.example.org");
+    throng.ok(
+        "set",
+        "--dir",
+        dir,
+        "retention=100d",
+        "time-zone=Europe/Rome",
+        "json-opt-out=/etc/throng/opt-outs.txt",
+        "base-map=https://tiles.example.org/{z}/{x}/{y}.png",
+        "base-map-credit=Example");
+  }
+
+  private static void requireEveryPart(LocalCluster cluster) throws Exception {
+    Catalog catalog = cluster.admin().catalog();
+    for (Field field : CatalogPart.class.getFields()) {
+      if (field.get(null) instanceof CatalogPart<?> part
+          && !part.equals(CatalogPart.CLUSTER_VERSION)) {
+        assertThat((Object) catalog.get(part)).as(part.name()).isNotEqualTo(part.absent());
+      }
+    }
+    List<ManifestParts> stated = new ArrayList<>();
+    new StoredEpochs(cluster.admin())
+        .read(
+            0,
+            Long.MAX_VALUE,
+            epoch -> stated.add(((EpochTotals.V2) epoch.summary().totals()).parts()));
+    for (Field field : ManifestPart.class.getFields()) {
+      if (field.get(null) instanceof ManifestPart<?> part) {
+        assertThat(stated.stream().anyMatch(parts -> parts.get(part).isPresent()))
+            .as(part.name())
+            .isTrue();
+      }
+    }
+  }
+
+  /**
+   * Its phones are missing from later epochs. A quarter each have no position, no velocity and a
+   * coarse fix.
+   */
   private static void feedAFairAndDie(Path dir, int n) throws Exception {
     CountDownLatch answered = new CountDownLatch(FAIR);
     long time = Crowd.epoch(n).toEpochMilli();
     Feed feed =
-        Feed.connect(dir.resolve("feed"), (tag, epoch, verdict, sent, at) -> answered.countDown());
+        Feed.connect(
+            dir.resolve("feed"),
+            FeedSource.named("fair"),
+            (tag, epoch, verdict, sent, at) -> answered.countDown());
     for (int phone = 0; phone < FAIR; phone++) {
-      feed.send(
-          phone,
-          new Report("fair" + phone, time, 45.1022, 10.2004, 0, 0, phone % 4 == 0 ? 3e4 : 5));
+      double speed = phone % 4 == 1 ? Report.UNKNOWN : 0;
+      double accuracy = phone % 4 == 0 ? 3e4 : phone % 4 == 2 ? 300 : 5;
+      feed.send(phone, new Report("fair" + phone, time, 45.1022, 10.2004, speed, 0, accuracy));
     }
     feed.advanceTo(PARAMETERS.epochs().at(time) + 1);
     answered.await();

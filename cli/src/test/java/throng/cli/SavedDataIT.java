@@ -20,7 +20,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
+import throng.cluster.backup.Restore;
+import throng.cluster.backup.StorageHeads;
+import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.ClusterSpec;
+import throng.cluster.folder.SignedCatalogFile;
 import throng.cluster.partner.GatewayClient;
 import throng.model.Catalog;
 import throng.model.Json;
@@ -34,6 +38,8 @@ import throng.net.node.NodeServer;
 class SavedDataIT {
   /** Stored manifests and catalogs are signed, so these must be saved. Certificates are new. */
   static final List<String> PUBLISHING_KEYS = List.of("publisher.pem", "signing.pem");
+
+  static final String BACKUP = "backup";
 
   /** Enough to be released under the default holdback. */
   private static final int NEW_PHONES = 600;
@@ -75,6 +81,11 @@ class SavedDataIT {
               .isEqualTo(each.get("answer"));
         }
 
+        otherFilesOpen(saved, cluster);
+        // From version 5, proxies on a machine that has no memory of them doubt their disks.
+        if (answers.findValues("complete").stream().anyMatch(JsonNode::isBoolean)) {
+          throng.ok("reopen", "--dir", dir, "--after", Crowd.epoch(5));
+        }
         goesOnInTheSameHour(throng, dir, partner);
 
         // A proxy that can't read its ledger would set it aside, and go on from storage.
@@ -85,6 +96,21 @@ class SavedDataIT {
       } finally {
         cluster.stop();
       }
+    }
+  }
+
+  private static void otherFilesOpen(Path saved, LocalCluster cluster) throws IOException {
+    Catalog catalog = cluster.admin().catalog();
+    for (Path folder : ClusterFolder.open(saved).members()) {
+      assertThat(Settings.read(folder).catalog()).isEqualTo(catalog);
+    }
+    if (Files.exists(saved.resolve(BACKUP))) {
+      try (Restore backup = new Restore(cluster.admin(), saved.resolve(BACKUP), progress -> {})) {
+        assertThat(backup.check()).isEmpty();
+      }
+      assertThat(
+              new SignedCatalogFile(saved.resolve("operator")).read().map(StorageHeads::catalogIn))
+          .contains(catalog);
     }
   }
 
