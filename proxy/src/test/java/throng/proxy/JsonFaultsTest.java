@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.ClockSource;
 import throng.net.http.Request;
 import throng.net.http.Response;
@@ -76,12 +75,10 @@ class JsonFaultsTest {
   }
 
   /** Its round trips are quick until a body fills its links, and that one must not be late. */
-  @Test
-  @ExpectedToFail(
-      value = "core-46: a proxy takes a body that it cannot pass on",
-      withExceptions = AssertionError.class)
-  void aLargeBodyThatAThinProxyCannotPassOnIsCountedInTimeThroughTheNext() {
-    world.throttle("proxy-" + follower, 5000);
+  @ParameterizedTest
+  @ValueSource(ints = {5000, 50_000, 130_000})
+  void aLargeBodyThatAThinProxyCannotPassOnIsCountedInTimeThroughTheNext(int bytesPerSecond) {
+    world.throttle("proxy-" + follower, bytesPerSecond);
     for (int phase : new int[] {1000, 6000, 8500, 9800}) {
       assertLargeBodyCounts(phase);
     }

@@ -50,6 +50,7 @@ import throng.proxy.peers.PeerClient;
 public final class JsonIntake implements Admission {
   private static final String PATH = "/v1/reports";
   private static final String NO_TIME = "too few proxies answer to tell the time";
+  private static final String TOO_SLOW = "this proxy can't pass reports on in time; try another";
 
   /** Each request waits out its epoch, with a call open to every proxy. */
   private static final int MAX_REQUESTS = 1024;
@@ -192,8 +193,7 @@ public final class JsonIntake implements Admission {
       return problem(403, "this feed's certificate is revoked");
     }
     if (!peers.passesReportsOn()) {
-      return CompletableFuture.completedFuture(
-          later(request, 503, "this proxy can't pass reports on in time; try another"));
+      return CompletableFuture.completedFuture(later(request, 503, TOO_SLOW));
     }
     if (clock.nowMillis() == ClusterClock.NO_TIME) {
       return CompletableFuture.completedFuture(later(request, 503, NO_TIME));
@@ -240,15 +240,21 @@ public final class JsonIntake implements Admission {
     // Once the feed knows the time, it refuses a stray one itself, at no cost to any proxy.
     CompletableFuture<Void> waited = feed.connected();
     context.loop().timeout(TRY_MILLIS, () -> waited.complete(null));
-    return waited.thenCompose(
-        over -> {
-          if (!feed.connected().isDone() || feed.clockEpoch() == Epochs.NONE) {
-            return feed.finish().thenApply(done -> later(request, 503, NO_TIME));
-          }
-          feed.noteSkipped(received == null ? 0 : received - rows.size());
-          offer(feed, rows, answers);
-          return feed.finish().thenApply(done -> Response.json(200, new Answers(answers)));
-        });
+    return new LinkTrial(context.loop(), peers)
+        .carries(rows.size(), TRY_MILLIS)
+        .thenCombine(waited, (carried, over) -> carried)
+        .thenCompose(
+            carried -> {
+              if (!carried) {
+                return feed.finish().thenApply(done -> later(request, 503, TOO_SLOW));
+              }
+              if (!feed.connected().isDone() || feed.clockEpoch() == Epochs.NONE) {
+                return feed.finish().thenApply(done -> later(request, 503, NO_TIME));
+              }
+              feed.noteSkipped(received == null ? 0 : received - rows.size());
+              offer(feed, rows, answers);
+              return feed.finish().thenApply(done -> Response.json(200, new Answers(answers)));
+            });
   }
 
   /**
