@@ -54,3 +54,13 @@ So it is [a limit](../docs/limits.md), and `status --scrub` lets an operator pay
 ## Checked as a limit
 
 A bit can flip just after any read, and no partner's answer is wrong for it. But `status` says that all is well, and not how long ago the files were read. So [the check](checking-the-limits.md) lists it only as a bug.
+
+## A large cold start
+
+Five proxies with 20 million phones on four cores were profiled from their start. In their first three minutes their compilers took 99 CPU-seconds, and in the first 40 s of load nearly as much as the scans.
+The gateway was up to 24 s behind, and its reads took a core of storage. Fresh memory cost 8%, and up to a quarter in a leap. So the first three or four epochs really are two to four times as dear as later ones.
+An epoch's share is set before the last one has been timed, which adds two more.
+
+Compiling only code that is twenty times hotter saved about half of the compilers' time, but the loops then took 0.77 cores for 0.54 at 40 million phones. Shedding ended no sooner than in the run beside it, so that was dropped.
+
+Five proxies with no reports took 0.16 cores in their loops, and 0.14 in the ledger. The loop's profile is flat, over about a hundred wake-ups a second. Only fewer heartbeats would cut it, and every limit on silence rests on those.

@@ -28,4 +28,15 @@ Answering after any second without a receipt was the first idea. It would turn a
 
 That cost was a broken promise: a request that is turned away must have added nothing. `FreshnessIT` found an epoch with three phones that had only been refused, and first copies that were `duplicate` of refused ones.
 So a request whose reports have been taken gets their verdicts, however late, and the limit of 300 ms is back. The rule for a body that is still arriving stays, since nothing has been taken then.
-**The bug is open** for a body that arrives in time and can't be passed on. Its marked test asks only that the reports count in time.
+That left a body that arrives in time and can't be passed on.
+
+## Trying the links first
+
+Reports that have been sent can't be taken back, but padding can be given up. So before a proxy takes a body's reports, it sends the other sites as many bytes of padding, while the request's feed connects (`LinkTrial`).
+If half of them don't have it within a second, and another proxy's round trips are three times quicker, the answer is 503, and nothing has been added. If they do, the reports take about a second too.
+
+A remembered rate would save the padding, but knows nothing of a link that has just become thin, which is this bug.
+
+**Test.** The marked test in `JsonFaultsTest` passes, now at 5, 50 and 130 kB/s. The command above, with four more faults, gave 14.3 s at worst in one run. Its bodies are small, so it may not have reached the trial.
+
+**Cost.** 24 bytes of traffic between proxies for each JSON report, in bodies of over 43 reports for each proxy in another site. A link that thins between the padding and the reports still delays that one body.

@@ -96,3 +96,17 @@ more of the regular areas' answers are repeats at a higher rate.
 
 The weights need a kernel that uses autogroups; a container with its own CPU controller ignores them, and was not measured. A gateway
 on its own machine has none of this problem. One that has just started has [another](cold-gateway.md).
+
+## A country's scans
+
+With 40 million phones on eight cores, five proxies run up to twenty scan threads. The gateway's collections then took 8 ms by the median and up to 115, against 4 and 33 with cores to spare.
+Each row is one run of [the country's benchmark](country-on-eight-cores.md), two at a time on a machine of 32 cores. The host was contended for the first two. The rows also differ in their heaps' flags.
+
+| | Count p99, ms | The proxies' cores |
+|---|---|---|
+| As before | 312 | 4.8 |
+| One scan thread for each proxy | 46 | 4.1 |
+| **Proxies and storage on six of the cores** | 20.5 | 4.1 |
+| The proxies' sessions at nice 15, and their scans under `SCHED_IDLE` | 19.6 | 4.3 |
+
+The last would let any busy program starve the proxies. So `up` keeps two cores of eight or more for the gateways (`CpuSet`), and `bench --server-cpus` does the same. The proxies lose what the gateway leaves of those two, about a sixth of their peak.
