@@ -1,5 +1,6 @@
 package throng.cloak;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +18,7 @@ public final class TallyChanges {
   private static final int MANY = 512;
 
   private final Writer writer = new Writer();
-  private long[] joined = {};
+  private final LongArrayList changes = new LongArrayList();
   private long[] spare = {};
 
   /** A user that comes to a key if the sign is 1, and leaves it if it is -1. */
@@ -25,15 +26,16 @@ public final class TallyChanges {
     return key << 1 | sign >>> 31;
   }
 
-  /** A tally after some changes. */
-  public CellTally apply(CellTally tally, List<long[]> changes) {
-    int size = 0;
-    for (long[] some : changes) {
-      joined = LongArrays.grow(joined, size + some.length, size);
-      System.arraycopy(some, 0, joined, size, some.length);
-      size += some.length;
-    }
-    long[] sorted = sort(size);
+  /** The changes that are to be applied next, to add to. */
+  public LongArrayList changes() {
+    return changes;
+  }
+
+  /** A tally after the {@link #changes}, of which none are then left. */
+  public CellTally applyTo(CellTally tally) {
+    int size = changes.size();
+    long[] sorted = sort(changes.elements(), size);
+    changes.clear();
     Cursor old = new Cursor(tally);
     for (int i = 0; i < size; ) {
       long key = sorted[i] >>> 1;
@@ -90,8 +92,8 @@ public final class TallyChanges {
     }
   }
 
-  /** Sorts so many of the joined changes, into either array. */
-  private long[] sort(int size) {
+  /** Sorts so many changes, into their own array or the spare one. */
+  private long[] sort(long[] joined, int size) {
     if (size < MANY) {
       Arrays.sort(joined, 0, size);
       return joined;

@@ -10,12 +10,11 @@ import static throng.proxy.phones.Standing.has;
 import java.util.ArrayList;
 import java.util.List;
 import throng.cloak.CellTally;
-import throng.cloak.TallyChanges;
 import throng.model.Grid;
 
 /** What one shard's epoch adds to the {@link StandingSums}, and takes from them. */
 final class CountChanges {
-  private static final int LAYER_SHIFT = Standing.KEY_BITS + 1;
+  private static final int LAYERS_A_SOURCE = 4;
 
   private final Grid grid;
   private final PositionRule positions;
@@ -29,10 +28,7 @@ final class CountChanges {
 
   private final SourceCounts sources = new SourceCounts();
 
-  /** Each is a layer's number, and one of {@link TallyChanges}. */
-  private final Pages cells;
-
-  private int size;
+  private final CellChanges cells;
 
   /**
    * The phones in cells of one source and side.
@@ -41,9 +37,8 @@ final class CountChanges {
    */
   record Layer(int source, int side, boolean carried) {}
 
-  /** A layer's changes of one partition. */
-  @SuppressWarnings("ArrayRecordComponent")
-  record Dealt(Layer layer, int partition, long[] changes) {}
+  /** One shard's changes of a layer, which has some number among them. */
+  record Dealt(Layer layer, CellChanges changes, int number) {}
 
   /** Unless it {@code followsStandings}, it has only the phones' news. */
   CountChanges(ScanContext context, boolean followsStandings, BufferPool pool) {
@@ -52,7 +47,7 @@ final class CountChanges {
     positions = context.positions();
     easing = context.window().eases();
     newFrom = context.window().takenOfAllFrom();
-    cells = new Pages(pool);
+    cells = new CellChanges(TilePartitions.of(grid), pool);
   }
 
   SourceCounts sources() {
@@ -90,6 +85,7 @@ final class CountChanges {
       addStanding(batch.oldSources[i], old & ~same, batch.oldPositions[i], -1);
       addStanding(source, standing & ~same, entries[at + POSITION], 1);
     }
+    dealFullBlock(batch);
   }
 
   /**
@@ -131,17 +127,17 @@ final class CountChanges {
       spare[2 * each] = cell(counts, old[moved[each]], false, -1);
       spare[2 * each + 1] = cell(counts, rows.newStandings[moved[each]], false, 1);
     }
-    cells.put(size, spare, 2 * count);
-    size += 2 * count;
+    cells.add(spare, 2 * count);
   }
 
-  void addAll(PhoneEntries entries) {
+  void addAll(PhoneEntries entries, PhoneBatch batch) {
     for (int slot = 0; slot < entries.size(); slot++) {
       addStanding(
           high(entries.word(slot, MOTION)),
           entries.word(slot, STANDING),
           entries.word(slot, POSITION),
           1);
+      dealFullBlock(batch);
     }
   }
 
@@ -209,49 +205,37 @@ final class CountChanges {
   }
 
   private void addCell(SourceCounts.Counts counts, long standing, boolean carried, int sign) {
-    cells.reserve(size + 1);
-    cells.set(size++, cell(counts, standing, carried, sign));
+    cells.add(cell(counts, standing, carried, sign));
   }
 
   private static long cell(SourceCounts.Counts counts, long standing, boolean carried, int sign) {
-    long layer = (long) counts.number << 2 | side(standing) << 1 | (carried ? 1 : 0);
-    return layer << LAYER_SHIFT | TallyChanges.of(standing & Standing.KEY, sign);
+    int layer = counts.number * LAYERS_A_SOURCE + 2 * side(standing) + (carried ? 1 : 0);
+    return CellChanges.of(layer, standing & Standing.KEY, sign);
   }
 
-  /** Its changes of cells by layer and partition. It then has none left. */
-  List<Dealt> deal(TilePartitions partitions) {
-    sources.all().forEach(counts -> counts.standing.settle());
-    int[] bins = new int[size];
-    int[] sizes = new int[size == 0 ? 0 : 4 * sources.all().size() * partitions.count()];
-    for (int i = 0; i < size; i++) {
-      long cell = cells.get(i);
-      bins[i] =
-          (int) (cell >>> LAYER_SHIFT) * partitions.count() + partitions.indexOf(tile(cell >>> 1));
-      sizes[bins[i]]++;
+  private void dealFullBlock(PhoneBatch batch) {
+    if (cells.hasFullBlock()) {
+      cells.deal(LAYERS_A_SOURCE * sources.all().size(), batch);
     }
-    long[][] byBin = new long[sizes.length][];
+  }
+
+  /** Its changes of cells by layer, which can be read until it is freed. */
+  List<Dealt> deal(PhoneBatch batch) {
+    sources.all().forEach(counts -> counts.standing.settle());
+    int layers = LAYERS_A_SOURCE * sources.all().size();
+    cells.deal(layers, batch);
     List<Dealt> dealt = new ArrayList<>();
-    for (int bin = 0; bin < sizes.length; bin++) {
-      if (sizes[bin] > 0) {
-        int layer = bin / partitions.count();
-        byBin[bin] = new long[sizes[bin]];
-        dealt.add(
-            new Dealt(
-                new Layer(sources.all().get(layer >> 2).source, layer >> 1 & 1, (layer & 1) != 0),
-                bin % partitions.count(),
-                byBin[bin]));
+    for (int layer = 0; layer < layers; layer++) {
+      int source = sources.all().get(layer / LAYERS_A_SOURCE).source;
+      if (cells.has(layer)) {
+        dealt.add(new Dealt(new Layer(source, layer >> 1 & 1, (layer & 1) != 0), cells, layer));
       }
     }
-    for (int i = 0; i < size; i++) {
-      byBin[bins[i]][--sizes[bins[i]]] = cells.get(i) & ((1L << LAYER_SHIFT) - 1);
-    }
-    free();
     return dealt;
   }
 
   void free() {
-    size = 0;
-    cells.trim(0);
+    cells.free();
   }
 
   private int tile(long standing) {

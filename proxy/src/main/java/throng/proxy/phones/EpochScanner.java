@@ -149,22 +149,19 @@ public final class EpochScanner {
         new Scanned(table, draft.rows().outcomes(), table.totals().vague()), draft.changes());
   }
 
-  private static Output tally(
-      ScanContext context, List<Input> inputs, List<Closed> closed, Cores cores) {
+  private Output tally(ScanContext context, List<Input> inputs, List<Closed> closed, Cores cores) {
     Multiset<StandingSums> earlier = LinkedHashMultiset.create();
     inputs.forEach(input -> sumsOf(input, context).ifPresent(earlier::add));
     // Sums that have other shards too are of no use.
     Set<StandingSums> whole =
         Set.copyOf(Sets.filter(earlier.elementSet(), sums -> earlier.count(sums) == sums.shards()));
-    TilePartitions partitions =
-        earlier.stream()
-            .map(StandingSums::partitions)
-            .findAny()
-            .orElseGet(() -> new TilePartitions(context.geography().grid()));
+    TilePartitions partitions = TilePartitions.of(context.geography().grid());
     List<Share> shares =
         cores.map(
             inputs.size(),
-            index -> share(context, inputs.get(index), closed.get(index), whole, partitions));
+            index ->
+                batches.lend(
+                    batch -> share(context, inputs.get(index), closed.get(index), whole, batch)));
 
     SourceCounts sources = new SourceCounts();
     for (Share share : shares) {
@@ -174,6 +171,7 @@ public final class EpochScanner {
     List<Dealt> cells = shares.stream().flatMap(share -> share.cells.stream()).toList();
     StandingSums sums = new StandingSums(inputs.size(), partitions, whole, sources, cells, cores);
     List<Scanned> shards = closed.stream().map(Closed::scanned).toList();
+    cells.forEach(dealt -> dealt.changes().free());
     shards.forEach(shard -> shard.table.setSums(sums));
 
     Map<Integer, byte[]> tallies = sums.tallies();
@@ -190,18 +188,18 @@ public final class EpochScanner {
       Input input,
       Closed closed,
       Set<StandingSums> goingOn,
-      TilePartitions partitions) {
+      PhoneBatch batch) {
     PhoneTable table = closed.scanned.table;
     SourceCounts news = closed.changes.sources();
     long start = context.epochs().startMillis(context.epoch());
     input.parcels.forEach(parcel -> news.addRows(parcel, start));
-    List<Dealt> cells = closed.changes.deal(partitions);
+    List<Dealt> cells = closed.changes.deal(batch);
     if (sumsOf(input, context).filter(goingOn::contains).isPresent()) {
       return new Share(news, news, cells, table.visits().tally());
     }
-    CountChanges all = table.countAll(context);
+    CountChanges all = table.countAll(context, batch);
     cells.removeIf(dealt -> !dealt.layer().carried());
-    cells.addAll(all.deal(partitions));
+    cells.addAll(all.deal(batch));
     return new Share(news, all.sources(), cells, table.visits().tally());
   }
 

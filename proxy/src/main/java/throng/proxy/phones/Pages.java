@@ -108,11 +108,26 @@ final class Pages {
   /** Copies in the first so many longs of an array, and makes room for them. */
   void put(int index, long[] from, int count) {
     reserve(index + count);
-    Objects.checkFromIndexSize(0, count, from.length);
-    for (int done = 0, some; done < count; done += some) {
-      some = Math.min(count - done, PAGE_LONGS - ((index + done) & MASK));
-      long source = FIRST_IN_ARRAY + (long) done * Long.BYTES;
-      UNSAFE.copyMemory(from, source, null, address(index + done), (long) some * Long.BYTES);
+    copy(index, from, 0, count, true);
+  }
+
+  /** Copies out so many longs. */
+  void copyOut(int index, long[] into, int at, int count) {
+    copy(index, into, at, count, false);
+  }
+
+  private void copy(int index, long[] array, int at, int count, boolean in) {
+    Objects.checkFromIndexSize(index, count, capacity);
+    Objects.checkFromIndexSize(at, count, array.length);
+    for (int done = 0; done < count; ) {
+      int some = Math.min(count - done, PAGE_LONGS - ((index + done) & MASK));
+      long offset = FIRST_IN_ARRAY + (long) (at + done) * Long.BYTES;
+      if (in) {
+        UNSAFE.copyMemory(array, offset, null, address(index + done), (long) some * Long.BYTES);
+      } else {
+        UNSAFE.copyMemory(null, address(index + done), array, offset, (long) some * Long.BYTES);
+      }
+      done += some;
     }
   }
 

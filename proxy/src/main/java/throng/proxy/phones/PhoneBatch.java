@@ -67,6 +67,8 @@ final class PhoneBatch {
   /** For any stage's own use. */
   final long[] spare = new long[6 * SIZE];
 
+  long[] block = {};
+  int[] bins = {};
   final int[] others = new int[SIZE + 1];
   final int[] chosen = new int[SIZE + 1];
 

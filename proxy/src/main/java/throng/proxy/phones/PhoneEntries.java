@@ -253,12 +253,20 @@ final class PhoneEntries {
     for (int pair = 0; pair < indexSize / 2; pair++) {
       index.set(pair, 0);
     }
-    for (int slot = 0; slot < size; slot++) {
-      int at = home(rank(slot));
-      while (index.getInt(at) != 0) {
-        at = after(at);
+    int[] homes = new int[Math.min(size, PhoneBatch.SIZE)];
+    for (int first = 0; first < size; first += homes.length) {
+      int count = Math.min(homes.length, size - first);
+      for (int i = 0; i < count; i++) {
+        homes[i] = home(rank(first + i)) >>> 1;
       }
-      index.setInt(at, valueOf(rank(slot), slot));
+      index.fetch(homes, count, 1);
+      for (int i = 0; i < count; i++) {
+        int at = 2 * homes[i];
+        while (index.getInt(at) != 0) {
+          at = after(at);
+        }
+        index.setInt(at, valueOf(rank(first + i), first + i));
+      }
     }
   }
 

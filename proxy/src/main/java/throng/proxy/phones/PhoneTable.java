@@ -186,10 +186,10 @@ public final class PhoneTable {
   }
 
   /** All of a table that has just been made, as changes from nothing. */
-  CountChanges countAll(ScanContext made) {
+  CountChanges countAll(ScanContext made, PhoneBatch batch) {
     checkState(equals(shared.drafted), "another table has been made");
     CountChanges all = new CountChanges(made, true, shared.pool);
-    all.addAll(shared.entries);
+    all.addAll(shared.entries, batch);
     return all;
   }
 

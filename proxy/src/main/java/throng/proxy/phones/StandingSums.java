@@ -3,13 +3,13 @@ package throng.proxy.phones;
 import static throng.proxy.phones.StandingCounts.NEVER_SHED;
 import static throng.proxy.phones.StandingCounts.ONCE_SHED;
 
-import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import throng.cloak.CellTally;
 import throng.cloak.Doubt;
 import throng.cloak.TallyChanges;
@@ -57,52 +57,44 @@ final class StandingSums {
           .forEach(counts -> sources.of(counts.source).standing.add(counts.standing));
     }
     sources.all().forEach(counts -> counts.standing.settle());
-    ImmutableListMultimap<Integer, Dealt> byPartition = Multimaps.index(changes, Dealt::partition);
+    Map<Layer, Collection<Dealt>> changed = Multimaps.index(changes, Dealt::layer).asMap();
     Scratch<TallyChanges> mergers = new Scratch<>(TallyChanges::new);
     cells =
         cores.map(
             partitions.count(),
-            index ->
-                mergers.lend(
-                    merger ->
-                        next(
-                            merger,
-                            earlier.stream().map(each -> each.cells.get(index)).toList(),
-                            byPartition.get(index))));
+            index -> mergers.lend(merger -> next(index, earlier, changed, merger)));
   }
 
-  private static Partition next(TallyChanges merger, List<Partition> earlier, List<Dealt> changes) {
+  private static Partition next(
+      int index,
+      Collection<StandingSums> earlier,
+      Map<Layer, Collection<Dealt>> changed,
+      TallyChanges merger) {
     Map<Layer, CellTally> byLayer = new HashMap<>();
-    for (Partition each : earlier) {
-      each.byLayer.forEach((layer, tally) -> byLayer.merge(layer, tally, TallyChanges::sum));
+    for (StandingSums each : earlier) {
+      each.cells
+          .get(index)
+          .byLayer
+          .forEach((layer, tally) -> byLayer.merge(layer, tally, TallyChanges::sum));
     }
     byLayer.keySet().removeIf(Layer::carried);
-    Map<Layer, Collection<Dealt>> changed = Multimaps.index(changes, Dealt::layer).asMap();
-    apply(merger, byLayer, Maps.filterKeys(changed, layer -> !layer.carried()));
+    BiConsumer<Layer, Collection<Dealt>> apply =
+        (layer, dealt) -> {
+          dealt.forEach(each -> each.changes().addTo(merger.changes(), each.number(), index));
+          if (!merger.changes().isEmpty()) {
+            Layer whole = new Layer(layer.source(), layer.side(), false);
+            byLayer.put(layer, merger.applyTo(byLayer.getOrDefault(whole, TallyChanges.EMPTY)));
+          }
+        };
+    Maps.filterKeys(changed, layer -> !layer.carried()).forEach(apply);
     byLayer.values().removeIf(tally -> tally.bytes().length == 0);
     CellTally all = TallyChanges.sum(List.copyOf(byLayer.values()));
-    apply(merger, byLayer, Maps.filterKeys(changed, Layer::carried));
+    Maps.filterKeys(changed, Layer::carried).forEach(apply);
     return new Partition(byLayer, all);
-  }
-
-  private static void apply(
-      TallyChanges merger, Map<Layer, CellTally> byLayer, Map<Layer, Collection<Dealt>> changed) {
-    changed.forEach(
-        (layer, dealt) ->
-            byLayer.put(
-                layer,
-                merger.apply(
-                    byLayer.getOrDefault(
-                        new Layer(layer.source(), layer.side(), false), TallyChanges.EMPTY),
-                    dealt.stream().map(Dealt::changes).toList())));
   }
 
   int shards() {
     return shards;
-  }
-
-  TilePartitions partitions() {
-    return partitions;
   }
 
   Grid grid() {

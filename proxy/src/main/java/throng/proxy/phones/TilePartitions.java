@@ -1,5 +1,8 @@
 package throng.proxy.phones;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import java.util.List;
 import throng.model.Grid;
 import throng.model.Partitions;
@@ -9,6 +12,13 @@ final class TilePartitions {
   /** Enough for a country's tiles. In a larger grid, several share a place. */
   private static final int MOST_BITS = 19;
 
+  /** Each is kept for as long as some sums or changes use it. */
+  private static final LoadingCache<Grid, TilePartitions> BY_GRID =
+      CacheBuilder.newBuilder()
+          .weakKeys()
+          .weakValues()
+          .build(CacheLoader.from(TilePartitions::new));
+
   private final Grid grid;
   private final List<Integer> partitions;
   private final int bits;
@@ -16,11 +26,15 @@ final class TilePartitions {
   /** By a tile's low bits: its high bits plus one, and then a byte of its partition's index. */
   private final char[] known;
 
-  TilePartitions(Grid grid) {
+  private TilePartitions(Grid grid) {
     this.grid = grid;
     partitions = Partitions.cells(grid);
     bits = Math.min(MOST_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(grid.tiles()));
     known = new char[1 << bits];
+  }
+
+  static TilePartitions of(Grid grid) {
+    return BY_GRID.getUnchecked(grid);
   }
 
   Grid grid() {
