@@ -1,5 +1,8 @@
 package throng.gateway;
 
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.util.Iterator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -143,7 +146,7 @@ final class WarmUp {
             newest.map(EpochSnapshot::frame).orElse(readers.follower().frame()),
             newest.map(EpochSnapshot::blocks).orElse(List.of()),
             countedPlaces());
-    nextLong(questions, questions.objects() > 0 ? LONG_QUESTIONS : 0);
+    nextLong(questions, longQuestions(questions).iterator());
   }
 
   private List<Place> countedPlaces() {
@@ -154,24 +157,32 @@ final class WarmUp {
         .toList();
   }
 
-  /** These get half the time at most. A history of a day or less has none. */
-  private void nextLong(WarmUpQuestions questions, int left) {
+  /** A history of a day or less has none. */
+  private List<byte[]> longQuestions(WarmUpQuestions questions) {
     StoredRange range = readers.follower().range();
     ReferenceFrame frame = readers.follower().frame();
     int hour = frame.epochsPerSpan();
     long to = Math.floorDiv(range.newest(), hour) * hour;
     long from =
         Math.max(to - (long) LONG_HOURS * hour, (Math.floorDiv(range.oldest(), hour) + 1) * hour);
-    if (left == 0
-        || ended.isDone()
-        || loop.elapsedMillis() > untilMillis - MAX_MILLIS / 2
-        || (to - from) * frame.epochs().lengthMillis() <= Duration.ofDays(1).toMillis()) {
+    return questions.objects() == 0
+            || (to - from) * frame.epochs().lengthMillis() <= Duration.ofDays(1).toMillis()
+        ? List.of()
+        : Stream.concat(
+                Stream.generate(() -> questions.hourly(from, to)).limit(LONG_QUESTIONS),
+                questions.ofPlaces(from, to).stream())
+            .toList();
+  }
+
+  /** These get half the time at most. */
+  private void nextLong(WarmUpQuestions questions, Iterator<byte[]> left) {
+    if (!left.hasNext() || ended.isDone() || loop.elapsedMillis() > untilMillis - MAX_MILLIS / 2) {
       next(questions, Math.min(MAX_QUESTIONS, questions.objects() / OBJECTS_PER_QUESTION));
     } else {
       loop.when(
-          ask(route, questions.hourly(from, to)),
-          response -> nextLong(questions, left - 1),
-          failure -> nextLong(questions, 0));
+          ask(route, left.next()),
+          response -> nextLong(questions, left),
+          failure -> nextLong(questions, Collections.emptyIterator()));
     }
   }
 

@@ -1,5 +1,6 @@
 package throng.gateway;
 
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -80,13 +81,25 @@ final class WarmUpQuestions {
 
   /** A district by the hour, over the epochs {@code [from, to)}. */
   byte[] hourly(long from, long to) {
-    return Json.write(
-        Json.MAPPER
-            .createObjectNode()
-            .put("from", frame.epochs().start(from).toString())
-            .put("to", frame.epochs().start(to).toString())
-            .put("step", "1h")
-            .set("area", area(MIN_DISTRICT_METRES)));
+    return Json.write(window(from, to).put("step", "1h").set("area", area(MIN_DISTRICT_METRES)));
+  }
+
+  /** One for each place, over those epochs. Every other one is by the hour. */
+  List<byte[]> ofPlaces(long from, long to) {
+    List<byte[]> all = new ArrayList<>();
+    for (Place place : places) {
+      ObjectNode question =
+          all.size() % 2 == 0 ? window(from, to).put("step", "1h") : window(from + 1, to - 1);
+      all.add(Json.write(question.put("place", place.publicId())));
+    }
+    return all;
+  }
+
+  private ObjectNode window(long from, long to) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("from", frame.epochs().start(from).toString())
+        .put("to", frame.epochs().start(to).toString());
   }
 
   /** A length of time that is never past the horizon. */

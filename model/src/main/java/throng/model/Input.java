@@ -30,6 +30,13 @@ public final class Input {
   }
 
   private long anyUnsigned() {
+    if (position < end && bytes[position] >= 0) {
+      return bytes[position++];
+    }
+    return longer();
+  }
+
+  private long longer() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE && position < end; shift += 7) {
       byte next = bytes[position++];

@@ -53,8 +53,10 @@ public record PlaceNotes(
   /** How many numbers they are, as {@link #of} takes them. */
   public static final int NUMBERS = FIRST_RETURN + RETURN_AGES.length();
 
-  /** Where that is among the numbers. */
+  // Where these are among the numbers.
+  public static final int UNSETTLED = 0;
   public static final int WITH_UNCOUNTED = 1;
+  public static final int WITH_AT_EDGE = 3;
 
   public PlaceNotes {
     Preconditions.checkArgument(returns.length() == RETURN_AGES.length(), "returns need all bands");
@@ -107,11 +109,11 @@ public record PlaceNotes(
             : ImmutableIntArray.copyOf(
                 Arrays.copyOfRange(numbers, start + FIRST_RETURN, start + NUMBERS));
     return new PlaceNotes(
-        numbers[start] == 0,
+        numbers[start + UNSETTLED] == 0,
         numbers[start + WITH_UNCOUNTED],
         numbers[start + 2],
         returns,
-        numbers[start + 3],
+        numbers[start + WITH_AT_EDGE],
         numbers[start + 4]);
   }
 

@@ -39,31 +39,27 @@ public final class AnswerBuilder {
   private final QuestionPlan plan;
   private final Window window;
 
-  private final PeopleSum people;
   private final PartialSum[] steps;
   private final List<Answer.Gap> gaps = new ArrayList<>();
+  private PeopleSum people;
   private long next;
   private boolean clipped;
+  private boolean abridged;
+  private boolean ownAlone = true;
   private Optional<Projection> forecast = Optional.empty();
 
   /** Those of each point's stored epochs, if they are asked for. */
-  private final List<PeopleSum> visitors;
+  private List<PeopleSum> visitors;
 
   private final Map<Integer, Answer.People> countedApart = new HashMap<>();
   private List<Answer.Usual> usual = List.of();
 
   public AnswerBuilder(QuestionPlan plan) {
     this.plan = plan;
-    people = new PeopleSum(plan);
     clipped = plan.clipped();
     window = plan.window();
-    next = window.first();
     steps = new PartialSum[(int) Math.max(1, plan.points())];
-    Arrays.setAll(steps, point -> new PartialSum());
-    visitors =
-        plan.series().people()
-            ? IntStream.range(0, steps.length).mapToObj(plan::ofPoint).map(PeopleSum::new).toList()
-            : List.of();
+    restart();
   }
 
   /** Adds stored epochs, which lie in one of the plan's parts. */
@@ -79,7 +75,12 @@ public final class AnswerBuilder {
       long[] epochs = run.present().stream().mapToLong(EpochSummary::epoch).toArray();
       add(
           EpochSums.ofPlace(
-              area, hours, epochs, i -> run.present().get(i).totals(), plan::pointEnd),
+              area,
+              hours,
+              epochs,
+              i -> run.present().get(i).totals(),
+              plan::pointEnd,
+              /* abridge= */ false),
           area.clipped());
     }
   }
@@ -88,6 +89,8 @@ public final class AnswerBuilder {
   public void add(List<EpochSums> stored, boolean wasClipped) {
     clipped |= wasClipped;
     for (EpochSums sums : stored) {
+      abridged |= sums.isAbridged();
+      ownAlone &= sums.isOwnAlone();
       skipTo(sums.first());
       sums.gaps()
           .forEach(
@@ -101,6 +104,24 @@ public final class AnswerBuilder {
         visitors.get(point).add(sums);
       }
     }
+  }
+
+  /** Whether it has abridged sums beside others, for which those won't do. */
+  public boolean needsFullSums() {
+    return abridged && !ownAlone;
+  }
+
+  /** Forgets the stored epochs, so that they can be added again. */
+  public void restart() {
+    people = new PeopleSum(plan);
+    next = window.first();
+    abridged = false;
+    gaps.clear();
+    Arrays.setAll(steps, point -> new PartialSum());
+    visitors =
+        plan.series().people()
+            ? IntStream.range(0, steps.length).mapToObj(plan::ofPoint).map(PeopleSum::new).toList()
+            : List.of();
   }
 
   public QuestionPlan plan() {

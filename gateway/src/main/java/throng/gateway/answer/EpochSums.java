@@ -19,6 +19,7 @@ import throng.index.counts.Total;
 import throng.index.estimate.EntryTerms;
 import throng.index.places.PlaceErrors;
 import throng.index.places.PlaceSample;
+import throng.index.places.PresenceRun;
 import throng.index.places.PresenceSum;
 import throng.model.Coverage;
 import throng.model.EpochTotals;
@@ -85,41 +86,70 @@ public final class EpochSums {
    * @param outline in the frame of the epochs
    * @param epochs in order; there is at least one, and it has a count in each
    * @param totals by their index
+   * @param abridge whether to leave them {@linkplain #isAbridged abridged} where that saves work
    */
   public static List<EpochSums> ofPlace(
       Area outline,
       PlaceHours hours,
       long[] epochs,
       IntFunction<EpochTotals> totals,
-      LongUnaryOperator pointEnd) {
+      LongUnaryOperator pointEnd,
+      boolean abridge) {
     PlaceErrors errors = PlaceEstimator.answers(outline, hours).errors();
-    EpochTotals stated = totals.apply(0);
-    PlaceEstimator estimator = new PlaceEstimator(outline, errors, outline.frame().k(), stated);
-    Coverage coverage = outline.coverageIn(stated);
     List<EpochSums> all = new ArrayList<>();
-    for (int i = 0; i < epochs.length; ) {
+    for (int from = 0; from < epochs.length; ) {
       EpochSums sums = new EpochSums();
-      for (long until = pointEnd.applyAsLong(epochs[i]);
-          i < epochs.length && epochs[i] < until;
-          i++) {
-        PlaceSample sample = requireNonNull(hours.at(epochs[i]));
-        if (!Equivalence.identity().equivalent(totals.apply(i), stated)) {
-          stated = totals.apply(i);
-          estimator = new PlaceEstimator(outline, errors, outline.frame().k(), stated);
-          coverage = outline.coverageIn(stated);
+      long until = pointEnd.applyAsLong(epochs[from]);
+      while (from < epochs.length && epochs[from] < until) {
+        EpochTotals stated = totals.apply(from);
+        int to = from + 1;
+        while (to < epochs.length
+            && epochs[to] < until
+            && epochs[to] == epochs[to - 1] + 1
+            && Equivalence.identity().equivalent(totals.apply(to), stated)) {
+          to++;
         }
-        EpochEstimate estimate = estimator.estimate(sample);
-        PresenceSum own = requireNonNull(estimate.own());
-        sums.add(
-            epochs[i],
-            Total.atLeast(sample.entry().present(), own.most()),
-            estimate,
-            coverage,
-            own.isBlank() ? own.most() : 0);
+        PlaceEstimator estimator = new PlaceEstimator(outline, errors, outline.frame().k(), stated);
+        Coverage coverage = outline.coverageIn(stated);
+        if (abridge && to > from + 1 && !estimator.hasDoubt()) {
+          sums.addAbridged(hours, epochs[from], epochs[to - 1] + 1, estimator, coverage);
+        } else {
+          for (int i = from; i < to; i++) {
+            estimator.estimate(requireNonNull(hours.at(epochs[i])), coverage, sums::add);
+          }
+        }
+        from = to;
       }
       all.add(sums);
     }
     return all;
+  }
+
+  private void addAbridged(
+      PlaceHours hours, long from, long to, PlaceEstimator estimator, Coverage coverage) {
+    for (long epoch = from; epoch < to; epoch = end) {
+      PlaceSample sample = requireNonNull(hours.at(epoch));
+      PresenceRun run = hours.presence(sample, to);
+      PresenceSum own = run.sum(estimator.errors());
+      cover(epoch, epoch + run.length(), estimator.estimate(sample));
+      sum.addAbridged(Total.atLeast(run.stored(), own.most()), own, estimator.grounds(), coverage);
+      for (long extreme : run.extremes()) {
+        estimator.estimate(requireNonNull(hours.at(extreme)), coverage, sum::addExtreme);
+      }
+    }
+  }
+
+  /**
+   * Whether it lacks the ranges of a place's single epochs. A window needs those only if some of
+   * its sums are not {@link #isOwnAlone}, or if it has a forecast.
+   */
+  public boolean isAbridged() {
+    return sum.estimates().isAbridged();
+  }
+
+  /** Whether every epoch has a named place's own count, and no position in doubt. */
+  boolean isOwnAlone() {
+    return sum.estimates().isOwnAlone();
   }
 
   public int heapBytes() {
@@ -156,13 +186,18 @@ public final class EpochSums {
 
   private void add(
       long epoch, Total total, EpochEstimate estimate, Coverage coverage, long withheld) {
-    if (sum.isEmpty()) {
-      first = epoch;
-      atFirst = estimate.present();
-    } else if (epoch > end) {
-      gaps.add(Range.closedOpen(end, epoch));
-    }
-    end = epoch + 1;
+    cover(epoch, epoch + 1, estimate);
     sum.add(epoch, total, estimate, coverage, withheld);
+  }
+
+  /** Takes the next epochs {@code [from, to)}, and the estimate of the first. */
+  private void cover(long from, long to, EpochEstimate estimate) {
+    if (sum.isEmpty()) {
+      first = from;
+      atFirst = estimate.present();
+    } else if (from > end) {
+      gaps.add(Range.closedOpen(end, from));
+    }
+    end = to;
   }
 }

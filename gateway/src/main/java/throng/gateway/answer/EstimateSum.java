@@ -1,5 +1,7 @@
 package throng.gateway.answer;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Grounds.Basis;
 import throng.index.counts.Approximation;
@@ -35,13 +37,13 @@ final class EstimateSum {
   /** The highest that a range reaches once lost reports are allowed for. */
   private double peakOfAll;
 
+  /** Whether some epochs are in {@link #own}, but not in the sums of values and ranges. */
+  private boolean abridged;
+
   /** Takes the area's coverage in that epoch. */
   void add(EpochEstimate estimate, Coverage coverage) {
     Approximation present = estimate.present();
-    boolean measured = !coverage.isIncomplete() || coverage.share() > 0;
-    double share = measured ? Math.min(1, coverage.share() / estimate.grounds().admitted()) : 0;
-    unmeasured += measured ? 0 : 1;
-    epochs++;
+    count(1, estimate.grounds(), coverage);
     // The error of positions in doubt does not average away.
     if (estimate.own() != null && estimate.grounds().doubted() == 0) {
       own.add(estimate.own());
@@ -49,15 +51,57 @@ final class EstimateSum {
     values += Math.round(present.value() * PARTS);
     below += Math.round(present.below() * PARTS);
     above += Math.round(present.above() * PARTS);
-    reached += Math.round(share * PARTS);
+    addExtreme(estimate, coverage);
+  }
+
+  /** Adds epochs with no position in doubt by their sum alone, which leaves this abridged. */
+  void addAbridged(PresenceSum some, Grounds ofEach, Coverage coverage) {
+    count(some.epochs(), ofEach, coverage);
+    own.add(some);
+    abridged = true;
+  }
+
+  /** Lets an epoch that has been added set the peak and the grounds. */
+  void addExtreme(EpochEstimate estimate, Coverage coverage) {
+    Approximation present = estimate.present();
+    double share = share(estimate.grounds(), coverage);
     grounds = grounds.or(estimate.grounds());
     if (Double.isNaN(share) && grounds.basis() != Basis.COUNT) {
       grounds = grounds.or(Basis.UNKNOWN);
     }
-    addPeak(present.value(), present.low(), present.high(), measured ? present.high() / share : 0);
+    addPeak(
+        present.value(),
+        present.low(),
+        present.high(),
+        isMeasured(coverage) ? present.high() / share : 0);
+  }
+
+  private void count(long more, Grounds ofEach, Coverage coverage) {
+    epochs += more;
+    unmeasured += isMeasured(coverage) ? 0 : more;
+    reached += more * Math.round(share(ofEach, coverage) * PARTS);
+  }
+
+  private static boolean isMeasured(Coverage coverage) {
+    return !coverage.isIncomplete() || coverage.share() > 0;
+  }
+
+  private static double share(Grounds grounds, Coverage coverage) {
+    return isMeasured(coverage) ? Math.min(1, coverage.share() / grounds.admitted()) : 0;
+  }
+
+  /** An abridged sum has a mean only while it {@link #isOwnAlone}. */
+  boolean isAbridged() {
+    return abridged;
+  }
+
+  /** Whether every epoch has a named place's own count, and no position in doubt. */
+  boolean isOwnAlone() {
+    return own.epochs() == epochs;
   }
 
   void add(EstimateSum later) {
+    abridged |= later.abridged;
     epochs += later.epochs;
     own.add(later.own);
     values += later.values;
@@ -107,7 +151,8 @@ final class EstimateSum {
 
   private Approximation mean() {
     double parts = PARTS * epochs;
-    return own.epochs() == epochs
+    checkState(isOwnAlone() || !abridged, "the mean needs every epoch's range");
+    return isOwnAlone()
         ? own.estimate()
         : new Approximation(values / parts, below / parts, above / parts);
   }
@@ -118,7 +163,7 @@ final class EstimateSum {
   }
 
   @Nullable Estimate statedMean(double min, double max) {
-    boolean ownAlone = own.epochs() == epochs && grounds.basis() == Basis.RELEASED;
+    boolean ownAlone = isOwnAlone() && grounds.basis() == Basis.RELEASED;
     Grounds basis = ownAlone ? grounds.with(PlaceEstimator.basis(own)) : grounds;
     return state(basis, mean().ofShare(reached()), min, max);
   }

@@ -3,6 +3,7 @@ package throng.gateway.answer;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 import throng.index.counts.Total;
+import throng.index.places.PresenceSum;
 import throng.model.Coverage;
 
 /**
@@ -26,6 +27,19 @@ final class PartialSum {
     total = total.plus(numbers);
     present++;
     estimates.add(estimate, itsCoverage);
+    addExtremes(numbers.count(), epoch, numbers.min(), numbers.max(), itsCoverage, itsWithheld);
+  }
+
+  /** Adds some of a place's epochs. Those that may set a peak must go to {@link #addExtreme}. */
+  void addAbridged(Total numbers, PresenceSum own, Grounds grounds, Coverage itsCoverage) {
+    total = total.plus(numbers);
+    present += own.epochs();
+    estimates.addAbridged(own, grounds, itsCoverage);
+  }
+
+  void addExtreme(
+      long epoch, Total numbers, EpochEstimate estimate, Coverage itsCoverage, long itsWithheld) {
+    estimates.addExtreme(estimate, itsCoverage);
     addExtremes(numbers.count(), epoch, numbers.min(), numbers.max(), itsCoverage, itsWithheld);
   }
 

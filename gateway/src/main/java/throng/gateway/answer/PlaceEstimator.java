@@ -1,17 +1,26 @@
 package throng.gateway.answer;
 
+import static java.util.Objects.requireNonNull;
+
 import throng.gateway.answer.Grounds.Basis;
 import throng.gateway.read.PlaceHours;
 import throng.index.area.Area;
+import throng.index.counts.Total;
 import throng.index.estimate.AreaDoubt;
 import throng.index.places.PlaceAnswers;
 import throng.index.places.PlaceErrors;
 import throng.index.places.PlaceSample;
 import throng.index.places.PresenceSum;
+import throng.model.Coverage;
 import throng.model.EpochTotals;
 
 /** A named place's estimate for one epoch, from its own count. */
 final class PlaceEstimator {
+  /** As {@link PartialSum#add(long, Total, EpochEstimate, Coverage, long)}. */
+  interface Sum {
+    void add(long epoch, Total total, EpochEstimate estimate, Coverage coverage, long withheld);
+  }
+
   private final PlaceErrors errors;
   private final AreaDoubt doubt;
   private final boolean hidden;
@@ -45,6 +54,31 @@ final class PlaceEstimator {
         doubt.widen(own.estimate(), errors.figure()),
         basis == Basis.RELEASED ? released : released.with(basis),
         own);
+  }
+
+  /** Gives a sample's estimate to a sum, with all else that it needs of the epoch. */
+  void estimate(PlaceSample sample, Coverage coverage, Sum sum) {
+    EpochEstimate estimate = estimate(sample);
+    PresenceSum own = requireNonNull(estimate.own());
+    sum.add(
+        sample.epoch(),
+        Total.atLeast(sample.entry().present(), own.most()),
+        estimate,
+        coverage,
+        own.isBlank() ? own.most() : 0);
+  }
+
+  /** Whether any of the place's positions are old or coarse. */
+  boolean hasDoubt() {
+    return doubt.share() != 0;
+  }
+
+  PlaceErrors errors() {
+    return errors;
+  }
+
+  Grounds grounds() {
+    return released;
   }
 
   static Basis basis(PresenceSum own) {

@@ -96,7 +96,11 @@ final class HourReader {
   private final int history;
   private final int length;
 
-  HourReader(StoredEpochReader question, QuestionPlan.Part part) {
+  /** Whether {@linkplain EpochSums#isAbridged abridged} sums are likely to do. */
+  private boolean abridge;
+
+  HourReader(StoredEpochReader question, QuestionPlan.Part part, boolean abridge) {
+    this.abridge = abridge;
     readers = question.readers();
     cache = question.cache();
     plan = question.builder().plan();
@@ -112,24 +116,32 @@ final class HourReader {
     return readers
         .hours()
         .read(first, end, worker)
-        .thenCompose(
-            stored ->
-                grounds(stored)
-                    .thenApply(
-                        grounds -> stored.stream().map(hour -> find(hour, grounds)).toList()));
+        .thenCompose(stored -> grounds(stored).thenApply(grounds -> find(stored, grounds)));
+  }
+
+  private List<Hour> find(List<StoredHour> stored, Map<ReferenceFrame, Ground> grounds) {
+    abridge &=
+        stored.stream()
+            .allMatch(hour -> hour.span() * length >= named() || hour.present().isEmpty());
+    return stored.stream().map(hour -> find(hour, grounds)).toList();
   }
 
   private Hour find(StoredHour stored, Map<ReferenceFrame, Ground> grounds) {
     long first = stored.span() * length;
     Hour hour = new Hour(stored, bounds(first), stored.frame().map(grounds::get).orElse(null));
-    Place place = part.place();
-    long named = place == null ? Long.MAX_VALUE : place.fromSlot() * plan.epochs().perSlot();
+    long named = named();
     if (hour.ground == null) {
       hour.sums = stored.isRegular() ? List.of() : null;
     } else if (named <= first || named >= first + length) {
       look(hour, named <= first ? Source.OWN_COUNTS : Source.CELLS);
     }
     return hour;
+  }
+
+  /** The first epoch in which the place is counted. */
+  private long named() {
+    Place place = part.place();
+    return place == null ? Long.MAX_VALUE : place.fromSlot() * plan.epochs().perSlot();
   }
 
   /** Works out the sums that some hours lack. Takes the place's columns of those that need them. */
@@ -184,7 +196,7 @@ final class HourReader {
   private void look(Hour hour, Source source) {
     hour.source = source;
     List<EpochSums> kept = cache.sums(hour.subject(), hour.bounds);
-    if (kept != null) {
+    if (kept != null && (abridge || kept.stream().noneMatch(EpochSums::isAbridged))) {
       take(hour, kept);
     }
   }
@@ -238,7 +250,7 @@ final class HourReader {
             .map(same -> Collections.nCopies(epochs.length, same))
             .orElseGet(() -> Lists.transform(unpack(hour, packed), EpochSummary::totals));
     return Optional.of(
-        EpochSums.ofPlace(hour.ground().area, own, epochs, totals::get, plan::pointEnd));
+        EpochSums.ofPlace(hour.ground().area, own, epochs, totals::get, plan::pointEnd, abridge));
   }
 
   /** Takes hours of one frame. */

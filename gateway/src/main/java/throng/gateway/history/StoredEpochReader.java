@@ -58,11 +58,24 @@ public record StoredEpochReader(
   /** The answer is the same for any number of hours. */
   @VisibleForTesting
   public CompletableFuture<Void> read(int fewestHours) {
+    // Only once all is read is it certain that a place's own counts are all that the window has.
+    return read(fewestHours, builder.plan().window().closed())
+        .thenCompose(
+            done -> {
+              if (!builder.needsFullSums()) {
+                return completedFuture(null);
+              }
+              builder.restart();
+              return read(fewestHours, /* abridge= */ false);
+            });
+  }
+
+  private CompletableFuture<Void> read(int fewestHours, boolean abridge) {
     CompletableFuture<Void> read = completedFuture(null);
     for (QuestionPlan.Part part : builder.plan().parts()) {
       long end = Math.min(part.end(), builder.plan().window().split());
       if (part.first() < end) {
-        read = read.thenCompose(done -> new PartRead(part, end).start(fewestHours));
+        read = read.thenCompose(done -> new PartRead(part, end).start(fewestHours, abridge));
       }
     }
     return read;
@@ -101,13 +114,13 @@ public record StoredEpochReader(
       windows = place == null ? List.of() : builder.visitorWindows(part.first(), end);
     }
 
-    CompletableFuture<Void> start(int fewestHours) {
+    CompletableFuture<Void> start(int fewestHours, boolean abridge) {
       long firstSpan = Math.floorDiv(part.first() - 1, span) + 1;
       long endSpan = Math.floorDiv(Math.min(end, builder.plan().window().newest() - 1), span);
       CompletableFuture<Void> read =
           endSpan - firstSpan < fewestHours
               ? byEpoch(part.first(), end).thenCompose(done -> countVisitors())
-              : byHour(firstSpan, endSpan);
+              : byHour(firstSpan, endSpan, abridge);
       return read.thenCompose(
           done ->
               own == null
@@ -116,12 +129,12 @@ public record StoredEpochReader(
                       () -> builder.addVisitors(part.area(), part.first(), end, visitors)));
     }
 
-    private CompletableFuture<Void> byHour(long firstSpan, long endSpan) {
+    private CompletableFuture<Void> byHour(long firstSpan, long endSpan, boolean abridge) {
       Optional<SumCache.Subject> place =
           Optional.ofNullable(part.place()).map(named -> SumCache.of(history, named, part.area()));
       place.ifPresent(subject -> visitors.putAll(cache.visitors(subject, windows)));
       List<Window> uncounted = uncounted();
-      HourReader reader = new HourReader(StoredEpochReader.this, part);
+      HourReader reader = new HourReader(StoredEpochReader.this, part, abridge);
       return reader
           .find(firstSpan, endSpan)
           .thenCombine(byEpoch(part.first(), firstSpan * span), (hours, done) -> hours)

@@ -3,6 +3,7 @@ package throng.gateway.read;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import throng.index.counts.Approximation;
@@ -95,6 +96,11 @@ record PlaceHour(
   boolean isSteady(PlaceSample from, long before) {
     // With no notes, a sample also goes by the conditions before it.
     return from.noted() ? conditions.lowerKey(before) <= from.epoch() : conditions.size() == 1;
+  }
+
+  /** The first later epoch that has other conditions. */
+  long nextChange(long epoch) {
+    return Objects.requireNonNullElse(conditions.higherKey(epoch), Long.MAX_VALUE);
   }
 
   PlaceSample sample(

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import throng.index.history.PlaceRows;
 import throng.index.places.PlaceHistory;
 import throng.index.places.PlaceSample;
+import throng.index.places.PresenceRun;
 import throng.index.places.Stretch;
 import throng.model.Epochs;
 import throng.model.Place;
@@ -84,6 +85,30 @@ public final class PlaceHours implements PlaceHistory {
   public boolean has(long epoch) {
     Unpacked own = unpacked(epoch);
     return own != null && own.rows.has(epoch);
+  }
+
+  /**
+   * The phones present from a sample on, while its conditions last. There must be a sample for each
+   * epoch up to {@code before}, all in one span.
+   */
+  public PresenceRun presence(PlaceSample from, long before) {
+    Unpacked own = requireNonNull(unpacked(from.epoch()));
+    long end = from.noted() ? own.hour.nextChange(from.epoch()) : from.epoch() + 1;
+    // With no notes, a sample goes by the epochs before it too.
+    while (end < before && !from.noted() && isLike(from, sample(own, end))) {
+      end++;
+    }
+    return own.rows.presence(from, Math.min(end, before));
+  }
+
+  @Override
+  public int[] presentFrom(PlaceSample first, long before) {
+    Unpacked own = requireNonNull(unpacked(first.epoch()));
+    return own.rows.present(first.epoch(), Math.min(before, own.hour.nextChange(first.epoch())));
+  }
+
+  private static boolean isLike(PlaceSample one, PlaceSample other) {
+    return other.hasConditionsOf(one) && other.settled() == one.settled();
   }
 
   @Override

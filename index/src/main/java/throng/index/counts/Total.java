@@ -20,9 +20,8 @@ public record Total(
       new Total(WideInteger.ZERO, 0, 0, WideInteger.ZERO, WideInteger.ZERO);
 
   /** So many for certain and perhaps more, with no entries. */
-  public static Total atLeast(int count, long max) {
-    return new Total(
-        WideInteger.of((long) count << Share.BITS), count, max, WideInteger.ZERO, WideInteger.ZERO);
+  public static Total atLeast(long count, long max) {
+    return new Total(new WideInteger(count, 0), count, max, WideInteger.ZERO, WideInteger.ZERO);
   }
 
   public Total plus(Total other) {

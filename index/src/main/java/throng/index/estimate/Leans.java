@@ -49,11 +49,7 @@ final class Leans {
       double slope = (each.cut.inside - mean) / (squares - mean * mean + RIDGE);
       double toInner = (1 + slope * (1 - mean)) / around.size();
       double toOuter = (1 - slope * mean) / around.size();
-      for (int i = 0; i < inner.length; i++) {
-        double users = each.users(i);
-        inner[i] += toInner * users;
-        outer[i] += toOuter * users;
-      }
+      each.addUsers(toInner, inner, toOuter, outer);
     }
   }
 }

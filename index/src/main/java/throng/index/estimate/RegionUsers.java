@@ -66,6 +66,18 @@ final class RegionUsers {
     return (double) k * weight[epoch] + part[epoch];
   }
 
+  /** Adds them to two sums, by a factor each. Storage's compiler keeps only locals in registers. */
+  void addUsers(double factor, double[] sums, double otherFactor, double[] others) {
+    int[] weights = weight;
+    double[] parts = part;
+    double group = k;
+    for (int i = 0; i < weights.length; i++) {
+      double users = group * weights[i] + parts[i];
+      sums[i] += factor * users;
+      others[i] += otherFactor * users;
+    }
+  }
+
   /** Those in the service area. */
   RegionUsers[] quarters() {
     if (quarters == null) {
@@ -124,7 +136,10 @@ final class RegionUsers {
     double blank1 = claimIfBlank(1);
     double blank2 = claimIfBlank(2);
     double blank3 = claimIfBlank(3);
-    for (int i = 0; i < part.length; i++) {
+    int[] weights = weight;
+    double[] parts = part;
+    double group = k;
+    for (int i = 0; i < parts.length; i++) {
       int w0 = weights0[i];
       int w1 = weights1[i];
       int w2 = weights2[i];
@@ -134,7 +149,7 @@ final class RegionUsers {
       double claim2 = w2 > 0 ? CLAIM + byGroups * Math.sqrt(w2) : blank2;
       double claim3 = w3 > 0 ? CLAIM + byGroups * Math.sqrt(w3) : blank3;
       int releasing = (w0 > 0 ? 1 : 0) + (w1 > 0 ? 1 : 0) + (w2 > 0 ? 1 : 0) + (w3 > 0 ? 1 : 0);
-      double pool = users(i) - (double) k * (w0 + w1 + w2 + w3);
+      double pool = (group * weights[i] + parts[i]) - group * (w0 + w1 + w2 + w3);
       double even = releasing == 0 ? 0 : pool / releasing;
       double certain = even < usual ? even : usual;
       double byClaim = (pool - certain * releasing) / (claim0 + claim1 + claim2 + claim3);

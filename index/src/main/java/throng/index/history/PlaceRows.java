@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import throng.index.places.PlaceSample;
+import throng.index.places.PresenceRun;
 import throng.index.places.Stretch;
 import throng.model.PlaceBlock;
 import throng.model.PlaceNotes;
@@ -27,6 +28,9 @@ public final class PlaceRows {
   private final int[] rows;
   private final PlaceColumn.Run[] runs;
   private final ImmutableIntArray[] ladders;
+
+  /** The epochs whose entry differs from the one before in its depth, memory or having notes. */
+  private final BitSet changes = new BitSet();
 
   /** With no entries yet, for so many epochs. */
   public PlaceRows(int place, long first, int epochs) {
@@ -49,6 +53,15 @@ public final class PlaceRows {
           runs[(int) at] = run;
           ladders[(int) at] = ladder;
         }
+      }
+    }
+    changes.clear();
+    for (int at = 1; at < runs.length; at++) {
+      if (rows[at * WIDTH + DEPTH] != rows[(at - 1) * WIDTH + DEPTH]
+          || (rows[at * WIDTH + DEPTH] > 0
+              && (runs[at].since() != runs[at - 1].since()
+                  || runs[at].noted() != runs[at - 1].noted()))) {
+        changes.set(at);
       }
     }
   }
@@ -81,14 +94,14 @@ public final class PlaceRows {
 
   /** The epochs {@code [from, before)}, or null unless all have an entry like the first's. */
   public @Nullable Stretch between(long from, long before, LongFunction<PlaceSample> samples) {
+    if (likeUntil(from, before) < before) {
+      return null;
+    }
     long fullest = from;
     int mostVisits = 0;
     // A blank is no number, so the epochs with one are compared among themselves.
     int[] mostUncounted = {Integer.MIN_VALUE, Integer.MIN_VALUE};
     for (long epoch = from; epoch < before; epoch++) {
-      if (!isLike(from, epoch)) {
-        return null;
-      }
       fullest = number(epoch, PRESENT) > number(fullest, PRESENT) ? epoch : fullest;
       mostVisits = Math.max(mostVisits, number(epoch, VISITS));
       int kind = Integer.signum(number(epoch, PlaceNotes.WITH_UNCOUNTED));
@@ -107,11 +120,38 @@ public final class PlaceRows {
     return new Stretch(extremes, mostVisits);
   }
 
-  private boolean isLike(long one, long other) {
-    return number(other, DEPTH) == number(one, DEPTH)
-        && since(other) == since(one)
-        && run(other).noted() == run(one).noted();
+  /** The phones present from a sample's epoch on, while the entries are like its own. */
+  public PresenceRun presence(PlaceSample from, long before) {
+    PresenceRun run = new PresenceRun(from);
+    long end = likeUntil(from.epoch(), before);
+    for (long epoch = from.epoch(); epoch < end; epoch++) {
+      run.add(
+          number(epoch, PRESENT),
+          number(epoch, VISITS),
+          number(epoch, PlaceNotes.WITH_UNCOUNTED),
+          number(epoch, PlaceNotes.WITH_AT_EDGE),
+          number(epoch, PlaceNotes.UNSETTLED) == 0);
+    }
+    return run;
   }
+
+  /** The stored phones present from an epoch on, while the entries are like its own. */
+  public int[] present(long from, long before) {
+    int[] present = new int[(int) (likeUntil(from, before) - from)];
+    for (int at = 0; at < present.length; at++) {
+      present[at] = number(from + at, PRESENT);
+    }
+    return present;
+  }
+
+  /** The first epoch that has no entry like another's, or {@code before}. */
+  private long likeUntil(long from, long before) {
+    long end = Math.min(before, first + runs.length);
+    int change = changes.nextSetBit((int) (from - first) + 1);
+    return change < 0 ? end : Math.min(end, first + change);
+  }
+
+
 
   private int uncounted(long epoch) {
     return number(epoch, PlaceNotes.WITH_UNCOUNTED)

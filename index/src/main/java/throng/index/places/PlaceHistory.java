@@ -17,6 +17,14 @@ public interface PlaceHistory {
     return null;
   }
 
+  /**
+   * The stored phones present in a sample, and in any number of the epochs that follow it with its
+   * k and holdback, up to {@code before}.
+   */
+  default int[] presentFrom(PlaceSample first, long before) {
+    return new int[] {first.entry().present()};
+  }
+
   /** A view of samples by epoch. */
   static PlaceHistory of(NavigableMap<Long, PlaceSample> samples) {
     return new PlaceHistory() {

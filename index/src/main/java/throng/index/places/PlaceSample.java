@@ -46,7 +46,21 @@ public record PlaceSample(
 
   /** The most phones that can have been there, with those that it states to be uncounted. */
   public long most() {
-    return present().most() + (noted() ? withUncounted().most() - base() : 0);
+    return presence().most();
+  }
+
+  Presence presence() {
+    PlaceNotes notes = notes();
+    return new Presence(
+        entry.present(),
+        entry.visits(),
+        notes.withUncounted(),
+        notes.withAtEdge(),
+        noted(),
+        notes.settled(),
+        k,
+        spec(PlaceHoldback.PRESENT),
+        spec(PlaceHoldback.NOTES));
   }
 
   /** Whether the proxies stated their {@link PlaceNotes}, as releases up to 0.4.0 did not. */
@@ -54,41 +68,8 @@ public record PlaceSample(
     return entry.notes() != null;
   }
 
-  StoredCount withUncounted() {
-    return count(notes().withUncounted(), PlaceHoldback.NOTES);
-  }
-
-  /** The stored number that the uncounted, and those at the edge, are added to. */
-  private int base() {
-    return Math.max(entry.present(), entry.visits());
-  }
-
   StoredCount spent() {
     return count(notes().spent(), PlaceHoldback.NOTES);
-  }
-
-  /** The phones that {@link #present} may lack. */
-  Uncounted uncounted() {
-    Approximation withUncounted = noted() ? withUncounted().estimate() : Approximation.NOBODY;
-    return new Uncounted(
-        Math.max(0, withUncounted.low() - base()), Math.max(0, withUncounted.high() - base()));
-  }
-
-  /** Whether those are more than is stated of nobody. */
-  boolean mayLackCrowd() {
-    int floors = notes().settled() ? 1 : 2;
-    return notes().withUncounted() - base() > floors * (k - 1);
-  }
-
-  /** The phones present that are moving at the edge, or k - 1 if they are fewer. */
-  Approximation atEdge() {
-    // The range of a blank already reaches down to nobody.
-    return !noted() || present().blank()
-        ? Approximation.NOBODY
-        : count(notes().withAtEdge(), PlaceHoldback.NOTES)
-            .estimate()
-            .plus(new Approximation(-base(), 0, 0))
-            .max(Approximation.NOBODY);
   }
 
   /** The day's visits that ended at the edge; or their phones, if few; and at least k - 1. */
@@ -148,7 +129,10 @@ public record PlaceSample(
   }
 
   private StoredCount count(int stored, PlaceHoldback kind) {
-    HoldbackSpec spec = kind.spec(entry.depth()).scaled(holdback);
-    return new StoredCount(stored, k, spec);
+    return new StoredCount(stored, k, spec(kind));
+  }
+
+  private HoldbackSpec spec(PlaceHoldback kind) {
+    return kind.spec(entry.depth()).scaled(holdback);
   }
 }

@@ -13,7 +13,8 @@ public final class PresenceSum {
   private static final double AVERAGED_PER_SCALE = 0.155;
 
   private static final double NEVER_AVERAGED = 0.1;
-  private static final double PARTS = 1024;
+  static final int PARTS_OF_ONE = 1024;
+  private static final double PARTS = PARTS_OF_ONE;
 
   private long epochs;
   private long blanks;
@@ -35,30 +36,45 @@ public final class PresenceSum {
   private double narrowness;
 
   public static PresenceSum of(PlaceSample sample, PlaceErrors errors) {
-    StoredCount present = sample.present();
-    Approximation estimate = present.estimate();
     PresenceSum one = new PresenceSum();
-    one.epochs = 1;
-    one.narrowness = errors.narrowness();
-    one.blanks = present.blank() ? 1 : 0;
-    one.most = sample.most();
-    Uncounted uncounted = sample.uncounted();
-    one.fewestUncounted = Math.round(uncounted.low() * PARTS);
-    one.mostUncounted = Math.round(uncounted.high() * PARTS);
-    one.lacking = sample.mayLackCrowd() ? 1 : 0;
-    one.noted = sample.noted() ? 1 : 0;
-    one.atEdge = Math.round(sample.atEdge().high() * PARTS);
-    one.expected = Math.round(present.expected() * PARTS);
-    one.leastKept = Math.round(sample.kept().low() * Completeness.WHOLE);
-    one.kept = Math.round(sample.kept().value() * Completeness.WHOLE);
-    one.mostKept = Math.round(sample.kept().high() * Completeness.WHOLE);
+    one.add(sample.presence());
+    return one.under(sample.kept(), errors);
+  }
+
+  /** Adds an epoch. {@link #under} must follow the last. */
+  void add(Presence one) {
+    StoredCount present = one.count();
+    epochs++;
+    most += one.most();
+    expected += parts(present.expected());
     if (present.blank()) {
-      one.blankBelow = Math.round(estimate.below() * PARTS);
-      one.blankAbove = Math.round(estimate.above() * PARTS);
+      blanks++;
+      blankBelow += parts(present.below());
+      blankAbove += parts(present.above());
     } else {
-      one.noise = Math.round(present.spec().sd() * PARTS);
+      noise += parts(present.spec().sd());
     }
-    return one;
+    if (one.noted()) {
+      Uncounted uncounted = one.uncounted();
+      noted++;
+      fewestUncounted += parts(uncounted.low());
+      mostUncounted += parts(uncounted.high());
+      lacking += one.mayLackCrowd() ? 1 : 0;
+      atEdge += parts(one.mostAtEdge());
+    }
+  }
+
+  /** Takes the share of the phones that each of its epochs kept. */
+  PresenceSum under(Approximation share, PlaceErrors errors) {
+    narrowness = errors.narrowness();
+    leastKept = epochs * Math.round(share.low() * Completeness.WHOLE);
+    kept = epochs * Math.round(share.value() * Completeness.WHOLE);
+    mostKept = epochs * Math.round(share.high() * Completeness.WHOLE);
+    return this;
+  }
+
+  private static long parts(double phones) {
+    return Math.round(phones * PARTS);
   }
 
   public void add(PresenceSum other) {
@@ -82,6 +98,11 @@ public final class PresenceSum {
 
   public long epochs() {
     return epochs;
+  }
+
+  /** In {@link #PARTS_OF_ONE}. */
+  long atEdge() {
+    return atEdge;
   }
 
   /** The sum of the highest counts that the stored numbers may stand for. */
@@ -121,10 +142,11 @@ public final class PresenceSum {
         Approximation.normal(Math.max(0, all.value() - blankBelow / parts), sd);
     OptionalDouble edge =
         noted == epochs ? OptionalDouble.of(atEdge / parts) : OptionalDouble.empty();
+    Approximation present = PlaceErrors.present(all, edge, narrowness, share);
+    Approximation least =
+        blanks == 0 ? present : PlaceErrors.present(released, edge, narrowness, share);
     return new Uncounted(fewestUncounted / parts, mostUncounted / parts)
         .times(1 / share)
-        .widen(
-            PlaceErrors.present(all, edge, narrowness, share)
-                .holding(PlaceErrors.present(released, edge, narrowness, share).low()));
+        .widen(present.holding(least.low()));
   }
 }

@@ -34,9 +34,25 @@ record StoredCount(int stored, int k, HoldbackSpec spec) {
 
   /** A blank may stand for nobody, or for more than its threshold. */
   Approximation estimate() {
-    return blank()
-        ? Approximation.between(0, expected(), threshold() + spec.sd())
-        : Approximation.normal(expected(), spec.sd());
+    return new Approximation(expected(), below(), above());
+  }
+
+  /** The low end of that. */
+  double low() {
+    return expected() - below();
+  }
+
+  /** Its top. */
+  double high() {
+    return expected() + above();
+  }
+
+  double below() {
+    return blank() ? expected() : Approximation.REACH * spec.sd();
+  }
+
+  double above() {
+    return blank() ? threshold() + spec.sd() - expected() : Approximation.REACH * spec.sd();
   }
 
   double variance() {

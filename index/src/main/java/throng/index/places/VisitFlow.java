@@ -1,5 +1,6 @@
 package throng.index.places;
 
+import throng.model.HoldbackSpec;
 import java.util.Objects;
 import java.util.OptionalDouble;
 import throng.index.counts.Approximation;
@@ -51,7 +52,7 @@ record VisitFlow(Epochs epochs, PlaceHistory history, int epochsADay) {
       return OptionalDouble.empty();
     }
     // Both counts of the edge have a floor, and the sum allows for one.
-    double edge = Math.max(0, through.atEdge().value() - (through.k() - 1));
+    double edge = Math.max(0, through.presence().atEdge() - (through.k() - 1));
     double visits = from.present().expected();
     PlaceSample end = through;
     for (; crossesMidnight(from, end); end = last(from, midnight(end))) {
@@ -102,16 +103,26 @@ record VisitFlow(Epochs epochs, PlaceHistory history, int epochsADay) {
     double level = after.present().expected();
     double away = 0;
     double back = 0;
-    for (PlaceSample sample = history.first(after.epoch() + 1, through.epoch() + 1);
-        sample != null && back < most;
-        sample = history.first(sample.epoch() + 1, through.epoch() + 1)) {
-      double present = sample.present().expected();
-      double noise = NOISE * sample.present().spec().sd();
-      double fall = Math.max(0, level - present - noise);
-      double rise = Math.max(0, present - level - noise);
-      back += Math.min(rise, away);
-      away = Math.max(0, away + fall - rise);
-      level += rise - fall;
+    long end = through.epoch() + 1;
+    PlaceSample sample = history.first(after.epoch() + 1, end);
+    while (sample != null && back < most) {
+      HoldbackSpec spec = sample.present().spec();
+      double noise = NOISE * spec.sd();
+      int[] run = history.presentFrom(sample, end);
+      for (int stored : run) {
+        double present = new StoredCount(stored, sample.k(), spec).expected();
+        double fall = level - present - noise;
+        double rise = present - level - noise;
+        if (fall > 0) {
+          away += fall;
+          level -= fall;
+        } else if (rise > 0) {
+          back += Math.min(rise, away);
+          away = Math.max(0, away - rise);
+          level += rise;
+        }
+      }
+      sample = history.first(sample.epoch() + run.length, end);
     }
     return Math.min(most, back);
   }

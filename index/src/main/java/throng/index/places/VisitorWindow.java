@@ -145,10 +145,10 @@ final class VisitorWindow {
   }
 
   private void see(PlaceSample sample) {
-    expectedPeak =
-        Math.max(expectedPeak, sample.present().estimate().low() / sample.kept().value());
-    mostUncounted = Math.max(mostUncounted, sample.most() - sample.present().most());
-    uncounted = uncounted.max(sample.uncounted().times(1 / sample.kept().value()));
+    Presence present = sample.presence();
+    expectedPeak = Math.max(expectedPeak, present.count().low() / sample.kept().value());
+    mostUncounted = Math.max(mostUncounted, present.most() - present.count().most());
+    uncounted = uncounted.max(present.uncounted().times(1 / sample.kept().value()));
     spent = sample.hasLadder() ? sample.spent() : spent.higher(sample.spent());
     if (sample.hasLadder()) {
       ladder = new Ladder(flow, first, sample);
