@@ -1,13 +1,13 @@
 package throng.gateway;
 
-import java.util.stream.Stream;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import throng.gateway.partner.Partners;
 import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.SnapshotCache;

@@ -1,8 +1,8 @@
 package throng.gateway;
 
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import throng.index.geometry.ReferenceFrame;

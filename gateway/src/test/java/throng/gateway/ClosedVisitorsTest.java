@@ -105,6 +105,11 @@ class ClosedVisitorsTest {
       }
 
       @Override
+      public int[] presentFrom(PlaceSample first, long before) {
+        return rows.present(first.epoch(), before);
+      }
+
+      @Override
       public Stretch between(PlaceSample after, PlaceSample before) {
         boolean alike =
             rows.has(after.epoch() + 1)

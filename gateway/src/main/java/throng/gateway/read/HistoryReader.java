@@ -19,12 +19,15 @@ import throng.index.counts.Counts;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.history.Segment;
 import throng.model.FormatException;
+import throng.model.Node;
 import throng.model.Placement;
 import throng.net.rpc.Network;
+import throng.protocol.AnchoredRead;
 import throng.protocol.CountProtocol;
 import throng.protocol.EpochSummary;
 import throng.protocol.ReplicaReader;
 import throng.protocol.Slice;
+import throng.protocol.SliceResult;
 
 /**
  * Counts stored epochs: here if they are in the {@link RecentCache} or the {@link SegmentCache},
@@ -134,7 +137,7 @@ public final class HistoryReader {
         .read(
             follower.lastEpochOf(Iterables.getLast(hours).span()),
             () -> {
-              Read read = new Read(area, timeouts, worker);
+              Read read = new Read(area, timeouts, worker, /* large= */ true);
               Map<Long, Supplier<Counts>> counts = new HashMap<>();
               hours.forEach(hour -> counts.put(hour.span(), read.add(hour.span(), hour.present())));
               return read.start(here).thenApply(done -> counts);
@@ -144,7 +147,7 @@ public final class HistoryReader {
   private CompletableFuture<List<SpanCounts>> count(
       Area area, RulesRun run, ReplicaReader.Timeouts timeouts, QuestionWorker worker) {
     Placement spans = follower.replicas().placement();
-    Read read = new Read(area, timeouts, worker);
+    Read read = new Read(area, timeouts, worker, /* large= */ false);
     List<SpanCounts> all = new ArrayList<>();
     for (long span = spans.span(run.first()); span <= spans.span(run.end() - 1); span++) {
       List<EpochSummary> present =
@@ -193,7 +196,11 @@ public final class HistoryReader {
     private final ReplicaReader.Timeouts timeouts;
     private final QuestionWorker worker;
 
-    Read(Area area, ReplicaReader.Timeouts timeouts, QuestionWorker worker) {
+    /** Whether its replies would keep the loop for longer than storage takes to make them. */
+    private final boolean large;
+
+    Read(Area area, ReplicaReader.Timeouts timeouts, QuestionWorker worker, boolean large) {
+      this.large = large;
       this.area = area;
 
       this.timeouts = timeouts;
@@ -282,12 +289,18 @@ public final class HistoryReader {
           wanted,
           timeouts,
           (server, some) ->
-              network.call(
-                  server,
-                  CountProtocol.COUNTS,
-                  follower.anchored(some, new CountProtocol.Question(encoded, some)),
-                  timeouts.deadlineMillis()),
+              ask(server, follower.anchored(some, new CountProtocol.Question(encoded, some))),
           held -> requireNonNull(counts.get(held.slice().span())).add(held.value()));
+    }
+
+    private CompletableFuture<List<SliceResult<Counts>>> ask(
+        Node server, AnchoredRead<CountProtocol.Question> question) {
+      long deadline = timeouts.deadlineMillis();
+      return large
+          ? network
+              .call(server, CountProtocol.COUNTS.unread(), question, deadline)
+              .thenCompose(reply -> worker.compute(() -> CountProtocol.COUNTS.readReply(reply)))
+          : network.call(server, CountProtocol.COUNTS, question, deadline);
     }
   }
 }

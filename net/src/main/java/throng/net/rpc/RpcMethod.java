@@ -1,5 +1,8 @@
 package throng.net.rpc;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.Set;
 import throng.model.Role;
 
@@ -24,6 +27,19 @@ public record RpcMethod<Q, R>(
   /** Room for fields that a later release may add. */
   private static final int MAX_EMPTY_REPLY = 1024;
 
+  private static final Codec<byte[]> UNREAD =
+      new Codec<>() {
+        @Override
+        public void write(byte[] message, ByteBuf out) {
+          out.writeBytes(message);
+        }
+
+        @Override
+        public byte[] read(ByteBuf in) {
+          return ByteBufUtil.getBytes(in);
+        }
+      };
+
   public RpcMethod(int id, String name, Codec<Q> request, Codec<R> response, Set<Role> callers) {
     this(id, name, request, response, callers, Integer.MAX_VALUE, false, 0);
   }
@@ -34,6 +50,15 @@ public record RpcMethod<Q, R>(
     int maxReply = response == Empty.class ? MAX_EMPTY_REPLY : Integer.MAX_VALUE;
     return new RpcMethod<>(
         id, name, Codec.cbor(request), Codec.cbor(response), Set.of(callers), maxReply, false, 0);
+  }
+
+  /** This method, for a caller that will {@link #readReply} itself, on a thread of its choice. */
+  public RpcMethod<Q, byte[]> unread() {
+    return new RpcMethod<>(id, name, request, UNREAD, callers, maxReply, control, heldMillis);
+  }
+
+  public R readReply(byte[] reply) {
+    return response.read(Unpooled.wrappedBuffer(reply));
   }
 
   /** This method, with replies of at most so many bytes. */

@@ -1,10 +1,11 @@
 package throng.storage.reads;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.geometry.ReferenceFrame;
@@ -29,6 +30,9 @@ public final class SumHandler {
 
   /** The most cells of outline times epochs that the loop takes on. */
   private static final int SMALL_WORK = 50_000;
+
+  /** So many slices are worth a second thread. */
+  private static final int FEWEST_SHARED = 8;
 
   /** Its outline crosses every partition of a city. */
   private static final double WARM_UP_METRES = 8000;
@@ -80,18 +84,29 @@ public final class SumHandler {
               .map(part -> new SliceResult<>(part.slice(), nothing(part.slice())))
               .toList());
     }
-    Function<Area, List<SliceResult<Counts>>> work =
-        area ->
-            reads.readEach(
-                parts, this::nothing, part -> new SliceResult<>(part.slice(), count(area, part)));
     byte[] encoded = question.area();
     if (encoded.length > SMALL_AREA_BYTES && areas.find(frame, encoded) == null) {
-      return workers.run(() -> work.apply(areas.get(frame, encoded)));
+      return workers.run(() -> count(areas.get(frame, encoded), parts));
     }
     Area area = areas.get(frame, encoded);
-    return isSmall(area, parts)
-        ? CompletableFuture.completedFuture(work.apply(area))
-        : workers.run(() -> work.apply(area));
+    if (isSmall(area, parts)) {
+      return CompletableFuture.completedFuture(count(area, parts));
+    }
+    if (parts.size() < FEWEST_SHARED) {
+      return workers.run(() -> count(area, parts));
+    }
+    // A long question waits for the server that has the most of it.
+    int half = parts.size() / 2;
+    return workers
+        .run(() -> count(area, parts.subList(0, half)))
+        .thenCombine(
+            workers.run(() -> count(area, parts.subList(half, parts.size()))),
+            (some, more) -> ImmutableList.copyOf(Iterables.concat(some, more)));
+  }
+
+  private List<SliceResult<Counts>> count(Area area, List<ReadHandler.Part> parts) {
+    return reads.readEach(
+        parts, this::nothing, part -> new SliceResult<>(part.slice(), count(area, part)));
   }
 
   private Counts nothing(Slice slice) {
