@@ -273,7 +273,9 @@ public record Catalog(
 
   /** The epochs of all declared gaps. */
   public RangeSet<Long> gapEpochs() {
-    return ImmutableRangeSet.unionOf(Lists.transform(gaps, Gap::epochs));
+    return gaps.isEmpty()
+        ? ImmutableRangeSet.of()
+        : ImmutableRangeSet.unionOf(Lists.transform(gaps, Gap::epochs));
   }
 
   /**

@@ -1,5 +1,6 @@
 package throng.model;
 
+import java.util.Arrays;
 import java.util.stream.LongStream;
 
 /** The arithmetic of majorities. Any two majorities of the same members share one. */
@@ -18,7 +19,8 @@ public final class Quorum {
 
   /** The highest value that a majority have reached, given each of one or more members' values. */
   public static long highestReached(LongStream values) {
-    long[] sorted = values.sorted().toArray();
+    long[] sorted = values.toArray();
+    Arrays.sort(sorted);
     return sorted[sorted.length - of(sorted.length)];
   }
 

@@ -151,8 +151,6 @@ public final class PlaceRows {
     return change < 0 ? end : Math.min(end, first + change);
   }
 
-
-
   private int uncounted(long epoch) {
     return number(epoch, PlaceNotes.WITH_UNCOUNTED)
         - Math.max(number(epoch, PRESENT), number(epoch, VISITS));

@@ -44,7 +44,8 @@ public final class PresenceRun {
     }
     long counted = PresenceSum.PARTS_OF_ONE * (long) present;
     long edge = sum.atEdge() - edgeBefore;
-    long uncounted = next.noted() ? PresenceSum.PARTS_OF_ONE * (long) (withUncounted - next.base()) : 0;
+    long uncounted =
+        next.noted() ? PresenceSum.PARTS_OF_ONE * (long) (withUncounted - next.base()) : 0;
     Kind rivals = kindOf(next);
     rivals.ofTop.add(counted, edge, uncounted > 0 ? 2 * uncounted : uncounted, length);
     rivals.ofLow.add(counted, -3 * edge, 0, length);

@@ -1,10 +1,10 @@
 package throng.index.places;
 
-import throng.model.HoldbackSpec;
 import java.util.Objects;
 import java.util.OptionalDouble;
 import throng.index.counts.Approximation;
 import throng.model.Epochs;
+import throng.model.HoldbackSpec;
 
 /** The visits that began or ended between two samples, from the visits since midnight. */
 record VisitFlow(Epochs epochs, PlaceHistory history, int epochsADay) {

@@ -35,6 +35,10 @@ final class ElectionTimeout {
     return stretched(RatisSettings.ELECTION_MIN);
   }
 
+  Duration longest() {
+    return stretched(RatisSettings.ELECTION_MAX);
+  }
+
   private Duration stretched(Duration usual) {
     double stretch = HOPS * lateMillis / RatisSettings.ELECTION_MIN.toMillis();
     return Duration.ofMillis(
@@ -44,8 +48,7 @@ final class ElectionTimeout {
   /** Ratis gets only the longest timeout, since its heartbeats go by the shortest. */
   void applyTo(DivisionProperties properties) {
     try {
-      field(properties, "rpcTimeoutMax")
-          .set(properties, RatisSettings.time(stretched(RatisSettings.ELECTION_MAX)));
+      field(properties, "rpcTimeoutMax").set(properties, RatisSettings.time(longest()));
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("this release of Ratis keeps its election timeout elsewhere", e);
     }

@@ -1,11 +1,13 @@
 package throng.ledger.ratis;
 
+import com.google.common.base.Equivalence;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -21,6 +23,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -58,6 +61,9 @@ final class RaftMember implements Closeable {
   /** A leader, and the term in which this member knows it as such. */
   record Leader(String name, long term) {}
 
+  /** Ratis's configuration never changes, but is replaced. */
+  private record Members(RaftConfiguration source, MemberConfiguration configuration) {}
+
   private final String name;
   private final LedgerFiles folder;
   private final FaultLatch faults = new FaultLatch();
@@ -75,6 +81,7 @@ final class RaftMember implements Closeable {
   private final IndexStallDetector overtaken = new IndexStallDetector(SLOW_WRITE_TICKS);
   private final IndexStallDetector applying = new IndexStallDetector(APPLY_STALL_TICKS);
   private volatile boolean following;
+  private volatile @Nullable Members members;
   private boolean markedAtGate;
 
   /** Entries that other members forward go to {@code submit}. Call {@link #start} next. */
@@ -131,8 +138,11 @@ final class RaftMember implements Closeable {
 
   /** Notes how long the ledger's thread has had to wait for a core. */
   void woke(Duration late) {
+    Duration before = timeout.longest();
     timeout.woke(late);
-    timeout.applyTo(division.properties());
+    if (!timeout.longest().equals(before)) {
+      timeout.applyTo(division.properties());
+    }
   }
 
   /** Blocks to ask for a pre-vote in no term, and says whether the refusal came. */
@@ -196,7 +206,9 @@ final class RaftMember implements Closeable {
     DivisionInfo info = division.getInfo();
     long[] theirs = info.getFollowerMatchIndices();
     return overtaken.tooLong(
-        theirs != null && mostVotersPass(flushed, followers(info), theirs, configuration()),
+        theirs != null
+            && Arrays.stream(theirs).anyMatch(end -> end > flushed)
+            && mostVotersPass(flushed, followers(info), theirs, configuration()),
         flushed);
   }
 
@@ -289,7 +301,13 @@ final class RaftMember implements Closeable {
   }
 
   MemberConfiguration configuration() {
-    return MemberConfiguration.of(division.getRaftConf());
+    RaftConfiguration now = division.getRaftConf();
+    Members known = members;
+    if (known == null || !Equivalence.identity().equivalent(known.source, now)) {
+      known = new Members(now, MemberConfiguration.of(now));
+      members = known;
+    }
+    return known.configuration;
   }
 
   LocalRaftClient requests() {

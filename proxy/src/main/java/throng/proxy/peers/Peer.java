@@ -16,6 +16,9 @@ final class Peer {
   /** The slower of the two at each of the last heartbeats' ticks, oldest first. */
   final Queue<Long> roundTrips = EvictingQueue.create(SlowLinks.LASTING_TICKS);
 
+  /** The mean of the latest of them. Every heartbeat asks for it several times. */
+  long meanMillis;
+
   /** When it last answered a heartbeat. Moments here are by {@link Loop#runningMillis}. */
   long heardAt;
 

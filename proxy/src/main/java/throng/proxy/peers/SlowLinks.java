@@ -1,6 +1,5 @@
 package throng.proxy.peers;
 
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
@@ -47,14 +46,16 @@ public final class SlowLinks {
 
   /** Whether another proxy is gone, or would be much slower to commit than this one. */
   boolean slowToLead(String proxy) {
-    // While another site is down, whoever leads is busy with its work, and an election only adds.
-    boolean onlyFault =
-        peers.down().stream()
-            .noneMatch(other -> !other.equals(proxy) && peers.shards().sites().apart(proxy, other));
     boolean gone = peers.peer(proxy).failed;
     long millis = gone ? clock.timeoutMillis(PeerClient.SILENCE_MILLIS) : linkMillis(proxy);
-    return (gone || (onlyFault && millis >= peers.hedgeMillis(SLOW_TO_LEAD_MILLIS)))
+    return (gone || (millis >= peers.hedgeMillis(SLOW_TO_LEAD_MILLIS) && isOnlyFault(proxy)))
         && millis / TIMES_SLOWER > lagMillis();
+  }
+
+  /** While another site is down, whoever leads is busy with its work, and an election only adds. */
+  private boolean isOnlyFault(String proxy) {
+    return peers.down().stream()
+        .noneMatch(other -> !other.equals(proxy) && peers.shards().sites().apart(proxy, other));
   }
 
   /**
@@ -114,9 +115,7 @@ public final class SlowLinks {
   }
 
   long meanMillis(String proxy) {
-    Queue<Long> all = peers.peer(proxy).roundTrips;
-    return all.stream().mapToLong(Long::longValue).skip(Math.max(0, all.size() - LAG_TICKS)).sum()
-        / LAG_TICKS;
+    return peers.peer(proxy).meanMillis;
   }
 
   /**
@@ -129,6 +128,9 @@ public final class SlowLinks {
         long millis = Math.max(peer.heartbeats.millis(), peer.probes.millis());
         // One pause of a process must not pass for a lasting lag.
         peer.roundTrips.add(Math.min(millis, clock.timeoutMillis(PeerClient.SILENCE_MILLIS)));
+        int older = Math.max(0, peer.roundTrips.size() - LAG_TICKS);
+        peer.meanMillis =
+            peer.roundTrips.stream().skip(older).mapToLong(Long::longValue).sum() / LAG_TICKS;
       }
     }
     laggingTicks = isSlow(lagMillis(), SLOW_TO_STAND_IN_MILLIS) ? laggingTicks + 1 : 0;
