@@ -99,7 +99,7 @@ public final class BackupFolder implements Closeable {
         write(root, new BackupIndex(cluster, Json.write(parameters), null, null, List.of()));
       }
       return new BackupFolder(root, publisher, parameters, lock);
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
     }
@@ -118,7 +118,7 @@ public final class BackupFolder implements Closeable {
     try {
       lock(root, lock, true);
       return new BackupFolder(root, publisher, parameters, lock);
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
     }
