@@ -62,6 +62,21 @@ With all three, storage took 0.2 cores in the same minute of the same run.
 Together these took six nearly idle servers with eight days of history from 0.135 cores to 0.067, in one run of each, side by side. Three idle proxies stayed at 0.19.
 Their time goes to Raft's heartbeats and their own, and slowing those would slow the detection of a dead proxy.
 
+## Where the rest goes
+
+A profile of 4 million rough phones, with 300 places, no history and 100 counts a second, in the third minute, on four busy cores:
+
+| Cores | |
+|---|---|
+| Five proxies, 0.86 | Scans, tallies and the cloak 0.43; the loops 0.29; Raft 0.11 |
+| 40 storage servers, 0.19 | The loops 0.11, mostly in waking and sending; compiling 0.04; workers 0.02; watching for `bench`'s own end 0.01 |
+
+So proxies and storage alone take the one core that 4 million phones a core would allow, with no question asked. No step of a proxy's loop but sending and reading CBOR takes over 1% of that proxy.
+Storage's own upkeep is no longer the cost: four servers with 86 evenings of history, and no gateway or proxy, took 1.3 ms a second each.
+
+A heartbeat now uses the tick's mean round trips, and the ledger's tick keeps its members and its election timeout until they change. Those were about 3% of the proxies' samples; the gain was not measured.
+The rest is the heartbeats, probes and long polls themselves. Their times bound how soon a dead node is noticed, so they stay.
+
 ## The gateway
 
 Its profile is flat. Of its time, counting in the indexes is about a fifth, predictions a tenth, reading and writing JSON a tenth, and sending 7%.

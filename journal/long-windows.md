@@ -70,10 +70,38 @@ With 3,000 places and two days, nine batches of 1,000 places filled the cache se
 
 `HourSumsTest` holds reading by the hour to reading by the epoch.
 
+## Only the epochs that may set a peak
+
+A place's mean comes from sums of integers. Each epoch's own estimate served only the peak, and windows that also have cells, old positions or a forecast. It was over half of a first question's work.
+
+`PresenceRun` now adds up an hour's numbers, and names the few epochs that no other outdoes. Only those get an estimate, and the sum is *abridged*. If a window then turns out to need every range, it is read again in full, and the full sums replace the others.
+Keeping each hour's column in the cache, to work the ranges out later, would have made an entry about five times as large.
+
+These are profile samples of the gateway's workers on places, for the same 20 questions on 86 evenings. Each is one run on a busy machine, where runs differ by up to a third. `ReadBenchmark`'s digests were the same in all.
+
+| Step | All | Summing the hours |
+|---|---|---|
+| Before | 1,607 | 986 |
+| An epoch is dropped if another has as many present, at the edge and uncounted | 1,962 | 1,192 |
+| A lead in those present makes up for a lag in the others | 1,574 | 902 |
+| **The edge is compared by its estimate, which stops at 0.** Also: the walk for those who came back reads plain numbers, and the warm-up asks for 32 places' weeks. | **811** | **225** |
+
+The guess was that a plain Pareto front would hold 26 of 360 epochs. That takes independent noise, and the generated history has opposite noise in two numbers, and a blank at the edge that falls as the day's visits grow.
+On whole days, 300 places' day went from 2,002 to 1,093 ms on four busy cores, and the run's young collections from 223 to 70. The warm-up leaves eight days of 16 places in the cache.
+
+An hour with positions in doubt, or whose coverage changes, gains nothing. Nor does a step of under an hour.
+
+A district's replies were decoded on the loop, which took about a quarter as long as all the gateway's workers did on them. The workers now do that, and a server counts eight slices or more on two threads. Four cores can't show what either gains.
+
+| Tried, and taken out again | Samples before, after |
+|---|---|
+| Rounding by a cast, and one pass over a slot's rows | 772; 763, 797 |
+| The JVM's usual inlining | 772 to 868; 705, 787 |
+| In `TileEstimator`: fields in local variables, arrays used again, and each region's users kept | Its share of a server's counting stayed at 60 to 65% |
+
 ## What is left, and wrong guesses
 
-- A new place was guessed at 250 ns an epoch, and takes two to three times that. Of the gateway's CPU, 41% is each epoch's estimate of those present, 15% visitors, 11% unpacking and 8% the collector.
-  Only an epoch that no other beats in every respect can set a peak, so most of those estimates could go. But a window that also has cells or a forecast needs each one's range. That was not built.
+- Of a new place's work, a third is now its visitors, a quarter unpacking and a quarter summing. A window of over a day unpacks each hour twice.
 - A new district costs storage about 8 ms an hour, half of it in `TileEstimator`, with no optimizing compiler. So its times need the 32 cores.
 - A period's heat map still makes a call for each cell and hour until its segments have been copied, and is no faster the first time.
 - The generated history is always complete, and has no coarse positions. Where coverage or doubt differs from epoch to epoch, a place must unpack each summary too. That was not timed.
