@@ -8,6 +8,8 @@ that were half idle, and a network's feed, on which 8% of phones report in an ep
 A prototype with fewer rules had taken half the sorted scan's time, with a standby that cost nothing. The aim was 185 ns a report for both holders.
 **That is missed about fourfold.** On GPS the new tables take about as much CPU as the old. They leave a quarter of it for after the close, and take a third as much on a network's feed.
 
+[Later work](a-reports-cost.md) took a quarter off the figures below.
+
 ## The design
 
 | Part | |

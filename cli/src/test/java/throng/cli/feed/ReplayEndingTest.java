@@ -294,7 +294,7 @@ class ReplayEndingTest extends Recordings {
   /** There are more phones than {@link EpochPhones} keeps, and they report at irregular times. */
   @ParameterizedTest
   @ValueSource(ints = {0, 40_000})
-  void aLargeRecordingIsJudgedByASampleOfItsPhones(int fast) {
+  void aLargeRecordingIsJudgedLikeASmallOne(int fast) {
     Random random = new Random(fast);
     Cluster cluster = new Cluster(NOW, 20 * ROOMY);
     for (int epoch = 0; epoch < 12; epoch++) {

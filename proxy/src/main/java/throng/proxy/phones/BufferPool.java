@@ -24,7 +24,7 @@ public final class BufferPool {
   /** An arena that has had less than this stays on the heap, where it wastes no slab. */
   private static final int SMALL_BYTES = SLAB_BYTES / 8;
 
-  /** Slabs are cut into pages for tables, since each of a shard's six arrays wastes part of one. */
+  /** Slabs are cut into pages for tables, since each of a shard's arrays wastes part of one. */
   static final int PAGE_BYTES = SLAB_BYTES / 8;
 
   /** The most slabs that are made ahead of need. */

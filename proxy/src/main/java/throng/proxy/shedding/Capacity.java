@@ -5,7 +5,7 @@ import java.util.stream.LongStream;
 /** How many reports of one epoch a proxy has room for, second copies included. */
 public final class Capacity {
   /**
-   * A row is 24 bytes, and 100 more until its epoch is decided. The first epoch of a twofold
+   * A row is 24 bytes, and up to 100 more until its epoch is decided. The first epoch of a twofold
    * overload brings nearly two rows for each phone that is kept.
    */
   private static final int BYTES_PER_REPORT = 200;
