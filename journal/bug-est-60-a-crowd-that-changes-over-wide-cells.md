@@ -56,7 +56,27 @@ A model of the ranges ran about 5,000 settings on 20 runs, two of them of feeds 
 | `halvern/500000/middling/915/14:30/70/2` | 91% | 15%, 27% |
 | `halvern/200000/middling/916/17:15/80/2` | 100% | 21%, 30% |
 
-**Cost.** The width was not won back: what the mark gained went into the misses. Ranges that hold at a stadium hold 99% elsewhere. A country's manifest can have 75 kB of crowds.
+## The third fix
+
+Three more runs were of feeds that report every three or five minutes, with up to 3 million phones. Two held only 68% at the emptying stadium.
+Where all fixes are under eight minutes old, the new mark told nothing; so it is eight minutes only under a carry of over 16. If nearly all fixes have it even then, the unnamed change grows, up to twelvefold.
+And GPS fixes three minutes apart lag by less than any mark can show, so the error that is a share of the count had to grow. That made other rules needless.
+
+| Taken out of the second fix, alone | Worst row of 20 runs, from 88% | Now |
+|---|---|---|
+| Changes by recent fixes | 0% | Kept; the range reaches eight times the change |
+| A crowd gathered in the area's middle | 11% | Kept |
+| Crowded cells | 48% | Kept |
+| A crowd's unseen change | 52% | Kept for sixteenths, deleted for whole tiles |
+| Sixteenths of tiles | 60% | Kept |
+| A crowd's own blur | 74% | Kept |
+| An error for blur | 84% | Deleted: one error stands for age and blur |
+| Neighbours' recent fixes | 88% | Deleted |
+| The unnamed change | 88%, in four runs | Kept, for full lists too |
+
+Those five feeds now hold 88% or more, though they were tuned on. Eight runs of `NetworkStudy` on new seeds, 1301 to 1308, hold 96% or more in every row.
+
+**Cost.** A typical range reaches 18% down and 26% up, where the first fix's reached 15% and 19%. The width was not won back: what the mark gained went into the misses. Ranges that hold at a stadium hold nearly always elsewhere. A country's manifest can have 75 kB of crowds.
 
 **Not built.** The count's own trend is plainer than its recent fixes: it rose by 150 a minute, and nine minutes of that is the 1,350 that were missing.
 But an epoch's estimate must follow from that epoch alone, so that hours can be summed. The sealer would have to know each tile's weight of five minutes before, even after a restart.

@@ -66,6 +66,45 @@ A cluster on `sparse` that had not seen the fans arrive held 90 to 96%, and miss
 [The observer](../docs/privacy.md#network-events) that knows each event is sure of 4.3% of 8-hour stays. Of its mean log odds of 0.67, the pools give 0.39, the stated sums 0.18, and the witnesses 0.10.
 Knowing only the usual regions, as the observer of GPS stays does, it gets 0.21. So most of that comes of knowing when the phone jumps between cells.
 
+That 4.3% was first held against the 0.2% of the GPS observer, which does not know its phone's errors. So the same observer was then run on both kinds, 512 trials each.
+
+| 8 hours: rightly sure (mean log odds) | Usual regions | Each report | The keyed hash too |
+|---|---|---|---|
+| A network's events | 0 (0.18) | 4.1% (0.70) | 6.4% (0.81) |
+| GPS | 0 (0.15) | 6.4% (0.72) | 6.4% (0.72) |
+
+So it is the knowledge that tells, and not the feed. The product was not changed. Renewing within 2.3 accuracies, not 1.62, was tried to cut the jumps, and gave 0.74.
+This observer takes a phone's recent mark as fixed, though it flips at times that the observer knows.
+
+## Four million phones
+
+The 90th percentile was 20%, for a target of 12%. One moment of Halvern on `usual` was taken apart, for 1,093 squares of 1,000 phones or more. A fifth of them are 250 or 500 m wide.
+
+| | Median | 90th percentile |
+|---|---|---|
+| As it was | 3.1% | 17.7% |
+| Spreading by 0.8 as far | 3.1% | 18.0% |
+| A renewed position vouches by its own accuracy | 3.0% | 17.1% |
+| Every phone's true position, under the same rule of witnesses | 2.2% | 15.6% |
+| Every phone a witness | 2.6% | 13.5% |
+| The spread positions, with no cloak | 2.3% | 10.4% |
+| Renewing within 2.3 accuracies | 3.0% | 17.2% |
+| That, and one in four vouches a level lower everywhere | 2.9% | 16.3% |
+| That renewal, and **a quarter that released claims no movers** | 2.8% | 14.4% |
+
+The guess was that the positions were at fault. It is mostly the regions' size, and 12% is out of reach even if every phone vouches.
+The estimator gave a releasing quarter more of its parent's pool, for movers. A network has none, and its pools are the phones of quarters that lack witnesses. Only that change was kept.
+Storage does that sum without the manifest's parts, so it goes by the carry: over five minutes, which 0.4.0 did not allow, so no closed answer changes.
+A GPS feed under such a carry pays for it: a stronger form of the change cost one 0.3 points of median error.
+
+A province of the country of 100 million then read 2.2% and 11% (`country/100000000/usual/1309/17:30/4/2`). That of 500 million read 4.1% and 29% before, and was not run again.
+
+## Every way in
+
+On a real cluster, 9,000 phones each went by JSON, CSV, and Kafka's JSON and CSV, 5 to 20 s late. 6,000 were at one point with an accuracy of 400 m, and 3,000 had a fine fix that coarse ones renewed.
+The total was exactly 36,000. But a circle around the point read as few as 3,141: its phones were spread into tiles with no witnesses, and withheld.
+The range allowed an area the root of its share of a square's withheld phones. Now one tile may hold them all, and on a second run all 16 ranges held.
+
 ## What GPS feeds pay
 
 500,000 rough phones were replayed for 3 minutes, before and after, four times each in turn, on three cores of a busy machine. Both builds have the earlier scan.
