@@ -52,7 +52,7 @@ def start_feeds(cluster, parts, first, loads):
 
 def run(cluster, epochs):
     own, *others = sorted(os.sched_getaffinity(0))
-    cluster.env["THRONG_PROXY_OPTS"] = "-Xmx4g -Xms1g -XX:ActiveProcessorCount=1"
+    cluster.env["THRONG_PROXY_OPTS"] = "-Xmx8g -Xms1g -XX:ActiveProcessorCount=1"
     cluster.create()
     for node in cluster.nodes:
         cluster.pin(node, [own])

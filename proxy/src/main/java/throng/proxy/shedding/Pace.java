@@ -2,7 +2,6 @@ package throng.proxy.shedding;
 
 import static com.google.common.collect.Iterables.getLast;
 
-import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +21,10 @@ final class Pace {
   static final double BUSY = 0.75;
 
   /** Scans of so many epochs' length leave a backlog that the next few can't work off. */
-  private static final double OVERRUN = 1.5;
+  private static final double OVERRUN = 2;
+
+  /** An overload's epoch that is behind shows at most this part of its reports, so backlogs end. */
+  private static final double IN_BACKLOG = 0.92;
 
   /** A fault or a cold start slows one or two epochs. */
   private static final int REMEMBERED = 3;
@@ -56,6 +58,10 @@ final class Pace {
    */
   record Work(long reports, long tallyMillis, long busyMillis, boolean shed, boolean behind) {
     static final Work NONE = new Work(0, 0, 0, false, false);
+
+    boolean inBacklog() {
+      return shed && behind;
+    }
   }
 
   /** A tally of {@code fewReports} is not slow because of its size, so the pace is never less. */
@@ -110,7 +116,7 @@ final class Pace {
       if (overran(work)) {
         believed.removeIf(earlier -> reportsInTime(earlier) >= work.reports);
         trusted = 0;
-      } else if (room(work) > 1) {
+      } else if (room(work) > 1 && !work.inBacklog()) {
         trusted =
             Longs.max(trusted, (long) (trust * proved), tellsLittle(work) ? unprovedReports : 0);
       }
@@ -128,14 +134,13 @@ final class Pace {
 
   /** Short scans have the cores to themselves, but long ones share them with the intake. */
   private long reportsInTime(Work work) {
-    double room = room(work);
+    double room = work.inBacklog() ? Math.min(IN_BACKLOG, room(work)) : room(work);
     return (long) (work.reports * Math.min(room, Math.sqrt(PROPORTIONAL_RISE * room)));
   }
 
-  /** How many times its reports would be in time. An overload's spare time goes to its backlog. */
+  /** How many times its reports would be in time. */
   private double room(Work work) {
-    return Doubles.min(
-        work.shed && work.behind ? 1 : Double.MAX_VALUE,
+    return Math.min(
         Math.min(TALLY_MILLIS, epochMillis / 4.0) / Math.max(1, work.tallyMillis),
         BUSY * epochMillis / Math.max(1, work.busyMillis));
   }

@@ -79,9 +79,9 @@ class PaceTest {
   }
 
   @Test
-  void anEpochInABacklogCanLowerItButNeverRaiseIt() {
+  void aBacklogLowersItHoweverQuickItsEpochsSeem() {
     IntStream.range(0, 4).forEach(epoch -> pace.add(new Work(10_000, 500, 1000, true, true)));
-    assertThat(pace.reports(List.of())).isEqualTo(10_000);
+    assertThat(pace.reports(List.of())).isEqualTo(9200);
     IntStream.range(0, 3).forEach(epoch -> pace.add(new Work(10_000, 0, 10_000, true, true)));
     assertThat(pace.reports(List.of())).isEqualTo(7500);
   }
