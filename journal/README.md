@@ -26,7 +26,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Keeping each phone's last report](phone-tables.md)
 - [Phone tables that are changed in place](tables-in-place.md)
 - [What a report costs its tallier](a-reports-cost.md)
-- [A standby that follows its tallier](following-standby.md)
+- [A standby that follows its tallier, which lost](following-standby.md)
 - [Checking the in-place tables and the hourly sums](checking-tables-and-sums.md)
 - [Copying a table that takes longer than an epoch](copying-large-tables.md)
 - [Strict CSV](strict-csv.md)

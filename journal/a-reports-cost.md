@@ -3,7 +3,7 @@
 ## The problem
 
 [The tables that are changed in place](tables-in-place.md) cost a tallier as much as the sorted scan on a country, and a quarter more on a city. The aim was 185 ns a report for both holders.
-**The tallier now takes three quarters of what it did, and alone still misses that aim:** 236 ns against 315, on a busy machine. [Its journal](following-standby.md) adds 15, and verdicts 5.
+**The tallier now takes three quarters of what it did, and alone still misses that aim:** 236 ns against 315, on a busy machine. Verdicts add 5, and [a journal for the standby](following-standby.md) would add 15.
 
 ## The method
 

@@ -75,7 +75,7 @@ These are the three runs of the first row above.
 Kept parcels do hold an hour's carry, which we had doubted: a phone is settled again within 40 s of a plain report, and is then in the journal.
 
 The first was chosen for its slack. It needs nothing from a tallier that may be dead or behind a thin link, and has its own verdicts. Its hedge costs about what the late tally does.
-The last one's costs ten times that: 15 to 19 core-seconds for one proxy of five at 100 million phones, just when cores are short. The followers were not run on real processes, and their figures leave out sending verdicts and visitors.
+The last one's costs ten times that: 15 to 19 core-seconds for one proxy of five at 100 million phones, just when cores are short. The followers' figures leave out sending verdicts and visitors. The second was later [built in full, and lost on real processes](following-standby.md).
 
 The price is two fifths of the tables' CPU. Keeping parcels is the largest gain that is left, if hedges can be rationed by their cost.
 

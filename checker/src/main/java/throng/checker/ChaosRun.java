@@ -63,11 +63,8 @@ public final class ChaosRun {
   /** And a surge brings that to twice their room. */
   private static final int SURGE = 2 * ROOM - 1;
 
-  /** The metrics that show which ways of making tables a run has reached. */
-  private static final Pattern SCANS =
-      Pattern.compile(
-          "^throng_(early_scans|journals)_total(?:\\{outcome=\"fetched\"})? (\\d+)",
-          Pattern.MULTILINE);
+  private static final Pattern EARLY_SCANS =
+      Pattern.compile("^throng_early_scans_total (\\d+)", Pattern.MULTILINE);
 
   private final LoadPlan plan;
   private final Path folder;
@@ -212,10 +209,10 @@ public final class ChaosRun {
       if (node.running()) {
         byte[] metrics = metrics(node);
         leaks.search(node.name() + "'s metrics", metrics);
-        SCANS
+        EARLY_SCANS
             .matcher(new String(metrics, UTF_8))
             .results()
-            .forEach(line -> findings.count(line.group(1), Long.parseLong(line.group(2))));
+            .forEach(line -> findings.count("early_scans", Long.parseLong(line.group(1))));
       } else {
         findings.add(Promise.AVAILABLE, "%s is down at the end; see %s", node.name(), node.log());
       }

@@ -63,7 +63,7 @@ class PromisesIT {
         run(plan, Parameters.DEFAULT_MAX_CELL, Set.of(FaultKind.KILL), Severity.WORST_MOMENT);
 
     assertThat(figures.get("fault_kill")).isGreaterThanOrEqualTo(2);
-    assertThat(figures).containsKeys("verdict_counted", "bounds_checked_series", "journals");
+    assertThat(figures).containsKeys("verdict_counted", "bounds_checked_series");
     if (excluding) {
       assertThat(figures).containsKeys("reports_opted_out", "reports_on_excluded_ground");
     }

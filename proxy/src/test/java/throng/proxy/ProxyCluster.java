@@ -1,7 +1,6 @@
 package throng.proxy;
 
 import com.google.common.hash.Hashing;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -185,18 +184,13 @@ public final class ProxyCluster {
 
   /** As {@link #inRacks}, with proxies whose cores are their only limit, however few the phones. */
   static ProxyCluster limitedByCores(long seed, String racks) {
-    return limitedByCores(seed, racks, UNPROVED_REPORTS);
-  }
-
-  static ProxyCluster limitedByCores(long seed, String racks, long unprovedReports) {
     return new ProxyCluster(
         seed,
         racks,
         small(10_000, ClockSource.WALL).withHoldback(0.05),
         1 << 26,
         Long.MAX_VALUE,
-        1,
-        unprovedReports);
+        1);
   }
 
   private static Parameters small(long epochMillis, ClockSource clock) {
@@ -205,7 +199,7 @@ public final class ProxyCluster {
 
   private ProxyCluster(
       long seed, String racks, Parameters parameters, long maxHeldBytes, long maxReports) {
-    this(seed, racks, parameters, maxHeldBytes, maxReports, Long.MAX_VALUE, UNPROVED_REPORTS);
+    this(seed, racks, parameters, maxHeldBytes, maxReports, Long.MAX_VALUE);
   }
 
   private ProxyCluster(
@@ -214,8 +208,7 @@ public final class ProxyCluster {
       Parameters parameters,
       long maxHeldBytes,
       long maxReports,
-      long fewReports,
-      long unprovedReports) {
+      long fewReports) {
     int proxyCount = racks.length();
     this.parameters = parameters;
     List<Node> nodes = new ArrayList<>();
@@ -238,7 +231,7 @@ public final class ProxyCluster {
                     new ProxyService(
                         context,
                         world.signingKey(),
-                        new Capacity(maxHeldBytes, maxReports, fewReports, unprovedReports),
+                        new Capacity(maxHeldBytes, maxReports, fewReports, UNPROVED_REPORTS),
                         noteOf(context.data()),
                         replica -> ledger.join(node.name(), replica))));
       }
@@ -253,18 +246,6 @@ public final class ProxyCluster {
 
   public static EpochCoverage coverage(Manifest manifest) {
     return ((EpochTotals.V2) manifest.totals()).coverage();
-  }
-
-  /** How many journals the proxies that are up have asked for, with some outcome. */
-  long journals(String outcome) {
-    return proxies.stream()
-        .filter(SimMachine::isUp)
-        .flatMap(proxy -> proxy.context().metrics().scrape().stream())
-        .filter(metric -> metric.getMetadata().getName().equals("throng_journals"))
-        .flatMap(metric -> ((CounterSnapshot) metric).getDataPoints().stream())
-        .filter(point -> outcome.equals(point.getLabels().get("outcome")))
-        .mapToLong(point -> (long) point.getValue())
-        .sum();
   }
 
   public void awaitReady() {

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
-import throng.client.wire.Shards;
 import throng.model.Manifest;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
@@ -67,7 +66,6 @@ class TallierLossTest {
     }
     cluster.finish(feed);
 
-    assertThat(cluster.journals("fetched")).isGreaterThan(2L * Shards.COUNT);
     assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
     assertThat(cluster.sent).allMatch(each -> each.answeredAt - each.sentAt <= 15_000, "P2");
     List<Manifest> released =

@@ -16,8 +16,7 @@ import throng.model.Quorum;
  * there. Each proxy of such a rack is a site of its own, as is one that has no rack.
  */
 public final class Sites {
-  /** A rack, or a proxy that is a site of its own. */
-  public record Site(String rack, String proxy) {}
+  private record Site(String rack, String proxy) {}
 
   private final Map<String, Site> sites = new HashMap<>();
 
@@ -42,7 +41,7 @@ public final class Sites {
     return proxies.stream().map(this::of).distinct().count() >= 2;
   }
 
-  public Site of(String proxy) {
+  private Site of(String proxy) {
     return sites.getOrDefault(proxy, new Site("", proxy));
   }
 }

@@ -1,7 +1,6 @@
 package throng.proxy.decisions;
 
 import com.google.common.primitives.ImmutableIntArray;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -137,11 +136,5 @@ public record Decision(
 
   public static Decision decode(byte[] bytes) {
     return LedgerCodec.read(bytes, "decision", Decision.class);
-  }
-
-  public BitSet denseTileSet() {
-    BitSet dense = new BitSet();
-    denseTiles.forEach(dense::set);
-    return dense;
   }
 }

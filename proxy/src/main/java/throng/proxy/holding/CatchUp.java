@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +78,7 @@ final class CatchUp {
     }
     Job job = new Job(shard, table, next.decided.parcels(), next.parcels);
     return runner
-        .follow(next.terms, List.of(job), completedFuture(Map.of()))
+        .run(next.terms, List.of(job), false)
         .whenComplete((output, failure) -> table.release())
         .thenApply(output -> completedFuture(output.shards().get(0).table()))
         .thenCompose(made -> replay(new TableRef(next.decided.table(), made), runner, store));

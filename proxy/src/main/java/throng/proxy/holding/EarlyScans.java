@@ -4,7 +4,6 @@ import io.prometheus.metrics.core.metrics.Counter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -44,10 +43,10 @@ final class EarlyScans {
   private static final Logger LOG = LoggerFactory.getLogger(EarlyScans.class);
 
   private final Loop loop;
+  private final String self;
   private final ClusterClock clock;
   private final ScanRunner runner;
   private final LoadShedder shedder;
-  private final Following following;
   private final Runnable onDue;
   private final LongFunction<Terms> likelyTerms;
   private final Counter scans;
@@ -62,16 +61,15 @@ final class EarlyScans {
       ClusterClock clock,
       ScanRunner runner,
       LoadShedder shedder,
-      Following following,
       LongFunction<Terms> likelyTerms,
       Runnable onDue) {
     this.shedder = shedder;
-    this.following = following;
     this.onDue = onDue;
     this.clock = clock;
     this.runner = runner;
     this.likelyTerms = likelyTerms;
     loop = context.loop();
+    self = context.self().name();
     scans =
         Counter.builder()
             .name("throng_early_scans_total")
@@ -90,10 +88,7 @@ final class EarlyScans {
     }
   }
 
-  /**
-   * Those over the shards that this proxy will most likely tally, or over others that it does not
-   * follow.
-   */
+  /** Those over the shards that this proxy tallied last time, or over its others. */
   private final class Passes {
     private final boolean tallied;
     private boolean running;
@@ -118,7 +113,7 @@ final class EarlyScans {
       long waiting = rows - rowsDone;
       if (waiting >= LEAST_ROWS && shedder.isNear(open.epoch(), guess.admitted())) {
         List<Job> jobs = new ArrayList<>();
-        bases.forEach((shard, base) -> jobs.add(next.earlyJob(shard, base)));
+        bases.forEach((shard, base) -> jobs.add(Job.of(shard, base, open.shards().get(shard))));
         rowsDone = rows;
         running = true;
         scans.inc();
@@ -158,11 +153,11 @@ final class EarlyScans {
 
     private NavigableMap<Integer, TableRef> bases(@Nullable Decision last, Tallier next) {
       NavigableMap<Integer, TableRef> bases = new TreeMap<>();
-      Set<Integer> followed = last == null ? Set.of() : following.shards(last, next.reports());
       for (int shard = 0; shard < Shards.COUNT; shard++) {
         Decision.Shard decided = last == null ? Decision.Shard.EMPTY : last.shards().get(shard);
         TableRef base = next.likelyBase(shard, decided.table()).orElse(null);
-        if (base != null && following.leads(decided) == tallied && !followed.contains(shard)) {
+        boolean mayTally = decided.holders().isEmpty() || decided.holders().get(0).equals(self);
+        if (base != null && mayTally == tallied) {
           bases.put(shard, base);
         }
       }

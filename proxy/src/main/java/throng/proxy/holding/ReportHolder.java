@@ -66,8 +66,6 @@ public final class ReportHolder {
   private final RulingStore rulings;
   private final TableStore tables = new TableStore();
   private final ScanRunner runner;
-  private final JournalStore journals;
-  private final Following following;
   private final EarlyScans early;
   private final TableFetcher fetcher;
   private final RulingFetcher rulingFetcher;
@@ -108,10 +106,7 @@ public final class ReportHolder {
                         loop.when(
                             loop.offload(Executors.callable(task)), done -> {}, failure -> {})));
     runner = new ScanRunner(context, geography, buffers);
-    journals = new JournalStore(context);
-    following = new Following(context, peers, shedder, buffers);
-    early =
-        new EarlyScans(context, clock, runner, shedder, following, likelyTerms, this::scanEarly);
+    early = new EarlyScans(context, clock, runner, shedder, likelyTerms, this::scanEarly);
     fetcher = new TableFetcher(context, peers, tables, runner, buffers);
     rulingFetcher = new RulingFetcher(context, peers, rulings);
     startedAt = loop.elapsedMillis();
@@ -257,7 +252,6 @@ public final class ReportHolder {
     } else {
       fetcher.follow(decision, null);
     }
-    journals.onDecided(decision.epoch());
     sources.onDecided(decision);
     forgetThrough(decision.epoch());
   }
@@ -330,7 +324,7 @@ public final class ReportHolder {
         unused -> {
           HeldEpoch reports = new HeldEpoch(epoch, loop.elapsedMillis(), buffers.arena());
           ParcelFetcher parcels = new ParcelFetcher(reports, peers, stragglers);
-          return new Tallier(self, reports, parcels, tables, runner, journals, following);
+          return new Tallier(self, reports, parcels, tables, runner);
         });
   }
 

@@ -272,7 +272,8 @@ public final class RulingStore {
 
   private ShardRulings rule(
       Decision decision, Map<Integer, CompletableFuture<RowOutcomes>> outcomes, boolean tallied) {
-    BitSet dense = decision.denseTileSet();
+    BitSet dense = new BitSet();
+    decision.denseTiles().forEach(dense::set);
     long[] totals = new long[Verdict.values().length];
     Map<Integer, Map<Long, Ruling>> byShard = new HashMap<>();
     outcomes.forEach((shard, rows) -> byShard.put(shard, rows.join().rule(dense, totals)));

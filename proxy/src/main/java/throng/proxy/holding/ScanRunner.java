@@ -5,13 +5,11 @@ import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import throng.model.Epochs;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
@@ -20,8 +18,8 @@ import throng.proxy.decisions.Decision;
 import throng.proxy.phones.BufferPool;
 import throng.proxy.phones.EpochScanner;
 import throng.proxy.phones.HeldParcel;
-import throng.proxy.phones.Journal;
 import throng.proxy.phones.PastShares;
+import throng.proxy.phones.PhoneTable;
 import throng.proxy.phones.ScanContext;
 import throng.proxy.wire.ProxyProtocol.Terms;
 
@@ -32,8 +30,6 @@ final class ScanRunner {
    * So a proxy that is this far behind with them starts no more, and copies its tables instead.
    */
   private static final long FAR_BEHIND_MILLIS = 30_000;
-
-  private static final Logger LOG = LoggerFactory.getLogger(ScanRunner.class);
 
   private final Loop loop;
 
@@ -48,10 +44,6 @@ final class ScanRunner {
 
   /** The terms of the last {@link #prepare}. */
   private @Nullable Terms guessed;
-
-  private interface Work<T> {
-    CompletableFuture<T> start(ScanContext context, List<EpochScanner.Input> inputs);
-  }
 
   private record Asked(long at, boolean tally) {}
 
@@ -109,50 +101,16 @@ final class ScanRunner {
   }
 
   /** The caller keeps the jobs' parcels until this completes; their tables are retained here. */
-  CompletableFuture<EpochScanner.Output> tally(Terms terms, List<Job> jobs) {
-    return run(
-        terms,
-        jobs,
-        true,
-        (context, inputs) ->
-            queue.run(rows(jobs), true, () -> scanner.scan(context, inputs, true)));
-  }
-
-  /** The same for a standby's decided scans. It frees the journals, which are by shard. */
-  CompletableFuture<EpochScanner.Output> follow(
-      Terms terms, List<Job> jobs, CompletableFuture<Map<Integer, Journal>> journals) {
-    CompletableFuture<EpochScanner.Output> output =
-        run(
-            asGuessed(terms),
-            jobs,
-            false,
-            (context, inputs) ->
-                journals.thenCompose(
-                    some ->
-                        queue.run(rows(jobs), false, () -> scanner.follow(context, inputs, some))));
-    loop.when(
-        output.handle((made, failure) -> true).thenCompose(ended -> journals),
-        some -> some.values().forEach(Journal::free),
-        failure -> {});
-    return output;
-  }
-
-  private CompletableFuture<EpochScanner.Output> run(
-      Terms terms, List<Job> jobs, boolean tally, Work<EpochScanner.Output> work) {
+  CompletableFuture<EpochScanner.Output> run(Terms terms, List<Job> jobs, boolean tally) {
     Asked asked = new Asked(loop.runningMillis(), tally);
     underWay.add(asked);
-    return inTurn(terms, jobs, work)
-        .whenComplete(
-            (output, failure) -> {
-              underWay.remove(asked);
-              if (failure != null && !tally) {
-                LOG.warn("could not stand by for epoch {}", terms.epoch(), failure);
-              }
-            });
-  }
-
-  private static long rows(List<Job> jobs) {
-    return jobs.stream().flatMap(job -> job.parcels.stream()).mapToLong(HeldParcel::size).sum();
+    long rows =
+        jobs.stream().flatMap(job -> job.parcels.stream()).mapToLong(HeldParcel::size).sum();
+    return inTurn(
+            tally ? terms : asGuessed(terms),
+            jobs,
+            (context, inputs) -> queue.run(rows, tally, () -> scan(context, inputs, tally)))
+        .whenComplete((output, failure) -> underWay.remove(asked));
   }
 
   /** See {@link EpochScanner#prepare}. The caller keeps the parcels until this completes. */
@@ -167,15 +125,23 @@ final class ScanRunner {
 
   /**
    * Keeps some tables of a tally, since they are decided, once every attempt from the same ones has
-   * ended, and gives their journals. The caller keeps their parcels until then.
+   * ended. The caller keeps their parcels until then.
    */
-  CompletableFuture<List<Optional<Journal>>> keep(
-      List<Job> jobs, CompletableFuture<List<EpochScanner.Scanned>> made, Decision decision) {
+  CompletableFuture<?> keep(List<Job> jobs, CompletableFuture<List<PhoneTable>> made) {
     return CompletableFuture.allOf(
             bases(jobs).stream().map(TableRef::idle).distinct().toArray(CompletableFuture[]::new))
         .thenCompose(idle -> made)
-        .thenCompose(
-            shards -> loop.offload(() -> EpochScanner.keep(shards, decision.denseTileSet())));
+        .thenCompose(tables -> loop.offload(Executors.callable(() -> EpochScanner.keep(tables))));
+  }
+
+  /** A standby scans only what is decided. */
+  private EpochScanner.Output scan(
+      ScanContext context, List<EpochScanner.Input> inputs, boolean tally) {
+    EpochScanner.Output output = scanner.scan(context, inputs, tally);
+    if (!tally) {
+      EpochScanner.keep(output.shards().stream().map(EpochScanner.Scanned::table).toList());
+    }
+    return output;
   }
 
   /** No decision states its least share, which changes no table. Another would waste early work. */
@@ -194,7 +160,10 @@ final class ScanRunner {
             false);
   }
 
-  private <T> CompletableFuture<T> inTurn(Terms terms, List<Job> jobs, Work<T> work) {
+  private <T> CompletableFuture<T> inTurn(
+      Terms terms,
+      List<Job> jobs,
+      BiFunction<ScanContext, List<EpochScanner.Input>, CompletableFuture<T>> work) {
     return TableRef.inTurn(
         bases(jobs),
         () ->
@@ -202,7 +171,7 @@ final class ScanRunner {
                 .get(terms.rules(), terms.catalog())
                 .thenCompose(
                     known ->
-                        work.start(
+                        work.apply(
                             new ScanContext(geography.reached(terms), epochs, known, past),
                             jobs.stream().map(ScanRunner::input).toList())));
   }

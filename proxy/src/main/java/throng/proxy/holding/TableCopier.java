@@ -23,7 +23,7 @@ import throng.proxy.wire.ProxyProtocol.TableRequest;
 /** Carries one phone table from a proxy to another, in parts. */
 record TableCopier(Loop loop, PeerClient peers, BufferPool pool) {
   /** A megabyte, so that copies of new reports don't wait long behind it. */
-  static final int BYTES_A_CALL = 1 << 20;
+  private static final int BYTES_A_CALL = 1 << 20;
 
   /** About as many as one call carries. */
   static final int PHONES_A_CALL = BYTES_A_CALL / TableImage.PHONE_BYTES;

@@ -4,17 +4,14 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import throng.model.EpochTotals;
 import throng.model.VaguePhones;
@@ -22,7 +19,7 @@ import throng.net.CallException;
 import throng.proxy.decisions.Decision;
 import throng.proxy.holding.ScanRunner.Job;
 import throng.proxy.phones.EpochScanner;
-import throng.proxy.phones.Journal;
+import throng.proxy.phones.PhoneTable;
 import throng.proxy.phones.RowOutcomes;
 import throng.proxy.wire.ProxyProtocol.Begun;
 import throng.proxy.wire.ProxyProtocol.Duty;
@@ -46,8 +43,6 @@ final class Tallier {
   private final ParcelFetcher fetcher;
   private final TableStore tables;
   private final ScanRunner runner;
-  private final JournalStore journals;
-  private final Following following;
 
   /** By the sum of their tables' names. */
   private final Map<Long, CompletableFuture<EpochScanner.Output>> tasks = new HashMap<>();
@@ -61,7 +56,6 @@ final class Tallier {
   /** By shard, what early scans have started from where there is no last table. */
   private final Map<Integer, TableRef> emptyTables = new HashMap<>();
 
-  private final Set<Integer> scannedEarly = new HashSet<>();
   private boolean closed;
 
   /**
@@ -73,23 +67,15 @@ final class Tallier {
       Job job,
       @Nullable CompletableFuture<?> tally,
       TableRef table,
-      CompletableFuture<EpochScanner.Scanned> made) {}
+      CompletableFuture<RowOutcomes> outcomes) {}
 
   Tallier(
-      String self,
-      HeldEpoch reports,
-      ParcelFetcher fetcher,
-      TableStore tables,
-      ScanRunner runner,
-      JournalStore journals,
-      Following following) {
+      String self, HeldEpoch reports, ParcelFetcher fetcher, TableStore tables, ScanRunner runner) {
     this.self = self;
     this.reports = reports;
     this.fetcher = fetcher;
     this.tables = tables;
     this.runner = runner;
-    this.journals = journals;
-    this.following = following;
   }
 
   HeldEpoch reports() {
@@ -103,12 +89,6 @@ final class Tallier {
         : tables.find(shard, name).filter(ref -> ref.table.isDone());
   }
 
-  /** A shard's part of a scan ahead of the close. */
-  Job earlyJob(int shard, TableRef base) {
-    scannedEarly.add(shard);
-    return Job.of(shard, base, reports.shards().get(shard));
-  }
-
   List<Begun> begun() {
     return begun.entrySet().stream()
         .map(each -> new Begun(each.getKey(), each.getValue()))
@@ -118,7 +98,6 @@ final class Tallier {
   /** Fetches the parcels that a task lacks, and gives the sources that failed or were late. */
   CompletableFuture<Set<String>> unite(TallyTask task) {
     begun.putIfAbsent(shards(task), false);
-    shards(task).forEach(shard -> following.beWary(shard, reports.epoch()));
     return fetcher.unite(task);
   }
 
@@ -164,7 +143,7 @@ final class Tallier {
       }
     }
     if (!jobs.isEmpty()) {
-      follow(decision, jobs);
+      start(termsOf(decision), jobs, false);
     }
 
     Map<Integer, CompletableFuture<RowOutcomes>> outcomes = new HashMap<>();
@@ -173,7 +152,7 @@ final class Tallier {
     for (int shard : shards) {
       Scan scan = scans.remove(decision.shards().get(shard).table());
       if (scan != null) {
-        outcomes.put(shard, scan.made.thenApply(EpochScanner.Scanned::outcomes));
+        outcomes.put(shard, scan.outcomes);
         if (scan.tally == null) {
           tables.put(shard, scan.table);
         } else {
@@ -181,31 +160,18 @@ final class Tallier {
         }
       }
     }
-    Multimaps.asMap(byTally).values().forEach(won -> keep(won, decision));
+    Multimaps.asMap(byTally).values().forEach(this::keep);
     return outcomes;
   }
 
-  /** A scan that has been begun is cheaper to end than to undo. */
-  private void follow(Decision decision, List<Job> jobs) {
-    Set<Integer> followed = Sets.difference(following.shards(decision, reports), scannedEarly);
-    List<Integer> wanted =
-        jobs.stream()
-            .filter(job -> job.base() != null && !job.parcels().isEmpty())
-            .map(Job::shard)
-            .filter(followed::contains)
-            .toList();
-    Terms terms = termsOf(decision);
-    start(terms, jobs, false, () -> runner.follow(terms, jobs, following.fetch(decision, wanted)));
-  }
-
   /** Stores the tables of a tally that has won. Each new reference takes over from the scan's. */
-  private void keep(List<Scan> won, Decision decision) {
-    CompletableFuture<List<EpochScanner.Scanned>> made =
-        CompletableFuture.allOf(won.stream().map(Scan::made).toArray(CompletableFuture[]::new))
-            .thenApply(done -> won.stream().map(scan -> scan.made.join()).toList());
-    CompletableFuture<List<Optional<Journal>>> kept =
-        reports.retaining(() -> runner.keep(won.stream().map(Scan::job).toList(), made, decision));
-    journals.add(won.stream().map(scan -> scan.table.name).toList(), kept);
+  private void keep(List<Scan> won) {
+    CompletableFuture<List<PhoneTable>> made =
+        CompletableFuture.allOf(
+                won.stream().map(scan -> scan.table.table).toArray(CompletableFuture[]::new))
+            .thenApply(done -> won.stream().map(scan -> scan.table.table.join()).toList());
+    CompletableFuture<?> kept =
+        reports.retaining(() -> runner.keep(won.stream().map(Scan::job).toList(), made));
     for (Scan scan : won) {
       tables.put(
           scan.job.shard(),
@@ -256,7 +222,7 @@ final class Tallier {
       if (runner.isFarBehind(true)) {
         throw unavailable("this proxy's scans are far behind");
       }
-      done = start(terms, jobs, true, () -> runner.tally(terms, jobs));
+      done = start(terms, jobs, true);
       tasks.put(name, done);
     }
     return done.thenApply(
@@ -296,12 +262,9 @@ final class Tallier {
                 new Job(shard, base.orElse(emptyTables.get(shard)), decided.parcels(), parcels));
   }
 
-  private CompletableFuture<EpochScanner.Output> start(
-      Terms terms,
-      List<Job> jobs,
-      boolean tally,
-      Supplier<CompletableFuture<EpochScanner.Output>> work) {
-    CompletableFuture<EpochScanner.Output> output = reports.retaining(work);
+  private CompletableFuture<EpochScanner.Output> start(Terms terms, List<Job> jobs, boolean tally) {
+    CompletableFuture<EpochScanner.Output> output =
+        reports.retaining(() -> runner.run(terms, jobs, tally));
     for (int i = 0; i < jobs.size(); i++) {
       int index = i;
       CompletableFuture<EpochScanner.Scanned> shard =
@@ -309,7 +272,13 @@ final class Tallier {
       TableRef table =
           new TableRef(jobs.get(i).tableName(terms), shard.thenApply(EpochScanner.Scanned::table));
       Scan earlier =
-          scans.put(table.name, new Scan(jobs.get(i), tally ? output : null, table, shard));
+          scans.put(
+              table.name,
+              new Scan(
+                  jobs.get(i),
+                  tally ? output : null,
+                  table,
+                  shard.thenApply(EpochScanner.Scanned::outcomes)));
       if (earlier != null) {
         earlier.table.release();
       }

@@ -134,10 +134,15 @@ final class Draft {
     }
     settleAgain(batch, waiting);
     settleDue(batch);
+    Visits next = visits.finish();
     return base.next(
         closing,
         input,
-        new PhoneTable.State(closing.epoch(), tick, totals, closing.kept(visits.finish())),
+        new PhoneTable.State(
+            closing.epoch(),
+            tick,
+            totals,
+            closing.terms().forgetsVisitors() ? next.afresh() : next),
         due.leavesPlacesStale());
   }
 
@@ -157,12 +162,8 @@ final class Draft {
     }
   }
 
-  DraftRows rows() {
-    return rows;
-  }
-
-  Visits.Step visits() {
-    return visits;
+  RowOutcomes outcomes() {
+    return rows.outcomes();
   }
 
   CountChanges changes() {
@@ -405,7 +406,7 @@ final class Draft {
     entries.writeReport(batch.slots[i], batch.entries, i * WORDS, tick + batch.sleeps[i]);
   }
 
-  static boolean isForgotten(long first, long standing) {
+  private static boolean isForgotten(long first, long standing) {
     return !Standing.has(standing, Standing.REMEMBERED) && WatchedPhone.watched(first) == 0;
   }
 }

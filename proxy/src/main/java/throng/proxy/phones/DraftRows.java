@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import throng.client.Verdict;
 import throng.client.wire.Parcel;
@@ -204,7 +203,11 @@ final class DraftRows {
   }
 
   RowOutcomes outcomes() {
-    List<Integer> order = order();
+    List<Integer> order =
+        IntStream.range(0, parcels.size())
+            .boxed()
+            .sorted(Comparator.comparing(parcels::get, HeldParcel.ORDER))
+            .toList();
     int[] outcomes = new int[size];
     int done = 0;
     for (int parcel : order) {
@@ -214,24 +217,6 @@ final class DraftRows {
       }
     }
     return new RowOutcomes(shard, order.stream().map(parcels::get).toList(), outcomes);
-  }
-
-  /** From a row's name to its number in the {@link #outcomes}. */
-  LongToIntFunction numbers() {
-    int[] starts = new int[parcels.size()];
-    int done = 0;
-    for (int parcel : order()) {
-      starts[parcel] = done;
-      done += parcels.get(parcel).size();
-    }
-    return name -> starts[(int) (name >>> ROW_BITS)] + ((int) name & ROW_MASK);
-  }
-
-  private List<Integer> order() {
-    return IntStream.range(0, parcels.size())
-        .boxed()
-        .sorted(Comparator.comparing(parcels::get, HeldParcel.ORDER))
-        .toList();
   }
 
   void free() {

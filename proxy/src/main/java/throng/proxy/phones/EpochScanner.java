@@ -3,7 +3,6 @@ package throng.proxy.phones;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -89,47 +88,14 @@ public final class EpochScanner {
     return tally ? tally(context, inputs, closed, cores) : new Output(shards, List.of(), Map.of());
   }
 
-  /**
-   * Makes and keeps a standby's tables of a decided epoch.
-   *
-   * @param journals by shard. Those that have none are scanned.
-   */
-  public Output follow(ScanContext context, List<Input> inputs, Map<Integer, Journal> journals) {
-    List<Scanned> shards =
-        Cores.forPhones(inputs.stream().mapToLong(EpochScanner::phones).sum())
-            .map(
-                inputs.size(),
-                index ->
-                    batches.lend(batch -> follow(context, inputs.get(index), journals, batch)));
-    return new Output(shards, List.of(), Map.of());
-  }
-
-  private Scanned follow(
-      ScanContext context, Input input, Map<Integer, Journal> journals, PhoneBatch batch) {
-    Journal journal = journals.get(input.shard);
-    if (journal == null) {
-      Scanned scanned = close(context, input, batch).scanned;
-      scanned.table.keep();
-      return scanned;
-    }
-    Journal.Contents contents = journal.read();
-    List<HeldParcel> parcels = input.parcels.stream().sorted(HeldParcel.ORDER).toList();
-    PhoneTable table = Objects.requireNonNull(input.base).redo(context, parcels, contents, batch);
-    return new Scanned(
-        table, RowOutcomes.of(input.shard, parcels, contents.marks()), table.totals().vague());
-  }
-
-  /** {@linkplain PhoneTable#keep Keeps} the tables of a tally, and gives their journals. */
-  public static List<Optional<Journal>> keep(List<Scanned> shards, BitSet denseTiles) {
-    return Cores.forPhones(shards.stream().mapToLong(shard -> shard.table.size()).sum())
+  /** {@linkplain PhoneTable#keep Keeps} some tables. */
+  public static void keep(List<PhoneTable> tables) {
+    Cores.forPhones(tables.stream().mapToLong(PhoneTable::size).sum())
         .map(
-            shards.size(),
+            tables.size(),
             index -> {
-              Scanned shard = shards.get(index);
-              long most = Journal.bytesWorthSending(shard.outcomes.size());
-              Optional<Journal> journal = shard.table.journal(shard.outcomes, denseTiles, most);
-              shard.table.keep();
-              return journal;
+              tables.get(index).keep();
+              return index;
             });
   }
 
@@ -146,7 +112,7 @@ public final class EpochScanner {
       base.free();
     }
     return new Closed(
-        new Scanned(table, draft.rows().outcomes(), table.totals().vague()), draft.changes());
+        new Scanned(table, draft.outcomes(), table.totals().vague()), draft.changes());
   }
 
   private Output tally(ScanContext context, List<Input> inputs, List<Closed> closed, Cores cores) {

@@ -2,10 +2,6 @@ package throng.proxy.phones;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import java.util.BitSet;
-import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import throng.model.Epochs;
@@ -24,7 +20,7 @@ public final class PhoneTable {
   private final Shared shared;
   private final State state;
 
-  /** Null if it is empty, copied or redone. */
+  /** Null if it is empty or copied. */
   private final @Nullable ScanContext context;
 
   private final boolean stalePlaces;
@@ -48,9 +44,6 @@ public final class PhoneTable {
 
     /** The table that the draft was closed as. */
     @Nullable PhoneTable drafted;
-
-    /** Whether the last change to the entries was a {@link Redo}. */
-    boolean redone;
 
     Shared(BufferPool pool, PhoneEntries entries) {
       this.pool = pool;
@@ -103,28 +96,16 @@ public final class PhoneTable {
       checkState(equals(shared.kept), "a later table has been kept");
       return;
     }
-    closedDraft(recipe).commit();
+    Draft draft = shared.draft;
+    if (draft == null || !equals(shared.drafted)) {
+      draft = recipe.base.draft(recipe.context, recipe.input);
+      draft.close(new PhoneBatch(), recipe.context, recipe.input).free();
+    }
+    draft.commit();
     shared.kept = this;
     shared.draft = null;
     shared.drafted = null;
     recipe = null;
-  }
-
-  /** How its epoch changed the last table. It must not have been kept yet. */
-  public Optional<Journal> journal(RowOutcomes outcomes, BitSet denseTiles, long mostBytes) {
-    Draft draft = closedDraft(Objects.requireNonNull(recipe));
-    return Journal.of(
-        this, draft, shared.entries, outcomes.verdicts(denseTiles), mostBytes, shared.pool);
-  }
-
-  private Draft closedDraft(Recipe how) {
-    Draft draft = shared.draft;
-    if (draft == null || !equals(shared.drafted)) {
-      draft = how.base.draft(how.context, how.input);
-      draft.close(new PhoneBatch(), how.context, how.input).free();
-      shared.drafted = this;
-    }
-    return draft;
   }
 
   /** Keeps this table, and gives a copy that later ones leave as it is. */
@@ -149,32 +130,15 @@ public final class PhoneTable {
     if (shared.draft != null && shared.draft.extendTo(next, input.parcels())) {
       return shared.draft;
     }
-    rollBack();
-    shared.redone = false;
-    Draft draft = new Draft(this, shared.entries, next, input.shard(), shared.pool);
-    draft.extendTo(next, input.parcels());
-    shared.draft = draft;
-    return draft;
-  }
-
-  /** Makes and keeps the next table, from a decided epoch's parcels in order, and its journal. */
-  PhoneTable redo(
-      ScanContext next, List<HeldParcel> parcels, Journal.Contents journal, PhoneBatch batch) {
-    keep();
-    rollBack();
-    State redone =
-        new Redo(this, shared.entries, next, batch).apply(parcels, journal, shared.redone);
-    shared.redone = true;
-    shared.kept = new PhoneTable(shared, redone, null, true);
-    return shared.kept;
-  }
-
-  private void rollBack() {
     if (shared.draft != null) {
       shared.draft.rollBack();
     }
     shared.draft = null;
     shared.drafted = null;
+    Draft draft = new Draft(this, shared.entries, next, input.shard(), shared.pool);
+    draft.extendTo(next, input.parcels());
+    shared.draft = draft;
+    return draft;
   }
 
   /** The table that its draft has been closed as. */

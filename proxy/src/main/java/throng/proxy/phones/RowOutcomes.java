@@ -32,35 +32,6 @@ public final class RowOutcomes {
     return ~verdict.code();
   }
 
-  /** Undoes {@link #verdicts}, and ignores a {@link Journal}'s marks. */
-  static RowOutcomes of(int shard, List<HeldParcel> parcels, byte[] verdicts) {
-    int[] outcomes = new int[verdicts.length];
-    for (int row = 0; row < outcomes.length; row++) {
-      outcomes[row] = ~(verdicts[row] & (Journal.PLAIN - 1));
-    }
-    return new RowOutcomes(shard, parcels, outcomes);
-  }
-
-  int size() {
-    return outcomes.length;
-  }
-
-  /** The code of each row's verdict. */
-  byte[] verdicts(BitSet denseTiles) {
-    byte[] codes = new byte[outcomes.length];
-    for (int row = 0; row < codes.length; row++) {
-      codes[row] = (byte) code(outcomes[row], denseTiles);
-    }
-    return codes;
-  }
-
-  private static int code(int outcome, BitSet denseTiles) {
-    if (outcome < 0) {
-      return ~outcome;
-    }
-    return denseTiles.get(outcome) ? Verdict.COUNTED.code() : Verdict.SPARSE.code();
-  }
-
   /**
    * Each feed's ruling. It reads no row, so the parcels' memory may be gone.
    *
@@ -79,10 +50,11 @@ public final class RowOutcomes {
       int before = exceptions.size();
       BitSet shed = new BitSet();
       for (int row = 0, size = parcel.size(); row < size; row++) {
-        int code = code(outcomes[first + row], denseTiles);
-        if (code == Verdict.OVERLOADED.code()) {
+        int outcome = outcomes[first + row];
+        if (outcome == ~Verdict.OVERLOADED.code()) {
           shed.set(row);
-        } else if (code != Verdict.COUNTED.code()) {
+        } else if (outcome < 0 || !denseTiles.get(outcome)) {
+          int code = outcome < 0 ? ~outcome : Verdict.SPARSE.code();
           totals[code]++;
           exceptions.add(parcel.sequence());
           exceptions.add(row);

@@ -40,11 +40,6 @@ public record ScanContext(Terms terms, Epochs epochs, Geography geography, PastS
     return step;
   }
 
-  /** What the epoch's table keeps of a finished step. */
-  Visits kept(Visits finished) {
-    return terms.forgetsVisitors() ? finished.afresh() : finished;
-  }
-
   /** Whether another has the very same cells, places and excluded ground. */
   boolean hasGroundOf(ScanContext other) {
     return geography.equals(other.geography) && positions().equals(other.positions());

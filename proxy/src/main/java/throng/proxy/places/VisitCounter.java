@@ -130,6 +130,10 @@ final class VisitCounter {
     waiting.row(place)[0]++;
   }
 
+  CountTable waiting() {
+    return waiting.build();
+  }
+
   /** Ends a visit, whose last epoch was that of the step before. */
   void leave(long phone, int place) {
     change(phone, ended(phone, place, 0));
@@ -181,9 +185,9 @@ final class VisitCounter {
     return record == VisitorRecord.NONE ? slot : Math.max(slot, VisitorRecord.fullSlot(record));
   }
 
-  VisitChanges changes() {
-    return new VisitChanges(
-        VisitorLog.runOf(changed), added.build(), inSlot.build(), waiting.build());
+  /** The step's records, as a run. */
+  long[] changed() {
+    return VisitorLog.runOf(changed);
   }
 
   /** Old records are dropped once an hour. */
@@ -202,12 +206,12 @@ final class VisitCounter {
   }
 
   /** A new day starts with the phones that are present, and a new slot with the spent rations. */
-  PlaceCounters nextCounters(PlaceCounters before, VisitChanges changes, CountTable overdue) {
+  PlaceCounters nextCounters(PlaceCounters before, CountTable overdue) {
     prepare();
-    CountTable today = before.today().plus(changes.today());
+    CountTable today = before.today().plus(added.build());
     return new PlaceCounters(
         day(slot) == day(previousSlot) ? today : PlaceCounters.onlyPresent(today),
-        (spentBefore == null ? before.inSlot() : spentBefore).plus(changes.inSlot()),
+        (spentBefore == null ? before.inSlot() : spentBefore).plus(inSlot.build()),
         overdue);
   }
 

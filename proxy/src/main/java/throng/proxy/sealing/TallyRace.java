@@ -30,8 +30,8 @@ import throng.proxy.wire.ProxyProtocol.TallyTask;
 
 /**
  * Has one epoch tallied and cloaked. If some talliers are late, a second attempt gives their shards
- * to the other holders, and the first release to be ready wins. Those holders see to it that this
- * takes them about a second at most. A hedge is never hedged.
+ * to the other holders, and the first release to be ready wins. That costs little, since those
+ * holders would have scanned the same shards after the decision. A hedge is never hedged.
  */
 final class TallyRace {
   /** What the races of one sealer share. */

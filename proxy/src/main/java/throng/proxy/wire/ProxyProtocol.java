@@ -246,22 +246,6 @@ public final class ProxyProtocol {
   public static final RpcMethod<TableRequest, TablePart> FETCH_TABLE =
       cbor(126, "fetch-table", TableRequest.class, TablePart.class);
 
-  /**
-   * Asks a tallier for about so many bytes of its journals, by the names of the tables that an
-   * epoch's decision has. The first of them is wanted from one of its chunks on.
-   */
-  public record JournalRequest(long epoch, List<Long> tables, int firstChunk, int bytes) {}
-
-  /**
-   * Chunks of the first few journals that were asked for, and none of one that is not there.
-   *
-   * @param more whether the last has further chunks. Otherwise all were reached.
-   */
-  public record JournalPage(List<List<byte[]>> chunks, boolean more) {}
-
-  public static final RpcMethod<JournalRequest, JournalPage> FETCH_JOURNALS =
-      cbor(109, "fetch-journals", JournalRequest.class, JournalPage.class);
-
   /** An answer to a {@link Pull} ends with the parcel that reaches this size. More may be left. */
   public static final int PULL_BYTES = 4 << 20;
 

@@ -7,8 +7,6 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,9 +14,7 @@ import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -39,10 +35,8 @@ import throng.model.Rules;
 import throng.proxy.catalog.Geography;
 import throng.proxy.phones.BufferPool;
 import throng.proxy.phones.EpochScanner;
-import throng.proxy.phones.EpochScanner.Scanned;
 import throng.proxy.phones.FollowingStandby;
 import throng.proxy.phones.HeldParcel;
-import throng.proxy.phones.Journal;
 import throng.proxy.phones.JournalingTallier;
 import throng.proxy.phones.PhoneTable;
 import throng.proxy.phones.ScanContext;
@@ -53,8 +47,8 @@ import throng.proxy.wire.ProxyProtocol.Terms;
 /**
  * What each kind of holder spends on a report. Arguments: a city, its phones, how many shards to
  * take, the epochs, {@code gps}, {@code crowd} or {@code network}, and any of {@code tallier},
- * {@code standby}, {@code journal}, {@code followers} (of one shard), {@code sorted} and {@code
- * bare}. Times are the process's CPU, as means over the second half of the epochs.
+ * {@code standby}, {@code followers} (of one shard), {@code sorted} and {@code bare}. Times are the
+ * process's CPU, as means over the second half of the epochs.
  */
 public final class ScanBenchmark {
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -146,7 +140,6 @@ public final class ScanBenchmark {
     pools.put(name, pool);
     return switch (name) {
       case "tallier", "standby" -> inPlace(name, new EpochScanner(pool), new PhoneTable[shards]);
-      case "journal" -> journal(new EpochScanner(pool), shards);
       case "followers" -> followers(pool, count);
       case "sorted" -> sorted(new SortedScanner(pool), new SortedTable[shards]);
       case "bare" ->
@@ -171,8 +164,9 @@ public final class ScanBenchmark {
               name + ", after it",
               () -> scanner.scan(context, inputs(tables, parcels, STEPS), tally));
       timeOf(name + ", keeping", () -> output.shards().forEach(shard -> shard.table().keep()));
+      Arrays.stream(tables).filter(Objects::nonNull).forEach(PhoneTable::free);
       tallies.add(Maps.transformValues(output.tallies(), ByteBuffer::wrap));
-      replace(tables, output.shards());
+      Arrays.setAll(tables, shard -> output.shards().get(shard).table());
     };
   }
 
@@ -186,45 +180,6 @@ public final class ScanBenchmark {
                     tables[shard],
                     parcels.get(shard).subList(0, parcels.get(shard).size() * pass / STEPS)))
         .toList();
-  }
-
-  /** The product's standby. It also ends a hedge in each epoch, which loses. */
-  private Holder journal(EpochScanner scanner, int shards) {
-    PhoneTable[][] tables = new PhoneTable[3][shards];
-    Arrays.stream(tables).forEach(each -> Arrays.setAll(each, unused -> scanner.emptyTable()));
-    BitSet dense = new BitSet();
-    dense.set(0, 1 << 20);
-    return (context, parcels) -> {
-      List<Scanned> tallied =
-          scanner.scan(context, inputs(tables[0], parcels, STEPS), true).shards();
-      List<Optional<Journal>> written =
-          time("journal, writing and keeping", () -> EpochScanner.keep(tallied, dense));
-      Map<Integer, Journal> journals = new HashMap<>();
-      IntStream.range(0, shards).forEach(i -> written.get(i).ifPresent(it -> journals.put(i, it)));
-      for (Journal journal : journals.values()) {
-        for (int chunk = 0; chunk < journal.chunks(); chunk++) {
-          nanos.merge(
-              "journal, at 1 ns a byte", (long) journal.copyOfChunk(chunk).length, Long::sum);
-        }
-      }
-      Function<PhoneTable[], List<Scanned>> follow =
-          some -> scanner.follow(context, inputs(some, parcels, STEPS), journals).shards();
-      replace(tables[0], tallied);
-      replace(tables[1], time("journal, following", () -> follow.apply(tables[1])));
-      EpochScanner.Output hedge =
-          time(
-              "journal, a hedge",
-              () -> scanner.scan(context, inputs(tables[2], parcels, STEPS), true));
-      tallies.add(Maps.transformValues(hedge.tallies(), ByteBuffer::wrap));
-      hedge.shards().forEach(shard -> shard.table().free());
-      replace(tables[2], follow.apply(tables[2]));
-      journals.values().forEach(Journal::free);
-    };
-  }
-
-  private static void replace(PhoneTable[] tables, List<Scanned> next) {
-    Arrays.stream(tables).filter(Objects::nonNull).forEach(PhoneTable::free);
-    Arrays.setAll(tables, shard -> next.get(shard).table());
   }
 
   /** Both kinds of following standby. Each takes over after the last of so many epochs. */

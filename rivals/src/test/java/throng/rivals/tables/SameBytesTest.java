@@ -6,16 +6,13 @@ import static throng.rivals.tables.RandomEpochs.SHARDS;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Streams;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.IntFunction;
@@ -27,7 +24,6 @@ import throng.client.Verdict;
 import throng.proxy.phones.BufferPool;
 import throng.proxy.phones.EpochScanner;
 import throng.proxy.phones.HeldParcel;
-import throng.proxy.phones.Journal;
 import throng.proxy.phones.PhoneTable;
 import throng.proxy.phones.RowOutcomes;
 import throng.proxy.phones.ScanContext;
@@ -36,24 +32,16 @@ import throng.proxy.wire.SourceCount;
 /**
  * Holds the product's tables, which settle only the phones that are due, to the sorted scan, which
  * settles them all. Two holders take each epoch in their own ways: ahead of the close or not, as
- * tallier or standby, with attempts that lose, and from each other's copies. A third follows the
- * journals of either, and now and then takes over.
+ * tallier or standby, with attempts that lose, and from each other's copies.
  */
 class SameBytesTest {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final int FOLLOWER = 2;
-
-  /** Every other tile is dense, so a verdict shows its row's tile. */
-  private static final BitSet DENSE =
-      BitSet.valueOf(LongStream.generate(() -> 0x5555555555555555L).limit(8).toArray());
 
   private final BufferPool pool = new BufferPool(Runnable::run);
   private final EpochScanner scanner = new EpochScanner(pool);
   private final SortedScanner reference = new SortedScanner(pool);
   private final SortedTable[] sorted = new SortedTable[SHARDS];
-  private final PhoneTable[][] holders = new PhoneTable[3][SHARDS];
-  private final Map<Integer, Journal> journals = new HashMap<>();
-  private int followedHolder;
+  private final PhoneTable[][] holders = new PhoneTable[2][SHARDS];
   private Random random;
   private RandomEpochs epochs;
 
@@ -66,7 +54,6 @@ class SameBytesTest {
   @MethodSource("seeds")
   void talliesCountsAndVerdictsAreTheSortedScans(long seed) {
     random = new Random(HashCommon.murmurHash3(seed));
-    Random follower = new Random(HashCommon.murmurHash3(~seed));
     boolean large = seed % 30 == 0;
     epochs =
         new RandomEpochs(random, large ? 20_000 : 1 + random.nextInt(seed % 3 == 1 ? 60 : 600));
@@ -75,7 +62,7 @@ class SameBytesTest {
       ScanContext context = epochs.next();
       List<List<HeldParcel>> parcels =
           IntStream.range(0, SHARDS).mapToObj(epochs::parcels).toList();
-      for (int holder = 0; holder < FOLLOWER; holder++) {
+      for (int holder = 0; holder < holders.length; holder++) {
         if (random.nextInt(10) == 0) {
           tasks.set(holder, tasks());
         }
@@ -85,14 +72,6 @@ class SameBytesTest {
       }
       List<Integer> all = IntStream.range(0, SHARDS).boxed().toList();
       SortedScanner.Output next = expected(context, all, parcels);
-      if (left == 1 || sorted[0] == null || follower.nextInt(seed % 3 == 1 ? 150 : 8) == 0) {
-        takeOver(all, context, parcels, next);
-      } else {
-        follow(all, context, parcels, next, follower.nextInt(20) == 0);
-      }
-      journals.values().forEach(Journal::free);
-      journals.clear();
-      followedHolder = follower.nextInt(100) == 0 ? 1 - followedHolder : followedHolder;
       Arrays.stream(sorted).filter(Objects::nonNull).forEach(SortedTable::free);
       Arrays.setAll(sorted, shard -> next.shards().get(shard).table());
     }
@@ -129,13 +108,10 @@ class SameBytesTest {
     for (int i = 0; i < task.size(); i++) {
       EpochScanner.Scanned shard = found.shards().get(i);
       SortedScanner.Scanned model = expected.shards().get(i);
-      assertSame(shard, model);
+      assertThat(shard.vague()).isEqualTo(model.vague());
+      assertThat(shard.table().size()).isEqualTo(model.table().size());
+      assertThat(verdicts(shard.outcomes())).isEqualTo(verdicts(model.outcomes()));
       model.table().free();
-      if (holder == followedHolder) {
-        journals.put(
-            task.get(i),
-            shard.table().journal(shard.outcomes(), DENSE, Long.MAX_VALUE).orElseThrow());
-      }
       shard.table().keep();
       if (tables[task.get(i)] != null) {
         tables[task.get(i)].free();
@@ -143,52 +119,10 @@ class SameBytesTest {
       tables[task.get(i)] = shard.table();
     }
     if (tally) {
-      assertSameTally(found, expected);
+      assertThat(Maps.transformValues(found.tallies(), ByteBuffer::wrap))
+          .isEqualTo(Maps.transformValues(expected.tallies(), ByteBuffer::wrap));
+      assertThat(bySource(found.sources())).isEqualTo(bySource(expected.sources()));
     }
-  }
-
-  private void follow(
-      List<Integer> all,
-      ScanContext context,
-      List<List<HeldParcel>> parcels,
-      SortedScanner.Output expected,
-      boolean afterALostHedge) {
-    List<EpochScanner.Input> inputs = inputs(holders[FOLLOWER], all, parcels::get);
-    if (afterALostHedge) {
-      scanner.scan(context, inputs, true).shards().forEach(shard -> shard.table().free());
-    }
-    adopt(scanner.follow(context, inputs, journals), expected);
-  }
-
-  private void takeOver(
-      List<Integer> all,
-      ScanContext context,
-      List<List<HeldParcel>> parcels,
-      SortedScanner.Output expected) {
-    EpochScanner.Output found =
-        scanner.scan(context, inputs(holders[FOLLOWER], all, parcels::get), true);
-    assertSameTally(found, expected);
-    adopt(found, expected);
-  }
-
-  private void adopt(EpochScanner.Output found, SortedScanner.Output expected) {
-    Streams.forEachPair(
-        found.shards().stream(), expected.shards().stream(), SameBytesTest::assertSame);
-    found.shards().forEach(shard -> shard.table().keep());
-    Arrays.stream(holders[FOLLOWER]).filter(Objects::nonNull).forEach(PhoneTable::free);
-    Arrays.setAll(holders[FOLLOWER], shard -> found.shards().get(shard).table());
-  }
-
-  private static void assertSame(EpochScanner.Scanned shard, SortedScanner.Scanned model) {
-    assertThat(shard.vague()).isEqualTo(model.vague());
-    assertThat(shard.table().size()).isEqualTo(model.table().size());
-    assertThat(verdicts(shard.outcomes())).isEqualTo(verdicts(model.outcomes()));
-  }
-
-  private static void assertSameTally(EpochScanner.Output found, SortedScanner.Output expected) {
-    assertThat(Maps.transformValues(found.tallies(), ByteBuffer::wrap))
-        .isEqualTo(Maps.transformValues(expected.tallies(), ByteBuffer::wrap));
-    assertThat(bySource(found.sources())).isEqualTo(bySource(expected.sources()));
   }
 
   private void workAhead(PhoneTable[] tables, List<Integer> task, List<List<HeldParcel>> parcels) {
@@ -231,8 +165,11 @@ class SameBytesTest {
         true);
   }
 
+  /** Every other tile is dense, so a verdict shows its row's tile. */
   private static Object verdicts(RowOutcomes outcomes) {
-    return JSON.valueToTree(outcomes.rule(DENSE, new long[Verdict.values().length]));
+    BitSet dense =
+        BitSet.valueOf(LongStream.generate(() -> 0x5555555555555555L).limit(8).toArray());
+    return JSON.valueToTree(outcomes.rule(dense, new long[Verdict.values().length]));
   }
 
   /** As a tree, since records compare their arrays by identity. */
