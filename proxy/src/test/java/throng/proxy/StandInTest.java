@@ -174,6 +174,13 @@ class StandInTest {
   @Test
   void norOneFromAnotherHistory() {
     Run other = withoutALeaderAtTheClose(PHONES / 2);
+    // A stand-in that comes to lead sends its offer to nobody.
+    other.cluster.ledger.elect(
+        other.cluster.proxies.stream()
+            .filter(proxy -> proxy.isUp() && !other.sealers.contains(proxy.name()))
+            .findFirst()
+            .orElseThrow()
+            .name());
     other.cluster.finish(other.feed);
     Run run = new Run(PHONES);
     SimMachine<?> leader = run.leader();
