@@ -38,6 +38,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Reading a Kafka topic](reading-kafka.md)
 - [Checking `complete` from the clients' record](checking-complete.md)
 - [An independent test of named sources](checking-sources.md)
+- [The last runs of named sources](running-the-sources-checks.md)
 - [What a proxy spends its time on](proxy-cost.md)
 - [Why 100 million phones lost half an epoch](large-epochs.md)
 - [Who says what time it is, and what an empty epoch means](time-and-gaps.md)
@@ -172,6 +173,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-47: a starved leader keeps the lead, and counts are late](bug-core-47-a-starved-leader-commits-late.md)
 - [core-48: a cluster that starts under a large overload is late for minutes](bug-core-48-a-cold-start-under-a-large-overload.md)
 - [core-49: near their limit, proxies shed after a start and after a kill](bug-core-49-shedding-after-a-kill.md)
+- [core-50: a backlog makes a later epoch shed with room to spare](bug-core-50-a-backlog-is-shed-again.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
 import throng.client.wire.Shedding;
@@ -86,6 +87,15 @@ class LoadShedderTest {
     }
 
     assertThat(shedder.pace()).isEqualTo(pace);
+  }
+
+  @Test
+  @ExpectedToFail("core-50: a backlog is expected again two epochs later")
+  void aBacklogThatFitsMakesNoLaterEpochShed() {
+    run(0.4, 0, STEPS, true);
+    run(0.9, 90, STEPS, true);
+    run(0.4, 0, STEPS, true);
+    assertThat(run(0.4, 0, STEPS, true).share).isEqualTo(Shedding.ALL);
   }
 
   @Test
