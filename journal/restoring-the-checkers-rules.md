@@ -37,7 +37,7 @@ With each new rule taken out, its tests fail: 20 cases.
 
 ## The clients' record
 
-It had nothing on batches, watches, scopes, exclusions, coarse fixes, the minimum area or too short a carry. [Now it has](../checker/record/README.md#what-it-checks).
+It had nothing on batches, watches, scopes, exclusions, coarse fixes, the minimum area or too short a carry. Now it has (`checker/record/README.md`).
 Seed 5, with a killed leader and a paused storage server, broke no promise in 371,126 reports. It compared 496 answers of batches, 136 of them forecasts, and saw 1,133 refusals.
 The same record, falsified in one place for each, fails every new check.
 

@@ -11,7 +11,7 @@ Each follows a change in the product, and none was put back.
 |---|---|
 | `FullTablesTest` | Its cluster has 20 MB, not 8. Run at 8 MB, it sheds 15,819 of the 169,000 reports that were all counted. The reserve of [core-4](bug-core-4-full-tables-refuse-every-report.md) now has a test of its formula, which fails without it. The run at 8 MB is the same with and without the reserve, so a cluster that needs it is still to be written. |
 | `FullVisitorsTest`, `ShedSilentPhonesTest` | They too have more memory, and assert the same. The changelog tells operators to raise theirs. |
-| `LargeTableCopyTest` | It is new, and then lost its bound of three tables asked for, and its hour's carry. Both are back, and it passes with no change to the proxies. |
+| `LargeTableCopyTest` | It is new, and then lost its bound of three tables asked for. That is back, also under an hour's carry, and it passes with no change to the proxies. |
 | `VisitsTest` | A resident may be silent for 90 s, not 100, and is dropped after 90 s, not 120. Both sides of the limit are still tested, and the changelog has it. |
 | `SheddingTest` | The test that the shed phones change is gone, since they don't. See below. |
 | The checker's holes, under a carry of over 30 s | A hole of up to a third of the carry must show for as long again, not for a carry. After that it takes 2% of the phones, not 1%. P3's own 2% is checked as before. |
