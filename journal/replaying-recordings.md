@@ -65,3 +65,15 @@ After that, one thread that parsed numbers and hashed names set the pace. A para
 (11.4 and 12.0 s, against 10.7 and 11.5 s): waking threads for half a millisecond of work cost what it saved, and the hash
 stayed on one thread. Giving whole batches to three threads, and taking their results in order, gave 9.9 and 10.6 s against
 11.3 and 12.0 s. All these shared 7 cores with the cluster. The command allocates 1.5 kB a row, nearly all in strings.
+
+## Losses and pacing
+
+A replay can't tell a phone whose clock is wrong from one that reports early or late. So its refused row is a loss if a crowd may be beside it: from the start of the retention until
+the last epoch's reports are no longer carried. A stray from 1970 or next year is none. Give `--from` and `--to` to say that rows beyond the recording's ends are not wanted.
+
+A crowd counts as stopping when k more phones stop than just before and after, however many go on. A file that renames all its phones looks the same.
+
+- A feed that runs ahead may fill half of the proxies' room, and then waits. `send` also waits while more than four finished
+  epochs lack verdicts, or two if that is over a million reports.
+- A replay keeps proxies busy, so feeds and proxies wait eight times as long for a silent one.
+- A proxy that starts gives feeds 2.5 s to come back.

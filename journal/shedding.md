@@ -61,3 +61,12 @@ Five real proxies in three sites on one busy machine, each limited to 400,000 re
 | Four of overload | 2,000,000 | 846,000 to 868,000 | 0.42 to 0.43 | 2,001,000 to 2,002,000 | 12.4 s |
 | The next | 900,000 | 384,000 | | | 11.6 s |
 | Two after | 900,000 | 861,000 and 868,000 | | | 11.8 s |
+
+## The limit of cores in 0.5.0
+
+A proxy goes by the best of its last three epochs. A tally of 5 s, or scans of 20 s, lower its limit at once.
+
+The limit of cores holds only when proxies of two sites reach it. The others tally for one slow proxy or site, and nothing is shed.
+An epoch may be half as large again as any that was in time, as when a proxy dies. It is shed only once that proves slow.
+
+A feed learns the share within a second, and then refuses shed phones itself.
