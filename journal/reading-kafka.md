@@ -70,3 +70,14 @@ A shortcut for names that are plain numbers took the hash from 330 to 150 ns wit
 
 Two early runs counted nothing, and six partitions were silent for over a minute. The first guess was that the reader starved them. The likelier cause is the test's
 idempotent producer, stuck on a new topic's first batches. It has not happened since that producer was held to one request in flight.
+
+## The runs for 0.5.0
+
+`broker/run faults` takes about 25 minutes. It puts three members, 64 partitions and a million phones through 16 faults. In every epoch that is not a gap, the
+city's count must be within 1% of the truth, or not `complete`. A fault of one member may leave no gap and no short count at all.
+A killed member's partitions were taken over in 5.9 s, and a stopped one's in under 1 s.
+
+`broker/run stall 20` sends 100,000 phones' network events under a carry of 20 minutes. Their producer stalls for five minutes, and catches up at three times its rate.
+No report was refused, and counts were complete again within three epochs.
+
+The speed runs used LZ4, and a registry's prefix on the binary records. A report took 2.0 µs as JSON, 2.1 as CSV, 1.5 as Avro and 1.6 as Protocol Buffers.
