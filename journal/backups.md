@@ -49,3 +49,13 @@ the proxies did not sign, and the existing rules for a ledger that is behind sto
 | Restore to empty disks | 268 s |
 
 A history of full-sized segments was not measured. There, decoding each block to check it should take most of the time, once for a backup and four times for a restore.
+
+## Which changes a restore keeps
+
+A storage server that kept its disk may hold later epochs than the backup. Start it before the proxies, or before `reopen`, and the cluster goes on from
+those; what it lacks of them shows in `throng gap list`. If it returns later, it gives them up. Its later changes to nodes, keys, places and settings are taken only if the cluster has made none since, and has closed no epoch that they would alter; its revocations always are.
+So it is with a `settings.json` from before the restore. If the ledger is lost again and storage can't show which places and settings are the live ones, the proxies wait, and `status` says what to do.
+
+Nodes, keys, places and revocations are the newest
+that the backup, the cluster or the operator's folder has, so restore from the folder that made the last change. A folder's changes are left out if the backup's epochs were made without them, as after an earlier restore. So they are if the cluster went on to revoke something without them, which the folder notes in `catalog.rival`; then only proxies whose settings have them bring them back. In a restore, never put a proxy's `data/` back:
+the empty ledger is how a cluster knows that it was restored.

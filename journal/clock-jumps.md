@@ -34,3 +34,11 @@ If every machine starts with the same wrong time, no design can tell.
   pulse counts, and only if it came within 0.7 s.
 
 `ClockJumpTest` has the cases. `chaos --faults clock-jump` moves real processes' clocks.
+
+## Pauses, and the gateways
+
+A proxy or a feed that has stood still for 2 s asks the proxies for the time again, since its own elapsed time may have leapt.
+No process counts the time in which it stood still against another: timeouts wait that much longer.
+
+Gateways judge the newest epoch's age by the median of the storage servers' clocks. If that jumps ahead by over 10 s, they go on by elapsed time, as the proxies do;
+one whose own clock jumps with them may have been suspended, and refuses `now` until the next epoch. One that starts afterwards needs its own clock to be right. `status` says so, and names any two clocks that are over 10 s apart.

@@ -54,3 +54,12 @@ a parent would cost a second JVM for good, and a `kill -9` from a supervisor wou
 `status` first gave every node 2 s. But on a busy machine the whole command once took 5.6 s with every node well, so its own
 handshakes could pass for silence, and `key revoke` must not skip a gateway for that. It now waits for as long as answers keep coming, and
 2 s more.
+
+## What `up` does for a shared machine
+
+Where `up` runs them all on one Linux
+machine, it lowers the storage servers' autogroups until they weigh as four programs between them. With eight cores or more, it also keeps
+the last two for the gateways, by `taskset`. On four cores or fewer, `up` runs the nodes without the JVM's optimizing compiler, which would starve them.
+
+`up` and `node start` wait up to 30 s for emptied nodes to refill and, on the wall clock, for a recent epoch, so that a count works at once.
+A proxy's heap starts at 256 MB, or under `serve` at an eighth of the machine's memory, up to 3 GB.
