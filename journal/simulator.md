@@ -99,3 +99,61 @@ It has 300,000, since its time goes with their number.
 The first trial at 100 million phones was 25 copies of Halvern, side by side. Every city was as large as every other, and nothing lay between them. But skew is what loads one partition, and
 thin countryside is what fills the rest object. A plan of its own for each of 200 cities would cost a megabyte each in every driver. So they share four: the capital's, and one for each of three
 sizes. Each city, motorway and village has its own projection. With one for all, speeds east would be out by 8% at the country's ends.
+
+## The model
+
+Habits stay; departures move by some minutes, errands
+differ, and one commuter in ten stays at home.
+
+At 4 million phones in Halvern, seed 1, in the first epoch:
+
+| | `rush` | `stadium` | `night` |
+|---|---|---|---|
+| Reports that move at 0.5 m/s or more | 18.3% | 17.4% | 0.4% |
+| Phones in Quay Station | 5,733 | 5,337 | 944 |
+| Phones within 900 m of the stadium | 8,948 | 68,661 | 6,886 |
+
+| | Halvern | Port Ansel |
+|---|---|---|
+| `--bbox` | `9.62,44.73,10.38,45.27` (the default) | `-58.80,-34.86,-58.16,-34.34` |
+| Built-up area | 58 km across | 40 km across |
+| Roads | A north-south grid: streets every 200 m, avenues with lights every 1,200 m, motorways every 4,800 m | Streets and diagonal boulevards, all winding, turned by 22 degrees |
+| Rail | 8 lines from Quay Station | 5 lines from Ansel Central |
+| Stadium | Halvern Stadium | Ansel Oval |
+
+Homes and workplaces thin out from the core and from 45 seeded towns, and vary several-fold between
+neighbouring blocks.
+
+| People | Share | What they do |
+|---|---|---|
+| Commuters | 60% | Go to work and back by car (56%), on foot (22%), by rail (12%) or by bicycle (10%). Trains keep a five-minute timetable, so riders gather on platforms. |
+| At home | 29% | Make short trips on foot or by car, more often by day. |
+| Working drivers | 11% | Go to and fro for a ten-hour shift. |
+
+| Error in a report | Size, as a standard deviation on each axis |
+|---|---|
+| Position, steady for each phone | 5 m |
+| Position, fresh each time | 4 m; 30 m in one fix of 32 |
+| Velocity | 0.1 m/s; 0.25 m/s in those fixes |
+
+A clean report is taken up to 400 ms early. A rough phone is off in 8% of its two-hour spells. Network events come in bursts of one to three, and for 20 minutes at a time a phone is idle, in light use or busy.
+Cells are split where many people live or work. Every such phone is on, and is heard in a run's first two minutes. Phones are named `sim-SEED-NUMBER`, and each mover process is one part of the source.
+
+In the country:
+
+| People | Share | Where they are |
+|---|---|---|
+| In 200 cities | 88% | The city of rank n has 1/n of the capital's people, which are 15% of all. Eight are 58 km across, 42 are 28 km and 150 are 16 km. All have Halvern's roads, railway and habits. |
+| On motorways | 2% | To and fro for six hours a day, at 24 to 35 m/s. Each city is joined to the two nearest larger ones. |
+| In the countryside | 10% | In 16,384 villages and the farms around them. They drive for up to two hours a day. |
+
+The capital is Halvern, and the scenario happens there. `bench` gives its own cluster the country's 10,000 named places: Halvern's two
+landmarks, the other cities' main stations, and squares of 120 to 360 m in each centre, more in the larger cities. Its
+questions are about areas around random phones, so a city is asked about in proportion to its size.
+
+The truth is over all phones, refused ones included. `present` and `different` go by reported
+positions. `visits` goes by real ones, so that GPS error on a boundary makes no entries.
+
+`new Truth(phones, epochs, true)` is for rough phones. It goes by where those that are on really are in each epoch's middle.
+
+`RoughPhones` says whether a phone is on, and which report a cluster should count it by.
