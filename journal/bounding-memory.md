@@ -74,3 +74,29 @@ turn, with a load average of 80. A difference of under a tenth would not show.
 - Sockets' kernel buffers and TLS state follow the number of connections.
 - A reply that is still arriving on a call link is bounded by that call's limit, not by a total.
 - Strangers who flood a node can slow each other's map pages and health checks. Keys are not affected until connections run out.
+
+## Every budget
+
+| What | Limit | Past it |
+|---|---|---|
+| Unread replies on a link | 64 KiB beyond the socket's buffer | the server stops reading from it |
+| Unsent replies and unfinished calls, on all of a node's links | two fifths of its direct memory | the link with the most is closed |
+| Unsent calls, on all of a process's links | a quarter of its direct memory, shared among peers; as much again for control calls | further calls fail at once |
+| Requests of the calls under way on a node | a quarter of its heap for each role, shared among callers | further calls fail at once |
+
+The last eighth of a shared budget is kept for clients that hold under a 64th. A request is charged from its first line until the last
+byte of its answer is sent, for its body, the reports that are parsed from it, the answer, and any requests pipelined behind it.
+
+| With no room for | What happens |
+|---|---|
+| A request | 429 if the client itself holds over an eighth of the budget, and 503 if not. Its body is not kept. |
+| An answer | The same, in its place. A feed's verdicts have their room from the start. |
+| Pipelined requests | The connection closes after the current answer. |
+| A request with no key or certificate | All of these have one share. The one that holds the most, and waits for its client, is closed. |
+
+| A gateway also keeps | Part of its memory | Past it |
+|---|---|---|
+| Questions being worked out | A quarter, and half of that for one key | They wait their turn |
+| The areas of requests under way, by the vertices that they really have | A 16th, and a quarter of that for one key | That key's next body waits to be read |
+| Repeated answers; named places' areas | A 16th each | The least recently used is dropped |
+| Audit lines that wait to be written | A 32nd, up to 32 MiB, shared among keys | Lines are dropped, and counted |

@@ -48,3 +48,19 @@ With 10,000 circles of 70 m in Halvern, on a busy machine, `exclusion add` took 
 
 `chaos --exclusions` passed five seeds. Three drew from kills, pauses, splits, old and empty disks, a lost hour, a thin link, replacement, a rolling restart and a forked disk; one had dead feeds, and one overload. It caught both planted bugs.
 On a real cluster, an exclusion and `json-opt-out` held after a restart, old disks and settings on some nodes and on all proxies, a restore with old settings, and a restore of a backup from before them.
+
+## The observers' figures in full
+
+Somebody spends an hour in a building 30 m square, in Halvern at night. The observer of one visitor knows every other report. That of a crowd knows none, and compares
+the hour with those before and after. It *notices* a rise that comes by chance on one night in 20, so 5% is luck. Each cell is open ground → **the building excluded**.
+
+| | 40,000 phones | 400,000 | 4 million |
+|---|---|---|---|
+| Sure of one visitor | 0 → **0** | 0 → **0** | 0 → **0** |
+| The same, with the noise taken away | 46% → **1%** | 92% → **1%** | 100% → **0** |
+| A crowd of 400 adds to its 1,600 m tile | 370 → **6** | 382 → **12** | 385 → **12** |
+| It is noticed there | 100% → **24%** | 100% → **26%** | 100% → **6%** |
+| Once excluded, it adds to the phones in no region | **259 ± 93** | **356 ± 174** | **356 ± 222** |
+| It is noticed there | 0 → **82%** | 7% → **71%** | 0 → **26%** |
+
+A phone is never moved off excluded ground along its velocity, and no other is moved onto it.

@@ -96,3 +96,15 @@ of 4.2.8's development, so those rows name a test where there is one.
 A link's limit is for its largest call, which let a storage server answer any call of a proxy with
 16 MiB. A reply is now judged by its header against its own call, and one that nobody waits for is
 stepped over as it arrives.
+
+## Repeating the TLS runs
+
+```sh
+mvn -q -pl net -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+java -cp "net/target/test-classes:net/target/classes:$(cat net/target/classpath)" \
+  throng.net.CallBenchmark -XX:+UseSerialGC -XX:CICompilerCount=2 -XX:-UsePerfData -Xmx288m
+```
+
+Add `-Dio.netty.handler.ssl.noOpenSsl=true` at the end for the JDK's column. The JDK's TLS is used wherever Netty has no build of BoringSSL.
+
+A caller that is waiting pings twice a second. After a renewal, open links carry on, but for the ledger's, which a proxy makes anew at once.

@@ -28,3 +28,22 @@ from storage that there is a newer catalog, so it now refuses feeds meanwhile.
 
 A feed that reaches only one proxy does not start. A running feed keeps its list, however few answer. Two stolen keys win if they
 are [more than the honest proxies that answer](bug-leak-10-limits-of-privacy-and-keys.md).
+
+## How a revocation survives
+
+A restore or a recovery can leave two catalogs of which neither came from the other, so versions don't settle it:
+
+| Who | What it does |
+|---|---|
+| Every node | Refuses all that any catalog has revoked since it started, its settings included. A gateway reads the catalog of every storage server. |
+| The ledger | Goes on with the catalog that more storage servers hold, and adds what the other revoked. It also takes up revocations that only a proxy's settings have. |
+| A storage server | Shows proxies a catalog that it has given up, until the live one has its revocations. |
+| An operator's command | Hands on any revocation that its folder has and the cluster lacks. |
+| A proxy that has heard neither the ledger nor most of storage for 10 s | Refuses feeds. |
+
+That is why `cert revoke` waits 15 s if a proxy does not answer.
+
+| Who | Believes a list of proxies when |
+|---|---|
+| A feed | At least two give it, and every other list has fewer voices. The rest must have failed to answer; or, if nobody disagrees and those are most of the proxies that it knew, have been silent for a second. It sends no report before that, and keeps asking while it runs. |
+| An operator | At least two give the same catalog, and every other has fewer voices. If any disagrees, it asks all that they name. |
