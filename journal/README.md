@@ -388,3 +388,4 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [test-17: the checker took an epoch for closed that still took reports](bug-test-17-an-epoch-that-closed-late.md)
 - [test-19: A phone that stood on a place's corner was taken for a leak](bug-test-19-a-phone-on-a-places-corner.md)
 - [test-20: a test needed an open log segment on every stopped member](bug-test-20-a-member-stopped-between-two-segments.md)
+- [test-21: a fault run's spare server found its port taken](bug-test-21-a-stopped-clusters-ports.md)

@@ -1,18 +1,22 @@
 package throng.net;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * A run of free loopback ports for a throwaway cluster. They are below the range that the kernel
  * gives to outgoing connections, and no other process of this user that asks here gets them until
  * they are closed or this one ends, so a node can be killed and started again on the same ports.
+ *
+ * <p>A cluster can outlive the process that asked, and its ports look free while it is stopped. So
+ * ports are given out in turn, and none is offered again before all the others have been.
  */
 public final class ReservedPorts implements AutoCloseable {
   private static final Path OUTGOING_RANGE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
@@ -30,7 +37,13 @@ public final class ReservedPorts implements AutoCloseable {
 
   private static final int ATTEMPTS = 1000;
 
-  /** Byte n stands for port n. It stays open, since closing it would drop every lock on it. */
+  private static final VarHandle LONG =
+      MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
+  /**
+   * It holds how many ports have been offered, and a lock on byte n claims port n. It stays open,
+   * since closing it would drop every lock on it.
+   */
   private static @Nullable FileChannel claims;
 
   private final FileLock claim;
@@ -42,12 +55,16 @@ public final class ReservedPorts implements AutoCloseable {
   public static synchronized ReservedPorts reserve(int count) throws IOException {
     if (claims == null) {
       String name = "throng-ports-" + System.getProperty("user.name");
-      claims = FileChannel.open(Path.of(System.getProperty("java.io.tmpdir"), name), CREATE, WRITE);
+      claims =
+          FileChannel.open(
+              Path.of(System.getProperty("java.io.tmpdir"), name), CREATE, READ, WRITE);
     }
+    ByteBuffer offered = claims.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES);
     int until = firstOutgoing();
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      int first = ThreadLocalRandom.current().nextInt(until - CHOICE, until - count);
-      FileLock claim = tryClaim(claims, first, count);
+      long turn = (long) LONG.getAndAdd(offered, 0, (long) count);
+      int first = until - CHOICE + Math.floorMod(turn, CHOICE);
+      FileLock claim = first + count <= until ? tryClaim(claims, first, count) : null;
       if (claim != null) {
         if (areFree(first, count)) {
           return new ReservedPorts(claim);

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -13,6 +15,18 @@ import org.junit.jupiter.api.condition.OS;
 
 class ReservedPortsTest {
   private static final int PROCESSES = 50;
+
+  @Test
+  void aStoppedClustersPortsAreNotSoonGivenToAnother() throws Exception {
+    Set<Integer> given = new HashSet<>();
+    for (int cluster = 0; cluster < 100; cluster++) {
+      try (ReservedPorts ports = ReservedPorts.reserve(24)) {
+        for (int port = ports.first(); port < ports.first() + 24; port++) {
+          assertThat(given.add(port)).as("port %d is new", port).isTrue();
+        }
+      }
+    }
+  }
 
   @Test
   void aPortWithAServerIsNotFree() throws IOException {
