@@ -138,3 +138,34 @@ On five proxies, 12 faults gave up to 13.8 s, but for [8 JSON reports](bug-core-
 
 - **Always asking both holders.** It needs no timer, but doubles the work between the close and the decision.
 - **A different sealer for each epoch,** which would keep all code warm. Elections and commits would still be cold.
+
+## Each case in release 0.5.0
+
+Under 200,000 phones the sealer cloaks every partition itself. While all proxies shed for want of CPU, work is late after 3 s at the least, not 300 ms.
+
+| What is late | What happens |
+|---|---|
+| A proxy's answer to the freeze, or its parcels | Sealing goes on without them. A receipt means two sites, so nothing is lost. If another proxy is down or has restarted, it waits. |
+| A tally | The shards' standbys tally them too, which they would have scanned anyway. The first release to be ready wins. |
+| A standby's copy of the parcels | A third proxy fetches them too. If it is first, it is the standby, and makes the phone table from the old standby's last one. |
+| A proxy's verdicts | It asks the other holders for them. |
+| The release | Another proxy stands in as sealer: at once if no leader is up, or else after 1 s without work. It joins the tallies and cloaks that are under way. |
+
+A stand-in hands its release to the leader, which checks it as it would its own. It never gives up on a holder; only the leader does.
+Each proxy stands in once after it starts, so that a failover finds that code loaded.
+An attempt that loses changes nothing, and never leaves the trusted side.
+
+| Failure | What happens |
+|---|---|
+| A proxy dies or pauses | Feeds turn to another within 300 ms, and its peers give their copies to a substitute within 200 ms; a replay waits eight times as long. Nothing with a receipt is lost. |
+| A proxy is short of CPU | Others win its tallies, and nothing is shed for it. `status` names it once it has been late for 10 s. |
+| A proxy's links are slow | Others win its work and take its copies. It answers JSON with 503 in time for the client to try another. `status` names it after 4 s of round trips over 200 ms. Each limit holds only at three times the others' round trips. |
+| A proxy's links are too thin to stand in for another | `status` names it within about 15 s. Where copies don't show what a link carries, as when it is long, it is measured with padding, and a good result stands for a minute. |
+| The leader is slow to commit | Another voter takes the lead, once most of them find its round trips over 150 ms for the last 3 s on average, and three times their own. That takes 1 to 3 s, and is left out while the cores are overloaded or another site is down. It hands over itself when a sync takes half a second longer than on a majority. |
+| A follower's or a storage server's disk is slow | Nothing waits for it. Once three writes in a row have taken over 0.4 s, `status` names it, since the next failure would. |
+| A storage server's links are slow | Nothing waits for it. Once its round trips have taken over 0.5 s for 8 s, `status` names it. |
+| One link between two proxies is cut | Parcels go round it, through the sealer. If it is the leader's own link, a third proxy stands by for the one that it can't reach. |
+| A follower can't reach a storage server, or another voter's ledger port | Nothing needs that link until the leader fails. `status` names it after about 10 s. |
+| Both holders of a shard are lost | Once both have been silent for 3 s (30 s under the feed clock), the epoch is released without their reports and phone table, and no area is [complete](../docs/coverage.md) for a carry. Different visitors are counted afresh from then. A holder that shows any sign of life, or is remaking the table, is waited for, until 15 s before the epoch would become a gap. |
+| The leader can't reach proxies of two sites, and another voter can | That one stands in, and the leader waits for it. |
+| A proxy restarts | It copies its shards' tables and recent verdicts from their other holders. The cluster is healthy once it has, and the open epoch is published. |
