@@ -52,3 +52,46 @@ are now weighed, since a head grows with its partition's tiles.
 
 The sizes and times are of the indexes alone, on one thread. Gateways with too little room were tested for exact answers and for their bounds, and
 were not timed under load.
+
+## Sizes and times before 0.4.0
+
+The simulated country is 1,000 km across, with 352,618 tiles in 256 partitions. An hour of history is extrapolated from the
+growth over 12 and 6 epochs, since simulating it would take hours.
+
+```sh
+JAVA_OPTS=-Xmx8g ./study CountryBenchmark 100000000 12 /tmp/country-100
+JAVA_OPTS=-Xmx8g ./study CountryBenchmark 400000000 6 /tmp/country-400
+```
+
+| | 100 million phones | Its largest partition | 400 million | Its largest partition |
+|---|---|---|---|---|
+| Objects in an epoch | 693,000 | 10,200 | 2,357,000 | 26,700 |
+| An epoch's blocks | 1.6 MB | 22 KB | 5.3 MB | 57 KB |
+| Its dual-space index | 5.7 MB | 71 KB | 18 MB | 180 KB |
+| An hour of live history | 260 MB | 3.6 MB | 940 MB | 10 MB |
+| Indexing an epoch | 21 ms | | 73 ms | |
+| Adding it to history | 80 ms | | 310 ms | |
+| A heat map of the whole country | 53 ms | | 260 ms | |
+
+A gateway with 1 GB holds every partition for predictions at both sizes. The last hour lies in two spans, so it holds
+about half of that or more at 100 million phones, and a seventh or more at 400 million.
+
+A storage server holds 3/n of the partitions, where n is the number of servers, and keeps two spans of them in 2/7 of its heap.
+With 12 servers that takes a heap of 0.5 GB at 100 million phones and 1.7 GB at 400 million. With less it stays within its bound, and rebuilds
+the indexes that were asked about longest ago from its log.
+
+A prediction of the next 15 minutes, with `people`, takes these microseconds. "By storage" keeps each partition's sums apart, encodes
+them and adds them up again; it leaves out the calls.
+
+| Area | Partitions | 100 million: in the gateway | By storage | 400 million: in the gateway | By storage |
+|---|---|---|---|---|---|
+| 300 × 200 m | 57 | 210 | 2,100 | 580 | 3,000 |
+| 1 km square | 59 | 280 | 1,200 | 390 | 1,400 |
+| 5 km square | 68 | 390 | 2,200 | 1,300 | 3,100 |
+| Circle, radius 100 km | 256 | 34,000 | 39,000 | 40,000 | 73,000 |
+| Whole country | 256 | 25,000 | 24,000 | 78,000 | 96,000 |
+
+An area is swept once for each half degree of latitude within reach. That is 24 ms each, eight times, for a ragged region 300 km across with
+2,000 vertices. Finding a position's cell takes 7 to 11 ns.
+
+A prediction needs the partitions within reach of the fastest vector, in its window or in 15 minutes if that is more.

@@ -53,3 +53,38 @@ True entries here use exact positions. The last column uses reported ones, by wh
 and again; stored vectors can't show that, and it is no visit. Under 1 km the aim of 15% is missed. The error there is spread,
 not bias, so no factor mends it. The likely cause is that movers' regions are larger than the area, and do not say whether
 a road runs through it or beside it. Named places exist for such areas.
+
+## Sizes and times before 0.4.0
+
+These are for Halvern's evening rush, with areas centred on random phones. Times are one thread's CPU microseconds,
+with the optimizing compiler, which storage servers do without. They include
+decoding the area but not HTTP, calls or files. They were taken on a 32-core AMD EPYC with more runnable
+threads than cores, and differ by up to a factor of two between runs.
+
+```sh
+./study HistoryBenchmark 4000000 /tmp/halvern-hour
+```
+
+### Size
+
+At 4 million phones an epoch has 103,000 objects.
+
+| Form | Bytes an object | An hour of the city | Bytes a phone-day |
+|---|---|---|---|
+| Blocks | 2.14 | 79 MB | 474 |
+| Live history (heap, estimated from its arrays) | 0.64 | 24 MB | |
+| Segments, roll-ups included | [measured in storage](../docs/comparison.md#long-histories) | 13 MB | 76 |
+
+Adding an epoch to live histories takes 14 ms for all 16 partitions, and compacting an hour 0.55 s.
+
+### The past
+
+| Area | 20 minutes, live | 20 minutes, segment | An hour, segment |
+|---|---|---|---|
+| 300 × 200 m | 48 | 42 | 47 |
+| 1 km square | 103 | 126 | 105 |
+| Circle, radius 500 m | 171 | 146 | 157 |
+| 5 km square | 664 | 407 | 520 |
+| Whole city | 679 | 622 | 1,215 |
+
+The segments' bytes are in memory, and no decoded piece is cached.

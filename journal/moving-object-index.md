@@ -53,3 +53,21 @@ whole city, where its upper levels sum more at once than one level of buckets do
 - Summing whole buckets for `people` took the whole city from 7,216 to 989 µs.
 - The aim was 500 µs for a 1 km question. Rectangles meet it; circles (about 0.9 ms) and other polygons (1.1 to 1.4 ms) do
   not. What was tried on them is in [area-shares.md](area-shares.md).
+
+## Times by shape before 0.4.0
+
+These are CPU microseconds from `./study MovingObjectBenchmark 4000000`, taken as [those of the past](history-segments.md#sizes-and-times-before-040) were.
+
+An answer needs the 90 instants and `people`.
+
+| Area | 90 instants | `people` | 90 instants, 40 million phones | `people`, 40 million |
+|---|---|---|---|---|
+| 300 × 200 m | 48 | 65 | 145 | 89 |
+| 1 km square | 103 | 61 | 347 | 130 |
+| Circle, radius 500 m | 367 | 201 | 1,357 | 377 |
+| 1 km square, tilted | 458 | 86 | 1,481 | 224 |
+| 5 km square | 482 | 109 | 3,416 | 604 |
+| Whole city | 872 | 497 | 3,193 | 780 |
+
+Rectangles along the grid are the cheapest shape. A ragged district 7 km across takes about 0.1 s with 1,000 vertices,
+and 1 to 2 s with 10,000. Building the index takes 3 ms an epoch, or 12 ms at 40 million phones.
