@@ -175,3 +175,106 @@ So if such a disk is put back while every voter is down, it still wins; `node re
 
 The `unknown` verdicts had a second cause. Feeds kept asking the stuck proxy, since it answered, though with no rulings.
 They now turn to another. A proxy with a full disk for over 20 s would have done the same harm.
+
+## Entries and state
+
+| Entry | Says |
+|---|---|
+| `Release` | An epoch is cloaked so, or is a gap. It wins if it follows the last, unless a change of places or parameters for its epoch has overtaken it. It also holds what the next epoch needs to judge its sources. |
+| `Published` | Storage has every release up to an epoch, so verdicts may be given. |
+| `Change` | A version of the catalog. The first of each version wins. |
+| `TimelyChange` | The same, for a change of places or parameters. It is passed over if an epoch of a later slot than it was checked in has been decided. |
+| `Closed` | Some feeds have closed, so their phones are not missing. Only earlier releases wrote it. |
+| `Resume` | Decisions go on from a manifest that storage has and the ledger has lost. |
+| `NothingLost`, `StartOver` | After a recovery: no gap is needed; or the cluster's first releases are dropped. |
+
+The state, which a snapshot holds, is the catalog, the newest manifest, the last 128 decisions and the unpublished releases. Entries and state are [CBOR](../docs/storage.md#parts),
+which no proxy of release 0.4.0 can read.
+
+## A member's rules in release 0.5.0
+
+Members talk gRPC. They bind `listen` and dial through `routes`, like the rest of the node. `mvn -pl ledger -am test` runs real ones.
+
+### At the gate
+
+1. The member refuses Raft's calls, and asks the others for their term and last entry. They answer
+   even while at their own gates. The newest log among the answers says who the voters are, so a
+   settings file with an older catalog works as long as it, or the disk, names one live member.
+2. It waits for both other voters of three, or three others of five. A member that is itself waiting
+   with an empty disk does not count, unless the cluster is new. It also waits out any election that it may have voted in: 0.8 s if every
+   voter answers, and 6.4 s if not.
+3. If neither the leader nor every voter answered, it asks again, and those who answer promise to end
+   the current term. This costs one election.
+4. The highest answer is its *floor*. From then on it follows no leader of an earlier term, and votes,
+   even for itself, only in a later term and for a log that reaches the floor.
+
+### Its files
+
+A member takes a snapshot after 16 MiB of log, or after the snapshot's own size if that is more, and
+purges all but the last 16 records before it, to the nearest segment. Every start checks the files:
+
+| Damage | Result |
+|---|---|
+| A snapshot or closed segment fails its checksum, a segment is missing, or the term file is unreadable | The folder is set aside and the member rejoins empty. |
+| The open segment has a torn or bad record | The log is cut there and the leader sends the rest. A power cut can do this to all members at once. |
+| The file that lists the members is wrong | Nothing: it is rebuilt from the snapshot and the log. |
+| A file can't be opened or read | The member waits, and `status` names the file. Read errors that last a minute are a bad sector: the folder is set aside. |
+
+### Changing members
+
+The leader moves the members toward the catalog, one a second. A new proxy joins once it is running
+and through its gate. A voter leaves only after the new voters have joined, and only if a majority of
+the rest is up. A leader hands over if it is draining, if its disk is slow, or if most
+of storage has not answered it 1.5 s after its election (30 s while storage may still be starting). It picks a voter of another rack if it can. If most voters don't answer it within 0.7 s, it picks none, and steps down. A draining voter gives its vote to a listener, if there
+is one, and otherwise keeps it until it is removed.
+
+A member keeps the first address that it learns for a name until it restarts, and its settings
+outrank the log. To move a proxy to another address, add it under a new name.
+
+### After a recovery
+
+The ledger resumes from the newest log among the voters that answer, in a term above any that the lost
+ones could have reached. Every proxy learns of the recovery at the same place in the log, and skips the
+epochs that may already have been decided. A member that returns later with its old disk sets it
+aside. A recovery is ignored if the cluster turns out to have a leader.
+
+| After a recovery | The proxies |
+|---|---|
+| Under the wall clock | make a gap of every epoch that has closed. |
+| Under the feed clock | make a gap up to storage's newest [notice](../docs/ledger.md#when-every-disk-is-lost), or none if all that has a notice is published. |
+| Storage has notice of an epoch whose release is unpublished | drop those releases, since another cloak may have begun to leave. |
+
+### After every disk is lost
+
+After each start, and each election that it wins, a proxy asks storage what is newest, and seals and
+publishes nothing until the ledger has got that far:
+
+| Storage shows | The ledger |
+|---|---|
+| A newer catalog | takes it, or only its revocations if it would alter epochs that the ledger has published. The proxy asks that catalog's servers, so its settings need name only one that is left. |
+| A catalog that lacks a change of the ledger's | goes on with the one that more servers hold, and with [all that either revoked](../docs/security.md#keys). |
+| Epochs that its settings, or one server's catalog, would give other places or rules | goes on with a catalog that fits the digest in the newest manifest. If it has seen none, or only settings of an earlier version, it waits, and `status` says what to do. If every copy is lost and no place or parameter had changed, raise the catalog's `version` in the proxies' `settings.json`, and revoke again what was revoked. |
+| A newest manifest of release 0.4.0 or before, which has no digest | reads which places that epoch has. Of the catalogs that fit those, it takes the one that most servers hold, or that all nodes agree on. If no server has one, it waits for `throng node recover NAME --settings`, your word that this proxy's `settings.json` has the last change. |
+| A newer manifest | goes on from it. |
+| On most servers, other manifests than those that it has yet to publish | gives its own up, goes on from storage's, and makes a gap of the rest. |
+| A newer notice | makes a gap of those epochs, once every server has answered that it has no manifest for them. `status` names any that it waits for; start it or remove it. |
+
+The leader goes on asking, one server every 2 s, and all of them while publishing stands still.
+
+When all voters start together, they move on to a term that counts the seconds on their clocks. So the new history
+repeats no term of the lost one. A member that later rejoins them with a disk of that history sets it aside, whether its terms are
+earlier or later than theirs. If such a disk with later terms is put back while all are down, it wins the election, and the others set their logs aside.
+The ledger then [recovers](../docs/ledger.md#recovering-from-a-lost-majority) by itself, provided that every voter answers and none has an empty disk. What was published is in storage, and is kept.
+
+### Bounds
+
+The log is in segments of 8 MiB.
+
+| What | Bound |
+|---|---|
+| One entry | 48 MiB, written as records of 1 MiB |
+| Entries under way from one member | 128 MiB; each counts 64 KiB extra |
+| Time until an append fails | 2 s, plus 1 s for each 8 MiB. It may be committed all the same, and more than once. |
+| Silence before an election | 400 to 800 ms; up to eight times that on a member that is starved of CPU |
+| A leader that most voters find [slow or gone](racing.md#each-case-in-release-050) | is replaced at once: one of them calls an election |
+| A leader whose disk is slow | hands over once a majority has had an entry for half a second that it has not synced; if it can't, it stops after 10 s without a sync |
