@@ -106,3 +106,5 @@ A district's replies were decoded on the loop, which took about a quarter as lon
 - A period's heat map still makes a call for each cell and hour until its segments have been copied, and is no faster the first time.
 - The generated history is always complete, and has no coarse positions. Where coverage or doubt differs from epoch to epoch, a place must unpack each summary too. That was not timed.
 - The benchmark found an older bug. A moment months before the next stored epoch overflowed the stack once the empty hours were cached, and gave 500. `SummaryPagesTest` has it.
+
+No sum is stored, and none is used after a restore or a declared gap.

@@ -68,3 +68,15 @@ counting 11%, hand-offs about 10%, collections 4%, and the rest as for any count
 
 **The cliff has moved, from 7 hours to 13 days.** Questions spread evenly over 92 days of a full-size city would mostly go to storage, at
 the old cost. That was not measured. Each gateway also fills its own folder, and does so again after a restart.
+
+## The copies' rules in release 0.5.0
+
+| A copy is | |
+|---|---|
+| Used for | Up to 8,000 cells of outline times hours, such as a district's day or a station's three weeks. Storage servers share larger questions. |
+| Fetched | One at a time, after two such questions; after 16 once the folder is full. No question waits for a fetch. |
+| Room | 4 GiB, which is 13 days of 4 million phones, or a quarter of the disk's free space if that is less. A file counts as at least 512 KiB. The one that was used longest ago goes first. |
+| Deleted | When its hour expires, after a restore, and when the gateway starts. A stopped gateway keeps its files until then. |
+| Damaged or gone | The gateway drops the copy, and storage counts that part of the question. |
+| The disk hangs | After 2 s storage counts every old hour, until the disk answers again. The gateway's status says so after 5 s. |
+| Can't be written | The gateway logs it and tries again after 10 s. Storage counts meanwhile. |

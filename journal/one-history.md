@@ -77,3 +77,25 @@ Every run gave the same long answer.
 | A server's CPU in its first 15 s, with 4,080 segments to open | 4.1, 3.9 s | 5.8, 5.7 s |
 
 Upgrading those segments took each server over 44 s of CPU, once. Full-size segments and 92 days were not measured.
+
+## Each case in release 0.5.0
+
+The manifest that a read names is its *anchor*.
+
+| Piece | What ties it |
+|---|---|
+| A finished span's manifests | The next span's first manifest names the last. A start checks every such link. |
+| A block in a log | Its digest, in its manifest |
+| A segment | Its head names the span's last manifest, and the checksum of each piece. |
+| A gateway's caches and copies | It takes only manifests that descend from its last, and anchors every read in them. |
+
+A restore leaves two histories, both signed by the proxies. The one that most servers hold is the live one.
+
+| What happened | What follows |
+|---|---|
+| A server returns on a disk from before a restore | Readers get nothing of that history. Until a majority has shown no conflict with it, no peer or proxy takes its manifests. It takes up the majority's history and catalog, and fetches its share again. |
+| It ran through the restore, cut off | The same, once it checks in. A gateway or `dump` that starts meanwhile hears a majority first, and follows what most of them show. |
+| A file is another cluster's, or another history's | It is not used, `status` names it, and it is fetched again. |
+| No history has a majority | Nothing changes, and `status` says so. Empty the `data/` of the servers that should yield. |
+| A gateway runs through a restore | When most servers answer from the restored history, it forgets everything and follows that. Questions under way get 503. It does the same if for 5 s most can't tie their history to its own, because its newest manifest is lost. |
+| Manifests are missing on a server | It answers for nothing before them until it has fetched them, or they are [declared a gap](declared-gaps.md). |

@@ -44,3 +44,11 @@ gave 3,580 for a window whose later part alone had 4,180, because cells had seen
 
 Predicted `count`, `min` and `max` stay those of the moved cells. A place's numbers have no vectors, so "the same as now" would be all that they could say exactly, and its
 bounds would read as a promise. The cost is that `count` may jump at `now`; `estimate` does not.
+
+## Sizes in release 0.5.0
+
+A column holds only changes. It takes about 20 bytes an hour
+for a place that is blank, and a few kilobytes for a busy one. A segment's head lists each column's length and checksum, so that one is read alone.
+
+A gateway fetches the columns of the places that it is asked about, and keeps 24 MiB of them. Once 32 questions about this hour or the last have
+missed in one partition, it fetches that partition's blocks for the hour, and answers for all its places from memory, in up to 48 MiB.

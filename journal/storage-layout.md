@@ -48,3 +48,36 @@ Finished spans already drop their signatures, 65 bytes each, since the chain vou
 is left, 256 bytes are block digests, which do not compress. Keeping whole manifests on three servers
 and only summaries on the others would save most of it. That was not done, because a server could then
 no longer check its summaries against the chain, or repair a block without first fetching manifests.
+
+## The calls of release 0.5.0
+
+| Id | Call | Caller | Answer |
+|---|---|---|---|
+| 10-12, 14 | `publish-blocks`, `-manifest`, `-catalog`, `-notice` | proxy | Nothing, once synced. |
+| 13 | `publish-tip` | proxy | The newest manifest, catalog and notice. |
+| 15 | `read-clock` | proxy | The server's clock, for [proxies that all start together](../docs/operations.md#clocks). |
+| 16 | `publish-expiry` | proxy | Nothing. It gives full servers the expiry mark while nothing can be published. |
+| 40 | `watch` | gateway, operator, storage | A newer manifest or catalog; otherwise a heartbeat after 1 s. |
+| 47 | `summaries` | the same, and proxy | Each epoch's rules, partitions, rest object and [parts](../docs/storage.md#parts). |
+| 48, 41 | `place-summaries`, `full-summaries` | gateway, operator, storage | Those, with version 1's counts of one named place, or of all. |
+| 38 | `packed-summaries` | gateway | The summaries of many finished hours. |
+| 37 | `place-columns` | gateway | Up to 64 named places' own counts in each hour. |
+| 42 | `read-blocks` | gateway, operator, storage, proxy | The bytes that were published. |
+| 54 | `counts` | gateway | An area's sums for each epoch. |
+| 59 | `tile-weights` | gateway | Some tiles' weights at five-minute marks, for forecasts to learn from. |
+| 56 | `predict` | gateway | What one epoch's objects add to an open window, for each partition. |
+| 45 | `relay-manifest` | gateway | Nothing, once synced. It hands on a signed manifest that a failing proxy left on few servers. |
+| 49 | `last-closed` | gateway | Its newest epoch, once a proxy has sent it a manifest since its start. |
+| 46 | `read-segments` | gateway | A compacted copy's file, if it is at most 8 MiB, for a gateway to keep. |
+| 60-65 | `backup-tip`, `restore-holding`, `-head`, `-manifests`, `-segment`, `-blocks` | operator | [Backups](../docs/operations.md#back-up-and-restore). A server takes only what a signed manifest vouches for. |
+| 50-53 | `peer-news`, `check-in`, `read-manifests`, `vouch` | storage | See [the repair](storage-repair.md). |
+| 70, 71 | `shortfall`, `holding` | operator | What the server lacks; what it has of one span. |
+| 72 | `scrub` | operator | Reads files back for a second, and says how many are left. |
+
+One call carries at most 64 pairs of span and partition, 64,000 place counts, about 2 MiB of blocks, or 10,000 summaries (fewer where they could list 2 million districts and patches).
+Questions take turns among the three homes, and a reader asks the next server early if one is slow. A server that is asked about an epoch after its newest waits up to 1 s for the manifest.
+
+A server keeps the bytes of the open spans' manifests in memory: for an hour, about 0.3 MB in a city, and up to 11 MB in a country's outage.
+All that it has decoded or read back from finished spans gives way when the heap runs short. Manifests travel in pages of 2 MB.
+
+A restart reads the catalog, the manifests and the logs of open spans, and then, in the background, the head of each segment.

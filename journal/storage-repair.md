@@ -84,3 +84,33 @@ Read against Linux's `fsync(2)` and the JDK's documentation and source.
   or killed as it published. Gateways now relay the manifest to servers that have not shown it.
 - **The power-cut test passed with the sync removed**, because its device spared files that had never
   been synced at all. It now fails if either the file's or the folder's sync is taken out.
+
+## Each case in release 0.5.0
+
+Every 9 s each server checks in with the first server in the catalog; if that is silent, every 3 s
+with the next that answers. The reply carries
+any manifest or catalog that it missed, and the list of absent servers. That takes one connection a
+server.
+
+| What happened | What the servers do |
+|---|---|
+| A server missed manifests | It fetches them, newest first. Each must hash to what the next one says. |
+| A keeper lacks blocks | It fetches them along the ranking and checks them against their manifests. |
+| A server is silent, or can't write, for 21 s | It is absent. The next in rank becomes keeper of its share and copies it. If half or more seem absent, none is treated so. |
+| It returns, or a server is added | The new keepers fetch their share. |
+| A server holds a copy that is not its to keep | Once the span is finished, and three keepers with the same catalog have read their copies back from disk, it drops its own. |
+| A server is draining | It ranks last. It is drained when three others have vouched for all that it holds. |
+| A file is damaged | A read that meets the damage goes to another server. The scrubber reads every file at up to 250 kB/s, and spreads months of files over up to nine hours. It first reads those whose time of change is new. It looks for those every 30 s, or every 50 ms times its files: four minutes for 90 days on 40 servers. What is damaged is fetched again. It is not deleted until a good copy exists, and is read again at least every 30 s until then. |
+| Files, or the whole folder, are deleted | The server sees that the folder has changed, and also lists it as often as it looks for new times. It makes the folder again and refills it, with no restart. |
+| A write or sync fails, or the disk is full | The server confirms nothing and is not ready. It still answers for what it has, to readers whose anchors it holds. It tries a 1 MB write every 2 s, and takes work again when that succeeds. Meanwhile it still deletes what the proxies say has expired. If nothing can be published, they go on expiring for an hour; after that, only a shorter `retention` does. |
+| A file can't be opened | It is kept, `status` says so, and it is tried again every 2 s. |
+| A file has a newer format, or the folder is another cluster's | The server stops, and deletes nothing. The catalog's signature says whose a folder is; with no catalog, the manifests' do. |
+
+A start, a change of servers, an absence, a new manifest or a lost file marks the spans concerned as unchecked at once, and an unchecked span is a problem.
+`status` also wants each server to have the newest catalog and epoch that any other has.
+
+Gateways learn the newest manifest from a majority of ready servers. A server that [becomes ready](../docs/storage.md#starting) by half of the servers, or one more, must have asked
+at least 3 s after its start, when no proxy can still be counting what it confirmed before. Under the feed clock, the leader sends the newest manifest to one server every 2 s.
+
+Servers are added and removed one at a time. Proxies put the newest manifest on a majority of the new
+set, then the catalog, and refuse another change of servers until both are there.
