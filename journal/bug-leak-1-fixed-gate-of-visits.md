@@ -19,7 +19,7 @@ no ration when it drives in, make a place show.
 **Tests.** `PlaceCloakTest.theEpochInWhichVisitsLeavesBlankMarksNobodysEntry` (200 of 200 openings were marked before) and
 `afterARestartVisitsLeavesBlankAtAnotherCount` (the two counts were equal for every secret).
 
-The privacy study's `GateObserver` has both cases, and [privacy.md](../docs/privacy.md#finding-one-person-and-linking-two-reports) its figures.
+The privacy study's `GateObserver` has both cases, and [the observers' entry](observers.md#finding-one-person-and-linking-two-reports) its figures.
 
 **Cost.** Near the threshold, about 120 different phones a day, `visits` comes and goes. `min` and `max` already allowed for a blank at either end of a window.
 No format changes, and no stored answer.

@@ -78,3 +78,46 @@ Merging neighbouring headings was not tried, since the targets were met without 
 The error in 1 km squares misses its target in Halvern, and no holdback that hides a stay closes that: the table without any has 1.9%, and the smaller ones
 above gain nothing. At 400,000 phones under a tenth of movers keep a vector. A daily habit is found in a month. The drive is confirmed in 10% of cases in Halvern
 at 4 million, so movers' noise has little room to fall.
+
+## The bound and its proof
+
+A pool's holdback r is a sum over eight time scales. Each blends two *knots*, which are independent standard normal numbers drawn by AES
+from the secret, the pool, the scale and the knot's number.
+
+| Pools | r | Sixteenths of the variance, at knots 1, 4, 16 ... 4,096 epochs apart, and fixed |
+|---|---|---|
+| Without a vector | 80 ± 15 | 4, 2, 2, 2, 2, 2, 1, 1 |
+| With one | 54 ± 12 | 8, 4, 2, 1, 1/2, 1/4, 1/8, 1/8 |
+
+[The manual](../docs/privacy.md#the-bound) defines a claim, its two worlds, and being rightly sure.
+
+| Claim | Pools | μ² | δ | Rightly sure, at most |
+|---|---|---|---|---|
+| A stay of 5 minutes in one cell | 5 | 0.28 | 0.002% | 0.01% |
+| Of an hour | 5 | 0.43 | 0.02% | 0.07% |
+| Of 8 hours | 5 | 0.68 | 0.17% | 0.7% |
+| 30 minutes straight along a row or column at 12 m/s, with under k - 1 fast movers of that heading in each tile | 14 tiles, 13 epochs each | 0.70 | 0.002% | 0.2% |
+| The same in any traffic | Also 14, 26 and 54 moving pools, for 13, 7 and 4 epochs | 3.61 | 0.5% | 48% |
+
+`./study HoldbackBound` works these out, for the worst start. The trips have one class and no stops: at each stop a driver is in four more still pools.
+But few pools on a real road have enough traffic to release anything, and the measured figure is far lower.
+
+**Proof.** Take AES as a random function.
+
+1. *The objects depend only on noisy counts.* Let N be the users who reach a pool or are released under it, and U the weight released under it. The pool
+   has N - U users, and U is a multiple of k. So the weight in and under it is max(U, k ⌊(N - r) / k⌋), and by induction every weight is a function of
+   the numbers N - r. The rest object, any group that it takes back, and the number of releasing tiles follow from the weights and the total, which is the same in both worlds.
+2. *The worlds differ by one in a few counts.* For a pool with a vector, N counts the phones with given cells and classes. For one without, which walkers
+   N counts depends on the noisy counts with a vector, and on nothing else. Give the observer those first, and it knows every N but for the one phone. That phone adds 1
+   to N in the pools that it passes through, at the epochs of the claim: call this s, for each pool. While the phone walks, s also depends on those first counts; take the s that
+   gives the largest μ. A pool whose N is under k even with the phone shows nothing, and is left out.
+3. *Clipping costs δ.* Give the observer N - r with r unclipped. It can clip by the N of the world without the claim. That is exact in that world, and in the other unless
+   some r at which s is 1 falls under 1 or over twice its mean. δ is the sum of those chances.
+4. *Unclipped, it is a shift of a normal vector.* Before rounding, a pool's r is its mean plus B z, where z are its knots and B the blend. If B a = s, then the
+   claim with knots z + a gives the same noisy counts as no claim with knots z, in every epoch. Pools have independent knots. So the observer can do no better
+   than tell a standard normal vector from one shifted by μ, where μ² is the sum of |a|² over the pools. Any such a will do; the study finds a short one.
+5. *By the Neyman-Pearson lemma*, a rule that is wrong with chance p / 20 is right with chance p ≤ Φ(Φ⁻¹(p / 20) + μ) + δ. The table has the largest such p. ∎
+
+For another claim, add μ² over its pools; repeated visits to one pool add in μ. The stated phones with no position, with no velocity, and in blank tiles have twice a still pool's deviation, so each adds a quarter of one pool's μ². So, at most, does the surplus with no velocity in a tile, and in its square. Named places are further noisy counts, and add theirs.
+So are the counted and the missing phones of a tile, its square and its district, where an epoch is not complete. Those have √3 times the deviation, so the three levels add as much as one pool. So do the lapsed phones. The spread of a loss within a tile comes from further counts with that deviation, and no observer has been run on it. The bound says nothing of a longer claim, such as a daily habit, or of a phone that flickers between
+cells or falls silent in a pattern that the observer knows.

@@ -39,3 +39,110 @@ were one 100 m cell in three epochs, with 19 phones really in it. Its 73 to 91 s
 - **That pacing in and out had become certain.** It went from 44% to 100% when vehicles' entries stopped being rationed. The simulated pacer jumped 800 m at each step, and so
   was a vehicle. It now walks, and the vehicle has a row of its own.
 - **That the driver needs a large holdback.** With a tenth, the driver's tile is named in 5 to 8% of epochs, where it was 77 to 90% with none. Stays and known drives set the size.
+
+## Every figure
+
+`./study privacy` gives these, where no other command is named. Its figures were measured before release 0.5.0.
+
+The parts are `night`, `stays`, `habits`, `gates`, `drives` and `regions`. Each observer knows the algorithm and every other report, but not the secret. It reads blocks
+that the proxies' own classes made from [rough phones](../docs/simulator.md#rough-phones), decoded from their bytes. The seeds were not used for tuning.
+*Sure* means at odds of 20 to 1, by the observer's likelihood ratio. Each cell below is no holdback → **the default**; the first figure shows that the observer works.
+The study also prints a tenth of the holdback, and each row's number of trials.
+
+### Stays and drives
+
+| The observer is rightly sure of | Target | Halvern, 400,000 | 4 million | Port Ansel, 400,000 | 4 million |
+|---|---|---|---|---|---|
+| 5 minutes at an address | 2% | 97% → **0** | 100% → **0** | 100% → **0** | 100% → **0** |
+| An hour | 2% | 100% → **0** | 100% → **0** | 100% → **0** | 100% → **0** |
+| 8 hours | 2% | 100% → **0.2%** | 100% → **0** | 100% → **0.2%** | 100% → **0** |
+| 5 minutes in three nested places, from cells and place counts | 2% | 100% → **0** | 100% → **0** | 100% → **0** | 100% → **0** |
+| An hour | 2% | 100% → **under 0.1%** | 100% → **under 0.1%** | 100% → **under 0.1%** | 100% → **under 0.1%** |
+| 8 hours | 2% | 100% → **0.6%** | 100% → **1.9%** | 100% → **0.9%** | 100% → **1.3%** |
+| A known 30-minute drive at 17:00 | 15% | 99.8% → **0.5%** | 100% → **10%** | 99.8% → **0.8%** | 100% → **5.7%** |
+
+- **A stay** is at a random resident's address, at night, among ten minutes of that tile's reports played in a loop. The observer knows the address, the times, and each epoch
+  in which the phone was silent. Each figure is of 512 stays. It was wrongly sure of none of 1,536 false claims in any column.
+- **The nested places** are never blank, and the visitor rests within 55 m of the innermost outline. The observer knows each of its reports. Cells and places have independent noise,
+  so each of those 512 stays is paired with each of 128 trials of the places, which are 8 visitors under 16 secrets. So 1.9% can't be told from the target.
+- **A drive** is one of 600 real ones, and the observer knows each report that it would make. It was wrongly sure of 1 of 1,200 false claims.
+
+### Following the lone driver
+
+Each night is 35 minutes from 03:00 in Halvern's northern outskirts (42 by 19 km). The observer weighs every tile in every epoch, and then finds the likeliest drive
+along the roads, with hindsight. One who knows only the residents has less to go on.
+
+| Epochs in which it names the driver's 1,600 m tile | Target | 400,000 phones, 12 nights | 4 million, 6 nights |
+|---|---|---|---|
+| Mean | 1% | 77% → **0.1%** | 90% → **0.1%** |
+| Its best night | 5% | 93% → **1.0%** | 93% → **0.5%** |
+| By luck, with the driver left out of the data | | **0.1%** | **0.1%** |
+
+### Finding one person, and linking two reports
+
+These are in Halvern at night. Version 1's figures, in brackets, are from observers that mostly knew less, on phones that never missed a report.
+
+| Observer | It succeeds if | 400,000 | 4 million |
+|---|---|---|---|
+| Looks for one more phone, at another address in each epoch | it names the phone's 400 m region | 12% → **0.6%** (1.4%) | 16% → **0.6%** (4.8%) |
+| The same | it names both ends of a move | 1.0% → **0** (0) | 2.9% → **0** (0) |
+| Watches a known address on a cell's edge | it tells whether the phone was there in a 5-minute spell (a coin gets 50%) | 82% → **55%** (58%) | 96% → **57%** (67%) |
+| The same | it is rightly sure of all 7 spells | 40% → **0** (1.8%) | 78% → **0** (2.8%) |
+| The same address, epoch by epoch | a crossing of the edge shows on both sides | 0.8% → **1.1%** (0.04%) | 3.8% → **5.9%** (1.2%) |
+| | *by luck: it shows as a crossing the other way* | 0.1% → 0.9% | 1.6% → 4.2% |
+| Knows every other visit to nested places | it is sure of a 5-minute visitor | 100% → **0** (5.5%) | 100% → **0** (24%) |
+| The same | it is sure that two visits were one phone's | 100% → **0** (0) | 100% → **0** (15%) |
+| Watches a quiet place's `visits` leave blank, knowing no report | a new phone came in that epoch | 100% → **34%** | The same |
+| | *by luck: one came into another place* | 29% → 30% | The same |
+| Knows every other report, and sees it leave blank again that day, after a restart or a higher k | it is sure of a 5-minute visitor | 100% → **0** | The same |
+| Compares two epochs across a failover that loses 1 phone in 128 | a lost phone's 100 m cell loses weight | 1.6% → **0.03%** (0.3%) | 9.4% → **6.5%** (3.9%) |
+| | *by luck: with no phone lost* | 0.9% → 0.03% | 5.8% → 5.5% |
+
+Crossings, and the failover at 4 million, score higher than in version 1. Those two measures ignore false alarms, and noise moves weights all the time. A crossing that shows
+is only 1.4 times as likely to be real as the reverse one. The quiet places are 128 made-up ones under 16 secrets, so the city's size does not matter to them.
+
+### What a place's notes add
+
+Three of a place's [notes](../docs/counts.md#what-is-stored) add a count to a number that is stored anyway. Fewer than k phones are stored there just as none are, even with no holdback. The other notes are blank under about 90 phones.
+The notes of the edge count phones that move in a place's rim, which covers the minimum area. A phone that has stopped is in neither.
+This observer keeps them all from being blank with phones of its own, and reads them beside the three counts of three nested places.
+Each figure is of 64 trials, from `./study NotesStudy`.
+
+| It is sure of | From the counts | With the notes |
+|---|---|---|
+| A stay of 5 minutes, an hour or 8 hours | 0 | 0 |
+| That two visits were one phone's | 0 | 0 |
+| Walking in and out 60 times in 8 hours | 31% | 42% |
+| Driving in 24 times | 67% | 77% |
+| 8 hours with 48 silences | 34% | 39% |
+
+These places have no `min_stay`. At one that has, a phone that has yet to prove its stay after a fault is in `with_uncounted`, under as much noise as `present` has.
+
+### What an incomplete epoch adds
+
+This observer has phones of its own at a lonely address, and makes every epoch list that tile, its square and its district. In 200 trials each, from `./study PatchStudy 200`, it was sure of
+no stay of 5 minutes, an hour or 8 hours from their counted phones. With a tenth of the holdback it was sure of 7 to 33%, against 13 to 37% from the cells.
+
+### Regions that really held fewer than k phones
+
+A region's users are phones whose reports put them there. This holds each object of 20 epochs of a match day against where the phones really were, at five instants of its epoch.
+
+| Objects with under k | Halvern, 400,000 | 4 million | Port Ansel, 400,000 | 4 million |
+|---|---|---|---|---|
+| With every feed up | 1.0% → **0** of 52,427 | 0.7% → **3** of 576,033 | 0.6% → **0** of 54,599 | 0.3% → **0** of 509,648 |
+| In the 50 s after the feed of 9 phones in 10 goes out | 0.4% → **0** of 21,912 | 0.3% → **1** of 255,739 | 0.3% → **0** of 23,178 | 0.1% → **0** of 233,664 |
+
+The target is none. The three are one 100 m cell with 19 phones in it, and over 50 more at rest so near its edge that GPS error put their reports inside.
+
+### What is repeated
+
+| The same observer is rightly sure of | Halvern, 400,000 | 4 million | Port Ansel, 400,000 | 4 million |
+|---|---|---|---|---|
+| Which of two known addresses a night was spent at | 0.7% | 1.9% | 1.0% | 2.1% |
+| 8 hours in nested places, when the phone would otherwise be at a known home | 2.6% | 6.7% | 3.6% | 6.2% |
+| Walking in and out of nested places 60 times in 8 hours, from place counts alone | 43% | 53% | 53% | 59% |
+| Driving in 24 times | 58% | 58% | 70% | 70% |
+| Staying there for 8 hours with 48 silences, each of which ends the stay | 27% | | | |
+| 8 hours at an address that it surrounds with 600 phones of its own | 0.8% | 0 | 0.4% | 0 |
+| 8 hours at one address every day, after 7 days (64 trials) | 28% | 27% | | |
+| After 30 days (32 trials) | 88% | 84% | | |
