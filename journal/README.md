@@ -106,6 +106,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [A simulator with no state, and a benchmark that can't flatter](simulator.md)
 - [How peak load grows with machines](scaling.md)
 - [Fault testing](fault-testing.md)
+- [How `chaos` checks the promises](how-chaos-checks.md)
 - [Checking the limits, strict CSV and the changed fault tests](checking-the-limits.md)
 - [A review of the ledger's changes, changed tests, new limits and stored facts](review-of-ledger-tests-and-limits.md)
 - [A review of new limits, changed tests, the board and keys' scopes](review-of-limits-and-scopes.md)
