@@ -86,7 +86,7 @@ final class UpCommand extends ClusterCommand {
   @Option(
       names = "--carry",
       paramLabel = "T",
-      description = "How long a report stands for its phone, up to 5m. Default: 30s.")
+      description = "How long a report stands for its phone, up to 1h. Default: 30s.")
   private @Nullable Duration carry;
 
   @Option(
