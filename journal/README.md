@@ -367,6 +367,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-53: excluded ground is not always named as the cause](bug-est-53-excluded-ground-that-is-not-named.md)
 - [est-60: a crowd that changes over wide cells](bug-est-60-a-crowd-that-changes-over-wide-cells.md)
 - [est-61: one question can get two forecasts](bug-est-61-quick-and-learned-forecasts-differ.md)
+- [est-62: a small crowd on empty ground](bug-est-62-a-small-crowd-on-empty-ground.md)
 
 ### Tests and the release
 
