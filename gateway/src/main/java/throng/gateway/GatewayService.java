@@ -115,7 +115,11 @@ public final class GatewayService implements Service {
   public NodeStatus status() {
     List<String> problems = new ArrayList<>();
     boolean ready = follower.majority().current();
-    if (!ready) {
+    if (follower.awaitsNewSignatures()) {
+      problems.add(
+          "storage shows what a retired key signed; it answers once the proxies are ready, and"
+              + " have signed that again");
+    } else if (!ready) {
       problems.add(
           "only %d of %d storage servers answer, so open windows are refused"
               .formatted(

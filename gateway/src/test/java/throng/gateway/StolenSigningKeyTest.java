@@ -23,6 +23,21 @@ import throng.testkit.SimMachine;
 
 class StolenSigningKeyTest {
   @Test
+  void afterARotationAGatewaySaysThatItWaitsForTheProxies() throws GeneralSecurityException {
+    GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
+    cluster.publisher.publish(START - 6, START);
+    cluster.world.rotate(KeyPairGenerator.getInstance(Signed.ALGORITHM).generateKeyPair(), START);
+    cluster.gateways.forEach(SimMachine::crash);
+    cluster.gateways.forEach(SimMachine::start);
+    cluster.world.runFor(4000);
+
+    assertThat(cluster.gateways.get(0).service().status().problems())
+        .singleElement()
+        .asString()
+        .contains("retired key", "once the proxies are ready");
+  }
+
+  @Test
   void aGatewayBelievesNoRetiredKeyEvenAboutAnEpochBeforeTheRotation()
       throws GeneralSecurityException {
     GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);

@@ -45,6 +45,7 @@ public final class World {
   private static final KeyPair PUBLISHING_KEYS = fixedKeys();
 
   private final List<PublisherKeys.Retired> retiredKeys = new ArrayList<>();
+  private KeyPair publishingKeys = PUBLISHING_KEYS;
 
   private record Direction(String from, String to) {}
 
@@ -117,7 +118,7 @@ public final class World {
   }
 
   public PublisherKeys publisherKeys() {
-    return new PublisherKeys(PUBLISHING_KEYS.getPublic(), retiredKeys);
+    return new PublisherKeys(publishingKeys.getPublic(), retiredKeys);
   }
 
   /** Has the nodes that start from now on know a key as one that a rotation replaced. */
@@ -125,8 +126,14 @@ public final class World {
     retiredKeys.add(key);
   }
 
+  /** Replaces the signing key, for the nodes that start from now on. */
+  public void rotate(KeyPair next, long lastEpoch) {
+    retire(new PublisherKeys.Retired(publishingKeys.getPublic(), lastEpoch, catalog.version()));
+    publishingKeys = next;
+  }
+
   public PrivateKey signingKey() {
-    return PUBLISHING_KEYS.getPrivate();
+    return publishingKeys.getPrivate();
   }
 
   /** For the test's own choices. */

@@ -60,6 +60,7 @@ public final class ManifestFollower {
   private Lineage lineage;
   private int history;
   private boolean heardProxies;
+  private boolean shownRetiredKey;
   private long highest = Epochs.NONE;
   private Optional<Long> advancedAt = Optional.empty();
 
@@ -178,6 +179,11 @@ public final class ManifestFollower {
   /** The newest epoch that it has seen in any history. Storage may since have lost it. */
   long highest() {
     return highest;
+  }
+
+  /** Whether it has yet to believe most servers, and one has shown what a retired key signed. */
+  public boolean awaitsNewSignatures() {
+    return shownRetiredKey && !majority.everHeard();
   }
 
   public Catalog catalog() {
@@ -374,6 +380,7 @@ public final class ManifestFollower {
 
   private void verify(Signed signed) {
     if (!signed.verify(context.publisherKeys().current())) {
+      shownRetiredKey = shownRetiredKey || context.publisherKeys().isOwn(signed);
       throw FormatException.corrupt("the proxies did not sign this");
     }
   }
