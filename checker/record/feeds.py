@@ -14,6 +14,7 @@ from cluster import THRONG
 from util import HERE, in_background
 from world import VERDICTS, epoch_of
 
+POST_ROWS = 10_000  # a body may have 2 MiB
 CLOSE_SECONDS = 130
 CSV_ROW = "p%d,%d,%.7f,%.7f,%.2f,%.2f,%d\n"
 JSON_ROW = (
@@ -169,10 +170,10 @@ class JsonFeed(Feed):
                 if item:
                     ids += item[0]
                     rows += item[1]
-            if ids:
-                turn += 1
-                self.run.sent.append((ids, time.time()))
-                self.posts.append(in_background(self.deliver, turn, ids, rows))
+            for first in range(0, len(ids), POST_ROWS):
+                turn, part = turn + 1, slice(first, first + POST_ROWS)
+                self.run.sent.append((ids[part], time.time()))
+                self.posts.append(in_background(self.deliver, turn, ids[part], rows[part]))
 
     def deliver(self, turn, ids, rows):
         reports = ",".join(JSON_ROW % row for row in rows)
