@@ -28,6 +28,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [What a report costs its tallier](a-reports-cost.md)
 - [A standby that follows its tallier, which lost](following-standby.md)
 - [Checking the in-place tables and the hourly sums](checking-tables-and-sums.md)
+- [Checking the scan by address, the new pace and the rotation](checking-the-scan-by-address.md)
 - [Copying a table that takes longer than an epoch](copying-large-tables.md)
 - [Strict CSV](strict-csv.md)
 - [What named sources, raced sealing and the new forecaster cost together](cost-of-stated-facts.md)
