@@ -10,7 +10,7 @@
 | The limit rose by only two sevenths of the spare time, to allow for new phones. The next tally then included those phones, so they were paid for twice. | It rises by all of the spare time. |
 | For the same reason, proxies with two fifths to spare took only an eighth more, and a dead proxy's shards are a quarter more. | An epoch may be half as large again as any that was in time. |
 
-[The rule](overload.md#one-measure-for-the-pace) has the runs under overload.
+[The rule](overload.md) has the runs under overload.
 
 **Runs.** At 40 million phones on eight cores, nothing was shed after the kill in four runs of four, with different flags. Nor was it at 20 million on four cores, in two.
 
