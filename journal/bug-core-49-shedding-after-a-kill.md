@@ -13,6 +13,7 @@
 [The rule](overload.md) has the runs under overload.
 
 **Runs.** At 40 million phones on eight cores, nothing was shed after the kill in four runs of four, with different flags. Nor was it at 20 million on four cores, in two.
+But one of [three later runs](following-standby.md) at 40 million served only 88%. Its reports cost a quarter more than the others', and it was not traced.
 
 **Tests.** `LargeEpochsPaceTest` has a start on cold code and a dead proxy's shards, on a model of a core that scans early. The virtual clusters are too small to do so, which is why they had not shown this.
 

@@ -130,3 +130,17 @@ So a proxy's compilers now run at nice 10. They still get all of its share while
 
 Nice 10 [starved a country's scans of compiled code](country-on-eight-cores.md#the-jvm), so it became 4. With that and the tables changed in place, one run gave 13.9 s with no fault, and 16.8 and 16.3 s for the two kills.
 Every other epoch took at most 12.5 s, and nothing was lost. **It is still open.**
+
+## A split vote
+
+With each step logged, three kills took 15.3, 13.4 and 15.0 s. A stand-in had the release ready within 2.2 s of the close. The rest was the new leader's.
+
+| Cause | Fix |
+|---|---|
+| Voters find the leader gone at different moments, so two took themselves for the first, and both stood, in two kills of two. | Only the first live voter stands (`SlowLeaderTest`). |
+| Before it may decide, a new leader verified and decoded the same manifest and catalog once for each storage server. That step took 0.7 s. | Once for equal bytes. |
+| It dialled the dead leader ten times in a row. | Twice, and then every 200 ms. |
+
+They were not run apart, and the scans became faster meanwhile. The script then passed three times of three: 14.6 and 14.5 s, 13.4 and 14.9, and 14.7 and 13.4. Verdicts took up to 15.7 s.
+
+**It stays open,** since that is no margin. Ratis's own timer often fires before the voters agree, and an election then takes up to 2.8 s. The winner loads about 300 classes in its first second.

@@ -91,7 +91,31 @@ Release 0.4.0 does not report the last three. The host was contended in the seco
 - **Against [the first end-to-end version](first-version.md#release-030-against-it),** 7.0 million phones a core is 0.88 times its 7.9 million, each the worst of three at 40 million phones. That version was not run again.
   Its job was easier: a city's punctual phones, no named places, and 32 cores, though with 40 storage servers.
 
-These runs were not profiled, so the extra CPU is not explained. [Alone](tables-in-place.md#what-it-costs), the new tables cost about what the old did on a country.
+At 40 million that code shed after the kill, which was [the pace's doing](bug-core-49-shedding-after-a-kill.md).
 
-At 40 million the new code sheds in the three epochs after the kill, though the servers average only five cores of the eight ([core-49](bug-core-49-shedding-after-a-kill.md)). So did 16 million phones on four busy cores, by 5 to 9%.
-It is probably the pace's doing. Each survivor gets a quarter more reports at once, and can't know that it also has the dead proxy's share of the cores.
+## Where the time goes
+
+This is one run of 40 million phones on eight cores, before the kill, on `3d26eca6` with [two cores kept for the gateway](count-latency.md#a-countrys-scans). Each thread's CPU is from `/proc`.
+Release 0.4.0's column is an earlier profile at that size, on ten busy cores, so the two were not run in turn.
+
+| The proxies' ns a report | 0.4.0 | Now |
+|---|---|---|
+| Scans, tallies, verdicts, the cloak and coverage | 700 | 880 |
+| The loop | 126 | 157 |
+| Compilers | 25 | 50 |
+| The ledger | 43 | 30 |
+| Collections | 22 | 23 |
+
+A profile of 20 million phones on four cores puts about 50 ns of the first row in the cloak and verdicts, and the rest in scans and tallies. So **the scans are most of the regression**, and no other part hides much.
+They cost 460 ns for both holders in `ScanBenchmark` with four shards. Real tables are thirty times as large and share their caches with other processes, which is the likely reason; there are no counters here to show it.
+
+| Suspect | Finding |
+|---|---|
+| The limits on inlining | 463 and 470 ns with them, and 451 and 529 without |
+| Small early passes | Switched in a running cluster, for two to four epochs each. A pass every 1, 2 and 4.5 s took 0.83, 0.81 and 0.76 cores, and left tallies of 0.43, 0.74 and 0.84 s. |
+| Tables in small pages | 79 to 97% of their memory was in huge ones |
+| Page faults | 6% while tables grow, and under 1% after |
+| A small heap | A full collection of 0.2 s every 20 s on each proxy. A young space of 512 MB left collections at 0.08 cores. |
+| The loop's copies and TLS | About 9% and 11% of the loop. The rest is spread over many small calls. |
+
+Three small things were changed, and not timed apart: class loading no longer sets off full collections, compiled code is swept less often (1.5% of a young proxy), and Netty samples no buffers for leaks (3% of the loop).

@@ -138,6 +138,36 @@ Each row is one run of `overload.py`, with a leap from 1.5 or 2 million to 14, o
 - In a leap, early scans put every phone that came into both tables, only to shed most at the close. That first tally took 35 s. The fifth row's two rules were not run apart.
 - An epoch may pass its forecast by 5% before the pace lowers its share, so that a steady overload does not change it late.
 
+With that rule, a leap's first five epochs counted about half of the best rate, where the target is 80%.
+
+## One measure for the pace
+
+It also shed [while the cores were half idle](bug-core-49-shedding-after-a-kill.md). The pace now goes by the time in which any scan of an epoch was running, split among the epochs in hand (`ScanTimes`).
+That may be three quarters of an epoch. The tally's 2 s count only if nothing kept early scans from preparing it. In a leap, those begin with the share that the epoch seems bound to end with.
+
+Each row is one run of `overload.py` on a busy machine, and adds to the one before. From the fourth on, scans were faster, and up to the eighth the standby was one that has since been taken out. The core could then count about 12 million.
+
+| Rule | Load, in millions | Counted in each epoch | Slowest verdict |
+|---|---|---|---|
+| The pace is in proportion to the spare time | 2, then 24 | 7.8, 7.6, 7.1, 5.9, 5.5, 5.5, 5.5, 5.5, 5.6, 8.7 | 43 s |
+| **Failed:** the same, under a profiler | 2, then 24 | 11.6, 9.0, 8.0, 7.4, 4.8, 5.8, 3.2, 5.9, 5.2 | 82 s, and no better by the end |
+| Past 2.5 times, by its root; no rise in a backlog | 2, then 28 | 7.5, 7.2, 6.7, 6.9, 6.6, 6.9, 6.6, 7.1, 6.8, 7.0, 9.2 | 34 s |
+| The same | 2, then 32 | 8.5, 8.8, 8.8, 8.2, 4.3, 4.4, 8.9, 8.0, 8.4, 9.2 | 42 s, and never under 16 |
+| **Today:** scans overrun at 20 s, not 15; a backlog lowers the pace by 8% | 2, then 32 | 9.0, 9.0, 6.7, 6.6, 6.7, 6.0, 5.8, 6.2, 11.5, 12.7, 12.7 | 41 s |
+| The same | 2, then 16 | 8.8, 8.8, 8.7, 8.6, 8.5, 7.8, 8.1, 7.8, 9.0, 12.0 | 31 s |
+| The same, with heaps of 8 GB, since 4 had become the limit | 6, then 24 | 12.7, 12.7, 11.8, 12.2, 12.1, 11.1, 10.7, 11.0, 11.0, 11.1 | 38 s, and 24 at the end |
+| The same | 6, then 44 | 9.6, 4.8, 3.4, 3.7, 3.1, 3.0, 3.1, 2.9, 2.9, 2.9 | 47 s |
+| **Not merged:** a backlog with far more time than it needs may raise the pace. Standbys scan again. | 5, then 36 | 12.5, 10.2, 9.3, 8.6, 8.7, 8.5, 8.7, 8.0, 7.9, 7.9 | 58 s, and 20 at the end |
+| The same | 5, then 18 | 16.3, 14.1, 14.4, 5.0, 4.9, 4.7, 4.9, 4.8, 5.2, 6.3 | 68 s, and 30 at the end |
+| **Not merged:** a rise adds at most 30% of what the scans have time for | 5, then 18 | 8.8, 8.8, 8.2, 8.6, 7.4, 7.3 | 33 s, and 16 at the end |
+
+- **A wrong guess:** that a light load's scans show the pace. They are short, so they have the core to themselves, and the best of three is a lucky one.
+- A leap's first epoch took 25 to 34 s of scans, three to five times a steady one's. In the profiled run, a quarter of the CPU went into fresh memory, and a quarter into the loops.
+- In a backlog, neighbouring epochs get each other's time: 10.3, 6.0 and 11.5 s for equal loads. The best of them then hid a backlog that never ended, hence the 8%.
+
 ## What is left
 
-The first epoch after the fall is still shed by the old forecast. A leap is late for three epochs, and its first five count about half of the best rate, where the target is 80%. The fifth row above reached that only by having a lower best.
+**The 80% held in one run at twice the capacity, from half of it. It is missed at four times, and from a sixth.** The first epoch's overrun lowers every share that is queued behind it, and no share can rise again.
+
+Counting more has its price. A leap is now late for five to ten epochs and its verdicts take up to 68 s, where it was three and 26 s. **That is a regression:** at about 70 s an epoch would be a gap. Today's rule lets in the same first epoch as the two slowest of those last rows.
+The last row halves the delay, but fails three of `LargeEpochsPaceTest`'s cases by shedding more. Cheaper new phones would help both. The first epoch after the fall is still shed by the old forecast.
