@@ -87,6 +87,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [The tail of count latency on four cores](count-latency.md)
 - [What a count costs a gateway](count-cost.md)
 - [A city with months of history: making one, and serving it](city-with-history.md)
+- [Learning a drawn area in milliseconds](learning-drawn-areas.md)
 - [A step's numbers, whatever the window](steps-and-windows.md)
 - [A key's scope, and the audit](key-scopes.md)
 - [An independent try of scopes, exclusions, opt-outs and the audit](privacy-controls-tried.md)

@@ -88,6 +88,17 @@ Phones followed four real series, in 60 s epochs. After eight days each place wa
 | Dodgers | 154 | 0.78 / 0.66 | 1.03 / 0.88 | 83% / 87% | 0.70 / 0.68 |
 | A station in Hangzhou | 130 | 0.51 / 0.41 | 0.83 / 0.65 | 93% / 90% | 0.52 / 0.51 |
 
+It was run again for this release, on the same days. Ranges are now wider, probably because the present estimate's range allows for old positions, and these phones report every four minutes. Two scores miss the target of 0.75.
+
+| | Forecasts | Error | The range holds | Score | As a drawn area: error | Its range holds |
+|---|---|---|---|---|---|---|
+| Münster | 177 | 0.63 / 0.38 | 100% / 99% | 1.21 / 0.77 | 0.98 / 0.93 | 69% / 75% |
+| The gym | 153 | 0.86 / 0.67 | 98% / 94% | 1.05 / 0.86 | 1.04 / 1.04 | 36% / 44% |
+| Dodgers | 155 | 0.78 / 0.68 | 95% / 92% | 0.69 / 0.67 | 1.03 / 1.04 | 20% / 28% |
+| Hangzhou | 130 | 0.54 / 0.44 | 98% / 92% | 0.61 / 0.55 | 0.77 / 0.73 | 88% / 92% |
+
+The drawn areas' present estimates are often half of the truth, or less: [est-62](bug-est-62-a-small-crowd-on-empty-ground.md).
+
 Another cluster took the end of three simulated matches, at 400,000 phones. With `events`, another seed and another time of day, the station's peak was forecast within 8% at four moments, such as 1,121 for 1,141.
 Told nothing, a day later at the same local time, it read up to 41% low: earlier days give only their five-minute marks.
 
