@@ -295,6 +295,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-32: no `coverage` for a feed that fails within a long carry of an overload](bug-cover-32-a-feed-fails-soon-after-an-overload.md)
 - [cover-33: a brief hole can lose phones that report together](bug-cover-33-phones-that-report-together-in-a-hole.md)
 - [cover-34: `coverage` was too high as shedding eased, if reports came late](bug-cover-34-late-reports-as-shedding-eases.md)
+- [cover-35: `coverage` is far off after a surge and the loss of two proxies](bug-cover-35-coverage-after-a-surge-and-lost-tables.md)
 
 ### Leaks and ways in
 

@@ -1,0 +1,20 @@
+# cover-35: `coverage` is far off after a surge and the loss of two proxies
+
+**Found by** a model, [checking the scan by address](checking-the-scan-by-address.md). It was seen in one run, which has not been repeated.
+
+```sh
+./throng chaos --seed 77105 --phones 170000 --epoch 4s --exclusions --duration 100s
+```
+
+**How it shows.** The rounds were a clock jump, an overload, another clock jump, an isolated storage server, and the kill of two proxies of three. That came 18 epochs after the overload began.
+Of 57 coverages of uneven losses, 11 were far off, which breaks P3. Nothing else was broken.
+
+| Epoch | `coverage` | Truth |
+|---|---|---|
+| That of the kill | 0.12, 0.93, 0.90 and 0.88 | 0.72, 0.83, 0.79 and 0.72 |
+| The next seven | 0.162 to 0.167 | 0.967 to 1.000 |
+
+**Cause.** Not known. A sixth is what [cover-30](bug-cover-30-coverage-after-a-surge-on-a-faulty-source.md) gave, when a baseline still held a surge's phones.
+Its fix bounds a loss by `Baseline.mostLost`, and `NextState.hidesRows` lifts that bound for `table-lost`. That is a guess from reading, and does not explain the three numbers that are too high.
+
+It has no test yet.
