@@ -135,3 +135,20 @@ the most popular prediction is asked about 20 times a second.
 At 4 million phones, workers take about 0.2 cores and the loop 0.25. The loop's profile is flat. Its largest parts, each a seventh to a fifth,
 are writing to the socket, reading the question and counting stored epochs. No one change there would stand clear of the noise. In a
 prediction, what remains is the shares that are really partial, at 30 to 45 ns each, and sweeping a circle's polygon for `people`.
+
+## What a key is charged
+
+`Cost.java` follows what the indexes do, in units of one small count. Keys take the gateway's threads in turn. These are the charges of 0.5.0.
+
+| Question | Cost |
+|---|---|
+| A count | 1 + the outline in smallest cells × (50 + epochs read) / 10,000 + epochs / 500 + points / 200. A predicted epoch is 16 reads. An open window adds vertices / 8, and a closed one 1 for each full 100. With `people`, each predicted point is a count too. |
+| Each hour of earlier days that the gateway has yet to read, for a forecast or `usual` | 0.2 for each partition + the outline in smallest cells × 12 / 10,000; at a named place, 0.2. A first forecast reads up to 420 hours, and the first in each later hour 84. Drawn areas on the same tiles share them. |
+| Learning a forecast, until the gateway keeps it for the hour | Those hours × (0.01 + the outline in smallest cells / 10,000): 4 to 15 |
+| A count that the key keeps asking, while its epochs are the same | 1 |
+| A batch, an event, or a period's heat map | The sum of its counts. A batch that is asked again in the same epoch costs 1 for each. |
+| One epoch's heat map | 1.25 for each partition that it meets, at least 20, and 12 times that if it is predicted, + 1 and the unread hours of each cell that is forecast in full; + cells / 100, and 200 more with `regions` |
+| Reading a body | Bytes / 512, or the area's vertices / 25 if that is more |
+
+A gateway keeps the last hour's objects in at most a quarter of its heap (`throng_gateway_held_objects`), and tiles' earlier days in at most another quarter
+(`throng_gateway_forecast_tile_bytes`). It copies at most 8,192 segments to its disk (`throng_gateway_held_segments`).
