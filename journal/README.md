@@ -296,6 +296,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-33: a brief hole can lose phones that report together](bug-cover-33-phones-that-report-together-in-a-hole.md)
 - [cover-34: `coverage` was too high as shedding eased, if reports came late](bug-cover-34-late-reports-as-shedding-eases.md)
 - [cover-35: `coverage` is far off after a surge and the loss of two proxies](bug-cover-35-coverage-after-a-surge-and-lost-tables.md)
+- [cover-36: a few late rows can hide many idle phones](bug-cover-36-late-rows-of-idle-phones.md)
 
 ### Leaks and ways in
 

@@ -52,7 +52,7 @@ On one warm thread, with 200 moments, the sum took 0.33 ms, the 24 estimates 0.1
 The warm-up now asks about places, and learns some areas. Places share the summaries of the marks.
 
 A board's places are summed on the loop, and then each is handed to a thread for its prediction. [Handing the sums over too had failed](city-with-history.md#the-gateway).
-A trial takes them along with the prediction, in the same hand-over, and learns in each key's turn. It is on the branch `forecast`, and **not in the release**. These changes were not measured apart.
+A trial takes them along with the prediction, in the same hand-over, and learns in each key's turn. It is `rivals/board-side-by-side.patch`, and **not in the release**. These changes were not measured apart.
 
 ## On a quiet machine
 
@@ -69,7 +69,7 @@ Single runs on 32 cores, with 40 storage servers and 300 places. The second colu
 The city's first column is [an earlier run](city-with-history.md#at-full-size), in which most forecasts were quick ones. On a gateway that had skipped its warm-up, 42 new circles on tiles that were mostly unread took 13 to 176 ms, but for the first, at 859.
 
 Learning was 27% of the gateway's CPU, counting recent epochs 18%, predictions 9% and reading questions 6%. The loop was half busy, and five collections a second stopped it for 6 to 14 ms.
-The branch also fits on 130 moments, takes long sums and today's marks off the loop, and lets blank quarters share one array. What those gain has not been measured.
+The patch also fits on 130 moments, takes long sums and today's marks off the loop, and lets blank quarters share one array. What those gain has not been measured.
 
 ## What is left
 
