@@ -21,3 +21,5 @@ tokens, which gains it nothing, since the key already has every scope.
 
 That price was too high, since storage has the catalog. Tokens are now signed with the gateway's TLS key:
 see [leak-9](bug-leak-9-token-and-scraper-give-too-much.md).
+Such a token is a nested JWT of about 1,600 characters. It holds nothing of the key but its hash, and only a gateway can make one.
+A gateway checks as many new tokens a second for a key as that key may send requests.
