@@ -68,3 +68,54 @@ which only the night showed. What is left is small areas: whether a road crosses
 | The same, with two more epochs of history and an acceleration | 0.28 / 0.40 | 0.44 / 0.35 | 0.45 / 0.27 | 1.00 / 1.01 |
 
 The third row meets more targets, but only because the simulator's fans arrive ever faster. A crowd that grows steadily would be overshot by half, so growth was held to 3.2.
+
+## The rules that were built
+
+[The manual](../docs/estimates.md) says what a partner needs to know of an estimate. These are the workings behind it.
+Each epoch's manifest names its estimator, so a later release can improve on it and leave closed answers as they are.
+The range allows for the holdback's noise, and for chance in shedding. After a fault, `high` is divided by the share that was reached. Before it is scaled, `value` is within `min` and `max`.
+
+### Areas
+
+Each region passes about 90 phones up to the next wider one, and each tile passes as many to the rest object. The estimate hands them back down.
+
+1. The rest object gives 90 to each tile that holds an object. What is left belongs to the blank tiles, most of all to those beside the others.
+2. Each region shares its phones among its quarters. A quarter with objects first gets back what it passed up, and the remainder favours the blank quarters.
+3. Where nothing finer is stored, people are spread evenly, and the area gets the part inside its outline.
+
+The whole service area gets the stored total. While any ground is excluded, no tile gets more than 90, and the range allows for the blank ones being empty.
+Where one side of the outline is denser, the range allows for the crowd ending there and for its being spread evenly. That fails for [a small crowd on empty ground](bug-est-62-a-small-crowd-on-empty-ground.md).
+An area of many pieces, such as a network's stops, may hide a crowd in each: its `high` is at least 115 a piece, as far as `max` allows.
+
+An area's error comes mostly from where buildings stand, so it does not average away over a window. A window's `people` is at least its peak.
+Phones with no velocity are taken to be twice their overall share, plus any surplus that the proxies state for the area's tiles. A surplus under about 180 in a square of 16 tiles is blank.
+
+### Named places
+
+The allowance for GPS error is larger for a narrow place. A road just outside adds stray fixes, and one just inside loses some.
+The proxies state how many visitors were only seen moving near the outline: within 12 m, or further in a small place. Fewer than k are stated as k − 1.
+The range holds none of those having been inside, and more like them having been missed.
+
+Different visitors come from the *ladder* that the proxies store every five minutes: the different phones since each of about 30 start times.
+A phone that wakes in the place with no visit left is present, but only a ladder shows it as a visitor.
+
+| Part of the window | The estimate |
+|---|---|
+| Up to its last ladder | Lies between the two starts around the window's own, by how many had left by then |
+| After that ladder | Adds the visits, less the *returns*: those by phones that had been there before |
+| Across a restart of all proxies | Takes the smaller of the two sides' peaks for the same people. The range holds both nobody and everybody having come back. |
+| Across a new shape for the name | Counts those present once, as far as the shapes overlap. The range holds both extremes. |
+| Across midnight, UTC, until the next ladder | The range holds everybody having been replaced in the day's first epoch |
+| In an overload | Scales those who came by the share that was taken at the time |
+
+### Epochs of release 0.4.0 and before
+
+They state no returns, no uncounted phones, no edge, and no phones without a position or a velocity.
+
+| So | In those epochs |
+|---|---|
+| Visits after the last ladder count as new, except just after an overload | The range holds all being returns |
+| Nothing bounds the unproved stays | A window has no estimate if it holds the first `min_stay` after a restart, the place's start, or a gap in the same hour. After shedding or an outage in that hour, `high` is scaled by the share that was lost overall. |
+| Nothing shows a road along an outline | Every range allows for a modest one |
+| The estimator does not allow for a crowd that ends at an area's outline | A venue drawn as an area reads low, and mostly out of range |
+| Phones with no position are taken for the people of blank tiles | The range holds both readings |
