@@ -119,3 +119,68 @@ They state no returns, no uncounted phones, no edge, and no phones without a pos
 | Nothing shows a road along an outline | Every range allows for a modest one |
 | The estimator does not allow for a crowd that ends at an area's outline | A venue drawn as an area reads low, and mostly out of range |
 | Phones with no position are taken for the people of blank tiles | The range holds both readings |
+
+## The full tables of release 0.5.0
+
+[The manual](../docs/accuracy.md) gives the worst of these figures. They are from `./study accuracy 400000/2/1301 4000000/1/1301`, with rough phones and the default settings. No tuning used these seeds.
+
+### People present, and visits
+
+The study asks about 400 squares of each width, placed near random phones, from 17:00 to 17:20 on a match day. A square counts if it holds 500 people; a *quiet* one is 1 km wide and holds 100 to 499.
+Errors are median / 95th percentile, and a range's width is the median, all as shares of the truth. Visits are of the whole window, and have a sixth as many answers.
+
+At 4 million phones:
+
+| City | Squares | Answers | Error | In range | Width | Error of visits | In range | Width |
+|---|---|---|---|---|---|---|---|---|
+| Halvern | 250 m | 932 | 10.0 / 30.2% | 94% | 54% | 63 / 516% | 97% | 369% |
+| Halvern | 500 m | 1908 | 6.0 / 20.0% | 91% | 30% | 33 / 239% | 97% | 189% |
+| Halvern | 1000 m | 2256 | 2.7 / 11.7% | 93% | 15% | 14 / 59% | 96% | 96% |
+| Halvern | 2000 m | 2376 | 1.3 / 6.5% | 89% | 6% | 7 / 28% | 94% | 48% |
+| Halvern | Quiet | 107 | 12.5 / 49.3% | 86% | 55% | 41 / 185% | 88% | 145% |
+| Port Ansel | 250 m | 1425 | 7.5 / 28.3% | 94% | 50% | 35 / 313% | 99% | 329% |
+| Port Ansel | 500 m | 2187 | 4.2 / 18.7% | 92% | 27% | 22 / 67% | 99% | 205% |
+| Port Ansel | 1000 m | 2292 | 2.4 / 9.0% | 96% | 13% | 10 / 30% | 100% | 96% |
+| Port Ansel | 2000 m | 2388 | 0.7 / 3.4% | 98% | 6% | 5 / 16% | 100% | 46% |
+| Port Ansel | Quiet | 101 | 17.0 / 38.8% | 85% | 59% | 43 / 85% | 100% | 159% |
+
+At 400,000:
+
+| City | Squares | Answers | Error | In range | Width | Error of visits | In range | Width |
+|---|---|---|---|---|---|---|---|---|
+| Halvern | 500 m | 353 | 6.3 / 16.6% | 98% | 37% | 36 / 153% | 96% | 182% |
+| Halvern | 1000 m | 2242 | 4.0 / 13.8% | 96% | 26% | 16 / 54% | 97% | 106% |
+| Halvern | 2000 m | 4057 | 2.5 / 10.3% | 94% | 15% | 11 / 50% | 97% | 80% |
+| Halvern | Quiet | 1989 | 7.7 / 25.3% | 97% | 52% | 34 / 84% | 98% | 189% |
+| Port Ansel | 250 m | 58 | 10.3 / 20.5% | 100% | 50% | 57 / 110% | 80% | 168% |
+| Port Ansel | 500 m | 983 | 5.8 / 17.9% | 97% | 36% | 26 / 59% | 99% | 204% |
+| Port Ansel | 1000 m | 3207 | 3.7 / 13.3% | 97% | 24% | 10 / 27% | 100% | 106% |
+| Port Ansel | 2000 m | 4327 | 1.6 / 7.4% | 98% | 12% | 6 / 47% | 100% | 63% |
+| Port Ansel | Quiet | 1360 | 8.4 / 25.3% | 96% | 51% | 25 / 78% | 100% | 170% |
+
+### Outlines along a crowd's edge
+
+The study also adds ovals and rectangles, 100 to 600 m long, with 500 to 30,000 people. Figures are of the runs with 400,000 phones, for Halvern and Port Ansel.
+
+| Area | Median error | In range | Width |
+|---|---|---|---|
+| The city's own stadium, full | 2%, 3% | 100%, 100% | 40%, 46% |
+| A venue, evenly filled | 14%, 13% | 100%, 100% | 64%, 64% |
+| A venue with an empty middle | 22%, 16% | 92%, 97% | 68%, 71% |
+| A venue, drawn 30% too long and wide | 6%, 5% | 99%, 100% | 44%, 43% |
+| The ground around a venue, without it | 26%, 37% | 97%, 95% | 163%, 247% |
+| A square that cuts a venue | 5%, 4% | 98%, 99% | 44%, 47% |
+| The inner half of a filled venue | 30%, 33% | 100%, 100% | 168%, 158% |
+| A quarter of a venue | 39%, 34% | 99%, 99% | 197%, 161% |
+
+### Movers and bytes
+
+Figures are for Halvern and Port Ansel.
+
+| Measure | 4 million phones | 400,000 |
+|---|---|---|
+| Movers who keep a vector | 53%, 51% | 10%, 8% |
+| The same, within 1 km of the emptying stadium | 91%, 89% | 46%, 45% |
+| What 150 walkers add to a 300 by 200 m area, against 150 who stand | 97%, 97% | 99%, 99% |
+| The same, if all head one way | 56%, 60% | 100%, 87% |
+| Bytes a phone-day in segments, all copies | 127, 111 | 134, 128 |
