@@ -92,3 +92,56 @@ Constants were fitted on seeds 1 and 2. Errors are ratios to that of "the same a
 
 The first two had to distrust the slow trend everywhere, because a stadium stops filling at once. The periodic term's weight went to zero: 5 and 15 minutes are whole headways,
 so "the same as now" already has it.
+
+## The full tables of release 0.5.0
+
+[The manual](../docs/place-accuracy.md) gives the worst of these figures.
+A place under about 220 m across has a wide range of visitors because its rim must cover the minimum area, so those who pass through look like strays.
+
+```sh
+./study PlaceStudy 400000/4/1301 4000000/1/1301   # no tuning used these seeds; about 40 minutes of CPU
+```
+
+The product's own classes count 32 hours of two match days, and release them under six secrets. Windows are from 2 minutes to 24 hours long.
+*Landmarks* are the station and the stadium. *Streets* are seven squares of 110 and 220 m, one of them on the busiest road. *Stayers* are visitors with a `min_stay` of 1 minute.
+
+Errors are median / 95th percentile, and a range's width is the median, all as shares of the truth. A row has 192 to 25,000 answers, but rests on few places.
+The ranges are made to hold at the worst places, so at most they hold far more often than nine times in ten.
+
+At 4 million phones:
+
+| Question | Halvern: error | In range | Width | Port Ansel: error | In range | Width |
+|---|---|---|---|---|---|---|
+| Landmarks: present, 500+ | 1.0 / 6.5% | 98% | 13% | 1.0 / 4.6% | 100% | 13% |
+| Landmarks: present, 150 to 499 | 6.3 / 17.9% | 100% | 74% | 2.9 / 9.7% | 100% | 40% |
+| Landmarks: visitors, 500+ | 3.9 / 10.9% | 100% | 39% | 1.6 / 7.9% | 100% | 40% |
+| Landmarks: stayers, 500+ | 0.9 / 4.6% | 100% | 18% | 0.8 / 4.0% | 100% | 19% |
+| Landmarks: stayers, 150 to 499 | 14.4 / 39.4% | 96% | 98% | 4.7 / 17.6% | 99% | 60% |
+| Streets: present, 150+ | 6.3 / 16.6% | 100% | 63% | 4.4 / 13.2% | 100% | 51% |
+| Streets: visitors, 500+ | 6.9 / 19.5% | 100% | 144% | 3.9 / 39.0% | 100% | 151% |
+| Streets: stayers, 500+ | 3.5 / 24.8% | 100% | 145% | 2.6 / 8.6% | 100% | 89% |
+
+At 400,000:
+
+| Question | Halvern: error | In range | Width | Port Ansel: error | In range | Width |
+|---|---|---|---|---|---|---|
+| Landmarks: present, 500+ | 0.6 / 4.7% | 100% | 18% | 0.7 / 4.5% | 100% | 20% |
+| Landmarks: present, 150 to 499 | 4.5 / 14.1% | 100% | 52% | 4.2 / 13.1% | 100% | 54% |
+| Landmarks: visitors, 500+ | 4.6 / 13.5% | 100% | 61% | 3.1 / 12.1% | 100% | 56% |
+| Landmarks: stayers, 500+ | 1.1 / 4.8% | 100% | 32% | 1.0 / 5.5% | 100% | 31% |
+| Landmarks: stayers, 150 to 499 | 6.6 / 25.8% | 99% | 72% | 6.8 / 19.7% | 99% | 68% |
+| Streets: present, 150+ | 3.4 / 11.6% | 100% | 51% | 5.8 / 16.6% | 100% | 73% |
+| Streets: visitors, 500+ | 4.0 / 21.2% | 100% | 196% | 2.6 / 23.0% | 100% | 171% |
+| Streets: stayers, 500+ | 3.2 / 16.0% | 100% | 253% | 5.6 / 12.2% | 100% | 280% |
+| A quiet day: visitors, 400 to 1,200 | 13.6 / 185.5% | 100% | 65% | 11.3 / 172.6% | 100% | 145% |
+| A quiet day: stayers, 400 to 1,200 | 8.7 / 18.6% | 100% | 286% | 5.3 / 11.5% | 100% | 273% |
+
+### Squares beside roads
+
+`./study PlaceErrorStudy 400000/1/1301` counts 57 places in each city, with no holdback. Most are squares of 110 to 300 m, placed with no regard to roads.
+
+| Question | Places | In range | Places where that is under 70% | Width |
+|---|---|---|---|---|
+| Present | 58 | 99% | 1 | 18% |
+| Visitors | 114 | 99% | 0 | 35% |
+| Stayers | 108 | 100% | 0 | 22% |

@@ -65,7 +65,7 @@ Many phones pass a place again and again, and few of them are inside at once. So
 ## The study of places on new seeds
 
 `./study PlaceStudy` ran once, at commit a515d520, on seeds from 401. Release 0.4.0's figures are of seeds from 301, and a seed moves the buildings. So only a change that shows in every cohort is likely to be the code's.
-These are at 4 million phones, for Halvern and Port Ansel. [The manual](../docs/place-accuracy.md) has every row.
+These are at 4 million phones, for Halvern and Port Ansel. [A later run](named-places.md#the-full-tables-of-release-050) has every row.
 
 | | 0.4.0 | Now |
 |---|---|---|
