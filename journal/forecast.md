@@ -7,10 +7,79 @@ A heat map used no past at all, so one cell read 634 (517 to 772) inside a stadi
 
 Figures are errors as a share of that of the same as now, 15 / 60 minutes ahead on real series, and 5 / 15 in the simulator.
 
+## The method of release 0.5.0
+
+One forecaster serves named places, drawn areas and heat maps.
+It starts from the newest estimate, and works in square roots of counts, where chance is about the same size for any crowd.
+
+**Where earlier moments were like this one**, it learns from them. It takes each five minutes' first epoch.
+
+1. *Analogues* are the 20 moments of the last 84 local days that are most like now, within an hour of this time of day. They are alike in level, in the last 15 and 60 minutes' change, and in weekday.
+   Around a declared event they are the same moments of its last 20 earlier ones. The last three also show what happens between the five-minute marks, such as trains.
+2. The change is a weighted sum of theirs, the last 5 and 15 minutes' own, and the mean days of the last week and of the last four such weekdays.
+   The weights are fitted each hour, by forecasting 200 moments of the last 28 days, around this time, from the other days.
+3. The range is the 5% and 95% points of the errors of those forecasts, scaled by how far the analogues disagree. With under three earlier days, it also holds the same as now, and a change that is two fifths larger in roots.
+
+**Where none was**, as on a first day or at a first match, it goes by the last five minutes.
+
+| | |
+|---|---|
+| The value | Carries a steady trend on for 15 minutes, if it stands clear of chance and of how rough the last two hours were. A step is no trend, nor is growth that has just stopped, or growth beside a crowd that is leaving. A fall counts after one minute, and also follows the vectors out. A small part of a leaving crowd falls with the whole: the named place around it, or its square of 400 m. |
+| The range | Grows with the last two hours' changes. It holds the same as now, the trend going on faster, and a crowd that has gathered in the last five hours leaving. |
+
+**In both cases** it adds what no past can know.
+
+| Evidence | The value | The range also holds |
+|---|---|---|
+| Vectors bring well over half of those present | Rises by them, except at a place with a `min_stay`, which they may only pass | Twice as many coming, and staying |
+| In a square of 400 m, over twice as many walk as five to ten minutes ago | | Up to ten times as many setting out from there. Those in the area may leave it, as may a few who stand beside them, and those within 1,260 m may all come. |
+| A train, or another step in the last five minutes | | Its being undone, or coming again |
+| The cells, at a place with a `min_stay` | | All who are inside now proving their stay |
+
+The range is never narrower than that of the newest estimate, scaled down if the crowd shrinks. The value is never over the service area's total.
+
+Where `complete` is `null`, and in the last five minutes, an epoch teaches only with a `coverage` of 0.875, shedding aside. Its loss is scaled away.
+A heat map's cells that change most have the same forecast as a question about their square. The others read two epochs of each earlier day.
+An area's earlier counts are a weighted sum of those tiles' regions, corrected by a line that is fitted to 24 of its full estimates. If the line misses them by more than chance, every epoch is estimated in full.
+
+Future `people` are those present, and those who come. At a named place they come at the middle rate of the last three five-minute spells, and the range holds all three.
+For an area, see [its windows](../docs/estimates.md#windows). The range always holds nobody else coming.
+
+### On real series
+
+`./study SeriesStudy` asks every half hour. Cells are 15 / 60 minutes ahead. *Score* is the range's width plus 20 times its miss, over release 0.4.0's.
+The first columns are after four weeks of history, or two in Hangzhou, and for places that are not blank. The series run straight between their rows.
+
+| Series | Forecasts | Error | 0.4.0's | The range holds | Score | Error on day 1 | On day 2 | If blank, and about to fill |
+|---|---|---|---|---|---|---|---|---|
+| Car parks at three German arenas | 7,219 | 0.65 / 0.51 | 0.91 / 0.82 | 96% / 91% | 0.43 / 0.43 | 0.97 / 0.99 | 0.85 / 0.76 | 0.74 / 0.64 |
+| A ramp by Dodger Stadium | 5,349 | 0.80 / 0.62 | 1.06 / 0.92 | 89% / 90% | 0.64 / 0.59 | 1.00 / 1.00 | 0.99 / 0.93 | 0.67 / 0.45 |
+| A campus gym | 2,660 | 0.81 / 0.69 | 1.04 / 0.92 | 92% / 86% | 0.72 / 0.71 | 1.00 / 1.00 | 1.07 / 1.01 | 0.54 / 0.39 |
+| 16 metro stations in Hangzhou | 4,657 | 0.53 / 0.35 | 0.74 / 0.49 | 95% / 91% | 0.48 / 0.44 | 1.00 / 1.00 | 0.85 / 0.73 | 0.65 / 0.21 |
+| Four car parks in Münster | 8,667 | 0.63 / 0.40 | 0.90 / 0.68 | 96% / 93% | 0.34 / 0.34 | 1.00 / 1.00 | 0.94 / 0.76 | 0.72 / 0.35 |
+| Cologne stadium's car park, over 32 weeks | 3,106 | 0.91 / 0.76 | | 96% / 92% | | 1.00 / 1.00 | 1.04 / 0.97 | |
+| Around its matches, told nothing | 171 | 0.93 / 0.77 | 0.96 / 0.99 | 88% / 71% | | | | |
+| The same, with `events` | 171 | 0.49 / 0.28 | | 96% / 91% | | | | |
+
+### On a simulated match day
+
+`./study accuracy 400000/2` and `./study PlaceStudy 400000/4`, on seeds from 1101, which nothing was tuned on. Cells are 5 / 15 minutes ahead, in the worse of the two cities.
+
+| | Error on a first day | Its range holds | Error after a like day |
+|---|---|---|---|
+| The named stadium, filling and emptying | 0.22 / 0.32 | 98% / 100% | 0.10 / 0.06 |
+| The same, drawn as an area | 0.45 / 0.49 | 97% / 96% | 0.23 / 0.10 |
+| Circles around it, filling | 0.45 / 0.61 | 99% / 97% | 0.19 / 0.11 |
+| Emptying | 0.52 / 0.48 | 98% / 100% | 0.31 / 0.09 |
+| With no match | 1.00 / 1.00 | 99% / 99% | 1.00 / 1.02 |
+| The named main station | 1.00 / 1.00 | 99% / 96% | 1.00 / 0.85 |
+| Steady squares of 250 and 500 m | 1.00 / 1.00 | 96% / 96% | 1.00 / 0.98 |
+| Of 1 and 2 km | 1.00 / 1.00 | 94% / 96% | 1.00 / 0.90 |
+
 ## How the constants were chosen
 
 The method and its first constants came from a study in Python, on all the series. So none is wholly unseen. Every later choice was made on the arenas, Dodgers, half of Hangzhou's stations, and the simulator's seeds 1 and 2.
-The simulator's seed 201 was run once, and showed two faults in the rules for a leaving crowd; the manual's rows are of seed 202. The gym, Münster, the other stations and Cologne were then run once, and met their targets. One change followed, after Cologne had joined the tuning set: the gate on a single day's change, below.
+The simulator's seed 201 was run once, and showed two faults in the rules for a leaving crowd; seed 202 was run after that. The gym, Münster, the other stations and Cologne were then run once, and met their targets. One change followed, after Cologne had joined the tuning set: the gate on a single day's change, below.
 
 ## What each part gains
 
