@@ -117,3 +117,27 @@ The range allowed an area the root of its share of a square's withheld phones. N
 | Reports refused as `inaccurate` | 2.5% | None |
 
 The runs overlap. Their means are 0.1 point and 4% of CPU apart, which four runs can't tell from chance. The accuracy and privacy studies still leave rough phones' poor fixes out.
+
+## What manifests state
+
+Manifests state the blur, and the withheld phones, for up to 256 squares of 4 × 4 tiles. They also name the regions with a crowded cell, or with too few or too many recent fixes:
+one for each four tiles at most, from 256 to 8,192. They state how far any other region may have changed, and every range allows for that.
+All of that is made from sums by region, which are held back by 160 ± 30.
+
+## The runs of release 0.5.0
+
+These are match days of [simulated networks](../docs/simulator.md#network-events), against where the phones really were. No real network's events were tried. The errors are for squares of 250 m to 4 km that hold 1,000 phones or more.
+
+| 500,000 phones: city, plan, seed | Median error | 90th percentile | The range holds | At the emptying stadium, worst of four areas | Withheld | Regions really under k |
+|---|---|---|---|---|---|---|
+| Port Ansel, `usual`, 1301 | 1.8% | 7.8% | 100% | 100% | 0.1% | 0 of 136,230 |
+| Port Ansel, `middling`, 1302 | 2.2% | 9.5% | 100% | 100% | 1.4% | 0 of 121,607 |
+| Halvern, `middling`, 1303 | 2.6% | 9.2% | 100% | 100% | 2.2% | 0 of 132,823 |
+| Halvern, `sparse`, 1304 | 3.1% | 12.5% | 100% | 97% | 6.2% | 0 of 102,319 |
+| 4 million: Halvern, `usual`, 1308, every other minute | 2.7% | 14.5% | 100% | 100% | 0.5% | 0 of 248,044 |
+
+Small areas err most: the median is 10 to 16% at 500 m, 4 to 6% at 1 km, 2 to 4% at 2 km, and 1 to 2% at 4 km. With more phones, more small areas hold 1,000.
+In a province of a country of 100 million, the errors are 2.2% and 11%. They grow with its phones and its cells.
+Ranges are made to hold beside a stadium, so they are wide: typically 18% down and 25% up.
+
+Each row is from `./study NetworkStudy CITY/PHONES/PLAN/SEED/17:05/70/1`. [Privacy](../docs/privacy.md#network-events) has the observers.
