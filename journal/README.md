@@ -17,6 +17,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Facts that the proxies state, in place of the gateways' guesses](stated-facts.md)
 - [The forecast](forecast.md)
 - [Measuring a region against an area](area-shares.md)
+- [The formulas behind the counts](count-formulas.md)
 - [Clients that are generated from the OpenAPI document](generated-clients.md)
 - [CAMARA's hours, and its release 1.0.0](camara-hours.md)
 
