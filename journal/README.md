@@ -114,6 +114,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [A review of the ledger's changes, changed tests, new limits and stored facts](review-of-ledger-tests-and-limits.md)
 - [A review of new limits, changed tests, the board and keys' scopes](review-of-limits-and-scopes.md)
 - [A review of changed tests, two promises and quick forecasts](review-of-tests-and-quick-forecasts.md)
+- [A review of the tests of the new pace, forecasts and crowds](review-of-pace-and-forecast-tests.md)
 - [A review of the checker's rules](review-of-the-checkers-rules.md)
 - [Restoring the checker's rules](restoring-the-checkers-rules.md)
 - [Promises that were weakened, and which are back](weakened-promises.md)

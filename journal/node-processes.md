@@ -63,3 +63,15 @@ the last two for the gateways, by `taskset`. On four cores or fewer, `up` runs t
 
 `up` and `node start` wait up to 30 s for emptied nodes to refill and, on the wall clock, for a recent epoch, so that a count works at once.
 A proxy's heap starts at 256 MB, or under `serve` at an eighth of the machine's memory, up to 3 GB.
+
+## What scripts can read
+
+- `status --json` has `ready`, `healthy`, `newest`, `url`, `cluster_version`, `notes`, `sources` and `nodes`. Each node has `name`, `role`, `state`, `pid`, `address`,
+  `data`, `leader`, `voter`, `rack`, `newest`, `release`, `cluster_version`, `newest_version`, `problems` and `notes`.
+- A source, there and in `source list --json`, has `name`, `complete`, `phones`, `parts`, `max_delay`, `min_phones`, `area`, `certificate` and `problems`.
+  Each problem has its `rule` and `text`.
+- Beside its totals, `feed --json` has `impossible` for speeds and headings that it set aside, and `unused` for columns that it did not read.
+  Its `source` is how the last epoch left the source.
+
+`up` and `node start` wait up to 30 s for emptied nodes to refill and, on the wall clock, for a recent epoch.
+If a node ends while starting, `up` shows the end of its log, and stops those that it started. A `node.log` has up to 8 MiB, with one older file.

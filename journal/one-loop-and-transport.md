@@ -108,3 +108,6 @@ java -cp "net/target/test-classes:net/target/classes:$(cat net/target/classpath)
 Add `-Dio.netty.handler.ssl.noOpenSsl=true` at the end for the JDK's column. The JDK's TLS is used wherever Netty has no build of BoringSSL.
 
 A caller that is waiting pings twice a second. After a renewal, open links carry on, but for the ledger's, which a proxy makes anew at once.
+
+A caller that is waiting pings twice a second. After a second of silence it dials a second link, once a second.
+It switches only if that opens while the first is still silent.

@@ -50,3 +50,5 @@ These are seconds of CPU above a list of one name, for `feed` with `--country IT
 - Blocks first served ten digits with no country too. The test against the library found Curaçao, whose seven-digit numbers differ in their fourth. Those are looked up singly.
 
 Random decimal ids of 9 to 17 digits share no blocks. With `--country` they cost as IMSIs did, so leave it out for them.
+
+A list may be half written as a feed starts. So the feed waits until the file has been unchanged for 3 s, and then refuses one that lacks `# end`.

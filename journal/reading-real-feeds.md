@@ -82,3 +82,5 @@ are seconds of CPU, from two runs each:
 | With these rules | 4.2, 4.3 | 3.3, 3.4 | 6.9, 7.0 | 25.0, 25.7 |
 
 The checks run on the parsers, which had time to spare. The two threads that set the pace cost about the same.
+
+On real traffic, about one report in ten is overtaken by its phone's next, and is `duplicate`.

@@ -19,3 +19,5 @@ A report at the very start of an epoch is the worst case: the second empty epoch
 The manual tells an operator to wait for "All is well" before any feed exists, so a cluster that has never been fed must be healthy. To know
 "never" for good would take a new field in the ledger's state. The ledger already keeps 128 decisions, so a new cluster gets that long, 21 minutes, and the
 slower alert still covers it. `up` does not wait for this problem to pass, since feeds start after it. The feed clock stops with its feeds, so it has no such problem.
+
+`promtool test rules deploy/alerts-test.yaml` tests the alert rules.

@@ -114,3 +114,5 @@ at least 3 s after its start, when no proxy can still be counting what it confir
 
 Servers are added and removed one at a time. Proxies put the newest manifest on a majority of the new
 set, then the catalog, and refuse another change of servers until both are there.
+
+A storage server or gateway whose `data/` is deleted while it runs needs no restart. The server makes the folder again, and refills it from the others.
