@@ -153,7 +153,7 @@ area. `min` and `max` bound the moved objects, not the future.
 Each object of the newest epoch counts once, by the share of its region that meets the area at some time from the
 start of the window's first epoch to the end of its last. For `now` to `+15m` with 10 s epochs, that is 5 s to 905 s
 after the reference time. In other words the area is swept back along each vector over that time, and the region is
-measured against the swept shape as in [One epoch](#one-epoch). A circle is swept as its polygon. A window of a single
+measured against the swept shape as in [Shares and circles](#shares-and-circles). A circle is swept as its polygon. A window of a single
 epoch has that epoch's numbers.
 
 ## Visits
