@@ -117,6 +117,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [A review of the tests of the new pace, forecasts and crowds](review-of-pace-and-forecast-tests.md)
 - [A review of the checker's rules](review-of-the-checkers-rules.md)
 - [Restoring the checker's rules](restoring-the-checkers-rules.md)
+- [An audit of 0.5.0's tests, limits and coverage](audit-of-0.5.0.md)
 - [Promises that were weakened, and which are back](weakened-promises.md)
 - [The first version, and what moved the number](first-version.md)
 - [Measuring against other databases](peers.md)
