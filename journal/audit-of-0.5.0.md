@@ -36,11 +36,11 @@ The evidence for roads, network cells, a crowd's leaving, unrelated names and ex
 | It must hold that | Verdict |
 |---|---|
 | The checker works out `complete` | Not wholly. It has no rule for `no-fix`, `lapsed` or how long `lost` holds. `refused` and `carry-too-short` have no load or planted bug of their own. |
-| Only losses that nobody can see read `true` | No. In three listed cases the input differs, and `complete` is `true`. Of the 16 others, nine have a pair of runs in `UnseenLossesTest`. |
+| Only losses that nobody can see read `true` | No. In three listed cases the input differs, and `complete` is `true`. `UnseenLossesTest` has nine pairs of runs for the 16 cases with the same input. |
 | Healthy feeds read `true` and 1 | Yes in the recorded runs, but for core-50's shedding on starved cores |
 | `coverage` is right to 0.02 or 0.05 | No: cover-35. It can also be `null` for a moment after an overload, where a number is promised. |
 
 ## Variants of a file of places
 
 61 of a CSV and 48 of GeoJSON went through `place add --dry-run`. 55 gave the expected result, 19 changed a name on purpose, and 35 were refused with a message. None crashed.
-GeoJSON with a comment line or a Markdown fence is only called "not GeoJSON", with no line. The command prints no outline, so that sweep alone can't see a misread number.
+GeoJSON with a comment line or a Markdown fence is only called "not GeoJSON", with no line. The command prints no outline, so that sweep alone can't see a misread number. So each file was also read by `PlaceFile`, and all that it took gave the clean outlines.
