@@ -121,6 +121,9 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Promises that were weakened, and which are back](weakened-promises.md)
 - [The first version, and what moved the number](first-version.md)
 - [Measuring against other databases](peers.md)
+- [The runs behind the comparison](earlier-comparisons.md)
+- [Benchmarks before release 0.5.0](earlier-benchmarks.md)
+- [How `bench` measures](how-bench-measures.md)
 - [The same tally in Flink, behind Kafka](flink.md)
 - [Checking every answer of a benchmark](checking-every-answer.md)
 

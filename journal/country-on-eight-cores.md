@@ -67,8 +67,10 @@ The swings had [a cause of their own](overload.md#scans-before-the-close).
 
 ## Where it stands
 
+This section is of `24e4bfc`. [The release](#release-050) does better.
+
 **In phones a core, the new code is worse than release 0.4.0, and eight cores were not shown to hold any more phones.** `eaba275` and `24e4bfc` ran in turn on an otherwise idle machine, three times at each size.
-[Benchmarks](../docs/benchmarks.md#a-country-on-eight-cores) has the command, and each run's shedding, delays and gates. Both serve all of 25 million, both shed up to 8% of 40 million, and no run held count p99 to 20 ms.
+[Benchmarks](../docs/benchmarks.md#a-country-on-eight-cores) has the command. Both serve all of 25 million, both shed up to 8% of 40 million, and no run held count p99 to 20 ms.
 
 | Each run | 25 million: 0.4.0 | New | 40 million: 0.4.0 | New |
 |---|---|---|---|---|
@@ -78,6 +80,11 @@ The swings had [a cause of their own](overload.md#scans-before-the-close).
 | The gateway's | 0.46, 0.62, 0.46 | 0.63, 0.59, 0.63 | 0.49, 0.49, 0.52 | 0.69, 0.68, 0.72 |
 | The proxies' ns for a report offered | 995, 1,344, 1,003 | 1,196, 1,149, 1,171 | 991, 920, 970 | 1,235, 1,159, 1,302 |
 | The sum of each proxy's highest resident GB | 11.5, 10.8, 10.2 | 16.1, 16.1, 16.4 | 26.9, 16.2, 19.1 | 24.7, 24.9, 24.7 |
+| Reports shed, % | None | None | 0.5, 7.5, 4.1 | 7.3, 1.0, 7.8 |
+| Phones counted in the worst epoch, % | 99.8 in each | 99.8 in each | 98, 79, 90 | 83, 96, 86 |
+| The slowest report to be countable, s | 13.4, 15.0, 13.5 | 12.3 in each | 15.0, 14.9, 15.0 | 12.9, 13.2, 13.2 |
+| Count p99, ms | 60, 254, 115 | 37, 39, 30 | 69, 105, 102 | 179, 164, 273 |
+| Gates failed | `count_p99` | `count_p99` | `count_p99`, `phones_counted`; `counted` in the last two | `count_p99`, `phones_counted`, `counted` |
 | Their resident bytes a phone, at once | | 585, 588, 593 | | 550, 549, 554 |
 | From an epoch's end until countable, at worst, s | | 2.4, 2.4, 2.5 | | 3.6, 3.9, 3.9 |
 | The same for the epoch of the kill | | 3.0, 3.1, 3.0 | | 3.6, 3.5, 3.9 |
@@ -119,3 +126,32 @@ They cost 460 ns for both holders in `ScanBenchmark` with four shards. Real tabl
 | The loop's copies and TLS | About 9% and 11% of the loop. The rest is spread over many small calls. |
 
 Three small things were changed, and not timed apart: class loading no longer sets off full collections, compiled code is swept less often (1.5% of a young proxy), and Netty samples no buffers for leaks (3% of the loop).
+
+## Release 0.5.0
+
+`eaba275` (0.4.0) and `4001243` ran in turn on an idle machine, with 40 million phones and [the same command](../docs/benchmarks.md#a-country-on-eight-cores).
+Here and above, 0.4.0 had `THRONG_PROXY_OPTS=-Xmx8g THRONG_STORAGE_OPTS=-Xmx1g`, and phones served are the phones times `served_share`.
+Every run was correct, with no failed count and no gap.
+
+| Each run | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Phones served a core, millions | 8.5, 9.0, 9.1 | 8.6, 10.4, 10.8 |
+| Reports shed, % | 24.6, 9.0, 7.2 | None |
+| The proxies' ns for a report offered | 840, 982, 1,003 | 1,091, 897, 875 |
+| The proxies' cores | 2.88, 3.37, 3.44 | 3.74, 3.08, 3.00 |
+| Storage's | 0.10 in each | 0.16, 0.12, 0.11 |
+| The gateway's | 0.58, 0.56, 0.53 | 0.73, 0.65, 0.61 |
+| Count p99, ms | 77, 127, 170 | 44, 14.5, 12.0 |
+| The slowest report to be countable, s | 14.2, 15.4, 14.9 | 13.3, 12.8, 12.6 |
+| The sum of each proxy's highest resident GB | 27.8, 17.2, 16.0 | 22.6, 22.0, 22.0 |
+| The largest storage server, MB | 160, 160, 163 | 237, 282, 229 |
+| Served in the first epoch, of about 33 million | 32.0 in each | 13.7, 13.5, 14.7 |
+| Gates failed | `counted`, `phones_counted`, `count_p99`; `countable` in the second | `count_p99` in the first |
+| The CPUs' wait for the host, s | 10.0, 0.6, 21.7 | 11.3, 3.1, 1.9 |
+
+- **Better.** Nothing is shed after the kill, and count p99 is a ninth, by the medians.
+- **Not shown.** The median of phones a core is 15% higher, but the ranges overlap, and 0.4.0 gave 9.7 to 9.9 million in the runs above.
+- **Worse.** A cold cluster served everything only from its 13th, 8th and 7th epoch. Release 0.4.0 starts at the full rate, though it too sheds later in the warm-up.
+  The gateway takes more CPU, and the proxies and storage more memory, by the medians.
+- **Against [the first end-to-end version](first-version.md#release-030-against-it),** 8.6 million phones a core is 1.09 times its 7.9 million, each the worst of three.
+  That version had an easier job, and was not run again. The target of 25 million is missed 2.9-fold.

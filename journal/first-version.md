@@ -50,7 +50,7 @@ checks only a sample of its answers.
 At 4 million, 99.96% of reports are counted and the rest are `sparse`. Proxies take 0.41 cores, storage 0.20 and the gateway 0.50.
 On a noisy host, a commit just before it (`6833ef6`) gave 3.43, 3.73 and 3.76 million against 1.39, 1.31 and 1.03.
 These short runs include much compiling, but leave out most of the forecast's work, which needs five minutes of history.
-[The hour's run](../docs/benchmarks.md#an-hour) is the fairer figure for a cluster in service.
+[The hour's run](earlier-benchmarks.md#an-hour) is the fairer figure for a cluster in service.
 
 ## Version 2 against 0.3.0
 
