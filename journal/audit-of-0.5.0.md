@@ -44,3 +44,13 @@ The evidence for roads, network cells, a crowd's leaving, unrelated names and ex
 
 61 of a CSV and 48 of GeoJSON went through `place add --dry-run`. 55 gave the expected result, 19 changed a name on purpose, and 35 were refused with a message. None crashed.
 GeoJSON with a comment line or a Markdown fence is only called "not GeoJSON", with no line. The command prints no outline, so that sweep alone can't see a misread number. So each file was also read by `PlaceFile`, and all that it took gave the clean outlines.
+
+## The last checks
+
+These ran side by side on commit 4001243a, after the audit.
+
+| Check | Result |
+|---|---|
+| `chaos --full-size --exclusions`, and `chaos --seed 50108 --once-each` | Passed |
+| The clients' record, seed 50109, with five proxies in sites | No promise broken |
+| The planted bugs | 37 of 38 were caught. **`P3-know-no-loss` was missed:** its run, on busy cores, had no complete count or coverage to check. It was not traced or run again. |
