@@ -12,7 +12,7 @@ public final class Build {
 
   /** The highest {@linkplain CatalogPart#CLUSTER_VERSION cluster version} that it knows. */
   public static int newestVersion() {
-    return 5;
+    return 6;
   }
 
   /** Throws a {@link FormatException} if a cluster's version is too new for this release. */
