@@ -4,7 +4,7 @@
   <parent>
     <groupId>throng</groupId>
     <artifactId>throng</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>throng-rivals</artifactId>
   <description>Designs that lost, and benchmarks of the indexes and of other databases. Built and tested, not shipped.</description>
