@@ -72,7 +72,7 @@ final class Encoder {
           case JSON -> "";
           case CSV -> "header=msisdn,time,fix.lat,fix.lon,speed,heading,cell\n";
           case AVRO ->
-              "schema=" + Files.writeString(folder.resolve("location.avsc"), AVRO_SCHEMA) + "\n";
+              "schema.1=" + Files.writeString(folder.resolve("location.avsc"), AVRO_SCHEMA) + "\n";
           case PROTOBUF ->
               "schema=" + Files.writeString(folder.resolve("location.proto"), PROTO_SCHEMA) + "\n";
         };

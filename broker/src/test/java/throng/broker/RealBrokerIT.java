@@ -8,6 +8,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.net.HostAndPort;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -15,10 +16,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
@@ -154,6 +158,38 @@ class RealBrokerIT {
     assertThat(again.verdicts.count(Verdict.DUPLICATE)).isEqualTo(PHONES);
   }
 
+  /** A bit flips in a batch's records, or in its length. */
+  @Test
+  void aDamagedBatchCostsNoOtherPartitionAndNothingThatFollows() throws Exception {
+    broker.createTopic("damaged", PARTITIONS);
+    produce("damaged", Format.Kind.JSON, PHONES, 0);
+    produce("damaged", Format.Kind.JSON, 10 * PHONES, 0);
+    produce("damaged", Format.Kind.JSON, PHONES, 0);
+    int[] places = {100, 8};
+    for (int partition = 0; partition < places.length; partition++) {
+      Path log = home.resolve("broker/data/damaged-%d/%020d.log".formatted(partition, 0));
+      try (RandomAccessFile file = new RandomAccessFile(log.toFile(), "rw")) {
+        file.seek(places[partition]);
+        int sound = file.read();
+        file.seek(places[partition]);
+        file.write(sound ^ 0x80);
+      }
+    }
+
+    Reader reader = new Reader("damaged", "");
+    await(
+        () -> reader.running.isDone() || reader.read.get() + reader.feed.skipped() == 12 * PHONES);
+    reader.stop();
+
+    assertThat(reader.phones)
+        .containsAll(
+            IntStream.range(nextPhone - PHONES, nextPhone).mapToObj(Encoder::name).toList());
+    assertThat(reader.notes)
+        .anyMatch(note -> note.matches("partition 0, offsets 0 to (1?\\d?|2[0-4])\\d .*"));
+    assertThat(reader.notes).noneMatch(note -> note.matches("partition [23].*"));
+    assertThat(committed("damaged")).isEqualTo(12 * PHONES);
+  }
+
   @Test
   void tombstonesAreNoRowsAndListedPhonesAreExcluded() throws Exception {
     broker.createTopic("compacted", PARTITIONS);
@@ -260,6 +296,7 @@ class RealBrokerIT {
     final AtomicLong read = new AtomicLong();
     final Multiset<Verdict> verdicts = ConcurrentHashMultiset.create();
     final List<String> notes = new CopyOnWriteArrayList<>();
+    final Set<String> phones = ConcurrentHashMap.newKeySet();
     final KafkaFeed feed;
     final FutureTask<Void> running;
 
@@ -304,6 +341,7 @@ class RealBrokerIT {
 
     @Override
     public void onRow(RowParser.Parsed row) {
+      phones.add(row.phone());
       read.incrementAndGet();
     }
 

@@ -81,7 +81,7 @@ public final class Feed implements AutoCloseable {
     phoneHash = new PhoneHash(phoneKey, parameters.country());
     listener = new GuardedListener(verdicts);
     session = new FeedSession(run, settings, loop, network, listener);
-    filter = new ReportFilter(parameters, loop, listener, session);
+    filter = new ReportFilter(parameters, listener, session);
   }
 
   /**
@@ -240,8 +240,24 @@ public final class Feed implements AutoCloseable {
       double speed,
       double heading,
       double accuracy) {
+    sendIfTimely(tag, phone, timeMillis, lat, lon, speed, heading, accuracy);
+  }
+
+  /**
+   * As {@link #sendAt}, and gives {@link Verdict#LATE} or {@link Verdict#FUTURE} if the report is
+   * refused as that at once. The listener hears of it all the same.
+   */
+  public @Nullable Verdict sendIfTimely(
+      long tag,
+      long phone,
+      long timeMillis,
+      double lat,
+      double lon,
+      double speed,
+      double heading,
+      double accuracy) {
     awaitRoom();
-    filter.add(tag, phone, timeMillis, lat, lon, speed, heading, accuracy);
+    return filter.add(tag, phone, timeMillis, lat, lon, speed, heading, accuracy);
   }
 
   /**
@@ -309,7 +325,7 @@ public final class Feed implements AutoCloseable {
 
   /** Whether {@link #send} would not wait. */
   public boolean hasRoom() {
-    return !session.accumulator.full();
+    return !session.accumulator.full() && !session.refusals.full();
   }
 
   /** Sends a report without waiting. The caller obeys back-pressure by asking {@link #hasRoom}. */
@@ -377,6 +393,7 @@ public final class Feed implements AutoCloseable {
   private void awaitRoom() {
     try {
       session.accumulator.awaitRoom();
+      session.refusals.awaitRoom();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new CancellationException("interrupted while waiting to send");

@@ -52,6 +52,7 @@ final class FeedSession {
   volatile OptionalLong oldestUseful = OptionalLong.empty();
 
   final ReportAccumulator accumulator;
+  final Refusals refusals;
   final ProxyMetadata proxies;
   private final LatenessReporter lateness;
 
@@ -112,6 +113,7 @@ final class FeedSession {
     HeldParts parts =
         new HeldParts(run.origin(), run.part(), parameters, proxies.rules(), proxies.exclusions);
     accumulator = new ReportAccumulator(loop, parameters, parts, this::early, this::flush);
+    refusals = new Refusals(loop, listener);
     tracker = new VerdictTracker(loop, accumulator, proxies, listener);
     sender = new Sender(feed, loop, proxies, accumulator, tracker, sentCounts, this::review);
     fetcher = new VerdictFetcher(feed, loop, proxies, tracker, this::review);
@@ -261,7 +263,7 @@ final class FeedSession {
           .filter(account -> account.epoch >= taken.position())
           .forEach(account -> account.waiting().forEach(tracker::giveUp));
     }
-    boolean answered = accumulator.finished();
+    boolean answered = accumulator.finished() && refusals.closeIfTold();
     lateness.poll(answered);
     long unreceipted = sender.oldestUnreceipted();
     // Under the wall clock, a parcel that misses its epoch is still sent again after the end.

@@ -26,11 +26,6 @@ final class GuardedListener implements VerdictListener {
     }
   }
 
-  /** Gives a verdict on the caller's thread. The feed's loop holds the same lock for its own. */
-  synchronized void refuse(long tag, long epoch, Verdict verdict, long nowMillis) {
-    onVerdict(tag, epoch, verdict, nowMillis, nowMillis);
-  }
-
   /** Counts the verdicts {@code late}, for the {@link LatenessReporter} to take. */
   AtomicLong late() {
     return late;

@@ -3,11 +3,11 @@ package throng.client;
 import static throng.client.Feed.NO_PHONE;
 
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import throng.client.wire.CoarseFix;
 import throng.client.wire.Rows;
 import throng.model.Epochs;
 import throng.model.Parameters;
-import throng.net.loop.Loop;
 
 /**
  * Decides what is sent of each report, whichever way it came in, and refuses the others at once.
@@ -15,14 +15,12 @@ import throng.net.loop.Loop;
 final class ReportFilter {
   private final int minCell;
   private final Epochs epochs;
-  private final Loop loop;
   private final GuardedListener listener;
   private final FeedSession session;
   volatile double maxError = CoarseFix.MAX_METRES;
   volatile LongPredicate optedOut = phone -> false;
 
-  ReportFilter(Parameters parameters, Loop loop, GuardedListener listener, FeedSession session) {
-    this.loop = loop;
+  ReportFilter(Parameters parameters, GuardedListener listener, FeedSession session) {
     this.listener = listener;
     this.session = session;
     epochs = parameters.epochs();
@@ -69,7 +67,10 @@ final class ReportFilter {
     refuse(tag, epoch, Verdict.EXCLUDED);
   }
 
-  void add(
+  /**
+   * Gives {@link Verdict#LATE} or {@link Verdict#FUTURE} if that is the report's verdict already.
+   */
+  @Nullable Verdict add(
       long tag,
       long phone,
       long timeMillis,
@@ -82,18 +83,18 @@ final class ReportFilter {
     long epoch = epochs.at(timeMillis);
     if (optedOut.test(phone)) {
       exclude(tag, timeMillis);
-      return;
+      return null;
     }
     if (!(Math.abs(lat) <= 90 && Math.abs(lon) <= 180)) {
       noteInvalid();
       refuse(tag, epoch, Verdict.INVALID);
-      return;
+      return null;
     }
     boolean valid = phone != NO_PHONE && Epochs.isTime(epoch);
     PositionUse use = useOf(lat, lon, accuracy, epoch);
     if (valid && use == PositionUse.NO_FIX) {
       addWithoutPosition(tag, phone, timeMillis, Rows.NO_FIX, 0);
-      return;
+      return null;
     }
     if (!valid || use == PositionUse.NONE) {
       if (use == PositionUse.NO_FIX) {
@@ -102,11 +103,11 @@ final class ReportFilter {
         noteInvalid(lat, lon);
       }
       refuse(tag, epoch, valid ? Verdict.INACCURATE : Verdict.INVALID);
-      return;
+      return null;
     }
     if (use == PositionUse.WITHHELD) {
       addWithoutPosition(tag, phone, timeMillis, Rows.rough(lat, lon), Rows.remainder(lat, lon));
-      return;
+      return null;
     }
     boolean inside = serves(lat, lon, epoch);
     // A fix that is over the limit only says that its phone has left.
@@ -132,6 +133,7 @@ final class ReportFilter {
           session.accumulator.epochOf(refusal, epoch, timeMillis),
           inside ? refusal : Verdict.OUTSIDE);
     }
+    return inside && refusal != Verdict.OVERLOADED ? refusal : null;
   }
 
   private void addWithoutPosition(long tag, long phone, long timeMillis, int rough, int remainder) {
@@ -153,6 +155,6 @@ final class ReportFilter {
   }
 
   private void refuse(long tag, long epoch, Verdict verdict) {
-    listener.refuse(tag, epoch, verdict, loop.wallMillis());
+    session.refusals.add(tag, epoch, verdict);
   }
 }

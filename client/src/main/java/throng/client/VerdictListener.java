@@ -4,8 +4,10 @@ package throng.client;
 @FunctionalInterface
 public interface VerdictListener {
   /**
-   * Calls never overlap. Most come on the feed's own thread, so this must be quick, and must not
-   * call the feed. If it throws, the feed's next call throws too.
+   * Every call comes on the feed's own thread, which holds no lock then. So this must be quick, and
+   * must not call the feed. It may take a lock that is held around {@link Feed#offer}, but none
+   * that is held around a call that waits for verdicts, as {@code send} and {@code close} do. If it
+   * throws, the feed's next call throws too.
    *
    * @param tag as given to {@link Feed#send}
    * @param epoch the one that the report was sent for: its own, or a later one if it was late

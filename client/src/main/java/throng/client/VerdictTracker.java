@@ -103,13 +103,11 @@ final class VerdictTracker {
       return;
     }
     long now = loop.wallMillis();
-    synchronized (listener) {
-      for (int row = 0; row < parcel.size(); row++) {
-        Verdict verdict = verdictOfRow.apply(row);
-        if (verdict != null) {
-          listener.onVerdict(
-              parcel.tag(row), epochOfRow.applyAsLong(row), verdict, parcel.sentMillis, now);
-        }
+    for (int row = 0; row < parcel.size(); row++) {
+      Verdict verdict = verdictOfRow.apply(row);
+      if (verdict != null) {
+        listener.onVerdict(
+            parcel.tag(row), epochOfRow.applyAsLong(row), verdict, parcel.sentMillis, now);
       }
     }
     Account account = epochs.get(parcel.epoch);

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import throng.client.Feed;
@@ -89,17 +90,27 @@ final class FeedSink implements Sink {
     feed.noteSkipped(records);
   }
 
+  @Override
+  public void damaged(int partition, long from, long to) {
+    note(
+        () ->
+            "partition %d, offsets %d to %d are damaged, and were skipped; check the broker's disk"
+                .formatted(partition, from, to - 1));
+  }
+
   private void declare(ConsumerRecord<?, ?> record, String what, String why) {
     feed.noteInvalid();
-    if (++flawed <= MAX_NOTES_AT_ONCE || laterNotes.tryAcquire()) {
-      notes.accept(
-          "partition %d, offset %d %s%s%s"
-              .formatted(
-                  record.partition(),
-                  record.offset(),
-                  what,
-                  why,
-                  flawed > MAX_NOTES_AT_ONCE ? " (" + flawed + " bad records so far)" : ""));
+    note(
+        () ->
+            "partition %d, offset %d %s%s"
+                .formatted(record.partition(), record.offset(), what, why));
+  }
+
+  private void note(Supplier<String> flaw) {
+    if (++flawed <= MAX_NOTES_AT_ONCE) {
+      notes.accept(flaw.get());
+    } else if (laterNotes.tryAcquire()) {
+      notes.accept(flaw.get() + " (" + flawed + " bad records so far)");
     }
   }
 }

@@ -1,11 +1,14 @@
 package throng.kafka;
 
 import com.google.common.base.Preconditions;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,7 +55,12 @@ final class GroupMember implements ConsumerRebalanceListener {
   /** Kafka's shortest session. After so long a stall, other members may have read ahead. */
   private static final long STALL_MILLIS = 6000;
 
+  private static final long STUCK_MILLIS = 10_000;
+
+  private static final Splitter WORDS = Splitter.onPattern("\\.? |=");
+
   private final Consumer<byte[], byte[]> consumer;
+  private final LogProbe probe;
   private final String topic;
   private final Sink sink;
   private final Checkpoints checkpoints;
@@ -63,6 +71,10 @@ final class GroupMember implements ConsumerRebalanceListener {
   /** What it held when it left the group. Its lag is then of these. */
   private List<Partition> left = List.of();
 
+  /** The partitions whose positions have not moved since some time. */
+  private final Set<TopicPartition> quiet = new HashSet<>();
+
+  private long quietSince;
   private boolean member;
   private boolean retired;
   private boolean paused;
@@ -86,12 +98,14 @@ final class GroupMember implements ConsumerRebalanceListener {
   /** The clock gives elapsed milliseconds. */
   GroupMember(
       Consumer<byte[], byte[]> consumer,
+      LogProbe probe,
       String topic,
       Sink sink,
       Checkpoints checkpoints,
       Supplier<TopicWatch.Ends> ends,
       LongSupplier clock) {
     this.consumer = consumer;
+    this.probe = probe;
     this.topic = topic;
     this.sink = sink;
     this.checkpoints = checkpoints;
@@ -171,7 +185,15 @@ final class GroupMember implements ConsumerRebalanceListener {
       consumer.resume(held.keySet());
     }
     paused = !wanted;
-    ConsumerRecords<byte[], byte[]> records = consumer.poll(wanted ? TICK : PAUSE);
+    ConsumerRecords<byte[], byte[]> records;
+    try {
+      records = consumer.poll(wanted ? TICK : PAUSE);
+    } catch (RuntimeException e) {
+      long began = clock.getAsLong();
+      skipDamage(e);
+      polledAt += clock.getAsLong() - began;
+      return;
+    }
     long now = clock.getAsLong();
     if (now - polledAt > STALL_MILLIS) {
       leave();
@@ -182,6 +204,43 @@ final class GroupMember implements ConsumerRebalanceListener {
       read(partition(id), records.records(id), oldestMillis);
     }
     records.nextOffsets().forEach((id, next) -> advance(partition(id), next));
+  }
+
+  /**
+   * Kafka's consumer fails every poll until it is moved past a damaged batch. Only the failure's
+   * text may name the partition, so that just says where to look first. Any other failure is
+   * thrown.
+   */
+  private void skipDamage(RuntimeException failure) {
+    if (!LogProbe.mayBeDamage(failure)) {
+      throw failure;
+    }
+    findPositions();
+    List<String> words = WORDS.splitToList(KafkaErrors.describe(failure));
+    List<Partition> suspects =
+        held.values().stream()
+            .filter(each -> each.position != Partition.UNKNOWN)
+            .sorted(Comparator.comparing(each -> !words.contains(each.id.toString())))
+            .toList();
+    // A poll that fails may drop sound records which it had gathered.
+    suspects.forEach(each -> consumer.seek(each.id, each.position));
+    try {
+      Map<TopicPartition, Long> known = consumer.endOffsets(held.keySet(), SEARCH);
+      for (Partition partition : suspects) {
+        long sound =
+            probe.firstSound(
+                partition.id, partition.position, known.getOrDefault(partition.id, 0L));
+        if (sound > partition.position) {
+          sink.damaged(partition.id.partition(), partition.position, sound);
+          skipTo(partition, sound);
+          return;
+        }
+      }
+    } catch (RetriableException e) {
+      // The next poll fails too, and brings another search.
+      return;
+    }
+    throw failure;
   }
 
   /**
@@ -223,6 +282,7 @@ final class GroupMember implements ConsumerRebalanceListener {
 
   private void advance(Partition partition, OffsetAndMetadata next) {
     partition.position = next.offset();
+    quiet.remove(partition.id);
     checkpoints.reached(partition.id, next);
   }
 
@@ -249,8 +309,9 @@ final class GroupMember implements ConsumerRebalanceListener {
   /** Since {@code known} is from before the search, no record before those ends escapes it. */
   private void skipBacklogs(long oldestMillis, TopicWatch.Ends known) {
     Map<TopicPartition, Long> targets = new HashMap<>();
+    List<Partition> stuck = stuck();
     for (Partition partition : held.values()) {
-      if (partition.backlog.isFound()) {
+      if (partition.backlog.isFound() || stuck.contains(partition)) {
         targets.put(partition.id, partition.backlog.search(oldestMillis, sink.usefulForMillis()));
       }
     }
@@ -258,26 +319,63 @@ final class GroupMember implements ConsumerRebalanceListener {
       return;
     }
     consumer.resume(targets.keySet());
-    Map<TopicPartition, OffsetAndTimestamp> found;
+    Map<TopicPartition, OffsetAndTimestamp> found = firstStamped(targets);
+    long began = clock.getAsLong();
     try {
-      found = consumer.offsetsForTimes(targets, SEARCH);
+      for (Map.Entry<TopicPartition, Long> target : targets.entrySet()) {
+        Partition partition = partition(target.getKey());
+        OffsetAndTimestamp first = found.get(partition.id);
+        long end = known.offsets().getOrDefault(partition.id, 0L);
+        long offset = first == null ? end : first.offset();
+        if (offset < partition.position && clock.getAsLong() - began < SEARCH.toMillis()) {
+          offset = probe.lastOlder(partition.id, partition.position, end, target.getValue());
+        }
+        if (offset > partition.position) {
+          partition.backlog.skipped(oldestMillis);
+          skipTo(partition, offset);
+        }
+      }
     } catch (RetriableException e) {
       // The backlog's next records will bring another search.
-      return;
     }
-    for (TopicPartition id : targets.keySet()) {
-      OffsetAndTimestamp first = found.get(id);
-      long offset = first == null ? known.offsets().getOrDefault(id, 0L) : first.offset();
-      Partition partition = partition(id);
-      if (offset > partition.position) {
-        consumer.seek(id, offset);
-        sink.turnTo(id.partition());
-        sink.skipped(offset - partition.position);
-        skipped += offset - partition.position;
-        partition.backlog.skipped(oldestMillis);
-        advance(partition, new OffsetAndMetadata(offset));
-      }
+  }
+
+  /**
+   * A broker that meets a damaged batch fails the whole search, which is then left to the probe.
+   */
+  private Map<TopicPartition, OffsetAndTimestamp> firstStamped(Map<TopicPartition, Long> targets) {
+    try {
+      return consumer.offsetsForTimes(targets, SEARCH);
+    } catch (RetriableException e) {
+      return Maps.transformValues(targets, time -> new OffsetAndTimestamp(0, time));
     }
+  }
+
+  /**
+   * A broker answers some damage with an error that the consumer only retries. So a partition that
+   * gives nothing is searched like a backlog, once its next record has waited too long to count.
+   */
+  private List<Partition> stuck() {
+    long now = clock.getAsLong();
+    if (!paused && now - quietSince < STUCK_MILLIS) {
+      return List.of();
+    }
+    List<Partition> stuck =
+        held.values().stream()
+            .filter(each -> !paused && quiet.contains(each.id) && !each.blocked)
+            .filter(each -> each.lagMillis(now) > sink.usefulForMillis() + STUCK_MILLIS)
+            .toList();
+    quietSince = now;
+    quiet.addAll(held.keySet());
+    return stuck;
+  }
+
+  private void skipTo(Partition partition, long offset) {
+    consumer.seek(partition.id, offset);
+    sink.turnTo(partition.id.partition());
+    sink.skipped(offset - partition.position);
+    skipped += offset - partition.position;
+    advance(partition, new OffsetAndMetadata(offset));
   }
 
   /**

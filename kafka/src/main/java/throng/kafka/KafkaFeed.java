@@ -105,9 +105,12 @@ public final class KafkaFeed implements AutoCloseable {
       KafkaConsumer<byte[], byte[]> consumer = settings.open(settings.consumer(source));
       resources.register(() -> consumer.close(CloseOptions.timeout(Duration.ofSeconds(1))));
       watch = resources.register(new TopicWatch(settings, source, this::elapsedMillis));
+      KafkaConsumer<byte[], byte[]> probing = settings.open(settings.probe(source));
+      resources.register(() -> probing.close(CloseOptions.timeout(Duration.ZERO)));
       member =
           new GroupMember(
               consumer,
+              new LogProbe(probing),
               settings.topic(),
               new FeedSink(feed, parser, counting, notes),
               checkpoints,
@@ -131,7 +134,7 @@ public final class KafkaFeed implements AutoCloseable {
     return new Monitoring(member::status, this::problems, feed, verdicts).serve(endpoint, address);
   }
 
-  /** How many records were passed over, as too old to count. */
+  /** How many records were passed over, as damaged or too old to count. */
   public long skipped() {
     return member.status().skipped();
   }
@@ -214,7 +217,8 @@ public final class KafkaFeed implements AutoCloseable {
     }
     if (skipped() > toldSkipped && skipNotes.tryAcquire()) {
       toldSkipped = skipped();
-      notes.accept("skipped " + toldSkipped + " records so far, which were too old to count");
+      notes.accept(
+          "skipped " + toldSkipped + " records so far, which were too old to count, or damaged");
     }
     if (member.status().partitions() != toldPartitions) {
       toldPartitions = member.status().partitions();

@@ -29,4 +29,7 @@ interface Sink {
   long send(long row, ConsumerRecord<byte[], byte[]> record);
 
   void skipped(long records);
+
+  /** Explains why the records from one offset to before another are {@link #skipped}. */
+  void damaged(int partition, long from, long to);
 }

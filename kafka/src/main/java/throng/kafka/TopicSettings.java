@@ -164,6 +164,20 @@ public final class TopicSettings {
     return all;
   }
 
+  /** Those of a {@link LogProbe}'s consumer, which waits for nothing and stays where it is put. */
+  Map<String, Object> probe(String source) {
+    Map<String, Object> all = consumer(source);
+    all.remove(ConsumerConfig.GROUP_ID_CONFIG);
+    all.remove(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG);
+    all.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (name, id) -> id + "-probe");
+    all.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+    all.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_uncommitted");
+    all.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, "1");
+    all.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "5");
+    all.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, LogProbe.SAMPLE_RECORDS);
+    return all;
+  }
+
   KafkaConsumer<byte[], byte[]> open(Map<String, Object> consumer) throws IOException {
     try {
       return new KafkaConsumer<>(

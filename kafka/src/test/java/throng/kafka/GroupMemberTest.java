@@ -2,11 +2,13 @@ package throng.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatRuntimeException;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -24,6 +27,7 @@ import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetCommitCallback;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
@@ -44,6 +48,10 @@ class GroupMemberTest {
   private boolean room = true;
   private LongUnaryOperator timeOf = offset -> offset * 10;
   private long stampError;
+  private boolean damageThrows = true;
+  private long stampedAhead = Long.MAX_VALUE;
+  private LongPredicate damagedInSecond = offset -> false;
+  private final List<String> damage = new ArrayList<>();
   private long openTransaction = Long.MAX_VALUE;
   private Set<Integer> held = Set.of();
   private int declaredCount;
@@ -53,7 +61,14 @@ class GroupMemberTest {
   private final Checkpoints checkpoints = new Checkpoints();
   private final Topic topic = new Topic();
   private final GroupMember member =
-      new GroupMember(topic, "t", new Recorder(), checkpoints, this::ends, () -> now);
+      new GroupMember(
+          topic,
+          new LogProbe(new Topic()),
+          "t",
+          new Recorder(),
+          checkpoints,
+          this::ends,
+          () -> now);
 
   private record Sent(long row, int partition, long offset, long ageMillis) {}
 
@@ -110,6 +125,52 @@ class GroupMemberTest {
     run(3000);
 
     assertThat(member.status().lagRecords()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 30_000})
+  void aRecordThatIsStampedAheadDoesNotHideABacklog(long offset) {
+    stampedAhead = offset;
+    now = 600_000;
+    run(3000);
+
+    assertThat(sent.stream().filter(row -> row.ageMillis > USEFUL_MILLIS).count()).isLessThan(1500);
+    assertThat(sent.stream().filter(row -> row.offset >= 57_550).count())
+        .isEqualTo(2 * (now / 10 - 57_550));
+  }
+
+  @Test
+  void damagedBatchesAreSkippedAndDeclaredAndCostNothingElse() {
+    damagedInSecond = offset -> (offset >= 300 && offset < 437) || offset == 500;
+    now = 10_000;
+    run(3000);
+    room = false;
+    assertThat(sent).hasSize(2600 - 138);
+    answer(row -> true);
+    run(1000);
+
+    assertThat(damage).containsExactly("1: 300 to 437", "1: 500 to 501");
+    assertThat(skipped).containsExactly(0, 138);
+    assertThat(committed).isEqualTo(Map.of(0, 1300L, 1, 1300L));
+  }
+
+  @Test
+  void damageThatTheConsumerOnlyRetriesIsSkippedOnceItIsTooOldToCount() {
+    damagedInSecond = offset -> offset == 500;
+    damageThrows = false;
+    run(70_000);
+
+    assertThat(member.status().lagRecords()).isZero();
+    assertThat(skipped[0]).isZero();
+    assertThat(skipped[1] + sent.size()).isEqualTo(14_000);
+  }
+
+  @Test
+  void aFailureThatIsNoDamageIsThrown() {
+    run(1000);
+    topic.setPollException(new KafkaException("fenced"));
+
+    assertThatRuntimeException().isThrownBy(() -> run(100)).withMessage("fenced");
   }
 
   @Test
@@ -240,15 +301,25 @@ class GroupMemberTest {
         rebalance(BOTH);
         BOTH.forEach(id -> seek(id, committed.getOrDefault(id.partition(), 0L)));
       }
+      TopicPartition second = BOTH.get(1);
+      if (damageThrows
+          && assignment().contains(second)
+          && position(second) < stable()
+          && damagedInSecond.test(position(second))) {
+        throw new KafkaException("a failure that names no partition");
+      }
       for (TopicPartition id : Sets.difference(assignment(), paused())) {
         long end = Math.min(stable(), position(id) + mostInAPoll);
         for (long offset = position(id); offset < end; offset++) {
+          if (id.equals(second) && damagedInSecond.test(offset)) {
+            break;
+          }
           addRecord(
               new ConsumerRecord<>(
                   "t",
                   id.partition(),
                   offset,
-                  offset * 10 + stampError,
+                  offset == stampedAhead ? Long.MAX_VALUE : offset * 10 + stampError,
                   TimestampType.CREATE_TIME,
                   0,
                   0,
@@ -265,7 +336,15 @@ class GroupMemberTest {
     public synchronized Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
         Map<TopicPartition, Long> times) {
       return Maps.transformValues(
-          times, time -> new OffsetAndTimestamp(Math.min(now, time - stampError) / 10, time));
+          times,
+          time ->
+              new OffsetAndTimestamp(
+                  Math.min(stampedAhead, Math.min(now, time - stampError) / 10), time));
+    }
+
+    @Override
+    public synchronized Map<TopicPartition, Long> endOffsets(Collection<TopicPartition> ids) {
+      return allAt(stable());
     }
 
     @Override
@@ -313,6 +392,11 @@ class GroupMemberTest {
       long time = timeOf.applyAsLong(record.offset());
       sent.add(new Sent(row, current, record.offset(), now - time));
       return time;
+    }
+
+    @Override
+    public void damaged(int partition, long from, long to) {
+      damage.add(partition + ": " + from + " to " + to);
     }
 
     @Override

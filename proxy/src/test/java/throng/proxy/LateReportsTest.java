@@ -72,8 +72,9 @@ class LateReportsTest {
       brisk.world.runFor(100);
     }
     assertThat(brisk.sent).noneMatch(each -> each.verdict == Verdict.FUTURE);
-    assertThat(brisk.sendCrowd(feed, 1, brisk.world.nowMillis() + 10_000))
-        .allMatch(each -> each.verdict == Verdict.FUTURE);
+    List<Sent> fast = brisk.sendCrowd(feed, 1, brisk.world.nowMillis() + 10_000);
+    brisk.world.runFor(0);
+    assertThat(fast).allMatch(each -> each.verdict == Verdict.FUTURE);
   }
 
   @Test

@@ -65,7 +65,6 @@ final class Feeder {
   private final boolean stream;
   private final Consumer<String> notes;
   private @Nullable VerdictFile verdicts;
-  private volatile @Nullable Sending sending;
 
   /**
    * Reads the header, so that the wrong file is refused before anything else is touched.
@@ -144,7 +143,6 @@ final class Feeder {
     connected.complete(feed);
     Future<?> splitting = inBackground("split-rows", this::split);
     Sending target = new Sending(feed);
-    sending = target;
     if (feed.parameters().clock() == ClockSource.WALL) {
       read(new Numbering(feed, target, target::send), () -> {}, writing);
       await(splitting);
@@ -215,9 +213,6 @@ final class Feeder {
 
   private void answered(long row, long epoch, Verdict verdict, long sent, long answered) {
     totals.add(verdict);
-    if (sending != null && verdict.refused()) {
-      sending.noteRefusal(verdict);
-    }
     if (verdicts != null) {
       verdicts.record(row, epoch, verdict, sent, answered);
     }
@@ -347,8 +342,6 @@ final class Feeder {
     long firstUnreachedMillis = Long.MAX_VALUE;
 
     private final Feed feed;
-    private final Thread thread = Thread.currentThread();
-    private @Nullable Row offered;
 
     Sending(Feed feed) {
       this.feed = feed;
@@ -360,13 +353,6 @@ final class Feeder {
               feed::noteInvalid);
     }
 
-    /** A verdict that comes on the sending thread is for the row that is being offered. */
-    void noteRefusal(Verdict verdict) {
-      if (thread.equals(Thread.currentThread()) && offered != null) {
-        losses.noteRefused(offered, verdict);
-      }
-    }
-
     @Override
     public void advanceTo(long epoch) {
       feed.advanceTo(epoch);
@@ -375,22 +361,24 @@ final class Feeder {
 
     @Override
     public void send(Row row) {
-      offered = row;
       if (row.hasPosition()) {
-        feed.sendAt(
-            row.number(),
-            row.phone(),
-            row.timeMillis(),
-            row.latitude(),
-            row.longitude(),
-            row.speed(),
-            row.heading(),
-            row.accuracy());
+        Verdict untimely =
+            feed.sendIfTimely(
+                row.number(),
+                row.phone(),
+                row.timeMillis(),
+                row.latitude(),
+                row.longitude(),
+                row.speed(),
+                row.heading(),
+                row.accuracy());
+        if (untimely != null) {
+          losses.noteRefused(row, untimely);
+        }
       } else {
         feed.sendWithoutPosition(
             row.number(), row.phone(), row.timeMillis(), (int) row.longitude(), (int) row.speed());
       }
-      offered = null;
     }
 
     @Override

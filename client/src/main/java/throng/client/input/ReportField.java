@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * The values of a report, with their usual names. A name is read as words, whatever its letter case
  * and punctuation, and may end in a unit: {@code Speed (km/h)} and {@code speedKmh} are the same.
  */
-@SuppressWarnings("ImmutableEnumChecker") // The set is immutable.
+@SuppressWarnings("ImmutableEnumChecker") // The list is immutable.
 public enum ReportField {
   // Not "id", which may number the rows: one phone would then make up a whole group.
   PHONE("phone"),
@@ -74,10 +74,10 @@ public enum ReportField {
               + "|(gps ?)?(lat|latitude|lon|long|lng|longitude) ?"
               + "(dir|direction|hem|hemi|ref|sign|cardinal|ind|indicator|n ?s|e ?w)");
 
-  private final Set<String> names;
+  private final List<String> names;
 
   ReportField(String... names) {
-    this.names = Set.of(names);
+    this.names = List.of(names);
   }
 
   /** Whether every report needs it. */
@@ -94,6 +94,16 @@ public enum ReportField {
                     && (end == words.size() || unitFrom(words, end).isPresent()));
   }
 
+  /**
+   * Of two usual names, that with the lower number is the more usual: {@code lat}, then {@code
+   * latitude}.
+   */
+  public int precedence(String name) {
+    int exact = names.indexOf(name);
+    int loose = names.indexOf(String.join("", words(name)));
+    return exact >= 0 ? exact : loose >= 0 ? names.size() + loose : 2 * names.size();
+  }
+
   boolean isSuggestedBy(List<String> words) {
     Pattern hint = HINTS.get(this);
     String name = String.join(" ", words);
@@ -103,12 +113,12 @@ public enum ReportField {
         && !(this == ACCURACY && NOT_OF_POSITION.matcher(name).find());
   }
 
-  static boolean isHemisphere(List<String> words) {
+  public static boolean isHemisphere(List<String> words) {
     return HEMISPHERE.matcher(String.join(" ", words)).matches();
   }
 
   /** Whether a name, such as {@code speed_unit}, is of a column that holds this field's unit. */
-  boolean isUnitColumn(List<String> words) {
+  public boolean isUnitColumn(List<String> words) {
     int last = words.size() - 1;
     return !required()
         && last > 0
@@ -164,7 +174,7 @@ public enum ReportField {
   }
 
   /** A name's words in lower case; none if it is too long to be a name. */
-  static List<String> words(String name) {
+  public static List<String> words(String name) {
     return name.length() > ReportLayout.MAX_NAME_CHARS
         ? List.of()
         : WORDS

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a topic's values are written.
  *
- * @param schema for the records whose registry id has none of its own in {@code schemas}
+ * @param schema for the records that have no registry id
+ * @param schemas by registry id
  * @param message the Protocol Buffers message; null if the schema leaves no doubt
  * @param header the names of a CSV line's fields; null for the usual ones
  * @param prefixed whether values start with a registry's prefix; null if each must show it

@@ -6,7 +6,10 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import throng.client.input.ReportField;
 import throng.client.input.ReportLayout;
 import throng.client.input.ReportLayout.Choices;
 import throng.kafka.format.Values.Slot;
@@ -41,20 +45,38 @@ final class JsonDecoder implements Decoder {
 
   private final Map<Long, Mapping> shapes = new HashMap<>();
   private final List<String> listed = new ArrayList<>();
-  private Member root = new Member("", 0, null, true);
+  private Member root = new Member("", true);
   private int known;
   private long shape;
 
-  /**
-   * A name that some record has had.
-   *
-   * @param bit in a shape; 0 if the name does not matter
-   * @param entered whether a {@code --column} lies inside it
-   */
-  private record Member(
-      String path, long bit, @Nullable Slot slot, boolean entered, Map<String, Member> members) {
-    Member(String path, long bit, @Nullable Slot slot, boolean entered) {
-      this(path, bit, slot, entered, new HashMap<>());
+  /** For each field, the record's most usual name for it. Its other names are passed over. */
+  private final Map<ReportField, Member> holders = new EnumMap<>(ReportField.class);
+
+  private final Map<ReportField, String> flaws = new EnumMap<>(ReportField.class);
+  private final List<Qualifier> qualifiers = new ArrayList<>();
+
+  /** A name that some record has had. */
+  private static final class Member {
+    static final Comparator<Member> MOST_USUAL =
+        Comparator.<Member>comparingInt(each -> each.precedence).thenComparing(each -> each.path);
+
+    final String path;
+
+    /** Whether a {@code --column} lies inside it. */
+    final boolean entered;
+
+    final Map<String, Member> members = new HashMap<>();
+
+    /** In a shape; 0 if the name does not matter. */
+    long bit;
+
+    @Nullable ReportField field;
+    int precedence;
+    @Nullable Qualifier qualifier;
+
+    Member(String path, boolean entered) {
+      this.path = path;
+      this.entered = entered;
     }
   }
 
@@ -67,13 +89,16 @@ final class JsonDecoder implements Decoder {
   @Override
   public void decode(byte[] bytes, int from) {
     if (known > MAX_NAMES || mattering.size() > Long.SIZE / 2 || shapes.size() > MAX_SHAPES) {
-      root = new Member("", 0, null, true);
+      root = new Member("", true);
       known = 0;
       mattering.clear();
       shapes.clear();
     }
     shape = 0;
     listed.clear();
+    holders.clear();
+    flaws.clear();
+    qualifiers.clear();
     try (JsonParser json = JSON.createParser(bytes, from, bytes.length - from)) {
       if (json.nextToken() != JsonToken.START_OBJECT) {
         values.fail("it is not a JSON object; a record holds one report");
@@ -88,7 +113,9 @@ final class JsonDecoder implements Decoder {
       values.fail("it is not JSON; if the topic has another format, set 'format'");
       return;
     }
+    flaws.values().forEach(values::fail);
     values.finish(shapes.computeIfAbsent(shape, this::map));
+    qualifiers.forEach(each -> each.check(values, choices));
   }
 
   private void readObject(JsonParser json, Member parent) throws IOException {
@@ -107,28 +134,45 @@ final class JsonDecoder implements Decoder {
         read(json, member(member, Integer.toString(index)));
       }
     } else {
-      if ((shape & member.bit) != 0 && member.slot != null) {
-        values.fail("it has " + ReportLayout.quoted(member.path) + " twice");
-      }
-      shape |= member.bit;
       if (listed.size() < MAX_LISTED) {
         listed.add(member.path);
       }
-      if (member.slot != null) {
-        readValue(json, member.path, member.slot);
+      if (member.field != null) {
+        readValue(json, member, member.field);
+      } else if (member.qualifier != null && token == JsonToken.VALUE_STRING) {
+        member.qualifier.set(json.getText().strip());
+        qualifiers.add(member.qualifier);
+      } else {
+        shape |= member.bit;
       }
       json.skipChildren();
     }
   }
 
-  private void readValue(JsonParser json, String path, Slot slot) throws IOException {
+  private void readValue(JsonParser json, Member member, ReportField field) throws IOException {
+    Slot slot = values.slot(field);
+    Member rival = holders.get(field);
+    if (rival != null) {
+      int order = Member.MOST_USUAL.compare(member, rival);
+      if (order == 0) {
+        flaws.put(field, "it has " + ReportLayout.quoted(member.path) + " twice");
+      }
+      if (order >= 0) {
+        return;
+      }
+      shape &= ~rival.bit;
+      flaws.remove(field);
+      slot.clear();
+    }
+    holders.put(field, member);
+    shape |= member.bit;
     JsonToken token = json.currentToken();
     if (token.isNumeric() && !slot.textual) {
       slot.set(json.getDoubleValue());
     } else if (token.isNumeric() || token == JsonToken.VALUE_STRING) {
       slot.set(json.getText());
     } else if (token != JsonToken.VALUE_NULL) {
-      values.fail(ReportLayout.quoted(path) + " is neither text nor a number");
+      flaws.put(field, ReportLayout.quoted(member.path) + " is neither text nor a number");
     }
   }
 
@@ -146,16 +190,28 @@ final class JsonDecoder implements Decoder {
     boolean entered =
         choices.names().values().stream()
             .anyMatch(chosen -> chosen.regionMatches(true, 0, path + ".", 0, path.length() + 1));
+    Member member = new Member(path, entered);
     if (!ReportLayout.matters(path, choices)) {
-      return new Member(path, 0, null, entered);
+      return member;
+    }
+    ReportLayout alone = new ReportLayout(List.of(path), choices);
+    member.field = Arrays.stream(ReportField.values()).filter(alone::has).findFirst().orElse(null);
+    if (member.field == null) {
+      member.qualifier = Qualifier.named(path);
+      // A look-alike only earns a caution, so it leaves most of the bits to the fields.
+      if (member.qualifier != null || mattering.size() >= Long.SIZE / 4) {
+        return member;
+      }
+    } else {
+      member.precedence = member.field.precedence(path);
     }
     if (mattering.size() == Long.SIZE) {
       values.fail("too many of its names resemble a report's");
-      return new Member(path, 0, null, entered);
+      return member;
     }
+    member.bit = 1L << mattering.size();
     mattering.add(path);
-    Slot slot = new Mapping(List.of(path), List.of(), choices).slot(path, values);
-    return new Member(path, 1L << (mattering.size() - 1), slot, entered);
+    return member;
   }
 
   private Mapping map(long bits) {

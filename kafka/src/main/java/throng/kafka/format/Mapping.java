@@ -34,7 +34,8 @@ final class Mapping {
     layout = new ReportLayout(names, choices);
     List<String> problems = new ArrayList<>();
     for (ReportLayout.Doubt doubt : layout.doubts()) {
-      (layout.has(doubt.field()) ? problems : cautions).add(ColumnAdvice.doubt(doubt));
+      boolean settled = !doubt.choosable() && choices.names().containsKey(doubt.field());
+      (layout.has(doubt.field()) && !settled ? problems : cautions).add(ColumnAdvice.doubt(doubt));
     }
     if (!layout.missing().isEmpty()) {
       problem = "it lacks " + ColumnAdvice.missing(layout, allNames);

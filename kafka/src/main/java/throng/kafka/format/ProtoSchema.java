@@ -1,16 +1,25 @@
 package throng.kafka.format;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.squareup.wire.schema.Location;
 import com.squareup.wire.schema.MessageType;
 import com.squareup.wire.schema.Schema;
 import com.squareup.wire.schema.SchemaLoader;
+import com.squareup.wire.schema.Type;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A {@code .proto} file with all that it imports, and the message in it that records hold. */
-record ProtoSchema(Schema types, MessageType message) {
+/**
+ * A {@code .proto} file with all that it imports, and the message in it that records hold.
+ *
+ * @param indexed the file's messages, by the indexes that lead to each through those around it
+ */
+record ProtoSchema(Schema types, MessageType message, Map<List<Integer>, MessageType> indexed) {
   /**
    * Imports are found from the file's folder.
    *
@@ -33,12 +42,9 @@ record ProtoSchema(Schema types, MessageType message) {
       throw new IllegalArgumentException(
           file + " can't be read as a .proto file: " + e.getMessage(), e);
     }
-    List<MessageType> all =
-        loader.getSourcePathFiles().stream()
-            .flatMap(each -> each.typesAndNestedTypes().stream())
-            .filter(MessageType.class::isInstance)
-            .map(MessageType.class::cast)
-            .toList();
+    Map<List<Integer>, MessageType> indexed = new LinkedHashMap<>();
+    loader.getSourcePathFiles().forEach(each -> index(each.getTypes(), List.of(), indexed));
+    List<MessageType> all = List.copyOf(indexed.values());
     List<MessageType> found =
         all.stream()
             .filter(
@@ -52,7 +58,17 @@ record ProtoSchema(Schema types, MessageType message) {
           "%s has the messages %s; name one in the property 'message'"
               .formatted(file, all.stream().map(MessageType::getType).toList()));
     }
-    return new ProtoSchema(types, found.get(0));
+    return new ProtoSchema(types, found.get(0), indexed);
+  }
+
+  private static void index(
+      List<Type> types, List<Integer> around, Map<List<Integer>, MessageType> indexed) {
+    int next = 0;
+    for (MessageType message : Iterables.filter(types, MessageType.class)) {
+      List<Integer> indexes = ImmutableList.<Integer>builder().addAll(around).add(next++).build();
+      indexed.put(indexes, message);
+      index(message.getNestedTypes(), indexes, indexed);
+    }
   }
 
   private static boolean isOutermost(MessageType message, List<MessageType> all) {

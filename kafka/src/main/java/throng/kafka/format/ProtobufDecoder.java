@@ -30,11 +30,12 @@ final class ProtobufDecoder implements Decoder {
       Pattern.compile("google\\.protobuf\\.(Double|Float|U?Int(32|64)|String|Bytes)Value");
 
   /** A tag holds its field's number above three bits of type, and no field has the number 0. */
-  private static final int FIRST_TAG = 1 << 3;
+  static final int FIRST_TAG = 1 << 3;
 
   private static final int SECOND_TAG = 2 << 3;
 
   private final ProtoSchema schema;
+  private final MessageIndexes indexes;
   private final Values values;
   private final Mapping mapping;
   private final List<String> wanted = new ArrayList<>();
@@ -51,6 +52,7 @@ final class ProtobufDecoder implements Decoder {
       throws IOException {
     this.values = values;
     schema = ProtoSchema.load(file, message);
+    indexes = new MessageIndexes(schema);
     list(schema.message(), "", new HashSet<>());
     mapping = Mapping.fixed(file.toString(), wanted, choices, notes);
     wanted.removeIf(name -> mapping.slot(name, values) == null);
@@ -59,15 +61,13 @@ final class ProtobufDecoder implements Decoder {
 
   @Override
   public void decode(byte[] bytes, int from) {
-    CodedInputStream in = CodedInputStream.newInstance(bytes, from, bytes.length - from);
+    int start = from == 0 ? 0 : indexes.skip(bytes, from);
+    if (start == MessageIndexes.OTHER) {
+      values.fail("its prefix names another message than " + schema.message().getType());
+      return;
+    }
     try {
-      // Confluent's serializer follows the prefix with the message's place in its file.
-      if (from > 0 && from < bytes.length && Byte.toUnsignedInt(bytes[from]) < FIRST_TAG) {
-        for (int indexes = in.readSInt32(); indexes > 0; indexes--) {
-          in.readSInt32();
-        }
-      }
-      root.read(in);
+      root.read(CodedInputStream.newInstance(bytes, start, bytes.length - start));
     } catch (IOException | ArithmeticException | DateTimeException e) {
       values.fail("it is not a Protocol Buffers message of the type " + schema.message().getType());
     }

@@ -24,9 +24,6 @@ public final class RecordParser {
   private final Decoder usual;
   private final Map<Integer, Decoder> byId = new HashMap<>();
 
-  /** Whether the last value that could be read had a prefix. */
-  private boolean prefixed = true;
-
   /**
    * Reads the schemas, or throws an {@link IllegalArgumentException} that says what is wrong.
    *
@@ -45,11 +42,7 @@ public final class RecordParser {
   private Decoder decoder(@Nullable Path schema, Choices choices, Consumer<String> notes)
       throws IOException {
     if (format.kind().needsSchema() && schema == null) {
-      return (bytes, from) ->
-          values.fail(
-              from == 0
-                  ? "it has no registry's prefix, and 'schema' is not set"
-                  : "the property 'schema." + id(bytes) + "' is not set");
+      return (bytes, from) -> values.fail("it has no registry's prefix, and 'schema' is not set");
     }
     return switch (format.kind()) {
       case JSON -> new JsonDecoder(choices, values, notes);
@@ -76,29 +69,39 @@ public final class RecordParser {
   private void decode(long offset, byte[] value) {
     boolean possible = value.length >= PREFIX_BYTES && value[0] == 0;
     Boolean stated = format.prefixed();
-    if (stated == null && possible && format.kind() == Format.Kind.AVRO) {
-      // Bare Avro may start with a zero too. A reading counts only if it uses every byte.
-      boolean first = prefixed;
-      if (!read(value, first) && format.schema() != null) {
-        values.start(offset);
-        read(value, !first);
-      }
-    } else if (stated != null && stated && !possible) {
+    if (!Objects.requireNonNullElse(stated, possible)) {
+      usual.decode(value, 0);
+    } else if (!possible) {
       values.fail("it has no registry's prefix");
     } else {
-      read(value, stated == null ? possible : stated);
+      readPrefixed(value);
+      String problem = values.problem();
+      if (problem != null && stated == null && format.kind() == Format.Kind.AVRO) {
+        // Bare Avro may start with a zero too. A reading counts only if it uses every byte.
+        values.start(offset);
+        usual.decode(value, 0);
+        if (values.problem() != null) {
+          values.fail(
+              format.schema() == null
+                  ? problem
+                  : problem + ". Read with no prefix, " + values.problem());
+        }
+      }
     }
   }
 
-  private boolean read(byte[] value, boolean withPrefix) {
-    if (withPrefix) {
-      byId.getOrDefault(id(value), usual).decode(value, PREFIX_BYTES);
+  /**
+   * Avro's fields have no tags, so any other version of a schema may misread them. Those of
+   * Protocol Buffers keep their numbers, so a lone {@code schema} reads every version of itself.
+   */
+  private void readPrefixed(byte[] value) {
+    Decoder named =
+        byId.isEmpty() && format.kind() != Format.Kind.AVRO ? usual : byId.get(id(value));
+    if (named == null) {
+      values.fail("the property 'schema." + id(value) + "' is not set, for its registry id");
     } else {
-      usual.decode(value, 0);
+      named.decode(value, PREFIX_BYTES);
     }
-    boolean fits = values.problem() == null;
-    prefixed = fits ? withPrefix : prefixed;
-    return fits;
   }
 
   private static int id(byte[] value) {

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.PhoneNames;
 import throng.client.Report;
@@ -133,8 +134,8 @@ class RecordParserTest {
       {%s} {} | a second JSON value
       {%s | it is not JSON
       {%s,'lat':1} | 'lat' twice
-      {%s,'latitude':1} | could each be the lat
       {%s,'lat_dir':'S'} | may hold a hemisphere
+      {%s,'speed':3,'speed_unit':'mph'} | may hold the unit
       {%s,'speed':true} | neither text nor a number
       {%s,'speed':'45.5 or so'} | speed is not a number
       {'id':1,'time':1,'lat':45.5,'lon':1} | lacks [phone], and has 'id', 'time', 'lat', 'lon'
@@ -197,13 +198,72 @@ class RecordParserTest {
         .contains("'schema.9'");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anAvroIdThatIsNotListedIsNeverReadByTheBareSchema(boolean othersListed) throws IOException {
+    Path schema = file("7.avsc", AVRO);
+    Map<Integer, Path> listed = othersListed ? Map.of(7, schema) : Map.of();
+    RecordParser parser = parser(new Format(Kind.AVRO, schema, listed, null, null, null), NESTED);
+
+    assertThat(read(parser, Bytes.concat(new byte[] {0, 0, 0, 0, 9}, avro(AVRO, AVRO_RECORD))))
+        .asString()
+        .contains("'schema.9'");
+  }
+
+  @Test
+  void onceAProtobufIdIsListedNoOtherIsRead() throws IOException {
+    parser(Kind.PROTOBUF, PROTO, NESTED);
+    Path schema = folder.resolve("event.proto");
+    RecordParser parser =
+        parser(new Format(Kind.PROTOBUF, schema, Map.of(8, schema), null, null, null), NESTED);
+
+    assertThat(read(parser, Bytes.concat(PREFIX, protobuf(Map.of()))))
+        .asString()
+        .contains("'schema.7'");
+  }
+
+  @Test
+  void aRecordThatNamesAnotherMessageIsInvalid() throws IOException {
+    String others = "enum E { X = 0; } message A { message B { message C { message D {} } } }\n";
+    parser(Kind.PROTOBUF, PROTO, NESTED);
+    Path schema = file("event.proto", PROTO.replace("message Event", others + "message Event"));
+    RecordParser parser =
+        parser(new Format(Kind.PROTOBUF, schema, Map.of(), "Event", null, null), NESTED);
+    byte[] value = protobuf(Map.of("speed", 10f, "heading", 90));
+
+    assertThat(read(parser, Bytes.concat(PREFIX, new byte[] {2, 2}, value))).isEqualTo(MOVING);
+    for (byte[] indexes : new byte[][] {{0}, {2, 0}, {2, 4}, {4, 0, 0}, {8, 0, 0, 0, 0}, {1}}) {
+      assertThat(read(parser, Bytes.concat(PREFIX, indexes, value)))
+          .asString()
+          .contains("names another message than net.Event");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'timestamp':1",
+        "'Time':{'zone':1}",
+        "'latitude':1,'lng':2,'long':true",
+        "'velocity':[1,2],'speed_kmh':3,'course':'A1'",
+        "'hemisphere':1",
+        "'lat_dir':'N','lon_dir':'E'",
+        "'speed_unit':'m/s','heading_unit':null,'accuracy_unit':'ft'"
+      })
+  void aJsonFieldThatNoColumnUsesChangesNothing(String extra) throws IOException {
+    String used = PLAIN + ",'speed':10,'heading':90";
+    for (String members : List.of(extra + "," + used, used + "," + extra)) {
+      assertThat(read(parser(Kind.JSON, null, ""), json("{" + members + "}"))).isEqualTo(MOVING);
+    }
+  }
+
   @Test
   void protobufIsReadWithEachKindOfPrefix() throws IOException {
     RecordParser parser = parser(Kind.PROTOBUF, PROTO, NESTED);
     byte[] value = protobuf(Map.of("speed", 10f, "heading", 90));
 
     assertThat(read(parser, value)).isEqualTo(MOVING);
-    for (byte[] indexes : new byte[][] {{}, {0}, {4, 2, 10}}) {
+    for (byte[] indexes : new byte[][] {{}, {0}, {2, 0}}) {
       assertThat(read(parser, Bytes.concat(PREFIX, indexes, value))).isEqualTo(MOVING);
     }
   }
@@ -281,7 +341,9 @@ class RecordParserTest {
         "geo/fix.proto",
         "syntax = \"proto3\"; package geo; message Fix { double lat = 1; double lon = 2; }");
     Path file = schema == null ? null : file("event.proto", schema);
-    return parser(new Format(kind, file, Map.of(), null, null, null), columns);
+    return parser(
+        new Format(kind, file, kind == Kind.AVRO ? Map.of(7, file) : Map.of(), null, null, null),
+        columns);
   }
 
   private RecordParser parser(Format format, String columns) throws IOException {
