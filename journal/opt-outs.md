@@ -27,9 +27,9 @@ A file that is cut off between two lines is also a valid shorter list.
 | Refuse a list that shrank by some share | Only its last lines are lost. |
 | **Only a last line `# end` takes names off** | Chosen. Names are added at once, whatever state the file is in. |
 
-A start has no earlier list to keep. So it refuses a list with no `# end`. At first it took one that had no `# begin` either, which was [leak-23](bug-leak-23-a-cut-opt-out-list.md).
+A start has no earlier list to keep. So it refuses a list whose last name has no `# end` after it. At first it took one that had no `# begin` either, which was [leak-23](bug-leak-23-a-cut-opt-out-list.md).
 
-A second column is the other silent failure: `3481234567,2027-01-05` is a valid name that matches no phone. Such a line is refused.
+A second column is the other silent failure: `3481234567,2027-01-05` is a valid name that matches no phone. Such a line [is refused](bug-leak-25-a-line-that-matches-nobody.md).
 
 ## Ten million names
 

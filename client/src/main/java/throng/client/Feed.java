@@ -4,8 +4,10 @@ import com.google.common.base.Preconditions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +41,8 @@ public final class Feed implements AutoCloseable {
   private final Parameters parameters;
   private final Epochs epochs;
   private final Loop loop;
-  private final PhoneHash phoneHash;
+  private final OptOutCheck names;
+  private final List<OptOutList> lists = new CopyOnWriteArrayList<>();
   private final GuardedListener listener;
   private final FeedSession session;
   private final ReportFilter filter;
@@ -78,7 +81,7 @@ public final class Feed implements AutoCloseable {
     this.loop = loop;
     parameters = settings.parameters();
     epochs = parameters.epochs();
-    phoneHash = new PhoneHash(phoneKey, parameters.country());
+    names = new OptOutCheck(new PhoneHash(phoneKey, parameters.country()));
     listener = new GuardedListener(verdicts);
     session = new FeedSession(run, settings, loop, network, listener);
     filter = new ReportFilter(parameters, listener, session);
@@ -144,6 +147,11 @@ public final class Feed implements AutoCloseable {
     return parameters;
   }
 
+  /** The version of the catalog that the proxies have told of. Ask on the feed's loop. */
+  public long catalogVersion() {
+    return session.proxies.catalogVersion();
+  }
+
   /** The service area, k and carry that are in force. */
   public Rules rules() {
     return session.proxies.rules();
@@ -182,15 +190,22 @@ public final class Feed implements AutoCloseable {
 
   /**
    * Never sends the phones that a file names, one a line; their verdict is {@code excluded}. Call
-   * it before the first report. The file is read again when it changes, as {@link OptOutList} says.
-   * While it can't be, sending throws an {@link java.io.UncheckedIOException}.
+   * it before the first {@link #phone} or report. The file is read again when it changes, as {@link
+   * OptOutList} says. While it can't be, sending waits, and after 3 s throws an {@link
+   * java.io.UncheckedIOException}.
    *
-   * @param notes hears of each reading, on any thread
+   * @param notes hears of each reading, and of how many names have matched, on any thread
    */
   public void optOut(Path file, Consumer<String> notes) throws IOException {
-    OptOutList list = new OptOutList(file, phoneHash, notes);
+    OptOutList list = new OptOutList(file, names.hash, notes, System::currentTimeMillis);
     list.watchUntil(session.finished());
-    optOut(list::contains);
+    lists.add(list);
+    optOut(names.add(list::latest, list::await));
+  }
+
+  /** As the form above, for a caller that has the list read already. */
+  public void optOut(OptOutNames listed) {
+    optOut(names.add(() -> listed, () -> listed));
   }
 
   /** Never sends a {@link #phone} that passes a test, beside those that have opted out already. */
@@ -209,10 +224,10 @@ public final class Feed implements AutoCloseable {
 
   /**
    * The keyed hash by which the proxies know a phone; {@link #NO_PHONE} if {@link
-   * PhoneNames#problem} finds one.
+   * PhoneNames#problem} finds one, or the name can't be checked against the lists of opt-outs.
    */
   public long phone(String name) {
-    return PhoneNames.problem(name).isPresent() ? NO_PHONE : phoneHash.of(name);
+    return names.phone(name);
   }
 
   /**
@@ -382,6 +397,7 @@ public final class Feed implements AutoCloseable {
         abandon();
       }
       finish().join();
+      lists.forEach(OptOutList::tellMatches);
     } finally {
       if (endpoint != null) {
         endpoint.close();

@@ -4,23 +4,48 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import throng.net.tls.PhoneKey;
 
-/** The keyed hash by which a cluster's proxies know a phone, in any spelling of its name. */
+/**
+ * The keyed hash by which a cluster's proxies know a phone, in any spelling of its name. Each
+ * method takes a name in which {@link PhoneNames#problem} finds none.
+ */
 public final class PhoneHash {
+  final String country;
   private final HashFunction function;
-  private final String country;
+  private final boolean firstRules;
 
   /** The country may be empty. */
   public PhoneHash(byte[] key, String country) {
     ByteBuffer halves = ByteBuffer.wrap(key);
     function = Hashing.sipHash24(halves.getLong(), halves.getLong());
+    firstRules = PhoneKey.spelling(key) == PhoneKey.FIRST_SPELLING;
     this.country = country;
   }
 
-  /** Takes a name in which {@link PhoneNames#problem} finds none. */
+  /** The hash that is sent. It goes by the rules that the key states. */
   long of(String name) {
-    return function
-        .hashString(PhoneNames.canonical(name, country), StandardCharsets.UTF_8)
-        .asLong();
+    return firstRules ? byFirstRules(name) : listed(name);
+  }
+
+  /** The hash in a list of opt-outs. No other process sees it, so it goes by the newest rules. */
+  long listed(String name) {
+    return hash(Spellings.canonical(name, country));
+  }
+
+  /** Another hash under which a list may have the phone; that of {@link #of} if there is none. */
+  long alias(String name, long sent) {
+    if (firstRules) {
+      return listed(name);
+    }
+    return Spellings.decoded(name).equals(name) ? sent : byFirstRules(name);
+  }
+
+  long byFirstRules(String name) {
+    return hash(PhoneNames.canonical(name, country));
+  }
+
+  private long hash(String canonical) {
+    return function.hashString(canonical, StandardCharsets.UTF_8).asLong();
   }
 }

@@ -38,12 +38,12 @@ public final class PhoneNames {
   private static final int LONGEST_NO_VALUE = "undefined".length();
 
   /** Spaces, and quotes that some program left around a name. */
-  private static final CharMatcher PADDING =
+  static final CharMatcher PADDING =
       CharMatcher.whitespace().or(CharMatcher.anyOf("\u200B\uFEFF\"'")).precomputed();
 
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
   private static final CharMatcher DIALLED = DIGIT.or(CharMatcher.anyOf(" -.()")).precomputed();
-  private static final CharMatcher INVISIBLE =
+  static final CharMatcher INVISIBLE =
       CharMatcher.forPredicate(c -> Character.getType(c) == Character.FORMAT);
   private static final CharMatcher DASH =
       CharMatcher.forPredicate(c -> Character.getType(c) == Character.DASH_PUNCTUATION);
@@ -53,7 +53,7 @@ public final class PhoneNames {
       Pattern.compile("(?i)(?:tel:|sips?:(?=\\+)|msisdn-|imsi-)([^@;]+)(?:[@;].*)?");
 
   private static final CharMatcher LABEL_END = CharMatcher.anyOf(":-");
-  private static final CharMatcher LETTER = CharMatcher.forPredicate(Character::isLetter);
+  static final CharMatcher LETTER = CharMatcher.forPredicate(Character::isLetter);
   private static final CharMatcher HEX = DIGIT.or(CharMatcher.inRange('a', 'f')).precomputed();
   private static final CharMatcher HEX_OR_PUNCTUATION =
       HEX.or(CharMatcher.anyOf(" -.:(){}")).precomputed();
@@ -115,7 +115,7 @@ public final class PhoneNames {
     if (plainNumberStart(text) >= 0) {
       return Optional.empty();
     }
-    String name = PADDING.trimFrom(text);
+    String name = Spellings.bare(text);
     if (name.isEmpty()) {
       return Optional.of("is missing");
     }
@@ -132,7 +132,11 @@ public final class PhoneNames {
     return Optional.empty();
   }
 
-  /** The one spelling of a name, which is the one that is hashed. The country may be empty. */
+  /**
+   * The one spelling of a name by the first version of the rules, on which {@link Spellings}
+   * builds. Running clusters hash by it, so any change makes some phone two. The country may be
+   * empty.
+   */
   static String canonical(String text, String country) {
     int start = plainNumberStart(text);
     if (start >= 0) {
@@ -167,25 +171,30 @@ public final class PhoneNames {
     if (bare.equals(name) && CharMatcher.ascii().matchesAllOf(name)) {
       return name;
     }
-    String number =
-        INVISIBLE
-            .removeFrom(bare)
-            .chars()
-            .map(PhoneNames::narrow)
-            .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
-            .toString();
-    number = DASH.replaceFrom(CharMatcher.whitespace().trimAndCollapseFrom(number, ' '), '-');
+    String number = inAscii(bare);
     boolean dialled =
         DIGIT.matchesAnyOf(number)
             && DIALLED.matchesAllOf(number.substring(number.startsWith("+") ? 1 : 0));
     return dialled ? number : name;
   }
 
+  /** A text with plain digits, dashes and spaces, and no invisible marks. */
+  static String inAscii(String text) {
+    String narrow =
+        INVISIBLE
+            .removeFrom(text)
+            .chars()
+            .map(PhoneNames::narrow)
+            .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+            .toString();
+    return DASH.replaceFrom(CharMatcher.whitespace().trimAndCollapseFrom(narrow, ' '), '-');
+  }
+
   /**
    * Most names are digits with no leading zero, perhaps after a plus, and need none of the other
    * rules. Returns where the digits of such a name start, and -1 for any other.
    */
-  private static int plainNumberStart(String text) {
+  static int plainNumberStart(String text) {
     int start = text.startsWith("+") ? 1 : 0;
     for (int i = start; i < text.length(); i++) {
       if (text.charAt(i) < (i == start ? '1' : '0') || text.charAt(i) > '9') {

@@ -34,8 +34,21 @@ final class PhoneSet {
   }
 
   boolean contains(long phone) {
+    return placeOf(phone) >= 0;
+  }
+
+  /** A number under {@link #places} that is this phone's alone; negative if it is not here. */
+  int placeOf(long phone) {
     int bucket = bucket(phone);
-    return Arrays.binarySearch(phones, starts[bucket], starts[bucket + 1], phone) >= 0;
+    return Arrays.binarySearch(phones, starts[bucket], starts[bucket + 1], phone);
+  }
+
+  int places() {
+    return phones.length;
+  }
+
+  long at(int place) {
+    return phones[place];
   }
 
   long size() {

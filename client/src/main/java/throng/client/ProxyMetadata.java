@@ -170,6 +170,11 @@ final class ProxyMetadata {
     return membership.proxies();
   }
 
+  /** The newest version of the catalog that two proxies have agreed on. */
+  long catalogVersion() {
+    return membership.version();
+  }
+
   long published() {
     return published;
   }

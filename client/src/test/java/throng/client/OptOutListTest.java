@@ -22,17 +22,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OptOutListTest {
-  private static final PhoneHash HASH = new PhoneHash(new byte[16], "GB");
+  private static final PhoneHash HASH = new PhoneHash(SpellingsTest.KEY, "GB");
   private static final String NUMBER = "+447400123456";
 
   private final List<String> notes = new ArrayList<>();
+  private long now;
   private Path file;
   private OptOutList list;
 
   @BeforeEach
   void create(@TempDir Path folder) {
     file = folder.resolve("opt-outs.txt");
-    list = new OptOutList(file, HASH, notes::add);
+    list = new OptOutList(file, HASH, notes::add, () -> now);
   }
 
   @ParameterizedTest
@@ -49,6 +50,10 @@ class OptOutListTest {
         "sip:+447400123456@ims.example.org\n",
         "\"sip:+447400123456@ims.example.org;user=phone\"\n",
         "msisdn-447400123456\n",
+        "sip:447400123456@ims.example.org;user=phone\n",
+        "phone,,\n+447400123456,,\n,,\n# end,,\n",
+        "# end of March\n(+44) 7400 / 123456",
+        "a\n# end# exported today\n07400123456",
         "tel:+44-7400-123456\n"
       })
   void aPhoneIsListedInAnySpelling(String text) throws IOException {
@@ -68,6 +73,30 @@ class OptOutListTest {
         "+44 7400 123456 +44 7400 123457",
         "p7400123456 # by post",
         "[\"447400123456\"]",
+        "+44 7400 123456 2027-01-05",
+        "07400 123456 Ada Byron",
+        "07400 123456 (by letter)",
+        "07400 123456 07400 123457",
+        "07400 123456 / 07400 123457",
+        "07400123456/07400123457",
+        "+447400123456+447400123457",
+        "+447400123456447400123457",
+        "\"+44 7400 123456, +44 7400 123457\"",
+        "+44 7400 123456 1",
+        "17 07400 123456",
+        "07400 123456 5.1.27",
+        "+447400123456Ada",
+        "#+447400123456",
+        "#1 (202) 555 0142",
+        "sip:+447400123456@ims Ada",
+        "tel:+447400123456;+447400123457",
+        "550e8400-e29b-41d4-a716-44665544aa0b 2027-01-05",
+        "a4:5e:60:c2:11:0f kiosk",
+        "p1 p2",
+        "Ada:07400123456\n+447400123457",
+        "# end+447400123456",
+        "# end 447400123456",
+        "# endp1",
         "4.474E+11",
         "4\0004\0007\000"
       })
@@ -75,7 +104,7 @@ class OptOutListTest {
     write("a\n" + line + "\n");
 
     assertThat(list.problem().orElseThrow()).contains("line 2 ").doesNotContain("123456");
-    assertThat(list.phones()).isEmpty();
+    assertThat(list.current()).isEmpty();
   }
 
   @Test
@@ -85,7 +114,8 @@ class OptOutListTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "\n", "# exported today\n", "MSISDN\n", "# begin\na\n"})
+  @ValueSource(
+      strings = {"", "\n", "# exported today\n", "MSISDN\n", "# begin\na\n", "a\n# end\nb\n"})
   void aFirstListThatLooksCutOffIsRefused(String text) throws IOException {
     write(text);
     assertThat(list.problem().orElseThrow()).contains("cut off");
@@ -102,7 +132,7 @@ class OptOutListTest {
       poll(4);
     }
 
-    assertThat(list.phones()).isEmpty();
+    assertThat(list.current()).isEmpty();
   }
 
   @Test
@@ -131,11 +161,12 @@ class OptOutListTest {
   }
 
   @Test
-  void aListMayBeMissingForAMomentButThenNothingIsSentUntilItIsBack() throws IOException {
+  void nothingIsSentWhileAListIsMissingAndAfterAMomentThatIsAProblem() throws IOException {
     write("a\n# end\n");
     Files.delete(file);
     poll(2);
-    assertThat(listed("a", "b")).containsExactly("a");
+    assertThat(list.current()).isEmpty();
+    assertThat(list.problem()).isEmpty();
 
     poll(10);
     assertThatThrownBy(() -> listed("b"))
@@ -155,13 +186,62 @@ class OptOutListTest {
             .collect(Collectors.joining());
     write(names + "# end");
     assertThat(IntStream.range(0, 200_000))
-        .allMatch(i -> list.contains(HASH.of("p" + i)) == (i % 2 == 0));
+        .allMatch(i -> list.await().excludes(HASH.of("p" + i)) == (i % 2 == 0));
 
     write(names + "a,b\r\n");
     assertThat(list.problem().orElseThrow()).contains("line 100001 ");
     byte[] bytes = names.getBytes(StandardCharsets.UTF_8);
-    assertThatThrownBy(() -> OptOutFile.read(new ByteArrayInputStream(bytes), HASH, false, 99_999))
+    assertThatThrownBy(
+            () -> OptOutFile.read(new ByteArrayInputStream(bytes), HASH, false, 99_999, () -> {}))
         .hasMessageContaining("over 99999 names");
+  }
+
+  @Test
+  void afterAPauseTheOldListDoesNotStandForTheFile() throws IOException {
+    write("a\n# end\n");
+    Files.writeString(file, "a\nb\n# end\n");
+    now += 5000;
+    assertThat(list.current()).isEmpty();
+    poll(1);
+    assertThat(list.current()).isEmpty();
+
+    poll(1);
+    assertThat(listed("a", "b")).hasSize(2);
+  }
+
+  @Test
+  void withNoPauseAChangeStopsNoReports() throws IOException {
+    write("a\n# end\n");
+    Files.writeString(file, "a\nb\n# end\n");
+    for (int i = 0; i < 2; i++) {
+      poll(1);
+      assertThat(list.current()).isPresent();
+    }
+    assertThat(listed("a", "b")).hasSize(2);
+  }
+
+  @Test
+  void aBadLineStopsReportsAtItsFirstReading() throws IOException {
+    write("a\n# end\n");
+    Files.writeString(file, "a\nb\nc,d\n# end\n");
+    poll(2);
+
+    assertThat(list.current()).isEmpty();
+  }
+
+  @Test
+  void saysHowManyNamesHaveMatchedOverAllReadings() throws IOException {
+    write("a\nb\n# end\n");
+    assertThat(listed("a", "a", "z")).hasSize(2);
+    write("a\nb\nc\n# end\n");
+    assertThat(listed("c")).hasSize(1);
+    poll(250);
+
+    assertThat(notes)
+        .filteredOn(note -> note.contains("have reported"))
+        .singleElement()
+        .asString()
+        .startsWith("2 of the 3 phones");
   }
 
   private void write(String text) throws IOException {
@@ -170,10 +250,13 @@ class OptOutListTest {
   }
 
   private void poll(int times) {
-    IntStream.range(0, times).forEach(i -> list.poll(0));
+    for (int i = 0; i < times; i++) {
+      now += OptOutList.POLL_MILLIS;
+      list.poll();
+    }
   }
 
   private List<String> listed(String... names) {
-    return Stream.of(names).filter(name -> list.contains(HASH.of(name))).toList();
+    return Stream.of(names).filter(name -> list.await().excludes(HASH.of(name))).toList();
   }
 }

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -72,10 +74,7 @@ class OptOutsTest {
     Path file = folder.resolve("opt-outs.txt");
     SimMachine<ProxyService> proxy = cluster.proxies.get(0);
     JsonIntake json = LateReportsTest.intake(proxy);
-    Network operator = cluster.world.client("operator", Role.OPERATOR).network();
-    Catalog next =
-        cluster.world.catalog().with(CatalogPart.JSON_OPT_OUT, file.toString()).withVersion(2);
-    cluster.world.await(operator.call(proxy.node(), AdminProtocol.PROPOSE, next, 5000));
+    setList(file);
 
     assertThat(post(json).status()).isEqualTo(503);
     assertThat(proxy.service().status().problems()).anyMatch(each -> each.contains("no such file"));
@@ -87,6 +86,48 @@ class OptOutsTest {
 
     Files.delete(file);
     assertThat(post(json).status()).isEqualTo(503);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aProxyThatMissedAChangeTakesNothingByItsOldList(boolean paused, @TempDir Path folder)
+      throws IOException {
+    Path file = Files.writeString(folder.resolve("opt-outs.txt"), "# end\n");
+    SimMachine<ProxyService> proxy = proxy(false);
+    JsonIntake json = LateReportsTest.intake(proxy);
+    if (paused) {
+      setList(file);
+      assertThat(new String(post(json).body(), UTF_8)).contains("counted");
+      proxy.pause();
+    } else {
+      cluster.ledger.cutOff().add(proxy.name());
+      setList(file);
+    }
+    Files.writeString(file, "p1\n# end\n");
+    if (paused) {
+      cluster.world.runFor(1500);
+      proxy.resume();
+    }
+
+    Response response =
+        cluster.world.await(
+            json.handle(LateReportsTest.request("a", "p", cluster.world.nowMillis())));
+
+    assertThat(new String(response.body(), UTF_8)).containsAnyOf("excluded", "opt-out");
+  }
+
+  private SimMachine<ProxyService> proxy(boolean leader) {
+    return cluster.proxies.stream()
+        .filter(each -> each.name().equals(cluster.ledger.leader()) == leader)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void setList(Path file) {
+    Network operator = cluster.world.client("operator", Role.OPERATOR).network();
+    Catalog next =
+        cluster.world.catalog().with(CatalogPart.JSON_OPT_OUT, file.toString()).withVersion(2);
+    cluster.world.await(operator.call(proxy(true).node(), AdminProtocol.PROPOSE, next, 5000));
   }
 
   private Response post(JsonIntake json) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
+import throng.client.OptOutNames;
 import throng.client.PhoneNames;
 import throng.client.Report;
 import throng.model.Times;
@@ -109,7 +110,7 @@ public final class RowParser {
             PhoneNames.isPlaceholder(phone) ? Flaw.LACKING : Flaw.UNREADABLE,
             row,
             ReportField.PHONE,
-            PhoneNames.problem(phone).orElse("is not usable"));
+            PhoneNames.problem(phone).orElse(OptOutNames.UNCHECKABLE));
       }
       return new Valid(
           new Report(

@@ -161,7 +161,7 @@ public final class Credentials {
     return signingKey;
   }
 
-  /** The 16 bytes that key the hash of a phone's name. Only feeds and proxies have them. */
+  /** The {@link PhoneKey}, for the hash of a phone's name. Only feeds and proxies have it. */
   public byte[] phoneKey() {
     if (phoneKey == null) {
       throw new IllegalStateException(identity + " has no phone key");

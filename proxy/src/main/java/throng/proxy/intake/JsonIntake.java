@@ -15,12 +15,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
 import throng.client.FeedSource;
+import throng.client.OptOutNames;
 import throng.client.PhoneHash;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -51,6 +51,8 @@ public final class JsonIntake implements Admission {
   private static final String PATH = "/v1/reports";
   private static final String NO_TIME = "too few proxies answer to tell the time";
   private static final String TOO_SLOW = "this proxy can't pass reports on in time; try another";
+  private static final String OLD_OPT_OUTS =
+      "this proxy may not know the latest opt-outs; try another";
 
   /** Each request waits out its epoch, with a call open to every proxy. */
   private static final int MAX_REQUESTS = 1024;
@@ -198,14 +200,13 @@ public final class JsonIntake implements Admission {
     if (clock.nowMillis() == ClusterClock.NO_TIME) {
       return CompletableFuture.completedFuture(later(request, 503, NO_TIME));
     }
-    Optional<LongPredicate> optedOut = optOuts.phones();
-    if (optedOut.isEmpty()) {
+    if (optOuts.problem().isPresent()) {
       return CompletableFuture.completedFuture(
           later(request, 503, "this proxy can't read its opt-out list; 'throng status' says why"));
     }
     long details = body.rows().stream().mapToLong(row -> 2L * row.problem().length()).sum();
     return request.memory().resize(bytesForReports(body.rows().size()) + details)
-        ? send(request, body, optedOut.get())
+        ? send(request, body)
         : CompletableFuture.completedFuture(
             later(request, 429, "this proxy has no memory for the verdicts of so many reports"));
   }
@@ -214,7 +215,7 @@ public final class JsonIntake implements Admission {
     return refuse(request, status, detail).withHeader("Retry-After", "1");
   }
 
-  private CompletableFuture<Response> send(Request request, Body body, LongPredicate optedOut) {
+  private CompletableFuture<Response> send(Request request, Body body) {
     List<Row> rows = body.rows();
     FeedSource source = body.declaration().source();
     Long received = body.declaration().received();
@@ -236,7 +237,6 @@ public final class JsonIntake implements Admission {
                     (int) row,
                     distinct.computeIfAbsent(
                         answer(epoch, verdict, answers.get((int) row).detail()), same -> same)));
-    feed.optOut(optedOut);
     // Once the feed knows the time, it refuses a stray one itself, at no cost to any proxy.
     CompletableFuture<Void> waited = feed.connected();
     context.loop().timeout(TRY_MILLIS, () -> waited.complete(null));
@@ -251,9 +251,18 @@ public final class JsonIntake implements Admission {
               if (!feed.connected().isDone() || feed.clockEpoch() == Epochs.NONE) {
                 return feed.finish().thenApply(done -> later(request, 503, NO_TIME));
               }
-              feed.noteSkipped(received == null ? 0 : received - rows.size());
-              offer(feed, rows, answers);
-              return feed.finish().thenApply(done -> Response.json(200, new Answers(answers)));
+              return optOuts
+                  .applyTo(feed)
+                  .thenCompose(
+                      applied -> {
+                        if (!applied) {
+                          return feed.finish().thenApply(done -> later(request, 503, OLD_OPT_OUTS));
+                        }
+                        feed.noteSkipped(received == null ? 0 : received - rows.size());
+                        offer(feed, rows, answers);
+                        return feed.finish()
+                            .thenApply(done -> Response.json(200, new Answers(answers)));
+                      });
             });
   }
 
@@ -286,15 +295,17 @@ public final class JsonIntake implements Admission {
     for (int tag : IntStream.range(0, rows.size()).boxed().sorted(byTime).toList()) {
       Row row = rows.get(tag);
       Report report = row.report();
-      if (report == null) {
+      long phone = report == null ? Feed.NO_PHONE : feed.phone(report.phone());
+      if (report == null || phone == Feed.NO_PHONE) {
         feed.noteInvalid();
+        String problem = report == null ? row.problem() : "phone " + OptOutNames.UNCHECKABLE;
         answers.set(
-            tag, new Answer(null, Verdict.INVALID.kind(), Verdict.INVALID.reason(), row.problem()));
+            tag, new Answer(null, Verdict.INVALID.kind(), Verdict.INVALID.reason(), problem));
       } else {
         if (!row.problem().isEmpty()) {
           answers.set(tag, new Answer(null, Verdict.UNKNOWN.kind(), "", row.problem()));
         }
-        feed.offer(tag, report);
+        feed.offer(tag, phone, report);
       }
     }
   }

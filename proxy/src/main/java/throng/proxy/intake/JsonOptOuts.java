@@ -2,12 +2,14 @@ package throng.proxy.intake;
 
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import throng.client.Feed;
 import throng.client.OptOutList;
+import throng.client.OptOutNames;
 import throng.client.PhoneHash;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
@@ -19,6 +21,9 @@ import throng.net.loop.Loop;
  */
 public final class JsonOptOuts {
   private static final Logger LOG = LoggerFactory.getLogger(JsonOptOuts.class);
+
+  private static final long PATIENCE_MILLIS = 1000;
+  private static final long RETRY_MILLIS = 50;
 
   private final Loop loop;
   private final PhoneHash hash;
@@ -42,9 +47,29 @@ public final class JsonOptOuts {
     }
   }
 
-  /** Nothing while the list can't be read. */
-  Optional<LongPredicate> phones() {
-    return list().map(OptOutList::phones).orElse(Optional.of(phone -> false));
+  /**
+   * Gives a request's feed the list that is in force, and completes with whether that could be done
+   * soon. A proxy that was paused or cut off may have an old list, or an old catalog that names
+   * none.
+   *
+   * @param feed is connected, so the other proxies have just told it their catalog's version
+   */
+  CompletableFuture<Boolean> applyTo(Feed feed) {
+    CompletableFuture<Boolean> applied = new CompletableFuture<>();
+    apply(feed, loop.elapsedMillis() + PATIENCE_MILLIS, applied);
+    return applied;
+  }
+
+  private void apply(Feed feed, long deadline, CompletableFuture<Boolean> applied) {
+    Optional<OptOutNames> names = list().flatMap(OptOutList::current);
+    if (catalog.get().version() >= feed.catalogVersion() && (names.isPresent() || list.isEmpty())) {
+      names.ifPresent(feed::optOut);
+      applied.complete(true);
+    } else if (loop.elapsedMillis() >= deadline) {
+      applied.complete(false);
+    } else {
+      loop.schedule(RETRY_MILLIS, () -> apply(feed, deadline, applied));
+    }
   }
 
   Optional<String> problem() {
@@ -57,7 +82,7 @@ public final class JsonOptOuts {
       list =
           wanted.isEmpty()
               ? Optional.empty()
-              : Optional.of(new OptOutList(Path.of(wanted), hash, LOG::info));
+              : Optional.of(new OptOutList(Path.of(wanted), hash, LOG::info, loop::wallMillis));
       path = wanted;
     }
     return list;
@@ -68,7 +93,7 @@ public final class JsonOptOuts {
     if (current != null && !polling) {
       polling = true;
       loop.when(
-          loop.offload(Executors.callable(() -> current.poll(loop.wallMillis()), true)),
+          loop.offload(Executors.callable(current::poll, true)),
           done -> polling = false,
           failure -> polling = false);
     }

@@ -1,0 +1,40 @@
+# leak-26: usual spellings made a second phone
+
+Partly fixed.
+
+**Found by** the `replay`, `reports` and `privacy` testers, all models.
+
+**How it showed.** `sip:39…@host`, Mexico's `+52 1…`, Australia's `0011 44…` and a text in a `bytes` field each missed their opt-out. Ten phones with two spellings made a region of 20.
+
+**Cause.** The rules hashed any spelling that they did not know as it stood. They also dropped leading zeros before libphonenumber saw the exit code.
+
+**Fix.** `Spellings` takes a number out of links, addresses and bytes, and asks the library for the country's exit code. `Dialling` joins the two forms of Mexico, Argentina and Brazil, which the library does not.
+The old rules then run on the result, so a plain name keeps its hash. A spelling that is still unknown [is `invalid`](bug-leak-25-a-line-that-matches-nobody.md) under a list of numbers.
+
+## The upgrade
+
+A network that names every phone `sip:39…` gets all new hashes from the new rules. Proxies carry the old ones beside them, as in [ops-23](bug-ops-23-upgrade-counts-phones-twice.md).
+
+| Option | Why not, or why |
+|---|---|
+| Change at `upgrade finish` | Old hashes are still carried then, and old feeds go on working. |
+| Send a report that retires the old hash | A phone that goes back to an old feed is two again, and it is two of the day's visitors anyway. |
+| Refuse such names for one carry | Old feeds don't, and that network would have no counts for up to an hour. |
+| **The phone key states its rules** | A new key changes every hash anyway, and all proxies restart with it. |
+
+A key that is made at version 6 has a 17th byte. An older key keeps the first rules. Lists are local to a process, so they go by the new rules under either key.
+A caller may keep a hash and the phone may opt out later, so a feed with a list remembers both hashes where they differ.
+
+A few random bytes may be text by chance. Such an id is checked against the list in both readings.
+
+**Tests.** `SpellingsTest` and `OptOutCheckTest`. Dialling eight numbers from each of the library's regions refuted the first rule for exit codes: Hong Kong has both 00 and 001.
+
+**Cost.** With a list and an older key, each name is hashed twice, and an unusual one takes up to 43 bytes. The library now needs fastutil.
+
+## What is left
+
+Each has a test in `SpellingsTest` that is expected to fail.
+
+- An upgraded cluster counts two such spellings as two phones towards k, until `cert rotate`. So does a feed of 0.5.0.
+- With no `--country`, a number that the library does not list as mobile is two phones with and without its country's code.
+- `007` and `7` are one phone. The same two rows come from two phones, and from one phone whose second file went through a spreadsheet. Merging can lower a count, and splitting can break k.
