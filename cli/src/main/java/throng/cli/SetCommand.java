@@ -66,7 +66,10 @@ final class SetCommand extends ClusterCommand {
                 ? "the first epoch"
                 : admin.parameters().epochs().start(change.from()),
             text(change));
-        change.rules(admin.parameters()).cautions().forEach(OutputOption::note);
+        change
+            .rules(admin.parameters())
+            .cautions(admin.parameters().minCell())
+            .forEach(OutputOption::note);
       }
       if (zone.isPresent()) {
         parameters.setTimeZone(zone.get());

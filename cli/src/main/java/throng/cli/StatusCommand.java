@@ -151,7 +151,10 @@ final class StatusCommand extends ClusterCommand {
     private List<String> notes() {
       long next = Math.max(status.newest() + 1, 0);
       List<String> notes =
-          new ArrayList<>(catalog.rulesAt(parameters, Math.max(status.newest(), 0)).cautions());
+          new ArrayList<>(
+              catalog
+                  .rulesAt(parameters, Math.max(status.newest(), 0))
+                  .cautions(parameters.minCell()));
       Catalog.standing(catalog.changes()).stream()
           .filter(change -> change.from() >= next)
           .map(

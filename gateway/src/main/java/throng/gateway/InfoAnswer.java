@@ -122,7 +122,7 @@ record InfoAnswer(
         range.isEmpty() ? null : Instant.ofEpochMilli(epochs.endMillis(newest)),
         readers.follower().unchangedMillis().map(Durations::text).orElse(null),
         readers.follower().majority().current(),
-        inForce.rules(parameters).cautions(),
+        inForce.rules(parameters).cautions(parameters.minCell()),
         new StatedLimits(
             Request.MAX_BODY_BYTES,
             Area.MAX_VERTICES,

@@ -167,6 +167,11 @@ public final class RequestPipeline {
         });
   }
 
+  /** Enters an event in the audit log that a stream got from an equal one, at no cost. */
+  public void onSharedEvent(PartnerKey key, Request request, Handler handler, Extent extent) {
+    new Visit(request.path(), request, handler).log(Optional.of(key.name()), 200, extent);
+  }
+
   /** Adds a JSON document that needs no key. */
   void onPublic(String path, Response document) {
     routes.on(
@@ -254,13 +259,13 @@ public final class RequestPipeline {
       Optional<PartnerKey> key =
           Optional.ofNullable(known).or(() -> partners.shownIn(request.header("Authorization")));
       Optional<String> name = key.map(PartnerKey::name);
-      if (caller == null) {
-        refusals
-            .take(name, loop.elapsedMillis())
-            .ifPresent(unlogged -> log(name, response.status(), millis, unlogged));
-      } else {
+      if (caller != null) {
         cost.labelValues(caller.key().name()).inc(caller.cost());
-        log(name, response.status(), millis, 0);
+        log(name, response.status(), caller.extent());
+      } else if (refusals.take(name, loop.elapsedMillis())) {
+        log(name, response.status(), new Extent());
+      } else {
+        audit.count(entry(name, response.status(), new Extent(), ""));
       }
       return crossOrigin.share(request, key, response);
     }
@@ -268,26 +273,30 @@ public final class RequestPipeline {
     void recordEvent(Caller admitted, int status) {
       caller = admitted;
       cost.labelValues(admitted.key().name()).inc(admitted.cost());
-      log(Optional.of(admitted.key().name()), status, loop.elapsedMillis() - startMillis, 0);
+      log(Optional.of(admitted.key().name()), status, admitted.extent());
     }
 
-    private void log(Optional<String> key, int status, long millis, long unlogged) {
-      Extent extent = caller == null ? new Extent() : caller.extent();
-      audit.add(
-          new AuditLog.Entry(
-              Instant.ofEpochMilli(loop.wallMillis() - millis),
-              request.address(),
-              key.orElse(null),
-              path,
-              status,
-              Decimals.of(caller == null ? 0 : caller.cost()),
-              millis,
-              extent.from(),
-              extent.to(),
-              extent.bounds(),
-              unlogged,
-              // A stranger may have put a key in the body.
-              key.isEmpty() ? "" : AuditLog.Entry.excerpt(handler.audited(request))));
+    void log(Optional<String> key, int status, Extent extent) {
+      // A stranger may have put a key in the body.
+      String question = key.isEmpty() ? "" : AuditLog.Entry.excerpt(handler.audited(request));
+      audit.add(entry(key, status, extent, question));
+    }
+
+    private AuditLog.Entry entry(Optional<String> key, int status, Extent extent, String question) {
+      long millis = loop.elapsedMillis() - startMillis;
+      return new AuditLog.Entry(
+          Instant.ofEpochMilli(loop.wallMillis() - millis),
+          request.address(),
+          key.orElse(null),
+          path,
+          status,
+          Decimals.of(caller == null ? 0 : caller.cost()),
+          millis,
+          extent.from(),
+          extent.to(),
+          extent.bounds(),
+          0,
+          question);
     }
   }
 }

@@ -5,6 +5,7 @@ import static throng.gateway.GatewayCluster.START;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ import throng.model.ClockSource;
 import throng.model.Json;
 import throng.model.PartnerKey;
 import throng.net.http.Request;
+import throng.protocol.AdminProtocol;
 
 class KeysTest {
   private static final String LIGHT = "{'place':'Quay Station'}";
@@ -74,6 +76,44 @@ class KeysTest {
     cluster.gateways.get(0).restart();
     assertThat(count("new", LIGHT).status()).isIn(403, 503);
     assertThat(count(GatewayCluster.KEY, LIGHT).status()).isIn(401, 503);
+  }
+
+  @Test
+  void aGatewayThatIsCutOffStopsAnsweringAKeyThatMayBeRevoked() {
+    Request places = GatewayCluster.request("old", "GET", "/v1/places", "");
+    setKeys(key("old", 100, 100));
+    assertThat(cluster.call(places).status()).isEqualTo(200);
+
+    cluster.world.isolate(List.of(cluster.gateways.get(0).name()));
+    setKeys(new PartnerKey("old", PartnerKey.hashOf("old"), 100, 100, true));
+    cluster.world.runFor(AdminProtocol.REVOCATION_LEASE_MILLIS / 2);
+    assertThat(cluster.call(places).status()).isEqualTo(200);
+    cluster.world.runFor(AdminProtocol.REVOCATION_LEASE_MILLIS / 2 + 1);
+    assertThat(cluster.call(places).status()).isEqualTo(503);
+
+    cluster.world.heal();
+    cluster.world.runFor(5000);
+    assertThat(cluster.call(places).status()).isEqualTo(403);
+  }
+
+  @Test
+  void theLastRefusalsOfABurstAreCountedInTheAudit() throws IOException {
+    for (int i = 0; i < 200; i++) {
+      count("guess", LIGHT);
+    }
+
+    assertThat(audit(cluster).stream().mapToInt(line -> 1 + line.path("unlogged").asInt()).sum())
+        .isEqualTo(200);
+  }
+
+  /** The first gateway's audit log, once it is written. */
+  static List<JsonNode> audit(GatewayCluster cluster) throws IOException {
+    cluster.world.runFor(3000);
+    return Files.readAllLines(
+            cluster.gateways.get(0).context().data().resolve("audit/questions.jsonl"))
+        .stream()
+        .map(line -> Json.read(line.getBytes(StandardCharsets.UTF_8), JsonNode.class))
+        .toList();
   }
 
   @Test

@@ -8,6 +8,7 @@ import static throng.gateway.StationCrowds.ALWAYS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,35 @@ class WatchTest {
           .isEqualTo(new WatchClient.Event(time(START + epoch), cluster.count(1, AHEAD).json()));
       publish(epoch + 1, epoch + 2);
     }
+  }
+
+  @Test
+  void eachOfTwoEqualWatchesHasItsEventsAudited() throws IOException {
+    publish(0, 1);
+    List<WatchClient> clients = List.of(watch(0, CIRCLE, ""), watch(0, CIRCLE, ""));
+    publish(1, 4);
+
+    assertThat(clients).allMatch(client -> client.events.size() == 4);
+    assertThat(KeysTest.audit(cluster))
+        .hasSize(8)
+        .allMatch(line -> line.has("bounds") && line.has("from"));
+  }
+
+  @Test
+  void aResumedWatchGetsNoEventThatHasLeftItsKeysHistory() {
+    KeyScope scope = new KeyScope("", List.of(), 60_000, 0, 0, List.of());
+    cluster.publisher.change(
+        List.of(station.named),
+        List.of(new PartnerKey("recent", PartnerKey.hashOf("recent"), 1e6, 1e9, false, scope)));
+    String question = "{'place':'Quay Station'}";
+    publish(0, 1);
+    WatchClient first = new WatchClient(cluster, 0, "recent", question, "");
+    publish(1, 20);
+
+    assertThat(
+            new WatchClient(cluster, 0, "recent", question, first.events.get(0).id())
+                .reply.status())
+        .isEqualTo(403);
   }
 
   /** Otherwise it would be refused just when it had something to say. */

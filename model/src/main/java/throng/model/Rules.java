@@ -29,9 +29,21 @@ public record Rules(int version, Bounds bounds, int k, double holdback, long car
     return new Rules(other, bounds, k, holdback, carryMillis);
   }
 
-  /** In words, the ways in which these protect phones less than the defaults do. */
-  public List<String> cautions() {
+  /**
+   * In words, the ways in which these and a cell's side protect phones less than the defaults do.
+   */
+  public List<String> cautions(int minCell) {
     List<String> cautions = new ArrayList<>();
+    if (k < Parameters.DEFAULT_K) {
+      cautions.add(
+          "k is %s, under its default of %s: a phone hides among fewer others"
+              .formatted(k, Parameters.DEFAULT_K));
+    }
+    if (minCell < Parameters.DEFAULT_MIN_CELL) {
+      cautions.add(
+          "min-cell is %s m, under its default of %s m: regions and places can be smaller"
+              .formatted(minCell, Parameters.DEFAULT_MIN_CELL));
+    }
     if (holdback < Parameters.DEFAULT_HOLDBACK) {
       cautions.add(
           "holdback is %s, under its default of 1: someone who knows the other phones can follow one"

@@ -1,13 +1,16 @@
 package throng.cluster.admin;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import throng.model.Catalog;
 import throng.model.KeyScope;
 import throng.model.PartnerKey;
 import throng.model.Role;
+import throng.protocol.AdminProtocol;
 
 /** Partners' API keys. The cluster keeps only their hashes. */
 public final class KeyAdmin {
@@ -112,6 +115,13 @@ public final class KeyAdmin {
               draft.revokeKeys(key -> key.name().equals(name));
               return draft;
             });
-    return admin.awaitSpread(catalog, List.of(Role.GATEWAY));
+    List<String> silent = admin.awaitSpread(catalog, List.of(Role.GATEWAY));
+    if (!silent.isEmpty()) {
+      // A gateway that is cut off answers until its last word from storage is too old.
+      admin.awaitSpread(catalog, List.of(Role.STORAGE), member -> !member.ready());
+      Uninterruptibles.sleepUninterruptibly(
+          Duration.ofMillis(AdminProtocol.REVOCATION_LEASE_MILLIS));
+    }
+    return silent;
   }
 }

@@ -22,8 +22,14 @@ import java.util.regex.Pattern;
  * pushes out only its own lines.
  */
 final class AuditArchive {
+  /** The most that a line grows by when it comes to count others. */
+  private static final int COUNT_BYTES = 32;
+
   /** A quote within a value is escaped, so only the field itself matches. */
   private static final Pattern KEY = Pattern.compile("\"key\":\"((?:[^\"\\\\]|\\\\.)*+)\"");
+
+  private static final Pattern UNLOGGED =
+      Pattern.compile("(?:\"unlogged\":(\\d+),)?(?=\"question\":\")");
 
   private interface LineReader {
     void read(String line) throws IOException;
@@ -33,13 +39,14 @@ final class AuditArchive {
 
   /**
    * Moves a newer file's lines into the archive, and drops the oldest of each key that has over its
-   * share. A key's last line always stays.
+   * share. A key's last line always stays, and its first counts those that went.
    */
   static void absorb(Path archive, Path newer, long maxBytes) throws IOException {
     List<Path> files = List.of(archive, newer);
     Map<String, Long> left = new HashMap<>();
     read(files, line -> left.merge(key(line), line.length() + 1L, Long::sum));
-    long share = share(left.values(), maxBytes);
+    long share = share(left.values(), maxBytes) - COUNT_BYTES;
+    Map<String, Long> gone = new HashMap<>();
     Path next = archive.resolveSibling("archive.tmp");
     try {
       try (Writer out = Files.newBufferedWriter(next, ISO_8859_1)) {
@@ -48,7 +55,10 @@ final class AuditArchive {
             line -> {
               long after = left.merge(key(line), -line.length() - 1L, Long::sum);
               if (after == 0 || after + line.length() < share) {
-                out.append(line).append('\n');
+                Long before = gone.remove(key(line));
+                out.append(before == null ? line : counting(line, before)).append('\n');
+              } else {
+                gone.merge(key(line), 1 + unlogged(line), Long::sum);
               }
             });
       }
@@ -74,6 +84,15 @@ final class AuditArchive {
       keys--;
     }
     return maxBytes;
+  }
+
+  private static long unlogged(String line) {
+    Matcher count = UNLOGGED.matcher(line);
+    return count.find() && count.start(1) >= 0 ? Long.parseLong(count.group(1)) : 0;
+  }
+
+  private static String counting(String line, long more) {
+    return UNLOGGED.matcher(line).replaceFirst("\"unlogged\":" + (unlogged(line) + more) + ",");
   }
 
   private static String key(String line) {

@@ -22,6 +22,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,7 +35,8 @@ import throng.net.loop.Loop;
 /**
  * Who asked what, as lines of JSON in {@code questions.jsonl}. A full file becomes {@code
  * questions.1.jsonl} and so on, up to the {@link AuditArchive}. Lines are written and synced once a
- * second off the loop, so a slow or full disk loses lines, which are counted, and delays no answer.
+ * second off the loop, so a slow or full disk delays no answer. It loses lines, which a later line
+ * counts.
  */
 public final class AuditLog implements AutoCloseable {
   public static final long MAX_FILE_BYTES = 32 << 20;
@@ -55,7 +58,7 @@ public final class AuditLog implements AutoCloseable {
    * @param client the address that it came from
    * @param key the name of the partner's key, never the key
    * @param from with {@code to} and {@code bounds}, what it asked about, if it was read so far
-   * @param unlogged how many refusals of this key before this one have no line
+   * @param unlogged how many other requests of this key, which have no line, this line counts
    * @param question the start of the request's body
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -76,6 +79,10 @@ public final class AuditLog implements AutoCloseable {
     public static String excerpt(byte[] body) {
       return new String(body, 0, Math.min(body.length, MAX_QUESTION_BYTES), UTF_8);
     }
+
+    private Entry counting(long others) {
+      return new Entry(time, client, key, path, status, cost, millis, from, to, bounds, others, "");
+    }
   }
 
   private final Loop loop;
@@ -83,6 +90,10 @@ public final class AuditLog implements AutoCloseable {
   private final long maxFileBytes;
   private final Loop.Timer timer;
   private List<Entry> pending = new ArrayList<>();
+
+  /** By key, the last request that has no line yet, which counts the others. */
+  private final Map<String, Entry> unlogged = new ConcurrentHashMap<>();
+
   private MemoryBudget room = newRoom();
   private boolean writing;
   private final AtomicLong dropped = new AtomicLong();
@@ -101,8 +112,21 @@ public final class AuditLog implements AutoCloseable {
         .resize(BYTES_PER_ENTRY + 2L * entry.question.length())) {
       pending.add(entry);
     } else {
-      dropped.incrementAndGet();
+      drop(entry);
     }
+  }
+
+  /** Counts a request that gets no line of its own. All of a key's share one in the next write. */
+  public void count(Entry entry) {
+    unlogged.merge(
+        Strings.nullToEmpty(entry.key),
+        entry.counting(entry.unlogged),
+        (earlier, later) -> later.counting(earlier.unlogged + 1 + later.unlogged));
+  }
+
+  private void drop(Entry entry) {
+    dropped.incrementAndGet();
+    count(entry);
   }
 
   /** How many entries were lost. */
@@ -126,13 +150,14 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private void flush() {
-    if (writing || (pending.isEmpty() && problem == null)) {
+    if (writing || (pending.isEmpty() && unlogged.isEmpty() && problem == null)) {
       return;
     }
     writing = true;
     List<Entry> batch = takePending();
+    boolean probing = batch.isEmpty() && problem != null;
     loop.when(
-        loop.offload(() -> batch.isEmpty() ? probe() : write(batch)),
+        loop.offload(() -> probing ? probe() : write(batch)),
         file -> {
           writing = false;
           problem = null;
@@ -156,16 +181,19 @@ public final class AuditLog implements AutoCloseable {
 
   /** Synchronized, since {@link #close} may come during a flush. */
   private synchronized Path write(List<Entry> batch) throws IOException {
-    int unwritten = batch.size();
+    List<Entry> lines = new ArrayList<>(batch);
+    List.copyOf(unlogged.keySet()).forEach(key -> lines.add(unlogged.remove(key)));
+    int written = 0;
     try {
-      for (List<Entry> some : Lists.partition(batch, LINES_PER_WRITE)) {
+      for (List<Entry> some : Lists.partition(lines, LINES_PER_WRITE)) {
         append(some);
-        unwritten -= some.size();
+        written += some.size();
       }
     } finally {
-      dropped.addAndGet(unwritten);
+      batch.stream().skip(written).forEach(this::drop);
+      lines.stream().skip(Math.max(written, batch.size())).forEach(this::count);
     }
-    if (!batch.isEmpty()) {
+    if (!lines.isEmpty()) {
       sync();
     }
     return file(0);

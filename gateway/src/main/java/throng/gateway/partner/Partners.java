@@ -79,12 +79,12 @@ public final class Partners {
 
   /** The key that a secret belongs to, revoked or not. */
   public Optional<PartnerKey> withSecret(String secret) {
-    return Optional.ofNullable(keys().get(PartnerKey.hashOf(secret)));
+    return Optional.ofNullable(currentKeys().get(PartnerKey.hashOf(secret)));
   }
 
   /** The key with a name, revoked or not. */
   public Optional<PartnerKey> named(String name) {
-    return keys().values().stream().filter(key -> key.name().equals(name)).findAny();
+    return currentKeys().values().stream().filter(key -> key.name().equals(name)).findAny();
   }
 
   /** For the audit log: the key in an {@code Authorization} header, even one that is refused. */
@@ -212,6 +212,15 @@ public final class Partners {
 
   private Usage usageOf(PartnerKey key) {
     return usage.computeIfAbsent(key.hash(), hash -> new Usage(key));
+  }
+
+  private Map<String, PartnerKey> currentKeys() {
+    Map<String, PartnerKey> keys = keys();
+    if (!follower.majority().knowsRevocations()) {
+      throw Problem.unavailable(
+          "this gateway hears too few storage servers to tell which keys are revoked");
+    }
+    return keys;
   }
 
   /** The catalog that a gateway starts with may have keys that have since been revoked. */

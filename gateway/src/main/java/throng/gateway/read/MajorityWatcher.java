@@ -16,6 +16,7 @@ import throng.model.Node;
 import throng.model.Quorum;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
+import throng.protocol.AdminProtocol;
 import throng.protocol.ReadProtocol;
 
 /**
@@ -129,6 +130,15 @@ public final class MajorityWatcher implements AutoCloseable {
   /** Whether a majority has spoken since this gateway started. */
   public boolean everHeard() {
     return leaseEnd != NEVER;
+  }
+
+  /** Whether a majority has lately had the chance to say which keys are revoked. */
+  public boolean knowsRevocations() {
+    if (current()) {
+      return true;
+    }
+    long spokeAt = Math.max(leaseEnd - LEASE_MILLIS, reachedByMost(server -> server.spokeAt));
+    return loop.elapsedMillis() - spokeAt <= AdminProtocol.REVOCATION_LEASE_MILLIS;
   }
 
   ClusterTime time() {

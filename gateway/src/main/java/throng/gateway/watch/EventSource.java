@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import throng.gateway.BatchExecutor;
 import throng.gateway.RequestPipeline;
 import throng.gateway.answer.Alert;
 import throng.gateway.partner.Caller;
+import throng.gateway.partner.Extent;
 import throng.gateway.question.KeyClock;
 import throng.gateway.read.ManifestFollower;
 import throng.gateway.read.StorageReaders;
@@ -27,20 +29,28 @@ final class EventSource {
   private static final int BYTES_PER_EVENT = 500;
   private static final int BYTES_PER_STATE = 200;
 
-  /** All that an event depends on. */
+  /**
+   * All that an event depends on.
+   *
+   * @param present for a key with a limited history, the newest epoch, from which that is measured
+   */
   private record Key(
       int history,
       long catalog,
       String keyHash,
       HashCode watch,
       long epoch,
+      long present,
       Map<String, List<Alert.State>> before) {}
+
+  /** An event, and what it shows, for the audit log of each watch that gets it. */
+  private record Made(WatchEvent event, Extent extent) {}
 
   private final StorageReaders readers;
   private final RequestPipeline pipeline;
   private final RequestPipeline.Handler route;
   private final EventMaker maker;
-  private final Cache<Key, CompletableFuture<WatchEvent>> events =
+  private final Cache<Key, CompletableFuture<Made>> events =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(MAX_BYTES)
@@ -60,9 +70,8 @@ final class EventSource {
 
   /** The event that a watch begins with, as part of its request. */
   CompletableFuture<WatchEvent> first(Caller caller, Subscription asked, long epoch) {
-    return shared(
-        key(caller.key(), asked, epoch, Map.of()),
-        () -> maker.make(caller, asked, epoch, Map.of()));
+    Key key = key(caller.key(), asked, epoch, Map.of());
+    return shared(key, () -> make(caller, asked, key), caller.extent()::add);
   }
 
   /**
@@ -81,18 +90,21 @@ final class EventSource {
                     ? completedFuture(Optional.empty())
                     : following(epoch, epoch, newest.newest())
                         .thenApply(new KeyClock(maker.epochs(), key.scope())::lastOfStep)
-                        .thenCompose(next -> later(key(key, asked, next, states), asked))
+                        .thenCompose(next -> later(key, key(key, asked, next, states), asked))
                         .thenApply(Optional::of));
   }
 
-  private CompletableFuture<WatchEvent> later(Key key, Subscription asked) {
+  private CompletableFuture<WatchEvent> later(PartnerKey partner, Key key, Subscription asked) {
     return shared(
         key,
-        () ->
-            pipeline.onStream(
-                asked.request(),
-                route,
-                caller -> maker.make(caller, asked, key.epoch, key.before)));
+        () -> pipeline.onStream(asked.request(), route, caller -> make(caller, asked, key)),
+        extent -> pipeline.onSharedEvent(partner, asked.request(), route, extent));
+  }
+
+  private CompletableFuture<Made> make(Caller caller, Subscription asked, Key key) {
+    return maker
+        .make(caller, asked, key.epoch, key.before)
+        .thenApply(event -> new Made(event, caller.extent()));
   }
 
   /**
@@ -130,25 +142,33 @@ final class EventSource {
         key.hash(),
         asked.digest(),
         epoch,
+        key.scope().historyMillis() > 0 ? readers.resolver().newest() : 0,
         before);
   }
 
   private CompletableFuture<WatchEvent> shared(
-      Key key, Supplier<CompletableFuture<WatchEvent>> make) {
-    CompletableFuture<WatchEvent> known = events.getIfPresent(key);
+      Key key, Supplier<CompletableFuture<Made>> make, Consumer<Extent> onShared) {
+    CompletableFuture<Made> known = events.getIfPresent(key);
     if (known != null && !known.isCompletedExceptionally()) {
-      return known;
+      return known.thenApply(
+          made -> {
+            onShared.accept(made.extent);
+            return made.event;
+          });
     }
-    CompletableFuture<WatchEvent> made = make.get();
+    CompletableFuture<Made> made = make.get();
     events.put(key, made);
     // Weighs it again, once there is something to weigh.
-    return made.whenComplete((event, failure) -> events.asMap().replace(key, made, made));
+    return made.whenComplete((event, failure) -> events.asMap().replace(key, made, made))
+        .thenApply(Made::event);
   }
 
-  private static int weigh(Key key, CompletableFuture<WatchEvent> event) {
+  private static int weigh(Key key, CompletableFuture<Made> made) {
     int bytes = BYTES_PER_EVENT + BYTES_PER_STATE * key.before.size();
-    return event.isDone() && !event.isCompletedExceptionally()
-        ? bytes + event.join().text().length + BYTES_PER_STATE * event.join().states().size()
-        : bytes;
+    if (!made.isDone() || made.isCompletedExceptionally()) {
+      return bytes;
+    }
+    WatchEvent event = made.join().event;
+    return bytes + event.text().length + BYTES_PER_STATE * event.states().size();
   }
 }

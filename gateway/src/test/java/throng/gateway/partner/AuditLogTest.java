@@ -2,6 +2,7 @@ package throng.gateway.partner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -93,7 +94,9 @@ class AuditLogTest {
     assertThat(log.problem()).isNull();
     assertThat(log.dropped()).isEqualTo(1);
     try (Stream<Path> files = Files.list(folder)) {
-      assertThat(files).singleElement().satisfies(file -> assertThat(file).isEmptyFile());
+      assertThat(files)
+          .singleElement()
+          .satisfies(file -> assertThat(file).content().hasLineCount(1).doesNotContain("lost"));
     }
   }
 
@@ -167,6 +170,26 @@ class AuditLogTest {
     try (Stream<Path> files = Files.list(folder)) {
       assertThat(files).anySatisfy(file -> assertThat(file).content().contains("mine"));
     }
+  }
+
+  @Test
+  void everyRequestHasALineOrIsCountedThroughAFullDiskAndRotation() throws IOException {
+    Path inTheWay = Files.createDirectories(folder.resolve("questions.jsonl"));
+    for (int i = 0; i < 40; i++) {
+      add("question " + i);
+      world.runFor(2000);
+      if (i == 5) {
+        Files.delete(inTheWay);
+      }
+    }
+
+    int requests = 0;
+    for (Path file : MoreFiles.listFiles(folder)) {
+      for (String line : Files.readAllLines(file)) {
+        requests += 1 + Json.MAPPER.readTree(line).path("unlogged").asInt();
+      }
+    }
+    assertThat(requests).isEqualTo(40);
   }
 
   private static AuditLog.Entry entry(String key, String path, String question) {
