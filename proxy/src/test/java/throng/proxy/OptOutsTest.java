@@ -43,6 +43,7 @@ class OptOutsTest {
     feed.send(4, listed, feed.clockEpoch(), 45.002, 10.002, 0, 0);
     feed.sendWithoutPosition(5, listed, now);
 
+    cluster.world.runFor(0);
     // No time has passed, so no proxy gave these.
     assertThat(verdicts).hasSize(5).containsOnly(Verdict.EXCLUDED);
     cluster.finish(feed);
