@@ -20,6 +20,7 @@ IMSIs and IMEIs are one kind, and so are two schemes of pseudonyms. For those, f
 | Tried or weighed | Why not |
 |---|---|
 | More patterns of bad lines | Each new shape fails open again. |
+| Ask the library about every line in groups | A list took five times as long to read. It is now asked about blocks of 10,000 numbers. |
 | Only numbers that the library lists | Operators issue new ranges first, and one such subscriber would stop every feed. |
 | Kinds by alphabet alone | One 8-digit hexadecimal id in 43 has no letter, and would be refused. Names of one width now check each other. |
 | A sharp line between numbers and IMSIs at 15 digits | The test of random 64-bit ids found one with 14. Such a name is now of both kinds. |

@@ -40,6 +40,14 @@ final class Dialling {
           new OtherForm("AR", "54", Pattern.compile("([1-3]\\d{9})"), "9$1"),
           new OtherForm("BR", "55", Pattern.compile("(?<a>[1-9]{2})([6-9]\\d{7})"), "${a}9$2"));
 
+  private static final int TAIL_DIGITS = 4;
+
+  /** The library takes microseconds for a number, and a list may have millions. */
+  private static final LoadingCache<Head, Boolean> VALID_BLOCKS =
+      CacheBuilder.newBuilder()
+          .maximumSize(100_000)
+          .build(CacheLoader.from(Head::beginsValidBlock));
+
   private record OtherForm(String country, String code, Pattern national, String current) {
     Optional<String> international(String digits) {
       Matcher match = national.matcher(digits);
@@ -48,6 +56,11 @@ final class Dialling {
   }
 
   private record Head(String digits, String country) {
+    boolean beginsValidBlock() {
+      return isValid(digits + "0".repeat(TAIL_DIGITS), country)
+          && isValid(digits + "9".repeat(TAIL_DIGITS), country);
+    }
+
     String exitCode() {
       String code = digits;
       while (!code.isEmpty()
@@ -103,6 +116,13 @@ final class Dialling {
   static boolean isValid(String text, String country) {
     return parse(text, country).filter(NUMBERS::isValidNumber).isPresent()
         || otherForm(text, country).filter(NUMBERS::isValidNumber).isPresent();
+  }
+
+  /** Whether the first and last numbers that differ from it only in their last digits are valid. */
+  static boolean isInValidBlock(String number, String country) {
+    String digits = (number.contains("+") ? "+" : "") + Spellings.DIGIT.retainFrom(number);
+    return VALID_BLOCKS.getUnchecked(
+        new Head(digits.substring(0, digits.length() - TAIL_DIGITS), country));
   }
 
   /** Whether a number has a length that its country uses. */

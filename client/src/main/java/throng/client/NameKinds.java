@@ -33,6 +33,8 @@ final class NameKinds {
   private static final int SURELY_HEXADECIMAL = 12;
 
   private static final CharMatcher HEX = CharMatcher.anyOf("0123456789abcdefABCDEF").precomputed();
+  private static final CharMatcher HEX_LETTER = HEX.and(PhoneNames.LETTER).precomputed();
+  private static final CharMatcher MARK = CharMatcher.anyOf("xX-:.").precomputed();
   private static final Pattern MARKED_HEX =
       Pattern.compile(
           "(?i)0xH+|(urn:uuid:)?\\{?H{8}(-H{4}){3}-H{12}}?|HH([:-]HH){5,7}|H{4}(\\.H{4}){2}"
@@ -45,7 +47,11 @@ final class NameKinds {
       return NUMBER | (text.startsWith("+") ? 0 : width(text.length()));
     }
     String name = Spellings.bare(text);
-    long kinds = marked(text) | marked(name);
+    long marked = marked(name);
+    long kinds = name.equals(text) ? marked : marked | marked(text);
+    if (marked != 0 && HEX_LETTER.matchesAnyOf(name)) {
+      return kinds;
+    }
     if (HEX.matchesAllOf(name)) {
       kinds |= width(name.length());
       if (!Spellings.DIGIT.matchesAllOf(name)) {
@@ -62,11 +68,11 @@ final class NameKinds {
     if (name.startsWith("-") && PhoneNames.plainNumberStart(name.substring(1)) == 0) {
       return of(name.substring(1), country);
     }
-    return marked(name) == 0 ? kinds | TEXT : kinds;
+    return marked == 0 ? kinds | TEXT : kinds;
   }
 
   private static long marked(String name) {
-    if (!MARKED_HEX.matcher(name).matches()) {
+    if (MARK.matchesNoneOf(name) || !MARKED_HEX.matcher(name).matches()) {
       return 0;
     }
     // Both 0x and urn:uuid: have one hexadecimal digit of their own.

@@ -143,7 +143,8 @@ final class OptOutLine {
   }
 
   private static boolean isValid(String number, String country) {
-    return Dialling.isValid(number, country)
+    return Dialling.isInValidBlock(number, country)
+        || Dialling.isValid(number, country)
         || (number.startsWith("00") && Dialling.isValid("+" + number.substring(2), ""));
   }
 }

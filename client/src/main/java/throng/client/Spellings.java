@@ -19,6 +19,10 @@ final class Spellings {
 
   static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
+  private static final CharMatcher DIGIT_OR_SPACE = CharMatcher.anyOf("0123456789 ").precomputed();
+  private static final CharMatcher AROUND =
+      PhoneNames.PADDING.or(PhoneNames.INVISIBLE).precomputed();
+
   /** With fewer digits, and no plus or label, punctuation may tell ids apart: 3-17 and 31-7. */
   private static final int FEWEST_UNMARKED_DIGITS = 9;
 
@@ -65,7 +69,7 @@ final class Spellings {
 
   /** A name with nothing around it, and as text if it came as bytes. */
   static String bare(String text) {
-    return PhoneNames.PADDING.or(PhoneNames.INVISIBLE).trimFrom(decoded(text));
+    return AROUND.trimFrom(decoded(text));
   }
 
   /**
@@ -91,10 +95,14 @@ final class Spellings {
         CharMatcher.ascii().matchesAllOf(name)
             ? name
             : PhoneNames.inAscii(Normalizer.normalize(name, Normalizer.Form.NFKC));
-    if (DIGIT.countIn(typed) < FEWEST_DIGITS) {
+    int digits = DIGIT.countIn(typed);
+    if (digits < FEWEST_DIGITS) {
       return null;
     }
-    if (DIGIT.matchesAllOf(typed)) {
+    // The usual forms need no pattern.
+    if (digits == typed.length()
+        || (digits >= FEWEST_UNMARKED_DIGITS
+            && DIGIT_OR_SPACE.matchesAllOf(typed.substring(typed.startsWith("+") ? 1 : 0)))) {
       return typed;
     }
     Matcher parts = WRAPPED.matcher(typed);
