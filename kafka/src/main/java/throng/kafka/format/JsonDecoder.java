@@ -30,7 +30,6 @@ final class JsonDecoder implements Decoder {
   private static final int MAX_NAMES = 10_000;
   private static final int MAX_SHAPES = 1024;
   private static final int MAX_CAUTIONS = 10;
-  private static final int MAX_LISTED = 50;
 
   private static final JsonFactory JSON =
       JsonFactory.builder().enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER).build();
@@ -44,7 +43,6 @@ final class JsonDecoder implements Decoder {
   private final List<String> mattering = new ArrayList<>();
 
   private final Map<Long, Mapping> shapes = new HashMap<>();
-  private final List<String> listed = new ArrayList<>();
   private Member root = new Member("", true);
   private int known;
   private long shape;
@@ -95,7 +93,6 @@ final class JsonDecoder implements Decoder {
       shapes.clear();
     }
     shape = 0;
-    listed.clear();
     holders.clear();
     flaws.clear();
     qualifiers.clear();
@@ -134,9 +131,6 @@ final class JsonDecoder implements Decoder {
         read(json, member(member, Integer.toString(index)));
       }
     } else {
-      if (listed.size() < MAX_LISTED) {
-        listed.add(member.path);
-      }
       if (member.field != null) {
         readValue(json, member, member.field);
       } else if (member.qualifier != null && token == JsonToken.VALUE_STRING) {
@@ -217,7 +211,7 @@ final class JsonDecoder implements Decoder {
   private Mapping map(long bits) {
     List<String> names =
         BitSet.valueOf(new long[] {bits}).stream().mapToObj(mattering::get).toList();
-    Mapping mapping = new Mapping(names, listed, choices);
+    Mapping mapping = Mapping.ofRecord(names, choices);
     for (String caution : mapping.cautions) {
       if (mapping.problem == null && cautioned.size() < MAX_CAUTIONS && cautioned.add(caution)) {
         notes.accept("in some records, " + caution);

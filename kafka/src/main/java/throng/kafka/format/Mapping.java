@@ -1,8 +1,8 @@
 package throng.kafka.format;
 
+import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,17 +28,26 @@ final class Mapping {
 
   private final List<String> names;
 
-  /** A message lists {@code allNames}, of which only {@code names} may matter. */
-  Mapping(List<String> names, Collection<String> allNames, Choices choices) {
+  private Mapping(List<String> names, Choices choices, boolean fromRecord) {
     this.names = List.copyOf(names);
     layout = new ReportLayout(names, choices);
+    List<String> hidden =
+        fromRecord ? names.stream().filter(name -> mayHoldData(name, choices)).toList() : List.of();
     List<String> problems = new ArrayList<>();
     for (ReportLayout.Doubt doubt : layout.doubts()) {
       boolean settled = !doubt.choosable() && choices.names().containsKey(doubt.field());
-      (layout.has(doubt.field()) && !settled ? problems : cautions).add(ColumnAdvice.doubt(doubt));
+      String cause = doubt.cause();
+      for (String name : hidden) {
+        cause = cause.replace(ReportLayout.quoted(name), "a member");
+      }
+      (layout.has(doubt.field()) && !settled ? problems : cautions)
+          .add(ColumnAdvice.doubt(new ReportLayout.Doubt(doubt.field(), cause, doubt.choosable())));
     }
     if (!layout.missing().isEmpty()) {
-      problem = "it lacks " + ColumnAdvice.missing(layout, allNames);
+      problem =
+          "it lacks "
+              + ColumnAdvice.missing(
+                  layout, names.stream().filter(name -> !hidden.contains(name)).toList());
     } else {
       problem = problems.isEmpty() ? null : String.join("; ", problems);
     }
@@ -48,12 +57,26 @@ final class Mapping {
   }
 
   /**
+   * For the names in one record. A producer may key its data by phone, and messages go to a log, so
+   * they show only the names of fields.
+   */
+  static Mapping ofRecord(List<String> names, Choices choices) {
+    return new Mapping(names, choices, true);
+  }
+
+  private static boolean mayHoldData(String name, Choices choices) {
+    boolean field = new ReportLayout(List.of(name), choices).unused().isEmpty();
+    // A look-alike that is one plain word, such as radius, is shown.
+    return !field && !CharMatcher.inRange('a', 'z').matchesAllOf(name);
+  }
+
+  /**
    * For names that every record has, so that a mistake is refused before any is read.
    *
    * @param origin where the names are from
    */
   static Mapping fixed(String origin, List<String> names, Choices choices, Consumer<String> notes) {
-    Mapping mapping = new Mapping(names, names, choices);
+    Mapping mapping = new Mapping(names, choices, false);
     if (mapping.problem != null) {
       throw new IllegalArgumentException(origin + ": " + mapping.problem);
     }

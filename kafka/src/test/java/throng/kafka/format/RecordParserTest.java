@@ -138,7 +138,9 @@ class RecordParserTest {
       {%s,'speed':3,'speed_unit':'mph'} | may hold the unit
       {%s,'speed':true} | neither text nor a number
       {%s,'speed':'45.5 or so'} | speed is not a number
-      {'id':1,'time':1,'lat':45.5,'lon':1} | lacks [phone], and has 'id', 'time', 'lat', 'lon'
+      {'id':1,'time':1,'lat':45.5,'lon':1} | lacks [phone], and has 'time', 'lat', 'lon'
+      {'+15550100':{'time':1,'lat':45.5,'lon':1}} | and has none
+      {'time':1,'15550100 speed':2,'45.5,10':'x'} | lacks [phone, lat, lon]
       {'phone':1.01E+12,'time':1,'lat':45.5,'lon':1} | may have lost digits
       {'phone':'NULL','time':1,'lat':45.5,'lon':1} | placeholder
       {'phone':1,'time':1799168403,'lat':145.5,'lon':1} | lat is not from -90 to 90
