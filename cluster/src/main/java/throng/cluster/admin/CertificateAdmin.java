@@ -153,9 +153,7 @@ public final class CertificateAdmin {
       }
     }
     List<Path> folders = live.stream().map(Issued::folder).toList();
-    folder
-        .authority()
-        .rotate(folders, lastEpoch, catalog.version(), catalog.get(CatalogPart.CLUSTER_VERSION));
+    folder.authority().rotate(folders, lastEpoch, catalog.version());
     AuditAdmin.recordLater(
         folder.path(), "replaced the authority, the phone key and the signing key");
     return list().stream().filter(each -> folders.contains(each.folder())).toList();
