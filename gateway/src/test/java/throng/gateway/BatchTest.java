@@ -20,7 +20,6 @@ import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.model.PartnerKey;
 import throng.model.Place;
-import throng.protocol.CountProtocol;
 
 /** {@code /v1/counts} and the heat map of a period, each held to the single question. */
 class BatchTest {
@@ -95,8 +94,7 @@ class BatchTest {
             GatewayCluster.request(
                 GatewayCluster.KEY, "POST", "/v1/counts", "{" + areas(many) + "}"));
     int[] counted = {0};
-    own.world.tap(
-        delivery -> delivery.request(CountProtocol.COUNTS).ifPresent(call -> counted[0]++));
+    own.world.tap(delivery -> CountCalls.of(delivery).ifPresent(call -> counted[0]++));
     own.world.runUntil(() -> counted[0] > 0, 10_000);
 
     own.publisher.publish(START + 2);

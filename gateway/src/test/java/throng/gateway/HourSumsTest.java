@@ -147,7 +147,11 @@ class HourSumsTest {
     List<Object> reads = new ArrayList<>();
     cluster.world.tap(
         delivery ->
-            Stream.of(CountProtocol.COUNTS, PlaceProtocol.COLUMNS, PackedSummaries.READ)
+            Stream.of(
+                    CountProtocol.COUNTS,
+                    CountProtocol.COUNTS_WITHOUT_SPILLS,
+                    PlaceProtocol.COLUMNS,
+                    PackedSummaries.READ)
                 .forEach(method -> delivery.request(method).ifPresent(reads::add)));
 
     grounds.forEach(ground -> assertThat(hourly(ground, "2h").get("series")).hasSize(3));
@@ -167,7 +171,7 @@ class HourSumsTest {
     cluster.gateways.get(0).restart();
     cluster.world.runFor(2 * WarmUp.MAX_MILLIS);
     List<Object> reads = new ArrayList<>();
-    cluster.world.tap(delivery -> delivery.request(CountProtocol.COUNTS).ifPresent(reads::add));
+    cluster.world.tap(delivery -> CountCalls.of(delivery).ifPresent(reads::add));
 
     JsonNode answer = hourly("'area':" + GatewayCluster.polygon(AREAS.get(1)), "1h");
 

@@ -24,7 +24,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Completeness;
 import throng.model.KeyScope;
 import throng.model.PartnerKey;
-import throng.protocol.CountProtocol;
 import throng.protocol.PlaceProtocol;
 import throng.protocol.Slice;
 import throng.protocol.TileProtocol;
@@ -103,9 +102,7 @@ class LearnedForecastTest {
           delivery
               .request(TileProtocol.WEIGHTS)
               .ifPresent(call -> read.addAll(call.request().slices()));
-          delivery
-              .request(CountProtocol.COUNTS)
-              .ifPresent(call -> read.addAll(call.request().slices()));
+          CountCalls.of(delivery).ifPresent(call -> read.addAll(call.request().slices()));
         });
 
     JsonNode answer = in50Minutes(0, hall(0), "");

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import throng.model.Bounds;
 import throng.model.ClockSource;
-import throng.protocol.CountProtocol;
 
 /** Gateway 0 is busy, and so holds the last hour. Gateway 1 is not, and asks storage. */
 class RecentTest {
@@ -24,8 +23,7 @@ class RecentTest {
     cluster.publisher.publish(START - 2, START + 2);
     askMany(120);
     cluster.world.runFor(5000);
-    cluster.world.tap(
-        delivery -> fanOuts += delivery.request(CountProtocol.COUNTS).isPresent() ? 1 : 0);
+    cluster.world.tap(delivery -> fanOuts += CountCalls.of(delivery).isPresent() ? 1 : 0);
   }
 
   @Test

@@ -21,7 +21,6 @@ import throng.model.Parameters;
 import throng.model.Rest;
 import throng.model.Rules;
 import throng.model.legacy.EpochCoverage;
-import throng.protocol.CountProtocol;
 
 /** A cluster is upgraded late in an hour, and from the next has a higher k and more ground. */
 class RulesByEpochTest {
@@ -63,8 +62,7 @@ class RulesByEpochTest {
   void aWindowAcrossBothChangesIsExactFromStorageAndFromTheGatewaysCopies() {
     upgrade();
     widen();
-    cluster.world.tap(
-        delivery -> fanOuts += delivery.request(CountProtocol.COUNTS).isPresent() ? 1 : 0);
+    cluster.world.tap(delivery -> fanOuts += CountCalls.of(delivery).isPresent() ? 1 : 0);
     for (int i = 0; i < 130; i++) {
       check(PublishedScan.randomBox(random), START - 9, START + 6);
     }

@@ -21,7 +21,6 @@ import throng.model.ClockSource;
 import throng.model.Node;
 import throng.model.Partitions;
 import throng.model.Placement;
-import throng.protocol.CountProtocol;
 
 /** Gateway 0 is asked about an old hour again and again, and so comes to hold its segments. */
 class SegmentsTest {
@@ -36,8 +35,7 @@ class SegmentsTest {
     cluster.publisher.publish(START - 6, START);
     cluster.publisher.publish(START + 1000);
     cluster.world.runFor(10_000);
-    cluster.world.tap(
-        delivery -> fanOuts += delivery.request(CountProtocol.COUNTS).isPresent() ? 1 : 0);
+    cluster.world.tap(delivery -> fanOuts += CountCalls.of(delivery).isPresent() ? 1 : 0);
   }
 
   @Test

@@ -9,7 +9,6 @@ import throng.model.CloakedObjects;
 import throng.model.ClockSource;
 import throng.model.Grid;
 import throng.net.node.NodeStatus;
-import throng.protocol.CountProtocol;
 
 class WarmUpTest {
   private final GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
@@ -50,8 +49,7 @@ class WarmUpTest {
     assertThat(status().problems()).singleElement().asString().contains("warming up");
 
     cluster.world.runFor(WarmUp.MAX_MILLIS / 2);
-    cluster.world.tap(
-        delivery -> fanOuts += delivery.request(CountProtocol.COUNTS).isPresent() ? 1 : 0);
+    cluster.world.tap(delivery -> fanOuts += CountCalls.of(delivery).isPresent() ? 1 : 0);
 
     assertThat(status().ready()).isTrue();
     assertThat(cluster.gateways.get(0).context().data().resolve("audit")).doesNotExist();
@@ -75,8 +73,7 @@ class WarmUpTest {
       cluster.world.runFor(50);
       assertThat(status().ready()).isTrue();
     }
-    cluster.world.tap(
-        delivery -> fanOuts += delivery.request(CountProtocol.COUNTS).isPresent() ? 1 : 0);
+    cluster.world.tap(delivery -> fanOuts += CountCalls.of(delivery).isPresent() ? 1 : 0);
 
     assertThat(cluster.count("{'place':'Quay Station','from':'-1m','to':'now'}").status())
         .isEqualTo(200);

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import throng.index.area.Area;
 import throng.index.area.PlainScan;
 import throng.index.counts.Counts;
+import throng.index.estimate.OutlineSum;
 import throng.index.series.GrowingTable;
 import throng.index.series.PackedTable;
 import throng.index.series.SumTable;
@@ -44,7 +45,10 @@ class DecoderFuzzTest {
           Counts counts = new Counts(0, 5);
           Area area = samples.area();
           samples.epoch(2).forEach(block -> PlainScan.stored(area, block, counts));
-          fuzz(samples, bytes(counts::write), body -> Counts.read(new Input(body)));
+          fuzz(
+              samples,
+              bytes(out -> counts.write(out, OutlineSum.ALL)),
+              body -> Counts.read(new Input(body), OutlineSum.ALL));
         });
   }
 

@@ -7,8 +7,13 @@ import throng.model.legacy.EpochCoverage;
 
 /** What a {@link Manifest} says of its epoch as a whole, beside the blocks, in either version. */
 public sealed interface EpochTotals {
-  /** The estimator that this release names in its manifests. */
-  int CURRENT_ESTIMATOR = 1;
+  /** The estimator that this release names in its manifests, once an upgrade is finished. */
+  int CURRENT_ESTIMATOR = 2;
+
+  /** The estimator for a new epoch. A gateway of release 0.5.0 would take a later one for 1. */
+  static int estimatorUnder(Catalog catalog) {
+    return catalog.get(CatalogPart.CLUSTER_VERSION) >= 6 ? CURRENT_ESTIMATOR : 1;
+  }
 
   Rules rules(Parameters parameters);
 
@@ -17,6 +22,11 @@ public sealed interface EpochTotals {
   /** The version of the estimator that answers for the epoch; 0 for those of 0.4.0 and before. */
   default int estimator() {
     return parts().get(ManifestPart.ESTIMATOR).orElse(0);
+  }
+
+  /** Whether its estimator allows for a crowd's spilling over an outline, which takes more sums. */
+  default boolean needsSpills() {
+    return estimator() >= 2;
   }
 
   /** The rest object's weight, or 0 if there is none. */

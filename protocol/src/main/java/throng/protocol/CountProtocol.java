@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
+import throng.index.estimate.OutlineSum;
 import throng.model.Role;
 import throng.net.rpc.RpcMethod;
 
@@ -27,12 +28,23 @@ public final class CountProtocol {
 
   /** For each slice, the sums of each epoch. */
   public static final RpcMethod<AnchoredRead<Question>, List<SliceResult<Counts>>> COUNTS =
-      new RpcMethod<>(
-          54,
-          "counts",
-          AnchoredRead.wire(QUESTION),
-          SliceResult.wire(new VarintCodec<>(Counts::write, Counts::read)),
-          Set.of(Role.GATEWAY));
+      counts(80, "counts", OutlineSum.ALL);
+
+  /** The same for epochs that need no spills, which a server of release 0.5.0 can answer too. */
+  public static final RpcMethod<AnchoredRead<Question>, List<SliceResult<Counts>>>
+      COUNTS_WITHOUT_SPILLS = counts(54, "counts-without-spills", OutlineSum.WITHOUT_SPILLS);
 
   private CountProtocol() {}
+
+  private static RpcMethod<AnchoredRead<Question>, List<SliceResult<Counts>>> counts(
+      int id, String name, List<OutlineSum> sent) {
+    return new RpcMethod<>(
+        id,
+        name,
+        AnchoredRead.wire(QUESTION),
+        SliceResult.wire(
+            new VarintCodec<Counts>(
+                (counts, out) -> counts.write(out, sent), in -> Counts.read(in, sent))),
+        Set.of(Role.GATEWAY));
+  }
 }

@@ -2,6 +2,7 @@ package throng.protocol;
 
 import java.util.List;
 import java.util.Set;
+import throng.index.estimate.OutlineSum;
 import throng.index.prediction.Prediction;
 import throng.model.Role;
 import throng.net.rpc.RpcMethod;
@@ -30,12 +31,25 @@ public final class PredictionProtocol {
 
   /** For each slice, what its objects add. It is made through {@link ReplicaReader}. */
   public static final RpcMethod<AnchoredRead<Question>, List<SliceResult<Prediction>>> PREDICT =
-      new RpcMethod<>(
-          57,
-          "predict",
-          AnchoredRead.wire(QUESTION),
-          SliceResult.wire(new VarintCodec<>(Prediction::write, Prediction::read)),
-          Set.of(Role.GATEWAY));
+      predict(81, "predict", OutlineSum.ALL);
+
+  /**
+   * The same from an epoch that needs no spills, which a server of release 0.5.0 can answer too.
+   */
+  public static final RpcMethod<AnchoredRead<Question>, List<SliceResult<Prediction>>>
+      PREDICT_WITHOUT_SPILLS = predict(57, "predict-without-spills", OutlineSum.WITHOUT_SPILLS);
 
   private PredictionProtocol() {}
+
+  private static RpcMethod<AnchoredRead<Question>, List<SliceResult<Prediction>>> predict(
+      int id, String name, List<OutlineSum> sent) {
+    return new RpcMethod<>(
+        id,
+        name,
+        AnchoredRead.wire(QUESTION),
+        SliceResult.wire(
+            new VarintCodec<Prediction>(
+                (prediction, out) -> prediction.write(out, sent), in -> Prediction.read(in, sent))),
+        Set.of(Role.GATEWAY));
+  }
 }

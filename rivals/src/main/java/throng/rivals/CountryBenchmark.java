@@ -21,6 +21,7 @@ import throng.cloak.Holdback;
 import throng.cloak.PartitionCloak;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
+import throng.index.estimate.OutlineSum;
 import throng.index.geometry.Rectangle;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.history.LiveHistory;
@@ -165,8 +166,8 @@ public final class CountryBenchmark {
         .map(
             part -> {
               Output out = new Output();
-              part.write(out);
-              return Prediction.read(new Input(out.toByteArray()));
+              part.write(out, OutlineSum.ALL);
+              return Prediction.read(new Input(out.toByteArray()), OutlineSum.ALL);
             })
         .reduce(Prediction::plus)
         .orElseThrow();

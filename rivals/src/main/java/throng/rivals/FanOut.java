@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.counts.Total;
+import throng.index.estimate.OutlineSum;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.DualSpaceIndex;
 import throng.model.Block;
@@ -57,7 +58,7 @@ final class FanOut implements AutoCloseable {
     }
 
     void write(Output out) {
-      counts.write(out);
+      counts.write(out, OutlineSum.ALL);
       people.write(out);
     }
   }
@@ -70,7 +71,8 @@ final class FanOut implements AutoCloseable {
               (question, out) ->
                   out.bytes(question.area).signed(question.first).unsigned(question.length),
               in -> new Question(in.bytes(), in.signed(), (int) in.unsigned())),
-          new VarintCodec<>(Answer::write, in -> new Answer(Counts.read(in), Total.read(in))),
+          new VarintCodec<>(
+              Answer::write, in -> new Answer(Counts.read(in, OutlineSum.ALL), Total.read(in))),
           Set.of(Role.GATEWAY));
 
   private final List<Node> nodes = new ArrayList<>();

@@ -243,8 +243,10 @@ public final class StorageService implements Service {
         (at, call) -> summaries.summaries(at, call.range(), id -> id == call.place()));
     onRead(router, early, ReadProtocol.BLOCKS, reads::blocks);
     onRead(router, early, CountProtocol.COUNTS, sums::counts);
+    onRead(router, early, CountProtocol.COUNTS_WITHOUT_SPILLS, sums::counts);
     onRead(router, early, TileProtocol.WEIGHTS, tiles::weights);
     onRead(router, early, PredictionProtocol.PREDICT, predictions::predict);
+    onRead(router, early, PredictionProtocol.PREDICT_WITHOUT_SPILLS, predictions::predict);
     onRead(router, early, PlaceProtocol.COLUMNS, reads::columns);
     onRead(router, early, ReadProtocol.SEGMENTS, reads::segments);
     onRead(router, early, RepairProtocol.VOUCH, reads::vouch);

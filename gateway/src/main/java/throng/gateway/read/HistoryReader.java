@@ -22,6 +22,7 @@ import throng.model.FormatException;
 import throng.model.Node;
 import throng.model.Placement;
 import throng.net.rpc.Network;
+import throng.net.rpc.RpcMethod;
 import throng.protocol.AnchoredRead;
 import throng.protocol.CountProtocol;
 import throng.protocol.EpochSummary;
@@ -137,7 +138,13 @@ public final class HistoryReader {
         .read(
             follower.lastEpochOf(Iterables.getLast(hours).span()),
             () -> {
-              Read read = new Read(area, timeouts, worker, /* large= */ true);
+              Read read =
+                  new Read(
+                      area,
+                      timeouts,
+                      worker,
+                      /* large= */ true,
+                      hours.stream().anyMatch(StoredHour::needsSpills));
               Map<Long, Supplier<Counts>> counts = new HashMap<>();
               hours.forEach(hour -> counts.put(hour.span(), read.add(hour.span(), hour.present())));
               return read.start(here).thenApply(done -> counts);
@@ -147,7 +154,7 @@ public final class HistoryReader {
   private CompletableFuture<List<SpanCounts>> count(
       Area area, RulesRun run, ReplicaReader.Timeouts timeouts, QuestionWorker worker) {
     Placement spans = follower.replicas().placement();
-    Read read = new Read(area, timeouts, worker, /* large= */ false);
+    Read read = new Read(area, timeouts, worker, /* large= */ false, run.needsSpills());
     List<SpanCounts> all = new ArrayList<>();
     for (long span = spans.span(run.first()); span <= spans.span(run.end() - 1); span++) {
       List<EpochSummary> present =
@@ -199,7 +206,15 @@ public final class HistoryReader {
     /** Whether its replies would keep the loop for longer than storage takes to make them. */
     private final boolean large;
 
-    Read(Area area, ReplicaReader.Timeouts timeouts, QuestionWorker worker, boolean large) {
+    private final RpcMethod<AnchoredRead<CountProtocol.Question>, List<SliceResult<Counts>>> method;
+
+    Read(
+        Area area,
+        ReplicaReader.Timeouts timeouts,
+        QuestionWorker worker,
+        boolean large,
+        boolean spills) {
+      method = spills ? CountProtocol.COUNTS : CountProtocol.COUNTS_WITHOUT_SPILLS;
       this.large = large;
       this.area = area;
 
@@ -298,9 +313,9 @@ public final class HistoryReader {
       long deadline = timeouts.deadlineMillis();
       return large
           ? network
-              .call(server, CountProtocol.COUNTS.unread(), question, deadline)
-              .thenCompose(reply -> worker.compute(() -> CountProtocol.COUNTS.readReply(reply)))
-          : network.call(server, CountProtocol.COUNTS, question, deadline);
+              .call(server, method.unread(), question, deadline)
+              .thenCompose(reply -> worker.compute(() -> method.readReply(reply)))
+          : network.call(server, method, question, deadline);
     }
   }
 }

@@ -54,7 +54,8 @@ public final class PredictionReader {
     Map<Boolean, List<Integer>> resident =
         reach.stream().collect(Collectors.partitioningBy(snapshots.residents()::contains));
     List<Integer> elsewhere = resident.getOrDefault(false, List.of());
-    CompletableFuture<List<Prediction>> remote = gather(area, query, elsewhere, timeouts);
+    CompletableFuture<List<Prediction>> remote =
+        gather(area, query, elsewhere, source.summary().totals().needsSpills(), timeouts);
     return snapshots
         .read(source, resident.getOrDefault(true, List.of()))
         .thenCompose(
@@ -86,6 +87,7 @@ public final class PredictionReader {
       Area area,
       Prediction.Query query,
       List<Integer> partitions,
+      boolean spills,
       ReplicaReader.Timeouts timeouts) {
     if (partitions.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
@@ -95,7 +97,7 @@ public final class PredictionReader {
         (server, some) ->
             network.call(
                 server,
-                PredictionProtocol.PREDICT,
+                spills ? PredictionProtocol.PREDICT : PredictionProtocol.PREDICT_WITHOUT_SPILLS,
                 follower.anchored(
                     some,
                     new PredictionProtocol.Question(

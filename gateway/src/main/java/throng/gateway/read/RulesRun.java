@@ -30,6 +30,10 @@ public record RulesRun(ReferenceFrame frame, List<EpochSummary> present) {
     return runs;
   }
 
+  boolean needsSpills() {
+    return present.stream().anyMatch(summary -> summary.totals().needsSpills());
+  }
+
   long first() {
     return present.get(0).epoch();
   }

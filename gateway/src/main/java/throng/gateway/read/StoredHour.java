@@ -35,6 +35,7 @@ public final class StoredHour {
   private final long span;
   private final int packedBytes;
   private final boolean regular;
+  private final boolean needsSpills;
   private final @Nullable ReferenceFrame frame;
   private final BitSet present;
   private final Map<Integer, PlaceHour> places = new HashMap<>();
@@ -48,6 +49,7 @@ public final class StoredHour {
     this.span = span;
     packedBytes = 0;
     regular = false;
+    needsSpills = false;
     frame = null;
     present = new BitSet();
     ofAll = null;
@@ -59,6 +61,7 @@ public final class StoredHour {
     List<RulesRun> runs = RulesRun.split(frames, packed.unpack());
     regular = runs.size() <= 1;
     RulesRun run = runs.size() == 1 ? runs.get(0) : null;
+    needsSpills = run != null && run.needsSpills();
     frame = run == null ? null : run.frame();
     present = run == null ? new BitSet() : run.offsetsIn(span);
     ofAll = run == null ? null : ofAll(run.present());
@@ -106,6 +109,10 @@ public final class StoredHour {
       unpacked = new WeakReference<>(known);
     }
     return known;
+  }
+
+  boolean needsSpills() {
+    return needsSpills;
   }
 
   Optional<PlaceHour> places(int partition) {

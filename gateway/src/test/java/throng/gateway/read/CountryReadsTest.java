@@ -19,6 +19,7 @@ import throng.gateway.GatewayCluster;
 import throng.gateway.question.When;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
+import throng.index.estimate.OutlineSum;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.DualSpaceIndex;
 import throng.index.prediction.Prediction;
@@ -197,7 +198,7 @@ class CountryReadsTest {
 
   private static byte[] bytes(Prediction prediction) {
     Output out = new Output();
-    prediction.write(out);
+    prediction.write(out, OutlineSum.ALL);
     return out.toByteArray();
   }
 }

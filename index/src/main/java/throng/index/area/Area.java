@@ -296,13 +296,7 @@ public final class Area {
 
   /** What this area's counts say for the estimate of a stored epoch. */
   public AreaEstimator.Evidence evidence(Counts counts, long epoch) {
-    return AreaEstimator.Evidence.of(
-        counts.fixedCount(epoch),
-        counts.shift(epoch),
-        counts.variance(epoch),
-        counts.lean(epoch),
-        cover().tileShares(),
-        counts.releasingShare(epoch));
+    return counts.evidence(epoch, cover().tileShares());
   }
 
   private long shareOfRest(Box region) {

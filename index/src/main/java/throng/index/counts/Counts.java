@@ -2,8 +2,12 @@ package throng.index.counts;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import throng.index.estimate.AreaEstimator;
+import throng.index.estimate.OutlineSum;
+import throng.index.estimate.OutlineSums;
 import throng.index.geometry.BoundaryFlux;
 import throng.index.geometry.Share;
 import throng.model.Input;
@@ -27,9 +31,7 @@ public final class Counts {
   private final long[] blankTiles;
   private final long[] releasing;
   private final long[] driftRate;
-  private final long[] shift;
-  private final long[] variance;
-  private final long[] lean;
+  private final OutlineSums outline;
 
   /** All zero. */
   public Counts(long first, int length) {
@@ -52,9 +54,7 @@ public final class Counts {
     blankTiles = new long[length];
     releasing = new long[length];
     driftRate = new long[length];
-    shift = new long[length];
-    variance = new long[length];
-    lean = new long[length];
+    outline = new OutlineSums(length);
   }
 
   /** New counts of the same epochs, all zero. */
@@ -102,27 +102,22 @@ public final class Counts {
     return (double) driftRate[at(epoch)] / (1 << BoundaryFlux.RATE_BITS);
   }
 
-  /** As {@link throng.index.estimate.TileEstimator#shift}, for a stored epoch of version 2. */
-  public long shift(long epoch) {
-    return shift[at(epoch)];
-  }
-
-  /** The variance that goes with {@link #shift}. */
-  public long variance(long epoch) {
-    return variance[at(epoch)];
-  }
-
-  /** The lean that goes with {@link #shift}. */
-  public long lean(long epoch) {
-    return lean[at(epoch)];
+  /**
+   * What they say for the estimate of a stored epoch of version 2.
+   *
+   * @param tileShares the area's shares of all tiles, added up
+   */
+  public AreaEstimator.Evidence evidence(long epoch, long tileShares) {
+    int i = at(epoch);
+    return AreaEstimator.Evidence.of(count[i], outline, i, tileShares, releasing[i]);
   }
 
   /** Adds a part whose epochs all lie within these. */
   public void add(Counts part) {
     long offset = part.first - first;
     Objects.checkFromIndexSize(offset, part.length(), length());
-    long[][] from = part.columns();
-    long[][] to = columns();
+    long[][] from = part.columns(OutlineSum.ALL);
+    long[][] to = columns(OutlineSum.ALL);
     for (int column = 0; column < to.length; column++) {
       for (int i = 0; i < part.length(); i++) {
         to[column][(int) offset + i] += from[column][i];
@@ -157,10 +152,12 @@ public final class Counts {
   /**
    * Writes each column as steps from one epoch to the next. A step of 0 is followed by how many
    * more there are.
+   *
+   * @param sent the outline's sums that the reader knows; it takes any others as 0
    */
-  public void write(Output out) {
+  public void write(Output out, List<OutlineSum> sent) {
     out.signed(first).unsigned(length());
-    for (long[] column : columns()) {
+    for (long[] column : columns(sent)) {
       long last = 0;
       for (int i = 0; i < column.length; ) {
         long step = column[i] - last;
@@ -177,9 +174,9 @@ public final class Counts {
     }
   }
 
-  public static Counts read(Input in) {
+  public static Counts read(Input in, List<OutlineSum> sent) {
     Counts counts = new Counts(in.signed(), in.upTo(MAX_SENT));
-    for (long[] column : counts.columns()) {
+    for (long[] column : counts.columns(sent)) {
       long last = 0;
       for (int i = 0; i < column.length; ) {
         long step = in.signed();
@@ -221,19 +218,21 @@ public final class Counts {
     driftRate[at(epoch)] += fixedRate;
   }
 
-  public void addShift(long epoch, long itsShift, long itsVariance, long itsLean) {
-    shift[at(epoch)] += itsShift;
-    variance[at(epoch)] += itsVariance;
-    lean[at(epoch)] += itsLean;
+  /** Adds one row of some sums to an epoch. */
+  public void addOutline(long epoch, OutlineSums sums, int row) {
+    outline.add(at(epoch), sums, row);
   }
 
   private int at(long epoch) {
     return (int) Objects.checkIndex(epoch - first, length());
   }
 
-  private long[][] columns() {
-    return new long[][] {
-      count, min, max, inflow, drift, blankTiles, releasing, driftRate, shift, variance, lean
-    };
+  private long[][] columns(List<OutlineSum> sums) {
+    long[][] plain = {count, min, max, inflow, drift, blankTiles, releasing, driftRate};
+    long[][] all = Arrays.copyOf(plain, plain.length + sums.size());
+    for (int i = 0; i < sums.size(); i++) {
+      all[plain.length + i] = outline.column(sums.get(i));
+    }
+    return all;
   }
 }

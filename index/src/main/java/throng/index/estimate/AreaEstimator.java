@@ -42,6 +42,9 @@ public final class AreaEstimator {
   /** A lean of so many deviations is half believed. */
   private static final double CLEAR_LEAN = 2;
 
+  /** A crowd leaves at most so many {@link #hidden} ones to the widest regions that it lies in. */
+  private static final double MOST_PASSED_UP = 6;
+
   /** An area may hold so many times its share of the phones with no position. */
   public static final double CROWDED = 2;
 
@@ -55,21 +58,34 @@ public final class AreaEstimator {
    * @param lean how many more are inside if the density changes at the outline; may be negative
    * @param tiles the sum of its shares of all tiles
    * @param releasing the same, of those that hold an object
+   * @param outer what was put outside it, of the regions that it cuts
+   * @param inner what was put inside
    */
   public record Evidence(
-      double users, double variance, double lean, double tiles, double releasing) {
-    /**
-     * From a count and shares in units of {@link Share#WHOLE}, and {@link TileEstimator}'s sums.
-     */
-    public static Evidence of(
-        long count, long shift, long variance, long lean, long tiles, long releasing) {
+      double users,
+      double variance,
+      double lean,
+      double tiles,
+      double releasing,
+      Spill outer,
+      Spill inner) {
+    /** From a count and shares in units of {@link Share#WHOLE}, and one row of the sums. */
+    public static Evidence of(long count, OutlineSums sums, int row, long tiles, long releasing) {
       double whole = (double) Share.WHOLE;
       return new Evidence(
-          count / whole + shift / TileEstimator.PARTS,
-          variance / TileEstimator.PARTS,
-          lean / TileEstimator.PARTS,
+          count / whole + sums.get(OutlineSum.SHIFT, row),
+          sums.get(OutlineSum.VARIANCE, row),
+          sums.get(OutlineSum.LEAN, row),
           tiles / whole,
-          releasing / whole);
+          releasing / whole,
+          new Spill(
+              sums.get(OutlineSum.OUTER_USERS, row),
+              sums.get(OutlineSum.OUTER_COMPARED, row),
+              sums.get(OutlineSum.OUTER_EXCESS, row)),
+          new Spill(
+              sums.get(OutlineSum.INNER_USERS, row),
+              sums.get(OutlineSum.INNER_COMPARED, row),
+              sums.get(OutlineSum.INNER_EXCESS, row)));
     }
   }
 
@@ -99,6 +115,9 @@ public final class AreaEstimator {
   /** False for estimator 0, whose closed answers must stay as they are. */
   private final boolean leans;
 
+  /** False for estimators 0 and 1, likewise. */
+  private final boolean spills;
+
   private final VaguePhones vague;
 
   private final @Nullable UnstatedPositions unstated;
@@ -125,6 +144,7 @@ public final class AreaEstimator {
     inReleasing = rest - inBlank;
     admitted = admitted(totals);
     leans = totals.estimator() != 0;
+    spills = totals.needsSpills();
     unstated = totals.estimator() == 0 ? new UnstatedPositions(totals, inBlank) : null;
   }
 
@@ -180,12 +200,16 @@ public final class AreaEstimator {
     if (unstated != null) {
       counted = unstated.widen(counted, area, inItsBlank, ofReleasing);
     }
+    Approximation spilled = spills && !everywhere ? withSpills(counted, area, figure) : counted;
     if (leans) {
       // A crowd may end at the outline or straddle it, so the range holds both.
       counted =
           counted
               .holding(users + LEAN_REACH * area.lean)
               .at(users + believedLean(area, figure, reach / Approximation.REACH));
+    }
+    if (spills) {
+      counted = counted.holding(spilled);
     }
     counted = counted.holding(Math.max(counted.high(), hidden * figure.pieces()));
     if (!everywhere && blank > 0 && withheld > 0) {
@@ -201,6 +225,17 @@ public final class AreaEstimator {
                 counted.value() + unstated.beyondBounds(area, inItsBlank, ofReleasing));
     return all.blurred(Math.sqrt(square(UNSEEN * all.value()) + all.value() * (1 - admitted)))
         .times(1 / admitted);
+  }
+
+  /** A range that holds a crowd's ending at the outline, on either side of it. */
+  private Approximation withSpills(Approximation even, Evidence area, Figure figure) {
+    double cells = figure.breadth() / minCell;
+    // A crowd's edge may lie in blank tiles, whose people are shared among all such tiles.
+    Spill outer = area.outer.users() > 0 ? area.outer.plus(Math.min(inBlank, hidden)) : Spill.NONE;
+    return Approximation.between(
+        even.value() - area.inner.mayBeOutside(cells),
+        even.value(),
+        even.high() + outer.mayBeInside(cells, MOST_PASSED_UP * hidden));
   }
 
   /**

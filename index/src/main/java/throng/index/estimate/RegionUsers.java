@@ -43,6 +43,8 @@ final class RegionUsers {
   /** Shared out on first use. */
   private RegionUsers @Nullable [] quarters;
 
+  private double @Nullable [] own;
+
   private RegionUsers(CutRegion cut, SubtreeWeights source, Rules rules, int epochs) {
     this.cut = cut;
     this.source = source;
@@ -66,7 +68,29 @@ final class RegionUsers {
     return (double) k * weight[epoch] + part[epoch];
   }
 
-  /** Adds them to two sums, by a factor each. Storage's compiler keeps only locals in registers. */
+  /** By epoch: the weight of its own objects, and of all under it if it is not split. */
+  double[] own() {
+    if (own == null) {
+      double[] left = new double[weight.length];
+      Arrays.setAll(left, i -> (double) k * weight[i]);
+      if (cut.isSplit() && source.has(cut.node)) {
+        int[] under = new int[weight.length];
+        for (int quarter = 0; quarter < 4; quarter++) {
+          source.read(cut.firstChildNode() + quarter, under);
+          for (int i = 0; i < left.length; i++) {
+            left[i] -= (double) k * under[i];
+          }
+        }
+      }
+      own = left;
+    }
+    return own;
+  }
+
+  /**
+   * Adds its users to two sums, by a factor each. Storage's compiler keeps only locals in
+   * registers.
+   */
   void addUsers(double factor, double[] sums, double otherFactor, double[] others) {
     int[] weights = weight;
     double[] parts = part;

@@ -1,6 +1,9 @@
 package throng.index.estimate;
 
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Function;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Rules;
 
@@ -10,14 +13,14 @@ import throng.model.Rules;
  * <p>A count spreads each object evenly over its region. {@link RegionUsers} shares it among the
  * quarters, which is followed down as far as any of them released. The result is the <em>shift</em>
  * against spreading evenly, the variance of its error, and the {@linkplain Leans lean} of the
- * regions where it stops.
+ * regions where it stops. Every cut region also adds to the {@linkplain Spill spills}.
  *
  * <p>An epoch's numbers depend on that epoch and tile alone, and are rounded to integers, so they
  * add up alike in any order. Closed answers rest on the constants; journal/area-estimates.md has
  * how they were fitted. Not for sharing between threads.
  */
 public final class TileEstimator {
-  /** Shifts and variances are in these parts of one. */
+  /** The sums are in these parts of one. */
   public static final double PARTS = 256;
 
   /** The error of a quarter's part of the pool, if the quarter is blank and if not. */
@@ -48,27 +51,32 @@ public final class TileEstimator {
 
   private final Rules rules;
   private final Leans leaning;
+  private final Spills spills;
 
   /** By epoch: the users who are left spread over the region at hand. */
   private final double[] spread;
 
+  /** By epoch: of the tile at hand, and of all that were added. */
+  private final Map<OutlineSum, double[]> ofTile = new EnumMap<>(OutlineSum.class);
+
+  private final OutlineSums sums;
+
+  // Three of the tile's.
   private final double[] shift;
   private final double[] variance;
   private final double[] lean;
-  private final long[] shifts;
-  private final long[] variances;
-  private final long[] leans;
 
   public TileEstimator(ReferenceFrame frame, int epochs) {
     rules = frame.rules();
     leaning = new Leans(epochs);
     spread = new double[epochs];
-    shift = new double[epochs];
-    variance = new double[epochs];
-    lean = new double[epochs];
-    shifts = new long[epochs];
-    variances = new long[epochs];
-    leans = new long[epochs];
+    sums = new OutlineSums(epochs);
+    Function<OutlineSum, double[]> column =
+        sum -> ofTile.computeIfAbsent(sum, absent -> new double[epochs]);
+    shift = column.apply(OutlineSum.SHIFT);
+    variance = column.apply(OutlineSum.VARIANCE);
+    lean = column.apply(OutlineSum.LEAN);
+    spills = new Spills(epochs, column);
   }
 
   /** Adds a tile. */
@@ -79,41 +87,28 @@ public final class TileEstimator {
     RegionUsers whole = RegionUsers.ofTile(tile, source, rules, shift.length);
     boolean[] reached = new boolean[shift.length];
     Arrays.fill(reached, true);
-    descend(whole, whole, reached, source);
-    for (int i = 0; i < shift.length; i++) {
-      shifts[i] += Math.round(shift[i] * PARTS);
-      variances[i] += Math.round(variance[i] * PARTS);
-      leans[i] += Math.round(lean[i] * PARTS);
-      shift[i] = 0;
-      variance[i] = 0;
-      lean[i] = 0;
-    }
+    spills.addUsers(whole.part, descend(whole, whole, reached, source));
+    ofTile.forEach(
+        (sum, terms) -> {
+          long[] column = sums.column(sum);
+          for (int i = 0; i < terms.length; i++) {
+            column[i] += Math.round(terms[i] * PARTS);
+            terms[i] = 0;
+          }
+        });
   }
 
-  /** The sum over the tiles added, in {@link #PARTS}. */
-  public long shift(int epoch) {
-    return shifts[epoch];
+  /** Over the tiles added, by epoch. */
+  public OutlineSums sums() {
+    return sums;
   }
 
-  /** As {@link #shift}. */
-  public long variance(int epoch) {
-    return variances[epoch];
-  }
-
-  /** As {@link #shift}. */
-  public long lean(int epoch) {
-    return leans[epoch];
-  }
-
-  /** Forgets the tiles added. */
-  public void clear() {
-    Arrays.fill(shifts, 0);
-    Arrays.fill(variances, 0);
-    Arrays.fill(leans, 0);
-  }
-
-  /** Adds a region in the epochs in which the sharing has reached it. */
-  private void descend(
+  /**
+   * Adds a region in the epochs in which the sharing has reached it.
+   *
+   * @return by epoch, the share of its pool that was put inside
+   */
+  private double[] descend(
       RegionUsers tile, RegionUsers region, boolean[] reached, SubtreeWeights source) {
     boolean splits = region.cut.isSplit() && anyChild(region.cut, source);
     boolean[] shared = new boolean[reached.length];
@@ -132,12 +127,33 @@ public final class TileEstimator {
         leaning.add(region.cut, tile.around(region.cut), spread, lean);
       }
     }
+    double[] inside = new double[reached.length];
+    double[] pool = new double[reached.length];
     if (splits) {
       for (RegionUsers quarter : region.quarters()) {
-        if (quarter.cut.isCut()) {
-          descend(tile, quarter, shared, source);
+        double[] its = quarter.cut.isCut() ? descend(tile, quarter, shared, source) : null;
+        for (int i = 0; i < pool.length; i++) {
+          pool[i] += quarter.part[i];
+          inside[i] += quarter.part[i] * (its == null ? quarter.cut.inside : its[i]);
         }
       }
+    }
+    for (int i = 0; i < pool.length; i++) {
+      inside[i] = shared[i] && pool[i] > 0 ? inside[i] / pool[i] : region.cut.inside;
+    }
+    if (source.has(region.cut.node)) {
+      addSpills(tile, region, inside);
+    }
+    return inside;
+  }
+
+  private void addSpills(RegionUsers tile, RegionUsers region, double[] inside) {
+    spills.addUsers(region.own(), inside);
+    if (region.cut.level < tile.cut.level) {
+      spills.compare(region, tile.around(region.cut), inside);
+    } else if (!tile.cut.isSplit()) {
+      // An outline that is too long to be followed into its tiles is not that of a crowd.
+      spills.takeAsEven(tile, inside);
     }
   }
 

@@ -68,7 +68,7 @@ public record EpochSample(Area area, int size, Map<Integer, TileWeights> tiles) 
       }
     }
     for (int i = 0; i < length; i++) {
-      counts.addShift(i, estimator.shift(i), estimator.variance(i), estimator.lean(i));
+      counts.addOutline(i, estimator.sums(), i);
     }
     return counts;
   }

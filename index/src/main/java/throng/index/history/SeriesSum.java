@@ -163,8 +163,7 @@ final class SeriesSum {
         into.addReleasingShare(epoch, released);
         into.addDriftRate(epoch, rate);
         if (estimator != null) {
-          into.addShift(
-              epoch, estimator.shift(found), estimator.variance(found), estimator.lean(found));
+          into.addOutline(epoch, estimator.sums(), found);
         }
         found++;
       }

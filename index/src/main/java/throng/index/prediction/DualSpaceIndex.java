@@ -158,7 +158,7 @@ public final class DualSpaceIndex {
         }
       }
     }
-    into.addShift(epoch, estimator.shift(0), estimator.variance(0), estimator.lean(0));
+    into.addOutline(epoch, estimator.sums(), 0);
   }
 
   private void addTiles(Area area, Counts into) {

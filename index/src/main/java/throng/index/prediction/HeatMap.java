@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import throng.index.counts.RestShare;
 import throng.index.estimate.AreaEstimator;
 import throng.index.estimate.CutRegion;
+import throng.index.estimate.OutlineSums;
 import throng.index.estimate.SubtreeWeights;
 import throng.index.estimate.TileEstimator;
 import throng.index.geometry.Figure;
@@ -32,9 +33,7 @@ public final class HeatMap {
   /** The rest object's part of the count, and {@link TileEstimator}'s sums. */
   private final long[] fromRest;
 
-  private final long[] shift;
-  private final long[] variance;
-  private final long[] lean;
+  private final OutlineSums outlines;
 
   /** All zero: every tile is blank. */
   public HeatMap(Raster raster) {
@@ -46,9 +45,7 @@ public final class HeatMap {
     releasingShare = new long[count.length];
     withheld = new long[count.length];
     fromRest = new long[count.length];
-    shift = new long[count.length];
-    variance = new long[count.length];
-    lean = new long[count.length];
+    outlines = new OutlineSums(count.length);
   }
 
   public Raster raster() {
@@ -80,12 +77,7 @@ public final class HeatMap {
   public AreaEstimator.Evidence evidence(int column, int row) {
     int at = at(column, row);
     return AreaEstimator.Evidence.of(
-        count[at] - fromRest[at],
-        shift[at],
-        variance[at],
-        lean[at],
-        raster.tileShares(column, row),
-        releasingShare[at]);
+        count[at] - fromRest[at], outlines, at, raster.tileShares(column, row), releasingShare[at]);
   }
 
   /** Adds the map of other partitions, on the same raster. */
@@ -96,9 +88,7 @@ public final class HeatMap {
       max[at] += other.max[at];
       occupiedTiles[at] += other.occupiedTiles[at];
       releasingShare[at] += other.releasingShare[at];
-      shift[at] += other.shift[at];
-      variance[at] += other.variance[at];
-      lean[at] += other.lean[at];
+      outlines.add(at, other.outlines, at);
     }
   }
 
@@ -158,7 +148,7 @@ public final class HeatMap {
       for (int column = raster.columnAt(box.west()); column <= lastColumn; column++) {
         long share = cell(column, row).share(box);
         if (share != Share.OUTSIDE && share != Share.WHOLE) {
-          TileEstimator sums = estimator.get();
+          OutlineSums sums = estimator.get().sums();
           sums.clear();
           Rectangle cell = cell(column, row);
           double outline =
@@ -166,12 +156,12 @@ public final class HeatMap {
                   * (cell.east() - cell.west() + cell.north() - cell.south())
                   / frame.grid().cellHeight();
           Figure figure = Figure.of(frame.grid(), cell);
-          sums.add(
-              CutRegion.of(frame.grid(), tile, cell, (int) Math.ceil(outline), figure),
-              weights.get());
-          shift[at(column, row)] += sums.shift(0);
-          variance[at(column, row)] += sums.variance(0);
-          lean[at(column, row)] += sums.lean(0);
+          estimator
+              .get()
+              .add(
+                  CutRegion.of(frame.grid(), tile, cell, (int) Math.ceil(outline), figure),
+                  weights.get());
+          outlines.add(at(column, row), sums, 0);
         }
       }
     }

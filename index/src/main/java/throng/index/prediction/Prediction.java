@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.counts.Total;
+import throng.index.estimate.OutlineSum;
 import throng.index.forecast.Vectors;
 import throng.model.Epochs;
 import throng.model.Input;
@@ -88,19 +89,19 @@ public record Prediction(Counts counts, Total passing, List<Counts> instants) {
     return new Prediction(sum(counts, other.counts), passing.plus(other.passing), both);
   }
 
-  public void write(Output out) {
-    counts.write(out);
+  public void write(Output out, List<OutlineSum> sent) {
+    counts.write(out, sent);
     passing.write(out);
     out.unsigned(instants.size());
-    instants.forEach(instant -> instant.write(out));
+    instants.forEach(instant -> instant.write(out, sent));
   }
 
-  public static Prediction read(Input in) {
-    Counts counts = Counts.read(in);
+  public static Prediction read(Input in, List<OutlineSum> sent) {
+    Counts counts = Counts.read(in, sent);
     Total passing = Total.read(in);
     List<Counts> instants = new ArrayList<>();
     for (int left = in.length(); left > 0; left--) {
-      instants.add(Counts.read(in));
+      instants.add(Counts.read(in, sent));
     }
     return new Prediction(counts, passing, instants);
   }

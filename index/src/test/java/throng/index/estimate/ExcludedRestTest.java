@@ -39,9 +39,18 @@ class ExcludedRestTest {
   void theyAreInNoEstimateButTheWholeServiceAreas() {
     AreaEstimator town = new AreaEstimator(TOTALS, 6, 100);
 
-    assertThat(town.estimate(new Evidence(3820, 0, 0, 2, 2), FIGURE, 3820, 4178).value())
+    assertThat(
+            town.estimate(
+                    new Evidence(3820, 0, 0, 2, 2, Spill.NONE, Spill.NONE), FIGURE, 3820, 4178)
+                .value())
         .isCloseTo(4000, within(5.0));
-    assertThat(town.estimate(new Evidence(11_460, 0, 0, 6, 6), FIGURE, 11_460, 16_000).value())
+    assertThat(
+            town.estimate(
+                    new Evidence(11_460, 0, 0, 6, 6, Spill.NONE, Spill.NONE),
+                    FIGURE,
+                    11_460,
+                    16_000)
+                .value())
         .isCloseTo(16_000, within(0.1));
   }
 
@@ -67,6 +76,6 @@ class ExcludedRestTest {
 
   private static Approximation outskirts(EpochTotals.V2 totals) {
     return new AreaEstimator(totals, 100, 100)
-        .estimate(new Evidence(1910, 0, 0, 41, 1), FIGURE, 1910, 6450);
+        .estimate(new Evidence(1910, 0, 0, 41, 1, Spill.NONE, Spill.NONE), FIGURE, 1910, 6450);
   }
 }

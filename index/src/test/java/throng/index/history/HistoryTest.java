@@ -24,6 +24,7 @@ import throng.index.counts.Counts;
 import throng.index.counts.Total;
 import throng.index.counts.Visits;
 import throng.index.counts.WideInteger;
+import throng.index.estimate.OutlineSum;
 import throng.index.geometry.BoundaryFlux;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.Share;
@@ -72,9 +73,9 @@ class HistoryTest {
       Counts part = new Counts(counts.first(), counts.length());
       histories.get(Partitions.cells(samples.grid).indexOf(partition)).count(area, part);
       Output out = new Output();
-      part.write(out);
+      part.write(out, OutlineSum.ALL);
       Input in = new Input(out.toByteArray());
-      counts.add(Counts.read(in));
+      counts.add(Counts.read(in, OutlineSum.ALL));
     }
     assertThat(IndexSamples.rows(counts))
         .isEqualTo(IndexSamples.rows(scanned).subList(skip, skip + counts.length()));

@@ -146,7 +146,7 @@ record EpochDraft(
         blocks,
         totals
             .with(ManifestPart.CATALOG, CatalogStamp.of(catalog, parameters.epochs(), epoch))
-            .with(ManifestPart.ESTIMATOR, EpochTotals.CURRENT_ESTIMATOR),
+            .with(ManifestPart.ESTIMATOR, EpochTotals.estimatorUnder(catalog)),
         new ExpiryMark(parameters, catalog).at(epoch, last));
   }
 }

@@ -77,14 +77,17 @@ final class OutlineTrial {
           List.of());
       List<Question> questions = new ArrayList<>();
       List<Coordinate> guests = new ArrayList<>();
-      sites(census.epoch).forEach(site -> addVenue(site, questions, guests));
-      long[] keys = Longs.concat(census.keys, guests.stream().mapToLong(this::report).toArray());
+      sites(simulation, random, census.epoch).forEach(site -> addVenue(site, questions, guests));
+      long[] keys =
+          Longs.concat(
+              census.keys,
+              guests.stream().mapToLong(at -> report(pipeline, random, at, 0, 0)).toArray());
       score(pipeline.release(census.epoch, keys, census.nowhere), questions, guests);
     }
   }
 
   /** Each takes metres from some phone to degrees. */
-  private List<AffineTransformation> sites(long epoch) {
+  static List<AffineTransformation> sites(Simulation simulation, Random random, long epoch) {
     List<AffineTransformation> sites = new ArrayList<>();
     List<Envelope> taken = new ArrayList<>();
     Fix fix = new Fix();
@@ -132,23 +135,20 @@ final class OutlineTrial {
     questions.add(new Question(Outline.QUARTER, Zone.of(toDegrees.transform(quarter))));
   }
 
-  private long report(Coordinate guest) {
+  static long report(
+      Pipeline pipeline, Random random, Coordinate guest, double speed, double heading) {
     Coordinate fix =
         new Coordinate(
             random.nextGaussian(0, GPS_ERROR_METRES), random.nextGaussian(0, GPS_ERROR_METRES));
     metresFrom(guest.x, guest.y).transform(fix, fix);
-    return Census.key(pipeline.frame, fix.x, fix.y, 0, 0);
+    return Census.key(pipeline.frame, fix.x, fix.y, speed, heading);
   }
 
   private void score(EpochSnapshot release, List<Question> questions, List<Coordinate> guests) {
     Zones zones =
         new Zones(simulation.city().bounds(), questions.stream().map(Question::zone).toList());
     int[] truth = Entries.present(simulation, zones, release.summary().epoch());
-    for (Coordinate guest : guests) {
-      for (int zone : zones.near(guest.x, guest.y)) {
-        truth[zone] += zones.holds(zone, guest.x, guest.y) ? 1 : 0;
-      }
-    }
+    guests.forEach(guest -> count(guest, zones, truth));
     List<SpanCounts> stored = StoredSpan.counts(release, zones.asked(pipeline.frame));
     for (int zone = 0; zone < truth.length; zone++) {
       if (truth[zone] >= PastTrial.FEWEST_PEOPLE) {
@@ -161,7 +161,14 @@ final class OutlineTrial {
     }
   }
 
-  private static AffineTransformation metresFrom(double longitude, double latitude) {
+  /** Adds a guest to the truth of each zone that holds it. */
+  static void count(Coordinate guest, Zones zones, int[] truth) {
+    for (int zone : zones.near(guest.x, guest.y)) {
+      truth[zone] += zones.holds(zone, guest.x, guest.y) ? 1 : 0;
+    }
+  }
+
+  static AffineTransformation metresFrom(double longitude, double latitude) {
     return AffineTransformation.scaleInstance(
             1 / Wgs84.metresPerDegreeOfLongitude(latitude),
             1 / Wgs84.metresPerDegreeOfLatitude(latitude))
@@ -174,7 +181,7 @@ final class OutlineTrial {
         : square(0, 0, radius);
   }
 
-  private static Geometry square(double x, double y, double half) {
+  static Geometry square(double x, double y, double half) {
     return Polygons.FACTORY.toGeometry(new Envelope(x - half, x + half, y - half, y + half));
   }
 }

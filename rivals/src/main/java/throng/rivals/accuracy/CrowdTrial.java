@@ -1,0 +1,208 @@
+package throng.rivals.accuracy;
+
+import static java.util.Objects.requireNonNull;
+import static throng.rivals.accuracy.OutlineTrial.metresFrom;
+import static throng.rivals.accuracy.OutlineTrial.square;
+
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.util.AffineTransformation;
+import throng.city.Fix;
+import throng.city.Scenario;
+import throng.city.Simulation;
+import throng.gateway.answer.Estimate;
+import throng.gateway.read.EpochSnapshot;
+import throng.gateway.read.SpanCounts;
+import throng.model.Bounds;
+
+/**
+ * Asks about crowds that are released only in wide regions: because they move, or because they are
+ * small and have few people around them.
+ */
+final class CrowdTrial {
+  /** How a crowd moves: so large a share of it, at so many metres a second. */
+  private record Gait(String name, double share, double speed) {}
+
+  private static final Gait STANDING = new Gait("standing", 0, 0);
+  private static final Gait WALKING = new Gait("walking", 0.75, 1.3);
+  private static final List<Gait> GAITS = List.of(STANDING, WALKING, new Gait("riding", 0.75, 10));
+  private static final List<Integer> PHONES_A_SQUARE_KM = List.of(0, 100, 500);
+  private static final List<String> TIMES = List.of("12:01", "16:15", "17:05", "17:31");
+  private static final int LONE_CROWDS = 20;
+  private static final int CORRIDORS = 100;
+
+  /** A lone crowd's surroundings reach so far each way, in metres. */
+  private static final double SURROUNDINGS = 3500;
+
+  private record Question(String group, Zone zone) {}
+
+  private record Guest(Coordinate at, double speed, double heading) {}
+
+  private final Simulation simulation;
+  private final Pipeline pipeline;
+  private final Samples<AccuracyMeasure> samples;
+  private final Random random;
+  private final List<Question> questions = new ArrayList<>();
+  private final List<Guest> guests = new ArrayList<>();
+  private final List<String> groups = new ArrayList<>();
+
+  CrowdTrial(Population population, Samples<AccuracyMeasure> samples) {
+    this.samples = samples;
+    simulation = population.living(Scenario.STADIUM);
+    pipeline = new Pipeline(population);
+    random = new Random(31 * population.seed() + population.city().name().hashCode());
+  }
+
+  /** Gives the kinds of area that it sampled. */
+  List<String> run() {
+    for (String time : TIMES) {
+      Census census = pipeline.census(simulation, Population.epoch(time));
+      addCorridors(census.epoch);
+      score(census, true);
+      for (Gait gait : GAITS) {
+        OutlineTrial.sites(simulation, random, census.epoch).forEach(site -> addVenue(site, gait));
+        score(census, true);
+        OutlineTrial.sites(simulation, random, census.epoch)
+            .forEach(site -> addPlatform(site, gait));
+        score(census, true);
+      }
+      for (int density : PHONES_A_SQUARE_KM) {
+        for (int i = 0; i < 2 * LONE_CROWDS; i++) {
+          addLoneCrowd(density, i % 2 == 0 ? STANDING : WALKING);
+          score(census, false);
+        }
+      }
+    }
+    return groups.stream().distinct().sorted().toList();
+  }
+
+  /** Each lies along some mover's way. */
+  private void addCorridors(long epoch) {
+    Fix fix = new Fix();
+    while (questions.size() < CORRIDORS) {
+      simulation.locate(
+          random.nextInt(simulation.phones()), Population.EPOCHS.referenceMillis(epoch), fix);
+      if (fix.speed() > 1) {
+        ask(
+            "A road's corridor",
+            AffineTransformation.scaleInstance(
+                    random.nextDouble(25, 60), random.nextDouble(300, 1500))
+                .rotate(-Math.toRadians(fix.heading()))
+                .compose(metresFrom(fix.longitude(), fix.latitude()))
+                .transform(square(0, 0, 1)));
+      }
+    }
+  }
+
+  /** It is 100 to 600 m long, with 500 to 30,000 people. */
+  private void addVenue(AffineTransformation site, Gait gait) {
+    double half = logUniform(50, 300);
+    Geometry venue =
+        addCrowd(
+            site, half, half * random.nextDouble(0.5, 1), logUniform(500, 30_000), gait, false);
+    double reach = half * Math.sqrt(2);
+    ask("A venue, " + gait.name, venue);
+    ask(
+        "Around a venue, " + gait.name,
+        site.transform(square(0, 0, reach + 300)).difference(venue));
+    ask("Beside a venue, " + gait.name, site.transform(square(reach + 250, 0, 250)));
+  }
+
+  /** It is 200 to 400 m long and 50 to 100 m wide, with 600 to 3,000 people. */
+  private void addPlatform(AffineTransformation site, Gait gait) {
+    ask(
+        "A platform, " + gait.name,
+        addCrowd(
+            site,
+            random.nextDouble(100, 200),
+            random.nextDouble(25, 50),
+            random.nextInt(600, 3000),
+            gait,
+            true));
+  }
+
+  /** It is 100 to 1,200 m long, with 150 to 3,000 people. The others are spread evenly. */
+  private void addLoneCrowd(int density, Gait gait) {
+    Bounds city = simulation.city().bounds();
+    AffineTransformation site =
+        metresFrom(
+            city.west() + random.nextDouble(0.3, 0.7) * (city.east() - city.west()),
+            city.south() + random.nextDouble(0.3, 0.7) * (city.north() - city.south()));
+    double kilometres = 2 * SURROUNDINGS / 1000;
+    addCrowd(site, SURROUNDINGS, SURROUNDINGS, density * kilometres * kilometres, STANDING, false);
+    double half = logUniform(50, 600);
+    ask(
+        "A small crowd among %d phones a km², %s".formatted(density, gait.name),
+        addCrowd(
+            site,
+            half,
+            Math.max(50, half * random.nextDouble(0.6, 1)),
+            logUniform(150, 3000),
+            gait,
+            random.nextBoolean()));
+  }
+
+  /** Fills a turned rectangle, and gives it. Movers go either way along it, or else any way. */
+  private Geometry addCrowd(
+      AffineTransformation site,
+      double halfLength,
+      double halfWidth,
+      double people,
+      Gait gait,
+      boolean along) {
+    double turn = random.nextDouble(Math.PI);
+    AffineTransformation toDegrees =
+        AffineTransformation.scaleInstance(halfLength, halfWidth).rotate(turn).compose(site);
+    for (int i = 0; i < people; i++) {
+      Coordinate at = new Coordinate(random.nextDouble(-1, 1), random.nextDouble(-1, 1));
+      guests.add(
+          new Guest(
+              toDegrees.transform(at, at),
+              random.nextDouble() < gait.share ? gait.speed : 0,
+              along ? (450 - Math.toDegrees(turn) + 180 * (i % 2)) % 360 : random.nextDouble(359)));
+    }
+    return toDegrees.transform(square(0, 0, 1));
+  }
+
+  private double logUniform(double least, double most) {
+    return least * StrictMath.pow(most / least, random.nextDouble());
+  }
+
+  private void ask(String group, Geometry outline) {
+    questions.add(new Question(group, Zone.of(outline)));
+  }
+
+  private void score(Census census, boolean inCity) {
+    long[] keys =
+        guests.stream()
+            .mapToLong(
+                guest ->
+                    OutlineTrial.report(pipeline, random, guest.at, guest.speed, guest.heading))
+            .toArray();
+    EpochSnapshot release =
+        inCity
+            ? pipeline.release(census.epoch, Longs.concat(census.keys, keys), census.nowhere)
+            : pipeline.release(census.epoch, keys, 0);
+    Zones zones =
+        new Zones(simulation.city().bounds(), questions.stream().map(Question::zone).toList());
+    int[] truth = inCity ? Entries.present(simulation, zones, census.epoch) : new int[zones.size()];
+    guests.forEach(guest -> OutlineTrial.count(guest.at, zones, truth));
+    List<SpanCounts> stored = StoredSpan.counts(release, zones.asked(pipeline.frame));
+    for (int zone = 0; zone < truth.length; zone++) {
+      Estimate estimate = requireNonNull(Pipeline.people(stored.get(zone)).estimate());
+      if (truth[zone] >= PastTrial.FEWEST_PEOPLE && estimate.known()) {
+        String group = questions.get(zone).group;
+        groups.add(group);
+        samples.add(
+            group, AccuracyMeasure.ERROR, 100.0 * (estimate.value() - truth[zone]) / truth[zone]);
+        AccuracyMeasure.addRange(samples, group, estimate, truth[zone]);
+      }
+    }
+    questions.clear();
+    guests.clear();
+  }
+}
