@@ -254,7 +254,7 @@ public final class FakePublisher {
   }
 
   /** From now on its manifests name the current estimator, and state these phones. */
-  void state(VaguePhones vague) {
+  public void state(VaguePhones vague) {
     state(vague, NoVelocityPatches.NONE);
   }
 

@@ -90,7 +90,7 @@ class LearnedForecastTest {
   }
 
   @Test
-  void aNewAreaWhereAnotherWasLearnedNeedsNoEarlierDayFromStorage() {
+  void aNewAreaWhereAnotherWasLearnedNeedsOnlyTwoHoursOfThreeDaysFromStorage() {
     for (int day = 0; day < 6; day++) {
       rush(day * DAY, 3000);
     }
@@ -107,7 +107,9 @@ class LearnedForecastTest {
 
     JsonNode answer = in50Minutes(0, hall(0), "");
 
-    assertThat(read).allMatch(slice -> slice.span() >= (START + 6 * DAY) / HOUR - 1);
+    assertThat(read.stream().map(slice -> slice.span() - START / HOUR))
+        .filteredOn(hour -> hour < 6 * 24 - 1)
+        .containsOnly(72L, 73L, 96L, 97L, 120L, 121L);
     assertAbout(answer, 3000);
     assertThat(answer.at("/forecast/earlier_days").asInt()).isEqualTo(6);
     assertThat(answer).isEqualTo(in50Minutes(1, hall(0), ""));
@@ -248,6 +250,42 @@ class LearnedForecastTest {
             cellOfTheHall(
                 cluster.post("/v1/grid", "{'cell':1600,'time':'+50m'" + events + "}").json()))
         .isCloseTo(8000, withinPercentage(5));
+  }
+
+  /** The earlier match was at a quiet time of day, and brought nobody here. */
+  @ParameterizedTest
+  @ValueSource(strings = {PLACE, AREA})
+  void aDeclaredEventDoesNotHideTheDailyRush(String where) {
+    rush(0, 0);
+    for (int day = 1; day < 4; day++) {
+      rush(day * DAY + 10 * HOUR, 3000);
+    }
+    long today = 4 * DAY + 10 * HOUR;
+    now(today);
+    String events = ",'events':[%s,%s]".formatted(event(HOUR), event(today + HOUR));
+
+    assertAbout(in50Minutes(0, where, events), 3000);
+    assertThat(
+            cellOfTheHall(
+                cluster.post("/v1/grid", "{'cell':1600,'time':'+50m'" + events + "}").json()))
+        .isCloseTo(3000, withinPercentage(5));
+  }
+
+  /** Its 5,000 fans came at a quiet time or in the rush of 3,000, and today they do the other. */
+  @ParameterizedTest
+  @CsvSource({"0, 5000, 10, 8000", "10, 8000, 0, 5000", "10, 8000, 10, 8000"})
+  void anEventComesOnTopOfTheDailyPattern(int thenHour, int then, int todayHour, int expected) {
+    rush(thenHour * HOUR, then);
+    for (int day = 1; day < 4; day++) {
+      rush(day * DAY, 0);
+      rush(day * DAY + 10 * HOUR, 3000);
+    }
+    long today = 4 * DAY + todayHour * HOUR;
+    now(today);
+    String events =
+        ",'events':[%s,%s]".formatted(event((thenHour + 1) * HOUR), event(today + HOUR));
+
+    assertAbout(in50Minutes(0, PLACE, events), expected);
   }
 
   /** Both matches' platforms fill for four minutes, and a train empties them before each mark. */

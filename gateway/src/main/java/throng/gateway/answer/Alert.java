@@ -68,7 +68,12 @@ public record Alert(
       if (!Boolean.TRUE.equals(answer.complete()) || answer.clipped()) {
         return State.INCOMPLETE;
       }
-      return peak.known() ? State.BELOW : State.WITHHELD;
+      if (!peak.known()) {
+        return State.WITHHELD;
+      }
+      // With no past to go on, the estimate is only that of the present.
+      Answer.Outlook forecast = answer.forecast();
+      return forecast != null && forecast.peak() == null ? State.UNKNOWN : State.BELOW;
     }
 
     private static boolean passes(@Nullable BigDecimal people, BigDecimal threshold) {
@@ -76,7 +81,7 @@ public record Alert(
     }
   }
 
-  /** All that an event is sent for, when it changes. With no forecast, that one is calm. */
+  /** All that an event is sent for, when it changes. A window with no future is calm in that. */
   public List<State> states() {
     return List.of(present.state, forecast == null ? State.BELOW : forecast.state);
   }

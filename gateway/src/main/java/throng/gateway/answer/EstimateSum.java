@@ -23,6 +23,7 @@ final class EstimateSum {
   private long below;
   private long above;
   private long reached;
+  private long doubted;
 
   /** The epochs that are not complete, and say nothing of how many they lack. */
   private long unmeasured;
@@ -78,6 +79,7 @@ final class EstimateSum {
 
   private void count(long more, Grounds ofEach, Coverage coverage) {
     epochs += more;
+    doubted += more * Math.round(ofEach.doubted() * PARTS);
     unmeasured += isMeasured(coverage) ? 0 : more;
     reached += more * Math.round(share(ofEach, coverage) * PARTS);
   }
@@ -107,6 +109,7 @@ final class EstimateSum {
     values += later.values;
     below += later.below;
     above += later.above;
+    doubted += later.doubted;
     reached += later.reached;
     unmeasured += later.unmeasured;
     grounds = grounds.or(later.grounds);
@@ -122,6 +125,11 @@ final class EstimateSum {
 
   Grounds grounds() {
     return grounds;
+  }
+
+  /** The mean share of positions that were old or coarse. Before estimator 2, the highest. */
+  double doubted() {
+    return grounds.estimator() < 2 ? grounds.doubted() : doubted / PARTS / epochs;
   }
 
   /**

@@ -15,7 +15,7 @@ import throng.model.VaguePhones;
  * @param admitted the lowest share of phones that were not shed
  * @param placed the lowest share of the others that had a position
  * @param predicted whether any epoch is, so that the bounds are of moved objects and not of people
- * @param fractional whether any epoch is newer than release 0.4.0, whose estimates are all whole
+ * @param estimator the newest of the epochs'
  * @param doubted the highest share of positions that were old or coarse
  * @param blurMetres the worst typical accuracy of those
  */
@@ -25,12 +25,15 @@ public record Grounds(
     double admitted,
     double placed,
     boolean predicted,
-    boolean fractional,
+    int estimator,
     double doubted,
     double blurMetres) {
-  static final Grounds NONE = new Grounds(Basis.COUNT, Integer.MAX_VALUE, 1, 1, false, false, 0, 0);
+  static final Grounds NONE = new Grounds(Basis.COUNT, Integer.MAX_VALUE, 1, 1, false, 0, 0, 0);
 
-  /** A smaller estimate keeps its fractions, or a suburb's small cells would all read 0. */
+  /**
+   * A smaller estimate keeps its fractions, or a suburb's small cells would all read 0. Estimator 0
+   * has none.
+   */
   private static final double LEAST_WHOLE = 10;
 
   /** Several epochs together have the last in this order that any of them has. */
@@ -54,14 +57,14 @@ public record Grounds(
         AreaEstimator.admitted(totals),
         VaguePhones.of(totals).placedShare(),
         false,
-        totals.estimator() > 0,
+        totals.estimator(),
         0,
         0);
   }
 
   Grounds doubting(AreaDoubt doubt) {
     return new Grounds(
-        basis, k, admitted, placed, predicted, fractional, doubt.share(), doubt.blurMetres());
+        basis, k, admitted, placed, predicted, estimator, doubt.share(), doubt.blurMetres());
   }
 
   /** An answer's {@code blur}. */
@@ -71,11 +74,11 @@ public record Grounds(
 
   /** Of an epoch that is predicted from this one. */
   Grounds predicting(Basis itsBasis) {
-    return new Grounds(itsBasis, k, admitted, placed, true, fractional, doubted, blurMetres);
+    return new Grounds(itsBasis, k, admitted, placed, true, estimator, doubted, blurMetres);
   }
 
   Grounds with(Basis other) {
-    return new Grounds(other, k, admitted, placed, predicted, fractional, doubted, blurMetres);
+    return new Grounds(other, k, admitted, placed, predicted, estimator, doubted, blurMetres);
   }
 
   Grounds or(Basis other) {
@@ -89,7 +92,7 @@ public record Grounds(
             Math.min(admitted, other.admitted),
             Math.min(placed, other.placed),
             predicted || other.predicted,
-            fractional || other.fractional,
+            Math.max(estimator, other.estimator),
             Math.max(doubted, other.doubted),
             Math.max(blurMetres, other.blurMetres))
         .or(other.basis);
@@ -114,6 +117,6 @@ public record Grounds(
     }
     Approximation stated = number.at(value);
     return new Estimate(
-        value, Math.max(0, stated.low()), stated.high(), fractional && value < LEAST_WHOLE);
+        value, Math.max(0, stated.low()), stated.high(), estimator > 0 && value < LEAST_WHOLE);
   }
 }

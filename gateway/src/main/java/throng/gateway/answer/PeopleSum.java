@@ -181,7 +181,7 @@ final class PeopleSum {
     }
     // However many have lately come, it may be that nobody else does.
     visits = visits.plus(coming).holding(visits).max(least);
-    visits = withDoubt(visits, least, grounds.doubted()).ofShare(whole.estimates().reached());
+    visits = withDoubt(visits, least, whole.estimates()).ofShare(whole.estimates().reached());
     return whole.estimates().state(grounds, visits, (double) min, (double) max);
   }
 
@@ -189,8 +189,9 @@ final class PeopleSum {
    * Positions that are minutes apart miss those who pass, and coarse ones jump in and out. So as
    * far as they are such, the range is from nobody coming or going to everybody driving through.
    */
-  private Approximation withDoubt(Approximation visits, Approximation atOnce, double doubted) {
-    if (doubted == 0) {
+  private Approximation withDoubt(Approximation visits, Approximation atOnce, EstimateSum epochs) {
+    double worst = epochs.grounds().doubted();
+    if (worst == 0) {
       return visits;
     }
     long unseen = places.isEmpty() ? plan.window().predicted() : plan.window().length();
@@ -198,7 +199,10 @@ final class PeopleSum {
         EntryTerms.ifDriving(plan.area().figure(), unseen * plan.epochs().lengthMillis())
             * atOnce.value();
     return visits.plusAlike(
-        new Approximation(0, visits.low() - atOnce.low(), driving).times(doubted));
+        new Approximation(
+            0,
+            (visits.low() - atOnce.low()) * epochs.doubted(),
+            driving * (places.isEmpty() ? worst : epochs.doubted())));
   }
 
   /**

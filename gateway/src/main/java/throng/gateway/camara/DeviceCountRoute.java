@@ -18,6 +18,7 @@ import throng.gateway.question.Window;
 import throng.gateway.read.EpochFrames;
 import throng.gateway.read.WindowResolver;
 import throng.index.area.Area;
+import throng.index.forecast.Precedents;
 import throng.net.http.Request;
 import throng.net.http.Response;
 
@@ -71,7 +72,8 @@ record DeviceCountRoute(EpochFrames frames, WindowResolver resolver, CountExecut
   }
 
   private CompletableFuture<Devices> count(Caller caller, Area area, Window window) {
-    QuestionPlan plan = QuestionPlan.of(area.frame().epochs(), area, window);
+    QuestionPlan plan =
+        QuestionPlan.of(area.frame().epochs(), area, window).learningFrom(Precedents.ALL_DAYS);
     int k = countExecutor.k(window);
     return CountExecutor.inScope(caller, plan)
         .thenCompose(allowed -> countExecutor.count(caller, allowed, answer -> devices(answer, k)));

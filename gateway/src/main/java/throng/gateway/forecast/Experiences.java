@@ -25,14 +25,17 @@ import throng.protocol.ReplicaReader;
 /**
  * Learns each subject's {@link Experience} once an hour, and keeps it. A drawn area's earlier days
  * come from the tiles that all areas share. Storage has to count a place's, a very large area's,
- * and earlier events.
+ * earlier events, and the few hours that are read epoch by epoch.
  */
 final class Experiences {
-  /** Of those that storage counted. Each takes at most 25 KB, or 30 with events. */
+  /** Of those that storage counted. Each takes at most 40 KB. */
   private static final int MAX_COUNTED = 3200;
 
   /** Of those that were learned from tiles, which takes only milliseconds. */
   private static final int MAX_FROM_TILES = 1200;
+
+  /** About so many of a subject's hours are read epoch by epoch. */
+  private static final int HOURS_IN_FULL = 8;
 
   private static final int SIGHTINGS = 1 << 16;
 
@@ -90,9 +93,11 @@ final class Experiences {
     long unread =
         usesTiles(subject, training)
             ? marks.unread(subject.area(), training.byTimeOfDay)
-            : slots.unread(subject, training.hours, newest);
+            : slots.unread(subject, training.hours, epochs.perSlot(), newest);
     return Cost.ofLearning(training.hours.size(), subject.area().outlineCells())
-        + ForecastReader.cost(subject, unread);
+        + ForecastReader.cost(subject, unread, epochs.perSlot())
+        + ForecastReader.cost(
+            subject, training.betweenMarks ? Math.min(HOURS_IN_FULL, training.hours.size()) : 0, 1);
   }
 
   CompletableFuture<Experience> of(
@@ -112,11 +117,8 @@ final class Experiences {
     }
     learned =
         tiles(subject, training)
-            .thenCompose(
-                parts ->
-                    worker
-                        .offLoop()
-                        .compute(() -> learn(key, new AreaSeries(epochs, parts).people())));
+            .thenCompose(parts -> worker.offLoop().compute(new AreaSeries(epochs, parts)::people))
+            .thenCompose(people -> learn(subject, key, people, newest, worker.offLoop()));
     if (isAskedAgain(subject)) {
       fromTiles.put(key, learned);
     }
@@ -173,18 +175,32 @@ final class Experiences {
   }
 
   private CompletableFuture<Experience> count(Subject subject, Key key, long newest) {
-    TrainingSet training = key.training;
-    List<Long> inFull =
-        slots.hours(Experience.slotsInFull(training.hour, training.precedents), newest);
     return slots
-        .read(subject, training.hours, epochs.perSlot(), newest, TIMEOUTS, background)
-        .thenCombine(
-            slots.read(subject, inFull, 1, newest, TIMEOUTS, background), Experiences::either)
-        .thenCompose(people -> background.compute(() -> learn(key, people)));
+        .read(subject, key.training.hours, epochs.perSlot(), newest, TIMEOUTS, background)
+        .thenCompose(people -> learn(subject, key, people, newest, background));
   }
 
-  private Experience learn(Key key, LongToDoubleFunction people) {
-    return Experience.learn(epochs, key.training.hour, key.training.precedents, people, key.fewest);
+  /** The marks tell which days have data, and so are worth reading in full. */
+  private CompletableFuture<Experience> learn(
+      Subject subject, Key key, LongToDoubleFunction atMarks, long newest, QuestionWorker worker) {
+    TrainingSet training = key.training;
+    List<Long> inFull =
+        training.betweenMarks
+            ? slots.hours(
+                Experience.slotsInFull(epochs, training.hour, training.precedents, atMarks), newest)
+            : List.of();
+    return slots
+        .read(subject, inFull, 1, newest, TIMEOUTS, worker)
+        .thenCompose(
+            between ->
+                worker.compute(
+                    () ->
+                        Experience.learn(
+                            epochs,
+                            training.hour,
+                            training.precedents,
+                            either(atMarks, between),
+                            key.fewest)));
   }
 
   private static LongToDoubleFunction either(LongToDoubleFunction one, LongToDoubleFunction other) {

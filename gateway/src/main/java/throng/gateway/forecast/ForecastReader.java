@@ -98,10 +98,12 @@ public final class ForecastReader {
     return experiences.cost(subject, kinds.get(0), newest);
   }
 
-  static double cost(Subject subject, long hours) {
+  /** That of reading each so many epochs of some hours. */
+  static double cost(Subject subject, long hours, int stride) {
+    int read = subject.area().frame().epochsPerSpan() / stride;
     return subject.place() == null
-        ? Cost.ofLessons(hours, partitions(subject.area()), subject.area().outlineCells())
-        : Cost.ofLessons(hours, 1, 0);
+        ? Cost.ofLessons(hours, read, partitions(subject.area()), subject.area().outlineCells())
+        : Cost.ofLessons(hours, read, 1, 0);
   }
 
   /**
@@ -110,17 +112,37 @@ public final class ForecastReader {
    */
   public CompletableFuture<List<Answer.Usual>> usual(
       QuestionPlan plan, ZoneId zone, long earliest, QuestionWorker worker) {
-    return usualReader(plan, zone, earliest).read(worker);
+    Window window = plan.window();
+    return estimatorFrom(Math.min(window.end() - 1, window.newest()), 1, window.newest())
+        .thenCompose(
+            estimator ->
+                usualReader(plan, zone, earliest, /* byMarks= */ estimator < 2).read(worker));
+  }
+
+  /** That of the first manifest from an epoch on, which is the one that closed the epoch. */
+  private CompletableFuture<Integer> estimatorFrom(long epoch, long reach, long newest) {
+    long from = Math.max(epoch, readers.follower().range().oldest());
+    if (from > newest) {
+      return completedFuture(0);
+    }
+    return readers
+        .past()
+        .summaries(from, Math.min(from + reach, newest + 1))
+        .thenCompose(
+            found ->
+                found.isEmpty()
+                    ? estimatorFrom(from + reach, 2 * reach, newest)
+                    : completedFuture(found.get(0).totals().estimator()));
   }
 
   /** What {@link #usual} is charged, for the hours that this gateway has yet to read. */
   public double usualCost(QuestionPlan plan, ZoneId zone) {
-    return usualReader(plan, zone, Long.MIN_VALUE).cost();
+    return usualReader(plan, zone, Long.MIN_VALUE, /* byMarks= */ false).cost();
   }
 
-  private UsualReader usualReader(QuestionPlan plan, ZoneId zone, long earliest) {
+  private UsualReader usualReader(QuestionPlan plan, ZoneId zone, long earliest, boolean byMarks) {
     return new UsualReader(
-        slots, readers.follower().history(), plan, new UsualLevel(epochs, zone), earliest);
+        slots, readers.follower().history(), plan, new UsualLevel(epochs, zone, byMarks), earliest);
   }
 
   /** The past of an open window whose area has worked out its partitions. */
@@ -166,7 +188,7 @@ public final class ForecastReader {
     CompletableFuture<GridPast> ofAll =
         new GridReader(readers, question, newest, worker)
             .read(
-                Lists.transform(few, kind -> kind.precedents),
+                Lists.transform(few, kind -> kind.precedents.withFewestPatternDays()),
                 window.first(),
                 crowds,
                 phones(newest, worker));
@@ -282,6 +304,9 @@ public final class ForecastReader {
             - epochs.startMillis(
                 (slots.firstHour() - 1) * readers.follower().frames().epochsPerSpan());
     ZoneId zone = readers.follower().catalog().timeZone();
+    int mostDays = Iterables.getLast(daysAgo, 0);
+    // Whoever skips days, because each is dear, can't afford every epoch of any.
+    boolean betweenMarks = daysAgo.size() == mostDays;
     TrainingSet days =
         earlierDays
             .asMap()
@@ -289,10 +314,16 @@ public final class ForecastReader {
                 new Days(readers.follower().history(), hour, zone, daysAgo, slots.firstHour()),
                 absent ->
                     new TrainingSet(
-                        slots, hour, Precedents.days(hour, zone, daysAgo).within(keptMillis)));
+                        slots,
+                        hour,
+                        Precedents.days(hour, zone, daysAgo).within(keptMillis),
+                        betweenMarks));
     return Precedents.events(epochs.start(newest), events)
         .map(earlier -> earlier.within(keptMillis).latest(daysAgo.size()))
-        .map(earlier -> List.of(new TrainingSet(slots, hour, earlier), days))
+        .map(earlier -> earlier.withPatterns(hour, zone, events, mostDays))
+        .map(
+            earlier ->
+                List.of(new TrainingSet(slots, hour, earlier, /* betweenMarks= */ true), days))
         .orElse(List.of(days));
   }
 

@@ -60,12 +60,10 @@ final class GridReader {
   /** Gives those of which it has read both epochs. */
   private CompletableFuture<Precedents> read(List<Precedents> kinds, long now, long then) {
     List<Long> needed = new ArrayList<>();
-    kinds
-        .get(0)
-        .all()
-        .forEach(
-            each ->
-                needed.addAll(List.of(each.matching(epochs, now), each.matching(epochs, then))));
+    for (long ago : kinds.get(0).timesRead()) {
+      needed.add(epochs.at(epochs.startMillis(now) - ago));
+      needed.add(epochs.at(epochs.startMillis(then) - ago));
+    }
     return read(needed)
         .thenCompose(
             done -> {

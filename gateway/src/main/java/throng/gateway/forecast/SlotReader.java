@@ -49,6 +49,8 @@ final class SlotReader {
   /** So many hours are read together, which bounds the sums that are held meanwhile. */
   private static final int BATCH = 140;
 
+  private static final int BATCH_IN_FULL = 24;
+
   /**
    * One subject's hour.
    *
@@ -122,10 +124,10 @@ final class SlotReader {
         .toList();
   }
 
-  /** How many of some hours it would have to read by slots. */
-  long unread(Subject subject, List<Long> hours, long newest) {
+  /** How many of some hours it would have to read. */
+  long unread(Subject subject, List<Long> hours, int stride, long newest) {
     return hours.stream()
-        .filter(hour -> !cache.asMap().containsKey(key(subject, hour, epochs.perSlot(), newest)))
+        .filter(hour -> !cache.asMap().containsKey(key(subject, hour, stride, newest)))
         .count();
   }
 
@@ -148,7 +150,7 @@ final class SlotReader {
       }
     }
     CompletableFuture<Void> read = completedFuture(null);
-    for (List<Long> batch : Lists.partition(missing, BATCH)) {
+    for (List<Long> batch : Lists.partition(missing, stride == 1 ? BATCH_IN_FULL : BATCH)) {
       read =
           read.thenCompose(done -> needed(subject, batch, stride, newest))
               .thenCompose(summaries -> people(subject, summaries, stride, timeouts, worker))

@@ -27,9 +27,13 @@ final class TrainingSet {
 
   final long lastSlot;
 
+  /** Whether a few of the earlier times are read epoch by epoch too. */
+  final boolean betweenMarks;
+
   private final int hash;
 
-  TrainingSet(SlotReader slots, Instant hour, Precedents precedents) {
+  TrainingSet(SlotReader slots, Instant hour, Precedents precedents, boolean betweenMarks) {
+    this.betweenMarks = betweenMarks;
     this.hour = hour;
     this.precedents = precedents;
     List<Range<Long>> sampled = Experience.slotsSampled(hour, precedents);
@@ -47,6 +51,7 @@ final class TrainingSet {
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof TrainingSet set
+        && betweenMarks == set.betweenMarks
         && hour.equals(set.hour)
         && precedents.equals(set.precedents)
         && hours.equals(set.hours);

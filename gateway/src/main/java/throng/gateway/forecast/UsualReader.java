@@ -49,7 +49,9 @@ record UsualReader(
             part ->
                 ForecastReader.cost(
                     subject(part),
-                    slots.unread(subject(part), hours(part), plan.window().newest())))
+                    slots.unread(
+                        subject(part), hours(part), level.stride(), plan.window().newest()),
+                    level.stride()))
         .sum();
   }
 
@@ -69,7 +71,7 @@ record UsualReader(
     return slots.read(
         subject(part),
         hours(part),
-        plan.epochs().perSlot(),
+        level.stride(),
         plan.window().newest(),
         Experiences.TIMEOUTS,
         worker);

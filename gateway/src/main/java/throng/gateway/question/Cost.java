@@ -69,9 +69,10 @@ public final class Cost {
         + plan.predictedPoints().stream().mapToDouble(Cost::ofCount).sum();
   }
 
-  /** Reading twelve epochs of each of so many hours, for a forecast to learn from. */
-  public static double ofLessons(long hours, int partitions, int outlineCells) {
-    return hours * (partitions / SEGMENTS_PER_UNIT + 12 * outlineCells / CELL_READS_PER_UNIT);
+  /** Reading some epochs of each of so many hours, for a forecast to learn from. */
+  public static double ofLessons(long hours, int epochs, int partitions, int outlineCells) {
+    return hours
+        * (partitions / SEGMENTS_PER_UNIT + (double) epochs * outlineCells / CELL_READS_PER_UNIT);
   }
 
   /** Fitting a forecast to so many hours that the gateway has read. */

@@ -68,6 +68,11 @@ public record QuestionPlan(
         daysAgo);
   }
 
+  /** This plan, with a forecast that learns from other days. */
+  public QuestionPlan learningFrom(List<Integer> days) {
+    return new QuestionPlan(epochs, parts, window, series, forecast, events, days);
+  }
+
   /** As a key's scope lets it be asked. */
   public QuestionPlan limitedTo(List<Event> allowed, long mostDaysAgo) {
     List<Integer> days = daysAgo.stream().filter(ago -> ago <= mostDaysAgo).toList();

@@ -32,6 +32,7 @@ import throng.model.Output;
 import throng.model.Parameters;
 import throng.model.Partitions;
 import throng.model.Role;
+import throng.model.VaguePhones;
 import throng.protocol.ReplicaReader;
 
 /** Gateways that hold all, some or none of a country's 256 partitions. */
@@ -52,6 +53,7 @@ class CountryReadsTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 20_000, 10_000_000})
   void predictionsAreTheSameWhereverTheyAreWorkedOut(long room) {
+    cluster.publisher.state(VaguePhones.NONE);
     StorageReaders readers = open(0, room);
     for (long epoch = START; epoch < START + 4; epoch++) {
       CloakedObjects objects = publish(epoch);

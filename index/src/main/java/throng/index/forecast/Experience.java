@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.LongToDoubleFunction;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import throng.index.forecast.Precedents.Precedent;
 import throng.model.Epochs;
 
@@ -31,7 +33,7 @@ public final class Experience {
   static final int SLOTS_AFTER = 3 * SLOTS_AN_HOUR;
   static final int ROW_LENGTH = SLOTS_BEFORE + SLOTS_AFTER;
 
-  private static final int WEEK = 7;
+  static final int WEEK = 7;
 
   /** Most questions reach no further, so the horizons beyond these are fitted on first use. */
   private static final int NEAR_HORIZONS = 3;
@@ -52,7 +54,7 @@ public final class Experience {
           Analogues.Others.of(0, new Days(List.of()), WEEK, 0),
           UNFITTED,
           () -> UNFITTED,
-          List.of());
+          Timetable.NONE);
 
   /** When the rows begin, had they been of today. */
   private final long firstMillis;
@@ -60,15 +62,11 @@ public final class Experience {
   private final Analogues.Others others;
   private final Fit near;
   private final Supplier<Fit> far;
-  private final List<Ripple> ripples;
+  private final Timetable timetable;
 
   private Experience(
-      long firstMillis,
-      Analogues.Others others,
-      Fit near,
-      Supplier<Fit> far,
-      List<Ripple> ripples) {
-    this.ripples = ripples;
+      long firstMillis, Analogues.Others others, Fit near, Supplier<Fit> far, Timetable timetable) {
+    this.timetable = timetable;
     this.firstMillis = firstMillis;
     this.others = others;
     this.near = near;
@@ -84,18 +82,34 @@ public final class Experience {
   /** The slots whose first epochs {@link #learn} reads, as closed ranges. */
   public static List<Range<Long>> slotsSampled(Instant hour, Precedents precedents) {
     long first = hour.toEpochMilli() - SLOTS_BEFORE * Epochs.SLOT_MILLIS;
-    return precedents.all().stream()
-        .map(each -> slots(first - each.millisAgo(), ROW_LENGTH))
+    return precedents.timesRead().stream().map(ago -> slots(first - ago, ROW_LENGTH)).toList();
+  }
+
+  /** Those of which it reads every epoch. Takes the people in those first epochs, or NaN. */
+  public static List<Range<Long>> slotsInFull(
+      Epochs epochs, Instant hour, Precedents precedents, LongToDoubleFunction people) {
+    LongFunction<double[]> rows = rows(epochs, hour, people);
+    return Timetable.Times.of(precedents, ago -> hasData(rows.apply(ago)))
+        .all()
+        .map(ago -> Ripple.slots(hour, ago))
         .toList();
   }
 
-  /** Those of which it reads every epoch. */
-  public static List<Range<Long>> slotsInFull(Instant hour, Precedents precedents) {
-    return rippled(precedents).stream().map(event -> Ripple.slots(hour, event)).toList();
+  /** The row of the time so many milliseconds before an hour. */
+  private static LongFunction<double[]> rows(
+      Epochs epochs, Instant hour, LongToDoubleFunction people) {
+    LongToDoubleFunction bySlot = slot -> people.applyAsDouble(slot * epochs.perSlot());
+    return millisAgo -> {
+      long first = hour.toEpochMilli() - SLOTS_BEFORE * Epochs.SLOT_MILLIS - millisAgo;
+      double[] row = new double[ROW_LENGTH];
+      Arrays.setAll(row, i -> rootAt(bySlot, first + i * Epochs.SLOT_MILLIS));
+      return row;
+    };
   }
 
-  private static List<Precedent> rippled(Precedents precedents) {
-    return precedents.latest(precedents.ofEvents() ? Ripple.EVENTS : 0).all();
+  private static boolean hasData(double[] row) {
+    return Arrays.stream(row, SLOTS_BEFORE, SLOTS_BEFORE + SLOTS_AN_HOUR)
+        .anyMatch(Double::isFinite);
   }
 
   /** The slots that so many slots' time from some moment overlaps. */
@@ -117,20 +131,13 @@ public final class Experience {
       Precedents precedents,
       LongToDoubleFunction people,
       double fewest) {
-    LongToDoubleFunction bySlot = slot -> people.applyAsDouble(slot * epochs.perSlot());
-    List<Ripple> ripples = new ArrayList<>();
+    LongFunction<double[]> rows = rows(epochs, hour, people);
     long firstMillis = hour.toEpochMilli() - SLOTS_BEFORE * Epochs.SLOT_MILLIS;
     List<Days.Day> days = new ArrayList<>();
     for (Precedent precedent : precedents.all()) {
-      double[] row = new double[ROW_LENGTH];
-      long first = firstMillis - precedent.millisAgo();
-      Arrays.setAll(row, i -> rootAt(bySlot, first + i * Epochs.SLOT_MILLIS));
-      if (Arrays.stream(row, SLOTS_BEFORE, SLOTS_BEFORE + SLOTS_AN_HOUR)
-          .anyMatch(Double::isFinite)) {
+      double[] row = precedents.asOfToday(precedent, rows);
+      if (hasData(row)) {
         days.add(new Days.Day(precedent.ago(), row));
-        if (rippled(precedents).contains(precedent)) {
-          ripples.add(new Ripple(epochs, hour, precedent, row, people));
-        }
       }
     }
     int week = precedents.ofEvents() ? 1 : WEEK;
@@ -142,7 +149,8 @@ public final class Experience {
         others,
         Fit.of(others, fewest, 1, NEAR_HORIZONS),
         Suppliers.memoize(() -> Fit.of(others, fewest, NEAR_HORIZONS + 1, HORIZONS)),
-        ripples);
+        Timetable.Times.of(precedents, ago -> hasData(rows.apply(ago)))
+            .read(ago -> new Ripple(epochs, hour, ago, rows.apply(ago), people)));
   }
 
   /**
@@ -153,9 +161,17 @@ public final class Experience {
       Epochs epochs, long now, long then, Precedents precedents, LongToDoubleFunction byEpoch) {
     double ahead = (double) (then - now) / epochs.perSlot();
     List<Days.Day> days = new ArrayList<>();
+    LongFunction<double[]> ends =
+        ago ->
+            LongStream.of(now, then)
+                .map(epoch -> epochs.at(epochs.startMillis(epoch) - ago))
+                .mapToDouble(byEpoch)
+                .map(Math::sqrt)
+                .toArray();
     for (Precedent precedent : precedents.all()) {
-      double start = Math.sqrt(byEpoch.applyAsDouble(precedent.matching(epochs, now)));
-      double end = Math.sqrt(byEpoch.applyAsDouble(precedent.matching(epochs, then)));
+      double[] roots = precedents.asOfToday(precedent, ends);
+      double start = roots[0];
+      double end = roots[1];
       if (!Double.isNaN(start + end)) {
         double[] row = new double[ROW_LENGTH];
         Arrays.setAll(row, slots -> Rows.between(start, end, slots / ahead));
@@ -169,7 +185,7 @@ public final class Experience {
             Analogues.Others.of(0, new Days(days), precedents.ofEvents() ? 1 : WEEK, 0),
             UNFITTED,
             () -> UNFITTED,
-            List.of());
+            Timetable.NONE);
   }
 
   /** Straight between the first epochs of the slots around a time. */
@@ -187,15 +203,8 @@ public final class Experience {
     return others.days().size();
   }
 
-  /** The change in roots that earlier events add between two epochs, beyond their rows. */
-  double ripple(long now, long then) {
-    double[] known = new double[ripples.size()];
-    int count = 0;
-    for (Ripple ripple : ripples) {
-      known[count] = ripple.between(now, then);
-      count += Double.isNaN(known[count]) ? 0 : 1;
-    }
-    return Rows.orZero(Rows.median(known, count));
+  Timetable timetable() {
+    return timetable;
   }
 
   private Regression regression(int slots) {

@@ -59,7 +59,8 @@ public final class Forecast {
       Approximation change =
           learned
               .after(slots)
-              .plusAlike(Approximation.normal(experience.ripple(vectors.newest(), epoch), 0));
+              .plusAlike(
+                  Approximation.normal(experience.timetable().between(vectors.newest(), epoch), 0));
       if (!isPattern) {
         change =
             change
@@ -79,6 +80,7 @@ public final class Forecast {
       then = then.holding(present);
     }
     then = then.holding(then.value() + swings.low()).holding(then.value() + swings.high());
+    then = experience.timetable().widen(then, epoch);
     then = leaving.widen(vectors.addTo(then, epoch), vectors, slots);
     // Changes are learned from estimates, so they can't show how far those are off themselves.
     double share = then.value() < present.value() ? Math.sqrt(then.value() / present.value()) : 1;

@@ -1,6 +1,8 @@
 package throng.index.forecast;
 
 import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -8,8 +10,11 @@ import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import throng.model.Epochs;
 
 /**
@@ -17,9 +22,10 @@ import throng.model.Epochs;
  * same moment of earlier events.
  *
  * @param all the latest first
+ * @param patterns those of today and of each event, by how many milliseconds ago it is
  */
-public record Precedents(boolean ofEvents, List<Precedent> all) {
-  public static final Precedents NONE = new Precedents(false, List.of());
+public record Precedents(boolean ofEvents, List<Precedent> all, Map<Long, DailyPattern> patterns) {
+  public static final Precedents NONE = new Precedents(false, List.of(), Map.of());
 
   /** Twelve weeks, since four hold too few of a club's home matches. */
   public static final List<Integer> ALL_DAYS = ContiguousSet.closed(1, 84).asList();
@@ -28,11 +34,6 @@ public record Precedents(boolean ofEvents, List<Precedent> all) {
   public static final List<Integer> FEW_DAYS = List.of(1, 7, 14);
 
   private static final int MAX_EVENTS = 20;
-
-  /** An event shapes the crowd from so long before its start to so long after its end. */
-  private static final Duration BEFORE = Duration.ofHours(4);
-
-  private static final Duration AFTER = Duration.ofHours(3);
 
   /**
    * One earlier time.
@@ -54,7 +55,8 @@ public record Precedents(boolean ofEvents, List<Precedent> all) {
         daysAgo.stream()
             .map(
                 ago -> new Precedent(ago, Duration.between(local.minusDays(ago), local).toMillis()))
-            .toList());
+            .toList(),
+        Map.of());
   }
 
   /**
@@ -63,8 +65,7 @@ public record Precedents(boolean ofEvents, List<Precedent> all) {
    */
   public static Optional<Precedents> events(Instant now, List<Event> events) {
     return events.stream()
-        .filter(event -> !now.isBefore(event.start().minus(BEFORE)))
-        .filter(event -> now.isBefore(event.end().plus(AFTER)))
+        .filter(event -> event.shapes(now))
         .min(
             Comparator.comparing((Event event) -> distance(now, event)).thenComparing(Event::start))
         .map(current -> before(now, current, events))
@@ -88,13 +89,59 @@ public record Precedents(boolean ofEvents, List<Precedent> all) {
                     ? Duration.between(event.start(), current.start())
                     : Duration.between(event.end(), current.end()))
         .map(Duration::toMillis)
-        // What followed an earlier event must itself be over.
-        .filter(millisAgo -> millisAgo > Experience.SLOTS_AFTER * Epochs.SLOT_MILLIS)
+        .filter(Precedents::isOver)
         .distinct()
         .sorted()
         .limit(MAX_EVENTS)
         .forEachOrdered(millisAgo -> earlier.add(new Precedent(earlier.size() + 1, millisAgo)));
-    return new Precedents(true, List.copyOf(earlier));
+    return new Precedents(true, List.copyOf(earlier), Map.of());
+  }
+
+  /** Whether all that is read of a time so long ago is over. */
+  static boolean isOver(long millisAgo) {
+    return millisAgo > Experience.SLOTS_AFTER * Epochs.SLOT_MILLIS;
+  }
+
+  /** These events with their daily patterns, from at most so many days before an hour. */
+  public Precedents withPatterns(Instant hour, ZoneId zone, List<Event> events, int mostDays) {
+    List<Long> times =
+        Stream.concat(Stream.of(0L), all.stream().map(Precedent::millisAgo)).toList();
+    return new Precedents(
+        ofEvents,
+        all,
+        Maps.toMap(times, ago -> DailyPattern.of(hour, ago, zone, events, mostDays)));
+  }
+
+  /** For a reader to whom each day is dear. */
+  public Precedents withFewestPatternDays() {
+    return new Precedents(
+        ofEvents, all, ImmutableMap.copyOf(Maps.transformValues(patterns, DailyPattern::fewest)));
+  }
+
+  DailyPattern pattern(long millisAgo) {
+    return patterns.getOrDefault(millisAgo, DailyPattern.UNKNOWN);
+  }
+
+  /** A precedent's roots, on top of today's pattern. Takes those of the time so long ago. */
+  double[] asOfToday(Precedent precedent, LongFunction<double[]> rows) {
+    double[] row = rows.apply(precedent.millisAgo);
+    return ofEvents
+        ? DailyPattern.moved(
+            row,
+            pattern(precedent.millisAgo).row(rows, row.length),
+            pattern(0).row(rows, row.length))
+        : row;
+  }
+
+  /** How many milliseconds ago each time is that must be read, the patterns' days included. */
+  public List<Long> timesRead() {
+    return all.isEmpty()
+        ? List.of()
+        : Stream.concat(
+                all.stream().map(Precedent::millisAgo),
+                patterns.values().stream().flatMap(DailyPattern::all))
+            .distinct()
+            .toList();
   }
 
   /** Only those that lie at most so far back. */
@@ -103,11 +150,11 @@ public record Precedents(boolean ofEvents, List<Precedent> all) {
   }
 
   public Precedents only(Predicate<Precedent> wanted) {
-    return new Precedents(ofEvents, all.stream().filter(wanted).toList());
+    return new Precedents(ofEvents, all.stream().filter(wanted).toList(), patterns);
   }
 
   /** Only the latest so many. */
   public Precedents latest(int most) {
-    return new Precedents(ofEvents, all.stream().limit(most).toList());
+    return new Precedents(ofEvents, all.stream().limit(most).toList(), patterns);
   }
 }

@@ -1,6 +1,7 @@
 package throng.index.forecast;
 
 import java.util.Arrays;
+import java.util.stream.DoubleStream;
 
 /**
  * Arithmetic on <i>rows</i>: the square roots of an area's people at five-minute steps, with NaN
@@ -28,6 +29,12 @@ final class Rows {
   static double median(double[] values, int count) {
     Arrays.sort(values, 0, count);
     return count == 0 ? Double.NaN : (values[(count - 1) / 2] + values[count / 2]) / 2;
+  }
+
+  /** The median of those that are not NaN. */
+  static double medianOfKnown(DoubleStream values) {
+    double[] known = values.filter(Double::isFinite).toArray();
+    return median(known, known.length);
   }
 
   static double orZero(double value) {

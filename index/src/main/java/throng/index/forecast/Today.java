@@ -86,14 +86,19 @@ public final class Today {
   }
 
   Expectation expectedBy(Experience experience) {
-    double level = Math.sqrt(present.value());
+    double level = withoutTrain(experience, newest);
     double intoSlot = (double) Math.floorMod(newest, epochs.perSlot()) / epochs.perSlot();
     return experience.after(
         epochs.startMillis(newest),
         level,
-        level - Math.sqrt(course.at(newest - epochs.perSlot())),
+        level - withoutTrain(experience, newest - epochs.perSlot()),
         level - Rows.at(row, 3 - intoSlot),
         level - Rows.at(row, 12 - intoSlot));
+  }
+
+  /** An epoch's root as the marks around it would show it, which is all that earlier rows have. */
+  private double withoutTrain(Experience experience, long epoch) {
+    return Math.max(0, Math.sqrt(course.at(epoch)) - experience.timetable().height(epoch));
   }
 
   /** The change in five minutes at the present pace. */

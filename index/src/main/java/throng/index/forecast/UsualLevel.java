@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.DoubleStream;
@@ -15,14 +16,15 @@ import throng.model.Epochs;
 /**
  * The people who are usually present at a local weekday and time: the median of the four weeks
  * before, so that one match or holiday does not move it.
+ *
+ * @param byMarks whether it goes by each slot's first epoch alone, as closed answers of estimators
+ *     0 and 1 do
  */
-public record UsualLevel(Epochs epochs, ZoneId zone) {
+public record UsualLevel(Epochs epochs, ZoneId zone, boolean byMarks) {
   public static final List<Integer> DAYS_AGO = List.of(7, 14, 21, 28);
   private static final long SLOTS_A_DAY = 24L * Experience.SLOTS_AN_HOUR;
 
-  /**
-   * Closed ranges that hold the slots whose first epochs {@link #mean} reads, within some epochs.
-   */
+  /** Closed ranges that hold the slots whose epochs {@link #mean} reads, within some epochs. */
   public List<Range<Long>> slotsSampled(long first, long end) {
     long margin = clockChange(first, end);
     return DAYS_AGO.stream()
@@ -41,12 +43,51 @@ public record UsualLevel(Epochs epochs, ZoneId zone) {
    * @param people in an epoch, or NaN
    */
   public double mean(long first, long end, LongToDoubleFunction people) {
-    return levels(first, end, people).average().orElseThrow();
+    return byMarks
+        ? levels(first, end, people).average().orElseThrow()
+        : ofEveryEpoch(first, end, people);
   }
 
   /** How much of that mean rests on the epochs that are marked with 1, and not with 0. */
   public double share(long first, long end, LongToDoubleFunction marks) {
-    return levels(first, end, marks).map(Math::sqrt).average().orElseThrow();
+    return byMarks
+        ? levels(first, end, marks).map(Math::sqrt).average().orElseThrow()
+        : mean(first, end, marks);
+  }
+
+  /** The epochs from each that it reads to the next. */
+  public int stride() {
+    return byMarks ? epochs.perSlot() : 1;
+  }
+
+  /** Each part of at most a slot has the median of the weeks' means. */
+  private double ofEveryEpoch(long first, long end, LongToDoubleFunction people) {
+    long parts = parts(first, end);
+    double sum = 0;
+    for (long part = 0; part < parts; part++) {
+      long from = first + (end - first) * part / parts;
+      long length = first + (end - first) * (part + 1) / parts - from;
+      DoubleStream weeks =
+          weeksBefore(epochs.startMillis(from))
+              .map(epochs::at)
+              .mapToDouble(then -> meanOfMost(then, length, people));
+      sum += length * Rows.medianOfKnown(weeks);
+    }
+    return sum / (end - first);
+  }
+
+  /** NaN unless at least half of the epochs are known. */
+  private static double meanOfMost(long first, long length, LongToDoubleFunction people) {
+    DoubleSummaryStatistics known =
+        LongStream.range(first, first + length)
+            .mapToDouble(people)
+            .filter(Double::isFinite)
+            .summaryStatistics();
+    return 2 * known.getCount() >= length ? known.getAverage() : Double.NaN;
+  }
+
+  private long parts(long first, long end) {
+    return (end - first - 1) / epochs.perSlot() + 1;
   }
 
   private DoubleStream levels(long first, long end, LongToDoubleFunction people) {
@@ -64,17 +105,14 @@ public record UsualLevel(Epochs epochs, ZoneId zone) {
   }
 
   private double at(long unixMillis, LongToDoubleFunction bySlot) {
-    double[] roots =
-        weeksBefore(unixMillis)
-            .mapToDouble(millis -> Experience.rootAt(bySlot, millis))
-            .filter(Double::isFinite)
-            .toArray();
-    return Rows.square(Rows.median(roots, roots.length));
+    return Rows.square(
+        Rows.medianOfKnown(
+            weeksBefore(unixMillis).mapToDouble(millis -> Experience.rootAt(bySlot, millis))));
   }
 
   /** The middle epochs of equal parts of at most a slot each, in milliseconds. */
   private LongStream moments(long first, long end) {
-    long parts = (end - first - 1) / epochs.perSlot() + 1;
+    long parts = parts(first, end);
     return LongStream.range(0, parts)
         .map(part -> epochs.startMillis(first + (end - first) * (2 * part + 1) / (2 * parts)));
   }

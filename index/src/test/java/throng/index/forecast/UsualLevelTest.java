@@ -15,7 +15,7 @@ import throng.model.Epochs;
 class UsualLevelTest {
   private static final Epochs EPOCHS = new Epochs(10_000);
   private static final ZoneId ROME = ZoneId.of("Europe/Rome");
-  private static final UsualLevel USUAL = new UsualLevel(EPOCHS, ROME);
+  private static final UsualLevel USUAL = new UsualLevel(EPOCHS, ROME, /* byMarks= */ false);
   private static final int HOUR = 360;
   private static final int WEEK = 7 * 24 * HOUR;
   private static final long NOON = epoch("2027-02-02T11:00:00Z");

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -180,7 +181,14 @@ public final class SeriesStudy {
           now ->
               Precedents.events(now, events)
                   .filter(all -> declared > 0)
-                  .map(all -> all.latest(declared)));
+                  .map(all -> all.latest(declared))
+                  .map(
+                      all ->
+                          all.withPatterns(
+                              now.truncatedTo(ChronoUnit.HOURS),
+                              ZoneOffset.UTC,
+                              events,
+                              Precedents.ALL_DAYS.size())));
     }
 
     /** Four weeks, or two in a short series. */

@@ -1,0 +1,92 @@
+package throng.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.GatewayCluster.time;
+import static throng.gateway.StationCrowds.ALWAYS;
+import static throng.gateway.StationCrowds.SLOT;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.model.VaguePhones;
+
+/** A station has 300 phones, and 1,200 from 7 to 9 minutes past: between two five-minute marks. */
+class TimetableTest {
+  private static final long DAY = 8640;
+  private static final long WEEK = 7 * DAY;
+  private static final int ARRIVES = 42;
+  private static final int LEAVES = 54;
+  private static final String PLACE = "'place':'Quay Station'";
+  private static final String AREA =
+      "'area':{'type':'Circle','center':[10.082,45.057],'radius':500}";
+
+  private final StationCrowds station = new StationCrowds(1, 0).stay("staff", 300, -ALWAYS, ALWAYS);
+
+  @ParameterizedTest
+  @ValueSource(strings = {PLACE, AREA})
+  void usualHasTheTrainButInWindowsThatClosedBeforeEstimatorTwo(String where) {
+    publish(0, 3 * SLOT, ARRIVES);
+    publish(WEEK, 3 * SLOT, ARRIVES);
+    int before = usual(where, WEEK);
+    station.cluster.publisher.state(VaguePhones.NONE);
+    publish(2 * WEEK, 3 * SLOT, ARRIVES);
+    publish(3 * WEEK + DAY, 1, ARRIVES);
+
+    assertThat(usual(where, 2 * WEEK)).isCloseTo(1200, withinPercentage(10));
+    assertThat(usual(where, 3 * WEEK)).as("in a gap").isCloseTo(1200, withinPercentage(10));
+    assertThat(usual(where, WEEK)).isEqualTo(before).isLessThan(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {PLACE, AREA})
+  void theTrainIsForecastToComeAndToGo(String where) {
+    for (int week = 0; week < 3; week++) {
+      publish(week * WEEK, 4 * SLOT, ARRIVES);
+    }
+    publish(3 * WEEK, 6, ARRIVES);
+
+    assertThat(ask(where, "'to':'+10m'").at("/peak/estimate/value").asInt())
+        .isCloseTo(1200, withinPercentage(15));
+    assertThat(ask(where, "'to':'+5m'").at("/peak/estimate/high").asInt()).isLessThan(800);
+
+    publish(3 * WEEK, 6, ARRIVES + 3, ARRIVES);
+
+    assertThat(ask(where, "'from':'+3m'").at("/mean/estimate/value").asInt()).isBetween(200, 500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {PLACE, AREA})
+  void aTrainThatNeverComesAtTheSameMinuteIsInTheRange(String where) {
+    for (int day = 0; day < 3; day++) {
+      publish(day * DAY, 4 * SLOT, 12 + day * SLOT);
+    }
+    publish(3 * DAY, 6, ARRIVES);
+
+    assertThat(ask(where, "'to':'+10m'").at("/peak/estimate/high").asInt()).isGreaterThan(1200);
+  }
+
+  private void publish(long start, int epochs, int arrives) {
+    station.stay("train " + start, 900, start + arrives, start + arrives + LEAVES - ARRIVES);
+    publish(start, 0, epochs, arrives);
+  }
+
+  private void publish(long start, int first, int end, int arrives) {
+    for (int at = first; at < end; at++) {
+      station.standing = at >= arrives && at < arrives + LEAVES - ARRIVES ? 1200 : 300;
+      station.publish(start + at, start + at + 1);
+    }
+  }
+
+  private int usual(String where, long start) {
+    String window =
+        "'from':'%s','to':'%s'"
+            .formatted(time(START + start + ARRIVES), time(START + start + LEAVES));
+    return ask(where, window + ",'usual':true").get("usual").asInt();
+  }
+
+  private JsonNode ask(String where, String more) {
+    return station.cluster.count("{%s,%s}".formatted(where, more)).json();
+  }
+}

@@ -1,0 +1,105 @@
+package throng.index.forecast;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import throng.index.counts.Approximation;
+import throng.index.forecast.Precedents.Precedent;
+
+/**
+ * What comes and goes between the five-minute marks, by the {@link Ripple}s of a few earlier times.
+ * They are few because every epoch of each has to be read.
+ *
+ * @param events the latest, if one shapes the crowd now
+ * @param weekly the latest days with today's weekday
+ * @param daily the latest other days
+ */
+record Timetable(List<Ripple> events, List<Ripple> weekly, List<Ripple> daily) {
+  static final Timetable NONE = new Timetable(List.of(), List.of(), List.of());
+
+  /** The fewest whose median one odd day does not move. */
+  private static final int FEW = 3;
+
+  /** How many milliseconds ago each of them is. */
+  record Times(List<Long> events, List<Long> weekly, List<Long> daily) {
+    static Times of(Precedents precedents, Predicate<Long> hasData) {
+      DailyPattern days =
+          precedents.ofEvents()
+              ? precedents.pattern(0)
+              : new DailyPattern(
+                  times(precedents.only(day -> day.ago() % Experience.WEEK == 0)),
+                  times(precedents.only(day -> day.ago() % Experience.WEEK != 0)));
+      List<Long> weekly = days.sameWeekday().stream().filter(hasData).limit(FEW).toList();
+      // The latest day is always among them, since it is the first to show a new timetable.
+      return new Times(
+          times(precedents).stream()
+              .filter(hasData)
+              .limit(precedents.ofEvents() ? FEW : 0)
+              .toList(),
+          weekly,
+          days.otherDays().stream()
+              .filter(hasData)
+              .limit(Math.max(1, FEW - weekly.size()))
+              .toList());
+    }
+
+    private static List<Long> times(Precedents some) {
+      return some.all().stream().map(Precedent::millisAgo).toList();
+    }
+
+    Stream<Long> all() {
+      return Stream.of(events, weekly, daily).flatMap(List::stream);
+    }
+
+    Timetable read(Function<Long, Ripple> ripple) {
+      return new Timetable(
+          events.stream().map(ripple).toList(),
+          weekly.stream().map(ripple).toList(),
+          daily.stream().map(ripple).toList());
+    }
+  }
+
+  /** The change in roots between two epochs, beyond that of the rows. */
+  double between(long now, long then) {
+    ToDoubleFunction<Ripple> change = ripple -> ripple.between(now, then);
+    double ofEvents = median(events, change);
+    double ofDays = believed(median(usualDays(), change));
+    // An event at the same time of day has the day's trains in it, so the two are not added.
+    return Math.abs(ofEvents) > Math.abs(ofDays) ? ofEvents : ofDays;
+  }
+
+  /** How far an epoch's root usually is over the line between its marks. */
+  double height(long epoch) {
+    return believed(median(usualDays(), ripple -> ripple.height(epoch)));
+  }
+
+  /** Trains run early and late, so a range holds what any one of the days had at that moment. */
+  Approximation widen(Approximation people, long epoch) {
+    Approximation wide = people;
+    for (Ripple day : Iterables.concat(weekly, daily)) {
+      if (Math.abs(day.height(epoch)) > Ripple.CHANCE) {
+        wide =
+            wide.holding(Forecast.people(Rows.square(day.root(epoch)), Approximation.normal(0, 1)));
+      }
+    }
+    return wide;
+  }
+
+  private List<Ripple> usualDays() {
+    return weekly.size() > 1 ? weekly : ImmutableList.copyOf(Iterables.concat(weekly, daily));
+  }
+
+  private static double median(List<Ripple> ripples, ToDoubleFunction<Ripple> number) {
+    return ripples.isEmpty()
+        ? 0
+        : Rows.orZero(Rows.medianOfKnown(ripples.stream().mapToDouble(number)));
+  }
+
+  private static double believed(double roots) {
+    return roots * Course.belief(roots, Ripple.CHANCE);
+  }
+}
