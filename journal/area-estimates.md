@@ -84,7 +84,7 @@ Each region passes about 90 phones up to the next wider one, and each tile passe
 3. Where nothing finer is stored, people are spread evenly, and the area gets the part inside its outline.
 
 The whole service area gets the stored total. While any ground is excluded, no tile gets more than 90, and the range allows for the blank ones being empty.
-Where one side of the outline is denser, the range allows for the crowd ending there and for its being spread evenly. That fails for [a small crowd on empty ground](bug-est-62-a-small-crowd-on-empty-ground.md).
+Where one side of the outline is denser, the range allows for the crowd ending there and for its being spread evenly. That failed for [a small crowd on empty ground](bug-est-62-a-small-crowd-on-empty-ground.md) and [a walking one](bug-est-63-a-walking-crowd-spills.md), which led to estimator 2.
 An area of many pieces, such as a network's stops, may hide a crowd in each: its `high` is at least 115 a piece, as far as `max` allows.
 
 An area's error comes mostly from where buildings stand, so it does not average away over a window. A window's `people` is at least its peak.

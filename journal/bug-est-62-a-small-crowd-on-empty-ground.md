@@ -35,10 +35,11 @@ The same objects come from a thin suburb, so a range that holds both would be wi
 | Regions of 400 m lean | 0% | 50% | 35% | 29% |
 | The last two together | 93% | 132% | 52% | 41% |
 
-The last held 94% on a new seed, and is `rivals/lone-crowds.patch`, with a test. It is not merged, for two reasons.
+The last held 94% on a new seed, but was not merged, for two reasons.
 The ground around a venue then holds only 82 to 84% at 400,000 phones, probably since wide leans cancel true ones; a sum of their own may mend that.
 And random squares hold 98.9%, where `TrialsTest` allows 97%.
 
-Closed answers of estimator 1 are released, so a fix needs estimator 2.
+**Fixed** in estimator 2, with [est-63](bug-est-63-a-walking-crowd-spills.md), which has the method and its cost. Where no region outside the area shows anybody, the range holds all the cut regions' people being inside.
+`value` reads as low as before. Epochs of estimator 1 keep their answers.
 
-**Until then,** name the place.
+**Tests.** `LoneCrowdTest.theRangeHoldsThem`, and the small crowds of `CrowdTrialTest`.

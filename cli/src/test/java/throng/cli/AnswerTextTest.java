@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Json;
 
 class AnswerTextTest {
@@ -62,6 +63,17 @@ class AnswerTextTest {
         .contains("positions are about 400 m off, so try a larger area")
         .containsPattern("usual +withheld")
         .doesNotContain("too few phones");
+  }
+
+  @Test
+  @ExpectedToFail("est-69: a crowd that has yet to prove its min_stay is called too few")
+  void aCrowdThatIsNotYetCountedIsNotTooFew() throws IOException {
+    String answer =
+        """
+        {"people": {"count": 0, "min": 0, "max": 3200, "estimate": null}, "withheld_at_most": 3200}
+        """;
+
+    assertThat(AnswerText.of(Json.MAPPER.readTree(answer))).doesNotContain("too few phones are");
   }
 
   @Test

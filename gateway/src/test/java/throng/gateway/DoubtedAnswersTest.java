@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Box;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
@@ -107,6 +108,23 @@ class DoubtedAnswersTest {
 
     assertNear(answer.get("mean"), 3000, 0.03);
     assertHolds(answer.get("people"), 5000);
+  }
+
+  @Test
+  void oneCoarseEpochWidensAWindowsVisitorsOnlyByItsShare() {
+    StationCrowds station = stationWithBlur(50);
+    station.cluster.publisher.state(VaguePhones.NONE);
+    station.publish(40, 400);
+
+    assertThat(station.ask(39, 400).at("/people/estimate/high").asInt()).isBetween(3000, 5000);
+  }
+
+  @Test
+  @ExpectedToFail("est-70: the range misses a crowd that stands near the edge of its wide cell")
+  void theRangeHoldsACrowdAnywhereWithinItsAccuracy() {
+    cluster.publisher.state(doubt(0, new Crowd(region, CROWD, 2100, 0)));
+
+    assertHolds(ask(publish(0), grid.region(tile + 1, 2, 6), 1100).get("people"), CROWD);
   }
 
   private static StationCrowds stationWithBlur(int metres) {

@@ -8,8 +8,10 @@ import static throng.gateway.StationCrowds.ALWAYS;
 import static throng.gateway.StationCrowds.SLOT;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.model.Completeness;
 import throng.model.VaguePhones;
 
 /** A station has 300 phones, and 1,200 from 7 to 9 minutes past: between two five-minute marks. */
@@ -65,6 +67,25 @@ class TimetableTest {
     publish(3 * DAY, 6, ARRIVES);
 
     assertThat(ask(where, "'to':'+10m'").at("/peak/estimate/high").asInt()).isGreaterThan(1200);
+  }
+
+  @Test
+  void aWatchIsCalmOnlyOnceThereIsAForecast() {
+    station.cluster.publisher.completeness = Completeness.COMPLETE;
+    station.publish(0, 2);
+    WatchClient client =
+        new WatchClient(
+            station.cluster,
+            0,
+            GatewayCluster.KEY,
+            "{%s,'to':'+15m','above':800}".formatted(PLACE),
+            "");
+
+    station.publish(2, SLOT + 2);
+
+    assertThat(client.events)
+        .map(event -> event.data().at("/alert/forecast/state").asText())
+        .containsExactly("unknown", "below");
   }
 
   private void publish(long start, int epochs, int arrives) {

@@ -148,6 +148,9 @@ public final class RouteCheck {
       expected.put("status", "TIME_INTERVAL_NO_DATA_FOUND");
     } else if (people < k) {
       expected.put("status", "DENSITY_BELOW_PRIVACY_THRESHOLD");
+    } else if (said.at("/estimate/high").asDouble() - said.at("/estimate/low").asDouble()
+        > 2 * people) {
+      expected.put("status", "TIME_INTERVAL_NO_DATA_FOUND");
     } else {
       boolean clipped = count.path("clipped").asBoolean();
       expected.put("status", clipped ? "PART_OF_AREA_NOT_SUPPORTED" : "SUPPORTED_AREA");

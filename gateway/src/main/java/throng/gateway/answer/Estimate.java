@@ -12,25 +12,34 @@ import org.jspecify.annotations.Nullable;
  * The number to use. Nine times in ten the true one is from {@code low} to {@code high}. An answer
  * about nothing but version 1's epochs has no such field.
  *
- * @param fractional whether partners get it to three decimal places, and not in whole phones
+ * @param estimator the newest of its epochs'
  */
 @JsonSerialize(using = Estimate.Writer.class)
-public record Estimate(double exactValue, double exactLow, double exactHigh, boolean fractional) {
+public record Estimate(double exactValue, double exactLow, double exactHigh, int estimator) {
+  /** A smaller value keeps its fractions, or a suburb's small cells would all read 0. */
+  private static final double LEAST_WHOLE = 10;
+
   /** Too little is known to say. Partners get it as null. */
-  public static final Estimate UNKNOWN = new Estimate(-1, -1, -1, false);
+  public static final Estimate UNKNOWN = new Estimate(-1, -1, -1, 0);
 
   /** Too few were released to say. Partners get it as null too, but CAMARA tells the two apart. */
-  public static final Estimate TOO_FEW = new Estimate(-2, -2, -2, false);
+  public static final Estimate TOO_FEW = new Estimate(-2, -2, -2, 0);
 
   /** The same value and lower end, with no upper limit. */
   Estimate unlimited() {
-    return known()
-        ? new Estimate(exactValue, exactLow, Double.POSITIVE_INFINITY, fractional)
-        : this;
+    return known() ? new Estimate(exactValue, exactLow, Double.POSITIVE_INFINITY, estimator) : this;
   }
 
   public boolean known() {
     return exactValue >= 0;
+  }
+
+  /**
+   * Whether the value would mislead without its range, which is over twice as wide as it is large.
+   * Closed answers of estimators 0 and 1 must stay as they are, and never say so.
+   */
+  public boolean isInSeriousDoubt() {
+    return estimator >= 2 && known() && high() - low() > 2 * value();
   }
 
   public long value() {
@@ -63,6 +72,7 @@ public record Estimate(double exactValue, double exactLow, double exactHigh, boo
     if (!known() || !Double.isFinite(number)) {
       return null;
     }
+    boolean fractional = estimator > 0 && exactValue < LEAST_WHOLE;
     return fractional ? Decimals.of(number) : BigDecimal.valueOf(Math.round(number));
   }
 

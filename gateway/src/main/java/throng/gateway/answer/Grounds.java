@@ -30,12 +30,6 @@ public record Grounds(
     double blurMetres) {
   static final Grounds NONE = new Grounds(Basis.COUNT, Integer.MAX_VALUE, 1, 1, false, 0, 0, 0);
 
-  /**
-   * A smaller estimate keeps its fractions, or a suburb's small cells would all read 0. Estimator 0
-   * has none.
-   */
-  private static final double LEAST_WHOLE = 10;
-
   /** Several epochs together have the last in this order that any of them has. */
   public enum Basis {
     /** Version 1's count, which answers give with no estimate. */
@@ -116,7 +110,6 @@ public record Grounds(
       value = Math.max(min, Math.min(max / admitted / placed, value));
     }
     Approximation stated = number.at(value);
-    return new Estimate(
-        value, Math.max(0, stated.low()), stated.high(), estimator > 0 && value < LEAST_WHOLE);
+    return new Estimate(value, Math.max(0, stated.low()), stated.high(), estimator);
   }
 }

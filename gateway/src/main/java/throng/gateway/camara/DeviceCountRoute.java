@@ -106,6 +106,9 @@ record DeviceCountRoute(EpochFrames frames, WindowResolver resolver, CountExecut
           excluded ? Status.PART_OF_AREA_NOT_SUPPORTED : Status.DENSITY_BELOW_PRIVACY_THRESHOLD,
           null);
     }
+    if (estimate != null && estimate.isInSeriousDoubt()) {
+      return new Devices(Status.TIME_INTERVAL_NO_DATA_FOUND, null);
+    }
     return new Devices(
         answer.clipped() || excluded ? Status.PART_OF_AREA_NOT_SUPPORTED : Status.SUPPORTED_AREA,
         Math.round(devices));

@@ -26,7 +26,7 @@ public record DailyPattern(List<Long> sameWeekday, List<Long> otherDays) {
   private static final int DAYS = 3;
 
   /** Two patterns that differ by less, in roots, may do so by chance. */
-  private static final double CHANCE = 2;
+  private static final double CHANCE = 4;
 
   /** That of the hour so long before another, from at most so many days back. */
   static DailyPattern of(

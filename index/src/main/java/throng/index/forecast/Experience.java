@@ -133,9 +133,12 @@ public final class Experience {
       double fewest) {
     LongFunction<double[]> rows = rows(epochs, hour, people);
     long firstMillis = hour.toEpochMilli() - SLOTS_BEFORE * Epochs.SLOT_MILLIS;
+    // A count that flickers in and out of a blank is no train, and no rush.
+    LongToDoubleFunction clear = epoch -> Math.max(fewest, people.applyAsDouble(epoch));
+    LongFunction<double[]> clearRows = rows(epochs, hour, clear);
     List<Days.Day> days = new ArrayList<>();
     for (Precedent precedent : precedents.all()) {
-      double[] row = precedents.asOfToday(precedent, rows);
+      double[] row = precedents.asOfToday(precedent, rows.apply(precedent.millisAgo()), clearRows);
       if (hasData(row)) {
         days.add(new Days.Day(precedent.ago(), row));
       }
@@ -150,7 +153,9 @@ public final class Experience {
         Fit.of(others, fewest, 1, NEAR_HORIZONS),
         Suppliers.memoize(() -> Fit.of(others, fewest, NEAR_HORIZONS + 1, HORIZONS)),
         Timetable.Times.of(precedents, ago -> hasData(rows.apply(ago)))
-            .read(ago -> new Ripple(epochs, hour, ago, rows.apply(ago), people)));
+            .read(
+                ago -> new Ripple(epochs, hour, ago, rows.apply(ago), people),
+                ago -> new Ripple(epochs, hour, ago, clearRows.apply(ago), clear)));
   }
 
   /**
@@ -169,7 +174,7 @@ public final class Experience {
                 .map(Math::sqrt)
                 .toArray();
     for (Precedent precedent : precedents.all()) {
-      double[] roots = precedents.asOfToday(precedent, ends);
+      double[] roots = precedents.asOfToday(precedent, ends.apply(precedent.millisAgo()), ends);
       double start = roots[0];
       double end = roots[1];
       if (!Double.isNaN(start + end)) {

@@ -122,9 +122,8 @@ public record Precedents(boolean ofEvents, List<Precedent> all, Map<Long, DailyP
     return patterns.getOrDefault(millisAgo, DailyPattern.UNKNOWN);
   }
 
-  /** A precedent's roots, on top of today's pattern. Takes those of the time so long ago. */
-  double[] asOfToday(Precedent precedent, LongFunction<double[]> rows) {
-    double[] row = rows.apply(precedent.millisAgo);
+  /** A precedent's roots, on top of today's pattern. Takes the patterns' by how long ago. */
+  double[] asOfToday(Precedent precedent, double[] row, LongFunction<double[]> rows) {
     return ofEvents
         ? DailyPattern.moved(
             row,

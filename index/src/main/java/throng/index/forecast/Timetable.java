@@ -1,7 +1,7 @@
 package throng.index.forecast;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Doubles;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -55,26 +55,26 @@ record Timetable(List<Ripple> events, List<Ripple> weekly, List<Ripple> daily) {
       return Stream.of(events, weekly, daily).flatMap(List::stream);
     }
 
-    Timetable read(Function<Long, Ripple> ripple) {
+    Timetable read(Function<Long, Ripple> ofEvent, Function<Long, Ripple> ofDay) {
       return new Timetable(
-          events.stream().map(ripple).toList(),
-          weekly.stream().map(ripple).toList(),
-          daily.stream().map(ripple).toList());
+          events.stream().map(ofEvent).toList(),
+          weekly.stream().map(ofDay).toList(),
+          daily.stream().map(ofDay).toList());
     }
   }
 
   /** The change in roots between two epochs, beyond that of the rows. */
   double between(long now, long then) {
     ToDoubleFunction<Ripple> change = ripple -> ripple.between(now, then);
-    double ofEvents = median(events, change);
-    double ofDays = believed(median(usualDays(), change));
+    double ofEvents = Rows.orZero(Rows.medianOfKnown(events.stream().mapToDouble(change)));
+    double ofDays = onMostDays(change);
     // An event at the same time of day has the day's trains in it, so the two are not added.
     return Math.abs(ofEvents) > Math.abs(ofDays) ? ofEvents : ofDays;
   }
 
   /** How far an epoch's root usually is over the line between its marks. */
   double height(long epoch) {
-    return believed(median(usualDays(), ripple -> ripple.height(epoch)));
+    return onMostDays(ripple -> ripple.height(epoch));
   }
 
   /** Trains run early and late, so a range holds what any one of the days had at that moment. */
@@ -89,17 +89,16 @@ record Timetable(List<Ripple> events, List<Ripple> weekly, List<Ripple> daily) {
     return wide;
   }
 
-  private List<Ripple> usualDays() {
-    return weekly.size() > 1 ? weekly : ImmutableList.copyOf(Iterables.concat(weekly, daily));
-  }
-
-  private static double median(List<Ripple> ripples, ToDoubleFunction<Ripple> number) {
-    return ripples.isEmpty()
-        ? 0
-        : Rows.orZero(Rows.medianOfKnown(ripples.stream().mapToDouble(number)));
-  }
-
-  private static double believed(double roots) {
-    return roots * Course.belief(roots, Ripple.CHANCE);
+  /** As much as over half of the days had, as far as that is beyond chance. */
+  private double onMostDays(ToDoubleFunction<Ripple> roots) {
+    Stream<Ripple> days =
+        weekly.size() > 1 ? weekly.stream() : Stream.concat(weekly.stream(), daily.stream());
+    double[] sorted = days.mapToDouble(roots).map(Rows::orZero).sorted().toArray();
+    if (sorted.length == 0) {
+      return 0;
+    }
+    double agreed =
+        Doubles.constrainToRange(0, sorted[(sorted.length - 1) / 2], sorted[sorted.length / 2]);
+    return agreed * Course.belief(agreed, Ripple.CHANCE);
   }
 }

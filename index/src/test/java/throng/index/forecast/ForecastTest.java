@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.index.counts.Approximation;
 import throng.model.Epochs;
 
@@ -26,6 +27,16 @@ class ForecastTest {
   @Test
   void oneEpochIsEnough() {
     assertThat(later(90, at -> at < 0 ? Double.NaN : 1000).value()).isCloseTo(1000, within(0.1));
+  }
+
+  /** It grew by 80 in the first third of five minutes, and by 520 in the rest. */
+  @Test
+  @ExpectedToFail("est-68: a forecast falls when its crowd's growth quickens")
+  void moreArrivalsDoNotLowerTheForecast() {
+    LongToDoubleFunction growing = at -> Math.max(1000, Math.max(1240 + 8 * at, 1600 + 26 * at));
+
+    assertThat(later(90, at -> at == 0 ? 1900 : growing.applyAsDouble(at)).value())
+        .isGreaterThanOrEqualTo(later(90, growing).value());
   }
 
   @Test

@@ -32,6 +32,7 @@ final class CrowdTrial {
   private static final List<Gait> GAITS = List.of(STANDING, WALKING, new Gait("riding", 0.75, 10));
   private static final List<Integer> PHONES_A_SQUARE_KM = List.of(0, 100, 500);
   private static final List<String> TIMES = List.of("12:01", "16:15", "17:05", "17:31");
+  private static final int FEWEST_PEOPLE = 100;
   private static final int LONE_CROWDS = 20;
   private static final int CORRIDORS = 100;
 
@@ -194,7 +195,7 @@ final class CrowdTrial {
     List<SpanCounts> stored = StoredSpan.counts(release, zones.asked(pipeline.frame));
     for (int zone = 0; zone < truth.length; zone++) {
       Estimate estimate = requireNonNull(Pipeline.people(stored.get(zone)).estimate());
-      if (truth[zone] >= PastTrial.FEWEST_PEOPLE && estimate.known()) {
+      if (truth[zone] >= FEWEST_PEOPLE && estimate.known()) {
         String group = questions.get(zone).group;
         groups.add(group);
         samples.add(

@@ -74,7 +74,11 @@ class TrialsTest {
     String present = PastTrial.PRESENT + PastTrial.ALL;
     assertThat(samples.count(present, AccuracyMeasure.ERROR)).isGreaterThan(300);
     assertThat(samples.size(present, AccuracyMeasure.ERROR, 50)).isLessThan(5);
-    assertThat(AccuracyMeasure.inRange(samples, present)).isBetween(85.0, 97.0);
+    assertThat(AccuracyMeasure.inRange(samples, present)).isGreaterThan(90);
+    // Estimator 1's widths here are 21.2% and 27.7%, and allowing for crowds may add a quarter.
+    assertThat(samples.median(present, AccuracyMeasure.WIDTH)).isLessThan(1.25 * 21.2);
+    assertThat(samples.median(PastTrial.PRESENT + "1000 m", AccuracyMeasure.WIDTH))
+        .isLessThan(1.25 * 27.7);
   }
 
   @Test

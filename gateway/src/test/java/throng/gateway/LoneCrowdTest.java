@@ -1,0 +1,58 @@
+package throng.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static throng.gateway.GatewayCluster.START;
+
+import org.junit.jupiter.api.Test;
+import throng.model.Box;
+import throng.model.CloakedObjects;
+import throng.model.ClockSource;
+import throng.model.Grid;
+import throng.model.Motions;
+import throng.model.Parameters;
+import throng.model.Rest;
+import throng.model.VaguePhones;
+
+/** 330 phones stand where four regions of 400 m meet, and none of those has enough to release. */
+class LoneCrowdTest {
+  private final GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
+  private final double longitude;
+  private final double latitude;
+
+  LoneCrowdTest() {
+    Parameters parameters = cluster.world.parameters();
+    Grid grid = parameters.grid(parameters.initialRules());
+    long region = grid.region(grid.nearestTile(grid.x(10.1), grid.y(45.07)), 3, 0);
+    CloakedObjects.Builder objects = new CloakedObjects.Builder();
+    objects.add(CloakedObjects.key(region, Motions.STILL), 240);
+    cluster.publisher.follow(parameters.initialRules());
+    cluster.publisher.state(VaguePhones.NONE);
+    cluster.publisher.publish(START, objects.build(), () -> new Rest(grid.extent(), 90));
+    Box box = grid.box(region);
+    longitude = grid.longitude((box.west() + box.east()) / 2.0);
+    latitude = grid.latitude((box.south() + box.north()) / 2.0);
+  }
+
+  @Test
+  void theRangeHoldsThem() {
+    String circle = "{'area':{'type':'Circle','center':[%s,%s],'radius':140}}";
+
+    StationCrowds.assertHolds(
+        cluster.count(circle.formatted(longitude, latitude)).json().get("mean"), 330);
+  }
+
+  @Test
+  void aDeviceCountIsGivenOnlyIfItCanStandWithoutItsRange() {
+    assertThat(devicesWithin(140)).isEqualTo("{\"status\":\"TIME_INTERVAL_NO_DATA_FOUND\"}");
+    assertThat(devicesWithin(2000)).isEqualTo("{\"status\":\"SUPPORTED_AREA\",\"count\":330}");
+  }
+
+  private String devicesWithin(int metres) {
+    String circle =
+        "{'area':{'areaType':'CIRCLE','center':{'longitude':%s,'latitude':%s},'radius':%d}}";
+    return cluster
+        .post("/region-device-count/v0.2/count", circle.formatted(longitude, latitude, metres))
+        .json()
+        .toString();
+  }
+}

@@ -1,0 +1,40 @@
+# est-63: where people walk, a drawn outline's range missed
+
+**Found by** a model tester, who drew outlines around twelve platforms in a simulated city.
+
+**How it showed.** Ten of the twelve ranges missed. 1,933 people read 542 (183 to 1,644).
+
+**Cause.** Walkers are released only in regions from 200 m up, and riders from 400 m. The estimator spread them over those regions, mostly outside the outline.
+Its range was a variance fitted to random squares, where such errors cancel. Along a crowd's edge they all have one sign. Leans covered only regions of up to 200 m.
+
+**Fix.** Estimator 2 compares each cut region's own weight with that of its uncut neighbours of the same size. For each side of the outline, storage adds up a `Spill`:
+the users who were put there, those who could be compared, and their excess. The excess as a share is the *contrast*. It is near 0 for a random square, and near 1 along a crowd's edge.
+The range then holds that share of the spill, times 3, being on the other side. The contrast is first raised to a power that grows with the area's breadth.
+
+It needs no motion classes, so it serves standing, walking and riding alike, and heat maps and forecasts get it too. It is not free of fitted constants: there are five.
+They were chosen on seeds 1 and 2, for 100,000 to 4 million phones, so that each kind of area held and squares of 1 km grew by under a quarter.
+[The manual](../docs/accuracy.md#moving-and-small-crowds) has the figures on other seeds.
+
+New epochs name estimator 2 once the cluster's version is 6. A gateway asks storage for the spills only about such epochs, by two new calls, so it still works with servers of 0.5.0.
+
+**Tests.** `CrowdTrialTest` and `EstimatorStampTest`. On a real cluster, none of the tester's twelve platforms misses now.
+
+**Cost.**
+
+- Ranges of small areas are wider, since a small square beside a crowd has the same objects as one around it. In a city of 200,000, the median width of busy squares went from 34 to 93% of the truth at 500 m,
+  from 28 to 34% at 1 km, and from 17 to 18% at 2 km. `low` is often near `min` for a venue.
+- Random squares now hold 98% of the time. So `TrialsTest` bounds their width, where it had bounded their share by 97%.
+- Counts have 17 columns for 11, and each cut region takes more work. That time was not measured.
+
+**Tried, and dropped.**
+
+| Attempt | Result |
+|---|---|
+| Hold all walkers of cut regions on either side, and riders too under 400 m (a review's rules) | Four kinds held 77 to 86%. A dense city's 250 m squares were five times as wide. |
+| Add each level's excess to the range, the whole tile's included | Squares of 1 km were twice as wide. |
+| Keep each level's excess from going negative | Lone wide crowds held 70 to 78%, and the ground around walkers 53 to 76%. |
+| One power of the contrast for any breadth | A dense city's platforms held 84 to 89%, and a thin city's 1 km squares grew by a third. |
+| Always allow for an unseen crowd of 230 | Small crowds among 500 phones a km² gained about four points, but quiet 500 m squares were up to twice as wide again. |
+| Move `value` by the excess | A walking venue's error fell only from 30 to 27%, a platform's not at all, and that of 1 km squares rose from 3.8 to 4.4%. |
+
+So `value` is unchanged, and a walking platform still reads about 70% low. The ground around thousands of riders still misses too often: [est-67](bug-est-67-other-ranges-that-miss.md).

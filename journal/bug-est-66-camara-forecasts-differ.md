@@ -1,0 +1,15 @@
+# est-66: CAMARA's device count had its own forecast, and hid its doubt
+
+**Found by** a model tester, and by a model that read the documents.
+
+**How it showed.** After four weekday rushes and a quiet weekend, `/v1/count` forecast 1,058 for Monday's, and CAMARA 330. CAMARA also gave 56 for a lone crowd of 330, with no range.
+
+**Cause.** It shared a plan with the density cells, which learn only from 1, 7 and 14 days ago. And it gave any estimate, however wide its range.
+
+**Fix.** It learns from the same days as a count. It gives no count if the range is over twice as wide as the value, from estimator 2 on.
+
+**Tests.** `LearnedForecastTest.aDeviceCountLearnsFromTheSameDays` and `LoneCrowdTest.aDeviceCountIsGivenOnlyIfItCanStandWithoutItsRange`.
+
+**Cost.** Many areas under 500 m across, and quiet areas' visits, get `TIME_INTERVAL_NO_DATA_FOUND`.
+
+**Not covered.** A phone that leaves and returns counts twice, since storage can't link its reports. Density cells still learn from three days.

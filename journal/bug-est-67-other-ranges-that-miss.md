@@ -1,0 +1,18 @@
+# est-67: some kinds of range hold under nine times in ten
+
+**Open.** Found by a model that read the documents' own figures, and by the study for [est-63](bug-est-63-a-walking-crowd-spills.md).
+
+**How it shows.**
+
+- The ground around or beside a venue where thousands drive every way holds 73 to 91% of the time.
+- Visits to 250 m squares held 80% under estimator 1, whose errors for entries estimator 2 keeps.
+- On real series, a blank place that fills holds as little as 65%, and an undeclared match 71% an hour ahead.
+- One named place of 58 held under 70%, and one circle's forecast 56%. Neither was measured again.
+- The range stops at twice an area's share of the phones with no position.
+
+**Cause.** Riders are pooled by heading, and each pool passes its leftover up to the whole tile. A tile has no neighbours that storage could compare it with, so that spill is unseen. This is reasoned.
+Stored regions don't show where roads run, and no past shows an undeclared match.
+
+**Tried.** Larger gains and lower powers for the inner spill made ordinary squares wider faster than they mended this. Nothing was tried for the other kinds.
+
+**Test.** `CrowdTrialTest.soItDoesAroundRiders`, marked as expected to fail.
