@@ -20,5 +20,6 @@
 Neither time was measured. While an upgrade lasts, gateways of two releases can give different forecasts.
 
 **What failed.** At first, a count that flickered in and out of a blank passed for a train, and the real series' ranges were up to 5% wider. Counts are now floored at a blank's size.
+The series then scored as before, but for the gym's error at 15 minutes: 0.82 for 0.81.
 
 **Not covered.** On a place's first day, the range holds a train only for five minutes after the last. Very large areas and CAMARA's density cells go by the marks alone.

@@ -12,5 +12,8 @@ So a rush that an earlier event happened to meet is no longer forecast either. H
 Taking the larger of two forecasts was considered, and not built. It can't add fans to a rush, or take a rush out.
 
 **Tests.** `EventForecastTest.aDeclaredEventDoesNotHideTheDailyRush` and `anEventComesOnTopOfTheDailyPattern`.
+On a real cluster, the tester's peak is 1,398 (1,220 to 1,513), and the watch warns.
 
 **Cost.** It reads up to six more days for each weekday and time of day at which an event was.
+On the real series with declared events, the error 15 / 60 minutes ahead went from 0.87 / 0.66 to 0.85 / 0.59 at Dodger Stadium, and from 0.49 / 0.28 to 0.49 / 0.29 in Cologne.
+With one earlier game it went from 1.01 / 0.90 to 1.03 / 0.90. Believing differences of 2 in roots, and not 4, made the ranges up to 3% wider.

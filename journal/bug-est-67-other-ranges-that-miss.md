@@ -4,7 +4,7 @@
 
 **How it shows.**
 
-- The ground around or beside a venue where thousands drive every way holds 73 to 91% of the time.
+- The ground around a venue where thousands drive every way holds 83% of the time, and 78% in the worst city.
 - Visits to 250 m squares held 80% under estimator 1, whose errors for entries estimator 2 keeps.
 - On real series, a blank place that fills holds as little as 65%, and an undeclared match 71% an hour ahead.
 - One named place of 58 held under 70%, and one circle's forecast 56%. Neither was measured again.
