@@ -17,3 +17,7 @@ A reviewer, a model, moved it. A limit needs a measurement of what every fix wou
 
 So holding the total back would gain nothing, and would drop counted phones from every object. The last row is the price of right estimates: in a thin city a third of the crowd comes from blank tiles, and used to hide there.
 What lies above the floor is [still a bug](review-of-limits-and-scopes.md).
+
+**Test.** `ObserversTest.anExcludedCrowdShowsNoMoreThanItsAbsenceFromTheRegions` is expected to fail: of 400 phones, 146 show above the floor.
+
+Late reports from excluded ground were also said to show in their tile's `coverage`. `LateOnExcludedGroundTest` sends such reports, and only the whole service area lacks them.

@@ -79,3 +79,7 @@ The same holds for `coverage`, where a phone's tile would be switched. That was 
 
 The switching observer needs nothing but that a lone phone is refused and one among 600 is counted, which the promises require. So its 89 to 90% is what every fix would leak, and the bug is now [a limit](../docs/limits.md#privacy).
 The studies were not run again for that. `RefusedPositionsTest` now holds the carry and places to what the manual says. Its case for coverage is deleted.
+
+## The promise
+
+P7 and the library's `Verdict.SPARSE` still said or implied that the position was dropped. They now say that it is in no region of that epoch, but is carried, and counts in named places and `coverage`. Nothing that is stored has changed.

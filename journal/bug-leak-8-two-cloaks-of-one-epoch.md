@@ -61,3 +61,5 @@ Under the feed clock each proxy now notes the newest published epoch in `/dev/sh
 **Cost.** `reopen` after all proxies' machines have restarted, under the feed clock only. One small file for each proxy stays in memory until then.
 
 **What is left.** Release 0.4.0 kept no note, so its disks are believed without one, or every upgrade would need `reopen`. And a snapshot of the proxies' machines with their memory is no restart at all.
+
+Nor can anything check the time that `reopen` is given once every note is gone. `LostHistoryTest.tooEarlyAReopenCloaksNoEpochTwice` shows storage getting the second cloak then, and is expected to fail.

@@ -10,7 +10,10 @@ public enum Verdict {
   DUPLICATE,
   /** A fault hid whether it was counted. */
   UNKNOWN,
-  /** Refused: its tile held fewer than k users when the epoch closed. */
+  /**
+   * Refused: its tile held fewer than k users when the epoch closed, so it is in no region of that
+   * epoch. Its position is still carried, and counts in named places and coverage.
+   */
   SPARSE,
   /** Refused: its epoch had closed, and it was too old for the open one. */
   LATE,

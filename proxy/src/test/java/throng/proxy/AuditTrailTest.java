@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.ClockSource;
@@ -76,6 +77,18 @@ class AuditTrailTest {
         .last()
         .extracting(OperatorChange::what)
         .isEqualTo("y".repeat(1000) + "...");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "leak-29: one operator can flush the trail",
+      withExceptions = AssertionError.class)
+  void oneOperatorsManyChangesDoNotEraseAnothers() {
+    List<OperatorChange> trail =
+        new ArrayList<>(List.of(OperatorChange.of(1, "quiet", "added key bus")));
+    trail.addAll(Collections.nCopies(10_000, OperatorChange.of(2, "busy", "x".repeat(80))));
+
+    assertThat(OperatorChange.kept(trail).get(0)).isEqualTo(trail.get(0));
   }
 
   private Catalog withKey(long version, KeyScope scope) {

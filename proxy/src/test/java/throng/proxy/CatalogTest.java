@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -109,6 +110,20 @@ class CatalogTest {
         ProxyCluster.SQUARE,
         shaped("MULTIPOLYGON (%s, %s)".formatted(field, room)));
     assertRefused("wide on average", ProxyCluster.SQUARE, shaped(thread));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "leak-32: a thread gives one room the minimum area",
+      withExceptions = AssertionError.class)
+  void aRoomOnAThreadIsRefused() {
+    // A room of 16 by 22 m, and a thread 5.6 m wide and 2 km long.
+    String shape =
+        "POLYGON ((10 45, 10.02 45, 10.02 45.004, 10.01993 45.004, 10.01993 45.00005,"
+            + " 10.0002 45.00005, 10.0002 45.0002, 10 45.0002, 10 45))";
+
+    assertThatThrownBy(() -> CatalogValidator.checkNew(cluster.parameters, List.of(shaped(shape))))
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   @Test

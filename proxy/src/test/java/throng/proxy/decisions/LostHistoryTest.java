@@ -158,6 +158,33 @@ class LostHistoryTest {
   @ParameterizedTest(name = "machines that restarted: {0}")
   @ValueSource(ints = {0, 2, 3})
   void puttingEveryDiskBackCloaksNoEpochTwice(int restarted) throws IOException {
+    ProxyCluster cluster = withEveryDiskPutBack(restarted);
+    Feed again = cluster.feed("again");
+    List<Sent> sent = cluster.sendCrowd(again, 12, (EPOCH + 10) * 10_000);
+    cluster.finish(again);
+
+    assertThat(sent).noneMatch(each -> each.verdict == Verdict.COUNTED);
+    assertThat(cluster.proxies)
+        .allMatch(at -> at.service().status().problems().contains(LedgerReconciler.REOPEN));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "leak-8: nothing can check the time that reopen is given",
+      withExceptions = AssertionError.class)
+  void tooEarlyAReopenCloaksNoEpochTwice() throws IOException {
+    ProxyCluster cluster = withEveryDiskPutBack(3);
+    cluster.world.runFor(10_000);
+    cluster.reopen(EPOCH);
+    Feed again = cluster.feed("again");
+    List<Sent> sent = cluster.sendCrowd(again, 12, (EPOCH + 10) * 10_000);
+    cluster.finish(again);
+
+    assertThat(sent).noneMatch(each -> each.verdict == Verdict.COUNTED);
+  }
+
+  /** Its disks are from before it published the tenth epoch after {@code EPOCH}. */
+  private static ProxyCluster withEveryDiskPutBack(int restarted) throws IOException {
     ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
     assertCounts(cluster, EPOCH * 10_000);
     cluster.world.runFor(5000);
@@ -175,13 +202,7 @@ class LostHistoryTest {
       cluster.proxies.get(i).start();
     }
     cluster.awaitReady();
-    Feed again = cluster.feed("again");
-    List<Sent> sent = cluster.sendCrowd(again, 12, (EPOCH + 10) * 10_000);
-    cluster.finish(again);
-
-    assertThat(sent).noneMatch(each -> each.verdict == Verdict.COUNTED);
-    assertThat(cluster.proxies)
-        .allMatch(at -> at.service().status().problems().contains(LedgerReconciler.REOPEN));
+    return cluster;
   }
 
   @ParameterizedTest(name = "machines that restarted: {0}")

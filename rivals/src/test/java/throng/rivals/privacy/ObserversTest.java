@@ -5,14 +5,22 @@ import static org.assertj.core.api.Assertions.within;
 
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.time.LocalTime;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.city.City;
 import throng.city.Scenario;
+import throng.cloak.CellTally;
 import throng.cloak.Holdback;
 import throng.cloak.Spectrum;
 import throng.model.HoldbackSpec;
+import throng.model.Motions;
+import throng.rivals.privacy.ExclusionObserver.Drawing;
+import throng.rivals.privacy.NestedPlaces.Visit;
 
 /**
  * The observers must understand the shipped cloak, beat it without a holdback, and lose with one.
@@ -120,6 +128,79 @@ class ObserversTest {
         .scoreHabit(PrivacyMeasure.HABIT_MONTH, 14, 1, usual);
 
     assertThat(usual.percent(PrivacyMeasure.HABIT_MONTH)).isLessThan(15);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "leak-31: comings and goings at known times add up",
+      withExceptions = AssertionError.class)
+  void repeatedVisitsAreProvedNoMoreOftenThanAKnownDrive() {
+    Phones phones = RefusalStudy.night(400_000);
+    Neighbourhood sleepers =
+        new Neighbourhood(phones, phones.keys(phones.all(), 0), new SplittableRandom(SEED));
+    PlaceObserver observer =
+        new PlaceObserver(
+            phones, new NestedPlaces(phones, sleepers, List.of(Visit.DOZING, Visit.TAXI)));
+
+    long sureOf16 =
+        LongStream.range(0, 8)
+            .mapToObj(secret -> observer.observe(1, secret))
+            .flatMapToDouble(Arrays::stream)
+            .filter(odds -> odds > Claim.SURE)
+            .count();
+
+    assertThat(sureOf16).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "leak-24: the rest object shows more of an excluded crowd than the regions do",
+      withExceptions = AssertionError.class)
+  void anExcludedCrowdShowsNoMoreThanItsAbsenceFromTheRegions() {
+    City city = City.HALVERN;
+    ExclusionObserver observer =
+        new ExclusionObserver(
+            new Phones(city, city.bounds(), Scenario.NIGHT, LocalTime.of(1, 0), SEED, 40_000));
+
+    double aboveTheFloor =
+        LongStream.range(0, 8)
+            .mapToObj(
+                secret ->
+                    observer.crowd(Drawing.WITH_50_METRES_AROUND, ExclusionObserver.CROWD, secret))
+            .mapToDouble(rise -> rise.unexplained() - rise.lostByRegions())
+            .average()
+            .orElseThrow();
+
+    assertThat(aboveTheFloor).isLessThan(ExclusionObserver.CROWD / 10.0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "leak-30: stray fixes make a region that fewer than k phones are in",
+      withExceptions = AssertionError.class)
+  void aCrowdJustOutsideACellMakesNoRegionOfIt() {
+    Phones phones = RefusalStudy.night(400_000);
+    int latitude =
+        Phones.units((phones.parameters.bounds().south() + phones.parameters.bounds().north()) / 2);
+    int edge =
+        Phones.units((phones.parameters.bounds().west() + phones.parameters.bounds().east()) / 2);
+    while (phones.grid.cellAt(edge, latitude) == phones.grid.cellAt(edge - 1, latitude)) {
+      edge++;
+    }
+    // 500 phones stand about 2 m west of an empty cell, and their fixes are off by about 5 m.
+    Random random = new Random(SEED);
+    long[] keys = new long[500];
+    for (int i = 0; i < keys.length; i++) {
+      keys[i] =
+          CellTally.key(
+              phones.grid.cellAt(edge + (int) random.nextGaussian(-250, 600), latitude),
+              Motions.STILL);
+    }
+    long empty = phones.grid.regionOfCell(phones.grid.cellAt(edge, latitude), 0);
+
+    Release release = new Proxies(phones, 1, SEED).release(0, Crowd.of(phones.grid, keys));
+
+    assertThat(release.weights().keySet().longStream().map(Release::region)).doesNotContain(empty);
   }
 
   private void assertWinsOnlyWithout(PrivacyMeasure measure, double least, double most) {
