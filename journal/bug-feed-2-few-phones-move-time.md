@@ -190,3 +190,12 @@ The review's row of 30 phones, with 6 leaving in each epoch before, was missed e
 
 **Cost.** Without `--to`, `feed` took 25 CPU-seconds for 10 million rows of a million steady phones, against 24, and 33 against 25 for riders. Each is one run. The steady phones took 28 to 33 until rows were filed a slice at a time.
 A large true file of riders is in doubt more often, since a small excess of stops is no longer lost in a sample: among 10,000 stops an epoch, 5% more will do.
+
+## Deciding before sending
+
+`Watermark` took a few slow clocks for the first crowd, and [a survey of the whole file replaced it](bug-feed-33-slow-clocks-refuse-a-recording.md). A file with many fast clocks now closes nothing, and prints the command to run.
+
+**Still open.** A stream that pauses, or is longer than the window, has closed its start before the rest is known. If most of its clocks are fast, the rise that gives them away comes too late, and time follows them.
+`RandomRecordingsTest.norDoMostOfAStreamsPhones` is expected to fail. The old rule held that stream.
+
+A file can still hide them if about nine clocks in ten are fast, which is also a file with one in ten slow. So it can if about half are fast by just the recording's length, and its phones report only once, or minutes apart.

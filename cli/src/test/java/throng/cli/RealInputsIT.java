@@ -193,6 +193,24 @@ class RealInputsIT {
   }
 
   @Test
+  void aCutOrDoubtfulFileSendsNothingAndThePrintedCommandThenCountsIt() throws Exception {
+    List<String> rows = new ArrayList<>(Crowd.rows(Crowd.LARGE, unfed, unfed + 3));
+    rows.addAll(crowd(0, "," + Crowd.epoch(unfed + 360) + ",45.1004,10.2004,,").subList(0, 100));
+    unfed += 3;
+    Path cut = Crowd.write(home, rows.subList(0, 600));
+    Result broken = throng.run("feed", "--dir", DIR, cut, "--rows", rows.size());
+    assertThat(broken.code()).isOne();
+    assertThat(broken.err()).contains("cut short: it has 600 rows");
+
+    Result doubted = throng.run("feed", "--dir", DIR, Crowd.write(home, rows).getFileName());
+    assertThat(doubted.code()).isOne();
+    String advice =
+        doubted.err().lines().filter(line -> line.contains("are wrong")).findFirst().orElseThrow();
+    Object[] command = advice.replaceFirst(".* run: throng ", "").split(" ", -1);
+    assertThat(throng.ok(command).out()).contains("counted    1200", "future 100");
+  }
+
+  @Test
   void theArchiveReadsATopicsSchemaAndHasNoBroker() throws Exception {
     Files.writeString(
         home.resolve("r.proto"),

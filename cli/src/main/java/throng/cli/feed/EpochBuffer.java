@@ -2,15 +2,11 @@ package throng.cli.feed;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /** One epoch's rows in the input's order, packed, so that millions cost the collector nothing. */
 final class EpochBuffer {
-  private static final int UNCOUNTED = -1;
   private static final int VALUES = 5;
 
   final long epoch;
@@ -18,7 +14,6 @@ final class EpochBuffer {
   private final LongArrayList ids = new LongArrayList(3);
   private final DoubleArrayList values = new DoubleArrayList(VALUES);
   private BitSet placed = new BitSet();
-  private int phoneCount;
 
   EpochBuffer(long epoch) {
     this.epoch = epoch;
@@ -34,7 +29,6 @@ final class EpochBuffer {
     values.add(row.speed());
     values.add(row.heading());
     values.add(row.accuracy());
-    phoneCount = UNCOUNTED;
   }
 
   int size() {
@@ -46,36 +40,9 @@ final class EpochBuffer {
     return !placed.isEmpty();
   }
 
-  void forEachPhone(LongConsumer action) {
-    for (int i = 0; i < size(); i++) {
-      action.accept(phone(i));
-    }
-  }
-
-  int phoneCount() {
-    if (phoneCount == UNCOUNTED) {
-      LongSet phones = new LongOpenHashSet();
-      forEachPhone(phones::add);
-      phoneCount = phones.size();
-    }
-    return phoneCount;
-  }
-
-  /** Whether these epochs together have at least so many different phones in the service area. */
-  static boolean havePhones(Iterable<EpochBuffer> buffers, int wanted) {
-    LongSet phones = new LongOpenHashSet();
-    for (EpochBuffer buffer : buffers) {
-      for (int i = buffer.placed.nextSetBit(0); i >= 0; i = buffer.placed.nextSetBit(i + 1)) {
-        if (phones.add(buffer.phone(i)) && phones.size() == wanted) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  long firstNumber() {
-    return ids.getLong(0);
+  /** Whether it has at least so many different phones in the service area. */
+  boolean hasPhones(int wanted) {
+    return placed.stream().mapToLong(this::phone).distinct().limit(wanted).count() == wanted;
   }
 
   /** Removes the rows that are numbered up to {@code last}, and returns how many they were. */
@@ -88,7 +55,6 @@ final class EpochBuffer {
       placed = placed.get(taken, size());
       ids.removeElements(0, 3 * taken);
       values.removeElements(0, VALUES * taken);
-      phoneCount = UNCOUNTED;
     }
     return taken;
   }

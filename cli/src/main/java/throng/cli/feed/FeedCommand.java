@@ -6,12 +6,15 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 import throng.cli.ClusterCommand;
 import throng.cli.Inputs;
 import throng.cli.OutputOption;
@@ -55,6 +58,7 @@ public final class FeedCommand extends ClusterCommand {
   @Option(names = "--verdicts", paramLabel = "OUT", description = "Write each row's verdict here.")
   private @Nullable Path verdicts;
 
+  @Spec private CommandSpec spec;
   @Mixin private FeedOptions options;
   @Mixin private OutputOption output;
 
@@ -96,12 +100,16 @@ public final class FeedCommand extends ClusterCommand {
         Feeder feeder =
             new Feeder(
                 in,
-                standardInput || !Files.isRegularFile(file),
+                standardInput || !Files.isRegularFile(file) ? null : file,
                 options,
                 totals,
                 OutputOption::note);
         try (VerdictFile out = verdictFile(folder)) {
           losses = feeder.run(folder, out, source);
+        } catch (TimeInDoubt e) {
+          List<String> typed = spec.root().commandLine().getParseResult().originalArgs();
+          throw new IOException(
+              e.advice(typed, options, Settings.read(folder).parameters().epochs()), e);
         }
       }
     } catch (IOException | UncheckedIOException | IllegalArgumentException e) {

@@ -58,6 +58,13 @@ final class FeedOptions {
   @Nullable Instant to;
 
   @Option(
+      names = "--rows",
+      paramLabel = "N",
+      description =
+          "How many rows the whole input has. With any other number, it is taken for cut.")
+  @Nullable Long rows;
+
+  @Option(
       names = "--source",
       paramLabel = "NAME",
       description =
@@ -96,12 +103,40 @@ final class FeedOptions {
     if (from != null && to != null && !from.isBefore(to)) {
       throw new IllegalArgumentException("--to must be after --from");
     }
+    if (rows != null && rows < 1) {
+      throw new IllegalArgumentException("--rows must be at least 1");
+    }
     if (maxError != null && (maxError.isNaN() || maxError <= 0)) {
       throw new IllegalArgumentException("--max-error must be more than 0 metres");
     }
   }
 
+  /** Whether a time is between {@code --from} and {@code --to}. */
+  boolean wants(long millis) {
+    return millisBefore(millis) <= 0 && millisAfter(millis) < 0;
+  }
+
+  long millisBefore(long millis) {
+    return from == null ? -1 : from.toEpochMilli() - millis;
+  }
+
+  long millisAfter(long millis) {
+    return to == null ? -1 : millis - to.toEpochMilli();
+  }
+
+  /** Throws unless the input had as many rows as were stated. */
+  void checkLength(long read) throws IOException {
+    if (rows != null && read != rows) {
+      throw new IOException(
+          "the input %s: it has %s rows, and --rows says %s"
+              .formatted(read < rows ? "is cut short" : "is too long", read, rows));
+    }
+  }
+
   void checkForTopic() {
+    if (rows != null) {
+      throw new IllegalArgumentException("--rows is for a CSV, not for --kafka");
+    }
     if (part != null) {
       throw new IllegalArgumentException("--kafka takes no --part: the partitions are the parts");
     }

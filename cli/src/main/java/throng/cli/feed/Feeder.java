@@ -1,83 +1,56 @@
 package throng.cli.feed;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import throng.cli.feed.ReportCsv.Fields;
+import throng.cli.Inputs;
 import throng.client.Feed;
-import throng.client.PositionUse;
-import throng.client.Report;
 import throng.client.Verdict;
 import throng.client.input.ReportField;
 import throng.client.input.RowParser;
 import throng.client.input.RowParser.Parsed;
-import throng.client.wire.Rows;
 import throng.cluster.ErrorMessages;
 import throng.cluster.admin.ProgressThrottle;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 
-/**
- * One run of {@code feed}. One thread splits the CSV, a few parse its rows, one sends them in
- * order, and one writes the verdicts.
- */
+/** One run of {@code feed}. One thread sends the rows in order, and another writes the verdicts. */
 final class Feeder {
   private static final int MAX_INVALID_SHOWN = 20;
-  private static final int PARSERS = 3;
-  private static final int MAX_BATCHES = 16;
-  private static final Future<List<Parsed>> END = CompletableFuture.completedFuture(List.of());
-
-  /** A stream that is silent for this long has paused. */
-  private static final Duration PAUSE = Duration.ofSeconds(1);
-
-  /** A stream that only trickles counts as paused once this much time went to waiting for it. */
-  private static final Duration TRICKLE = Duration.ofSeconds(10);
 
   private final FeedOptions options;
   private final Totals totals;
-  private final Batches<Fields> records = new Batches<>(this::parse);
-  private final BlockingQueue<Future<List<Parsed>>> parsed = new ArrayBlockingQueue<>(MAX_BATCHES);
-  private final ExecutorService parsers =
-      Executors.newFixedThreadPool(PARSERS, new ThreadFactoryBuilder().setDaemon(true).build());
-  private final CompletableFuture<Feed> connected = new CompletableFuture<>();
-  private final ReportCsv csv;
-  private final RowParser parser;
-  private final boolean stream;
+  private final RowReader input;
+  private final @Nullable Path file;
   private final Consumer<String> notes;
   private @Nullable VerdictFile verdicts;
+  private @Nullable Future<?> writing;
 
   /**
    * Reads the header, so that the wrong file is refused before anything else is touched.
    *
-   * @param stream whether the input may pause, unlike a file
+   * @param file where the input can be read again; null for a stream
    */
-  Feeder(InputStream in, boolean stream, FeedOptions options, Totals totals, Consumer<String> notes)
+  Feeder(
+      InputStream in,
+      @Nullable Path file,
+      FeedOptions options,
+      Totals totals,
+      Consumer<String> notes)
       throws IOException {
-    this.parser = new RowParser(options.zone());
-    this.csv = new ReportCsv(records.watch(Gzip.unpack(in)), options.choices());
+    input = new RowReader(in, options);
+    ReportCsv csv = input.csv;
     this.options = options;
     this.totals = totals;
-    this.stream = stream;
+    this.file = file;
     this.notes = notes;
     if (csv.has(ReportField.SPEED) != csv.has(ReportField.HEADING)) {
       notes.accept("only one of speed and heading has a column, so every phone counts as still");
@@ -91,22 +64,21 @@ final class Feeder {
    * Sends every row, and returns when each has its verdict. After an error the feed is abandoned,
    * which closes no epoch.
    */
-  Losses run(Path folder, @Nullable VerdictFile file, SourceWatcher source)
-      throws IOException, InterruptedException {
-    verdicts = file;
-    Future<?> writing = file == null ? null : inBackground("write-verdicts", () -> write(file));
+  Losses run(Path folder, @Nullable VerdictFile out, SourceWatcher source)
+      throws IOException, InterruptedException, TimeInDoubt {
+    verdicts = out;
+    writing = out == null ? null : inBackground("write-verdicts", () -> write(out));
     try (Feed feed = Feed.connect(folder, options.source(), this::answered)) {
       source.watch(feed);
       try {
-        return send(feed, writing);
-      } catch (IOException | InterruptedException | RuntimeException | Error e) {
+        return send(feed);
+      } catch (IOException | InterruptedException | TimeInDoubt | RuntimeException | Error e) {
         feed.abandon();
         throw e;
       }
     } finally {
-      parsers.shutdown();
-      if (file != null && writing != null) {
-        file.end();
+      if (out != null && writing != null) {
+        out.end();
         await(writing);
       }
     }
@@ -120,95 +92,95 @@ final class Feeder {
     }
   }
 
-  private void split() throws IOException {
-    try {
-      csv.split(records::add);
-    } catch (UncheckedIOException e) {
-      throw new IOException("the input is cut short or damaged: " + ErrorMessages.describe(e), e);
-    } finally {
-      totals.unused(csv.unused());
-      records.handOver();
-      Uninterruptibles.putUninterruptibly(parsed, END);
-    }
-  }
-
-  private void parse(List<Fields> rows) {
-    Uninterruptibles.putUninterruptibly(
-        parsed, connected.thenApplyAsync(feed -> parser.parse(rows, feed::phone), parsers));
-  }
-
-  private Losses send(Feed feed, @Nullable Future<?> writing)
-      throws IOException, InterruptedException {
+  private Losses send(Feed feed) throws IOException, InterruptedException, TimeInDoubt {
     options.apply(feed);
-    connected.complete(feed);
-    Future<?> splitting = inBackground("split-rows", this::split);
     Sending target = new Sending(feed);
     if (feed.parameters().clock() == ClockSource.WALL) {
-      read(new Numbering(feed, target, target::send), () -> {}, writing);
-      await(splitting);
-      return target.losses;
-    }
-    Replay.Known known = new Replay.Known(options.from != null, options.to != null);
-    Replay replay =
-        new Replay(
-            feed.parameters(),
-            feed::rules,
-            feed.clockEpoch(),
-            System.currentTimeMillis(),
-            Replay.Room.USUAL,
-            known,
-            target);
-    try {
-      read(new Numbering(feed, target, replay::add), replay::pause, writing);
-      await(splitting);
-    } catch (IOException | IllegalArgumentException e) {
-      replay.abandon();
-      throw e;
-    }
-    replay.finish();
-    target.losses.noteReplayed(replay.crowdedTimes());
-    if (target.unreached > 0 && options.to == null) {
-      notes.accept(
-          ("time did not follow %1$s rows, from %2$s on: %3$s, so their clocks may be fast. If their"
-                  + " times are true, feed them again with --from %2$s and --to, the time at which they end")
-              .formatted(
-                  target.unreached,
-                  Instant.ofEpochMilli(target.firstUnreachedMillis),
-                  replay.hadTooManyPhones()
-                      ? "the recording has too many phones to tell whether a crowd stops before them"
-                      : "a crowd's names stop before them, or they are of too few phones or too far ahead"));
-    } else if (replay.isUnproved()) {
-      notes.accept(
-          "no crowd is known to report from the recording's start to its end, so the end is taken"
-              + " from the phones' clocks; --to states it");
+      read(input, new Numbering(feed, target, Span.EMPTY, target::send), () -> {});
+    } else {
+      replay(feed, target);
     }
     return target.losses;
   }
 
-  @SuppressWarnings("ReferenceEquality") // END is a marker.
-  private void read(Numbering numbering, Runnable onPause, @Nullable Future<?> writing)
-      throws IOException, InterruptedException {
-    Consumer<String> progress = ProgressThrottle.throttled(notes);
-    Stopwatch waited = Stopwatch.createUnstarted();
-    while (true) {
-      waited.start();
-      Future<List<Parsed>> rows = parsed.poll(PAUSE.toMillis(), TimeUnit.MILLISECONDS);
-      waited.stop();
-      if (rows == END) {
-        break;
+  private void replay(Feed feed, Sending target)
+      throws IOException, InterruptedException, TimeInDoubt {
+    Survey.Stated stated = new Survey.Stated(options.from != null, options.to != null);
+    Survey survey = new Survey(feed.parameters(), feed.rules(), stated, System.currentTimeMillis());
+    Epochs epochs = feed.parameters().epochs();
+    Replay replay =
+        new Replay(epochs, feed.rules(), feed.clockEpoch(), survey, Replay.WINDOW_ROWS, target);
+    try {
+      if (file == null) {
+        // A stream of a stated length is not known to be whole at a pause.
+        Runnable onPause = options.rows == null ? replay::pause : () -> {};
+        read(input, new Numbering(feed, target, Span.EMPTY, replay::add), onPause);
+      } else {
+        long rows = survey(feed, survey);
+        Numbering numbering = new Numbering(feed, target, replay.settle(), replay::add);
+        try (InputStream again = Inputs.open(file)) {
+          if (read(new RowReader(again, options), numbering, () -> {}) != rows) {
+            throw new IOException(
+                file + " changed while it was read; feed it again once it is whole");
+          }
+        }
       }
-      if (writing != null && writing.isDone()) {
-        await(writing);
-      }
-      if (rows != null) {
-        await(rows).forEach(numbering::add);
-        progress.accept(numbering.rows + " rows read, " + totals.rows() + " answered");
-      }
-      if (stream && (rows == null || waited.elapsed().compareTo(TRICKLE) > 0)) {
-        onPause.run();
-        waited.reset();
-      }
+      replay.finish();
+    } catch (IOException | IllegalArgumentException | TimeInDoubt e) {
+      replay.abandon();
+      throw e;
     }
+    if (target.strays > 0) {
+      Span span = replay.settle();
+      notes.accept(
+          ("the recording runs from %s to %s. %s rows lie outside it, and are refused, since so few"
+                  + " are taken for wrong clocks; --from and --to state other ends")
+              .formatted(epochs.start(span.first()), epochs.start(span.last() + 1), target.strays));
+    }
+  }
+
+  /** Reads the whole file and sends nothing, so that any fault in it closes no epoch. */
+  private long survey(Feed feed, Survey survey)
+      throws IOException, InterruptedException, TimeInDoubt {
+    Consumer<String> progress = ProgressThrottle.throttled(notes);
+    return input.read(
+        feed::phone,
+        (rows, paused) -> {
+          for (Parsed row : rows) {
+            if (row instanceof RowParser.Valid valid
+                && options.wants(valid.report().timeMillis())) {
+              Row sendable = Row.of(0, valid, feed);
+              if (sendable != null) {
+                survey.add(sendable);
+              }
+            }
+          }
+          progress.accept("checking the file before any row is sent");
+        });
+  }
+
+  private long read(RowReader reader, Numbering numbering, Runnable onPause)
+      throws IOException, InterruptedException, TimeInDoubt {
+    Consumer<String> progress = ProgressThrottle.throttled(notes);
+    long count =
+        reader.read(
+            numbering.feed::phone,
+            (rows, paused) -> {
+              if (writing != null && writing.isDone()) {
+                await(writing);
+              }
+              for (Parsed row : rows) {
+                numbering.add(row);
+              }
+              if (!rows.isEmpty()) {
+                progress.accept(numbering.rows + " rows read, " + totals.rows() + " answered");
+              }
+              if (paused) {
+                onPause.run();
+              }
+            });
+    totals.unused(reader.csv.unused());
+    return count;
   }
 
   private void answered(long row, long epoch, Verdict verdict, long sent, long answered) {
@@ -223,6 +195,10 @@ final class Feeder {
     answered(row, epoch, verdict, now, now);
   }
 
+  private interface RowSink {
+    void add(Row row) throws TimeInDoubt;
+  }
+
   /**
    * Numbers the rows, and refuses those that can't be sent before their times can move anything.
    */
@@ -230,15 +206,17 @@ final class Feeder {
     private final Feed feed;
     private final Losses losses;
     private final UnsentRows unsent;
-    private final Consumer<Row> next;
+    private final Sending target;
+    private final Span span;
+    private final RowSink next;
     private final Epochs epochs;
-    private final long fromMillis =
-        options.from == null ? Long.MIN_VALUE : options.from.toEpochMilli();
-    private final long toMillis = options.to == null ? Long.MAX_VALUE : options.to.toEpochMilli();
     private long rows;
     private boolean outside;
 
-    Numbering(Feed feed, Sending target, Consumer<Row> next) {
+    /** The span is empty unless it is known already. */
+    Numbering(Feed feed, Sending target, Span span, RowSink next) {
+      this.target = target;
+      this.span = span;
       losses = target.losses;
       unsent = target.unsent;
       this.next = next;
@@ -246,59 +224,45 @@ final class Feeder {
       epochs = feed.parameters().epochs();
     }
 
-    void add(Parsed row) {
+    void add(Parsed row) throws TimeInDoubt {
       losses.noteRead(row);
       if (row instanceof RowParser.Valid valid) {
-        valid(valid.report(), valid.phoneId());
+        valid(valid);
       } else if (row instanceof RowParser.Invalid invalid) {
         invalid(invalid.phone(), invalid.line(), invalid.cause());
       }
     }
 
-    private void valid(Report report, long phone) {
-      long number = announce(report.phone());
-      long time = report.timeMillis();
+    private void valid(RowParser.Valid valid) throws TimeInDoubt {
+      long number = announce(valid.phone());
+      long time = valid.report().timeMillis();
       long epoch = epochs.at(time);
-      PositionUse use = feed.useOf(report.lat(), report.lon(), report.accuracy(), epoch);
-      if (time < fromMillis || time >= toMillis) {
+      if (!options.wants(time)) {
         losses.noteUnwanted();
-        unsent.addUnwanted(time < fromMillis ? fromMillis - time : time - toMillis);
-        refuse(number, epoch, time < fromMillis ? Verdict.LATE : Verdict.FUTURE);
+        unsent.addUnwanted(Math.max(options.millisBefore(time), options.millisAfter(time)));
+        refuse(number, epoch, options.millisBefore(time) > 0 ? Verdict.LATE : Verdict.FUTURE);
+        return;
+      }
+      Row row = Row.of(number, valid, feed);
+      if (row != null && row.placed() && !span.isEmpty() && !span.contains(epoch)) {
+        unsent.addUnwanted(
+            Math.max(
+                epochs.startMillis(span.first()) - time, time - epochs.endMillis(span.last())));
+        target.refuseStray(row, epoch < span.first() ? Verdict.LATE : Verdict.FUTURE);
         return;
       }
       unsent.read(epoch);
-      if (feed.hasOptedOut(phone)) {
-        // With no position it moves no time, and the feed still hears that its source is alive.
-        next.accept(new Row(number, phone, time, false, Double.NaN, Rows.NOT_EVEN_ROUGHLY, 0, 0));
-      } else if (use == PositionUse.NONE) {
+      if (row == null) {
         refuse(number, epoch, Verdict.INACCURATE);
-      } else if (use == PositionUse.NO_FIX) {
-        next.accept(new Row(number, phone, time, false, Double.NaN, Rows.NO_FIX, 0, 0));
-      } else if (use == PositionUse.WITHHELD) {
-        int rough = Rows.rough(report.lat(), report.lon());
-        int remainder = Rows.remainder(report.lat(), report.lon());
-        next.accept(new Row(number, phone, time, false, Double.NaN, rough, remainder, 0));
-      } else {
-        boolean placed = feed.serves(report.lat(), report.lon(), epoch);
-        Row row =
-            new Row(
-                number,
-                phone,
-                time,
-                placed,
-                report.lat(),
-                report.lon(),
-                report.speed(),
-                report.heading(),
-                report.accuracy());
-        if (placed) {
-          totals.noteMotion(report);
-          losses.notePlaced();
-        } else {
-          noteOutside(row);
-        }
-        next.accept(row);
+        return;
       }
+      if (row.placed()) {
+        totals.noteMotion(valid.report());
+        losses.notePlaced();
+      } else if (row.hasPosition()) {
+        noteOutside(row);
+      }
+      next.add(row);
     }
 
     private void noteOutside(Row row) {
@@ -336,21 +300,17 @@ final class Feeder {
     final Losses losses;
     final UnsentRows unsent;
 
-    /** How many rows were refused because time did not get to them. */
-    long unreached;
-
-    long firstUnreachedMillis = Long.MAX_VALUE;
+    /** How many rows lie outside the recording. */
+    long strays;
 
     private final Feed feed;
 
     Sending(Feed feed) {
       this.feed = feed;
-      losses = new Losses(feed.rules().k());
-      unsent =
-          new UnsentRows(
-              feed.parameters().clock() == ClockSource.FEED,
-              feed.parameters().epochMillis(),
-              feed::noteInvalid);
+      boolean replay = feed.parameters().clock() == ClockSource.FEED;
+      // Inside a recording, any row could have counted.
+      losses = new Losses(replay ? 1 : feed.rules().k());
+      unsent = new UnsentRows(replay, feed.parameters().epochMillis(), feed::noteInvalid);
     }
 
     @Override
@@ -382,15 +342,18 @@ final class Feeder {
     }
 
     @Override
+    public void refuseStray(Row row, Verdict verdict) {
+      strays++;
+      losses.noteUnwanted();
+      Feeder.this.refuse(row.number(), feed.parameters().epochs().at(row.timeMillis()), verdict);
+    }
+
+    @Override
     public void refuse(Row row, Verdict reason) {
       Verdict verdict = feed.hasOptedOut(row.phone()) ? Verdict.EXCLUDED : reason;
       losses.noteRefused(row, verdict);
       if (row.placed() && verdict != Verdict.EXCLUDED) {
         feed.noteInvalid(row.latitude(), row.longitude());
-      }
-      if (verdict == Verdict.FUTURE || verdict == Verdict.SPARSE) {
-        unreached++;
-        firstUnreachedMillis = Math.min(firstUnreachedMillis, row.timeMillis());
       }
       Feeder.this.refuse(row.number(), feed.parameters().epochs().at(row.timeMillis()), verdict);
     }

@@ -1,6 +1,5 @@
 package throng.cli.feed;
 
-import com.google.common.collect.Range;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -9,8 +8,7 @@ import throng.client.input.RowParser;
 
 /**
  * Tells whether a run lost good rows. A fault always does, and so does refusing a crowd for its
- * time. In a replay, a few phones' wrong clocks can't be told from right ones, so their rows are
- * lost too, unless they could not have counted.
+ * time, unless its rows lie outside the recording.
  */
 final class Losses {
   private static final int MAX_LATE_PERCENT = 1;
@@ -27,16 +25,13 @@ final class Losses {
   private long future;
   private long unwanted;
   private long withoutZone;
-  private long lastLateMillis = Long.MIN_VALUE;
-  private long firstFutureMillis = Long.MAX_VALUE;
-  private Range<Long> crowdedTimes = Range.closedOpen(0L, 0L);
 
-  /** Takes how many phones make a crowd. */
+  /** Takes how many phones may not all be refused for their time. */
   Losses(int crowd) {
     this.crowd = crowd;
   }
 
-  /** Notes a row that is late or future by the user's choice, and so no loss. */
+  /** Notes a row that is late or future for lying outside the recording, and so no loss. */
   void noteUnwanted() {
     unwanted++;
   }
@@ -63,20 +58,13 @@ final class Losses {
     swapped.addOther();
   }
 
-  /** Notes a replay's {@link Replay#crowdedTimes}. */
-  void noteReplayed(Range<Long> crowdedTimes) {
-    this.crowdedTimes = crowdedTimes;
-  }
-
   /** Notes a row that was refused without being sent. */
   void noteRefused(Row row, Verdict verdict) {
     if (verdict == Verdict.LATE) {
       late++;
-      lastLateMillis = Math.max(lastLateMillis, row.timeMillis());
       note(row, latePhones);
     } else if (verdict == Verdict.FUTURE) {
       future++;
-      firstFutureMillis = Math.min(firstFutureMillis, row.timeMillis());
       note(row, futurePhones);
     }
   }
@@ -134,22 +122,11 @@ final class Losses {
     if (lost > late || latePhones.size() == crowd || 100 * late > MAX_LATE_PERCENT * rows) {
       throw new IOException("faults or lateness cost %s of %s rows".formatted(lost, rows));
     }
-    if (crowdedTimes.contains(lastLateMillis)) {
-      throw new IOException(
-          "lateness cost %s of %s rows. If they are from before the recording, give --from"
-              .formatted(late, rows));
-    }
     boolean noneTaken =
         totals.sum(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.SPARSE, Verdict.EXCLUDED) == 0;
     if (futurePhones.size() == crowd || (future > 0 && noneTaken)) {
       throw new IOException(
           "%s of %s rows were too far ahead of the cluster's time".formatted(future, rows));
-    }
-    if (!crowdedTimes.isEmpty() && firstFutureMillis < crowdedTimes.upperEndpoint()) {
-      throw new IOException(
-          ("time did not reach %s of %s rows, and they are lost. If they are from after the"
-                  + " recording, give --to")
-              .formatted(future, rows));
     }
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import com.google.common.collect.Range;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -86,13 +85,6 @@ class LossesTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> losses.check(none))
         .withMessageContaining("no row");
-  }
-
-  @Test
-  void aLastEpochThatWasCutOffFailsTheRun() {
-    refuse(1, Verdict.FUTURE);
-    losses.noteReplayed(Range.closedOpen(-1L, 1L));
-    assertThatIOException().isThrownBy(() -> losses.check(totals)).withMessageContaining("--to");
   }
 
   @ParameterizedTest

@@ -23,7 +23,7 @@ abstract class Recordings {
   static final long HOUR = 360;
   static final long DAY = 24 * HOUR;
   static final int ROOMY = 100_000;
-  static final Replay.Known END_NAMED = new Replay.Known(false, true);
+  static final Survey.Stated END_NAMED = new Survey.Stated(false, true);
 
   /** Stands for the cluster: it takes a row for its current epoch or the next. */
   static final class Cluster implements Replay.Target {
@@ -31,28 +31,22 @@ abstract class Recordings {
     final List<Long> visited = new ArrayList<>();
     final Map<Long, Integer> phones = new HashMap<>();
     final Replay replay;
-    final Losses losses = new Losses(PARAMETERS.k());
+    final Losses losses = new Losses(1);
     final Totals totals = new Totals();
-    long longerCarryFrom = Long.MAX_VALUE;
+    TimeInDoubt doubt;
     long clock;
     long rows;
     long taken;
 
     Cluster(long clock, int capacity) {
-      this(clock, capacity, new Replay.Known(false, false));
+      this(clock, capacity, new Survey.Stated(false, false));
     }
 
-    Cluster(long clock, int capacity, Replay.Known known) {
-      this(clock, new Replay.Room(capacity, PhoneEpochs.MAX_ENTRIES), known);
-    }
-
-    Cluster(long clock, Replay.Room room, Replay.Known known) {
+    Cluster(long clock, int capacity, Survey.Stated stated) {
       this.clock = clock;
-      replay = new Replay(PARAMETERS, this::rules, clock, NOW * 10_000, room, known, this);
-    }
-
-    private Rules rules() {
-      return (clock < longerCarryFrom ? PARAMETERS : PARAMETERS.withCarry(120_000)).initialRules();
+      Rules rules = PARAMETERS.initialRules();
+      Survey survey = new Survey(PARAMETERS, rules, stated, NOW * 10_000);
+      replay = new Replay(PARAMETERS.epochs(), rules, clock, survey, capacity, this);
     }
 
     /** An epoch's first row is of phone 1, its second of phone 2, and so on. */
@@ -62,24 +56,53 @@ abstract class Recordings {
     }
 
     void add(long phone, long epoch) {
-      replay.add(new Row(++rows, phone, epoch * 10_000, true, 45, 10, 0, 0));
+      add(new Row(++rows, phone, epoch * 10_000, true, 45, 10, 0, 0));
     }
 
     void addUnplaced(long phone, long epoch, double latitude) {
-      replay.add(new Row(++rows, phone, epoch * 10_000, false, latitude, 45, 0, 0));
+      add(new Row(++rows, phone, epoch * 10_000, false, latitude, 45, 0, 0));
+    }
+
+    /** A doubt stops the run, so that later rows are never read. */
+    void add(Row row) {
+      if (doubt != null) {
+        refuse(row, Verdict.UNAVAILABLE);
+        return;
+      }
+      try {
+        replay.add(row);
+      } catch (TimeInDoubt e) {
+        stop(e);
+      }
+    }
+
+    private void stop(TimeInDoubt e) {
+      doubt = e;
+      replay.abandon();
     }
 
     Cluster replay(List<Long> epochs) {
-      add(epochs).replay.finish();
-      losses.noteReplayed(replay.crowdedTimes());
+      try {
+        if (add(epochs).doubt == null) {
+          replay.finish();
+        }
+      } catch (TimeInDoubt e) {
+        stop(e);
+      }
       assertThat(taken + refused.size()).as("rows accounted for").isEqualTo(rows);
       return this;
+    }
+
+    /** Time has got to an epoch, or has stopped short of it to ask. */
+    void assertEndsAtOrAsks(long epoch, String run) {
+      assertThat(replay(List.of()).clock).as(run).isLessThanOrEqualTo(epoch);
+      assertThat(clock == epoch || doubt != null).as(run).isTrue();
     }
 
     /** Ends the input, and tells whether {@code feed} would exit with 1. */
     boolean fails() {
       replay(List.of());
-      return catchIOException(() -> losses.check(totals)) != null;
+      return doubt != null || catchIOException(() -> losses.check(totals)) != null;
     }
 
     @Override
@@ -99,6 +122,13 @@ abstract class Recordings {
         taken++;
         totals.add(Verdict.COUNTED);
       }
+    }
+
+    @Override
+    public void refuseStray(Row row, Verdict verdict) {
+      assertThat(refused.put(row.number(), verdict)).isNull();
+      totals.add(verdict);
+      losses.noteUnwanted();
     }
 
     @Override

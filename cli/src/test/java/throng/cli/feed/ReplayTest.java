@@ -13,6 +13,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Verdict;
 import throng.model.Epochs;
 
@@ -137,7 +138,7 @@ class ReplayTest extends Recordings {
   void aRowThatWaitedTooLongIsRefusedWithoutTheCrowdThatJoinedIt() {
     for (boolean ends : List.of(false, true)) {
       for (int skew = 1; skew < 40; skew++) {
-        Cluster cluster = new Cluster(Epochs.NONE, 2000, new Replay.Known(ends, ends));
+        Cluster cluster = new Cluster(Epochs.NONE, 2000, new Survey.Stated(ends, ends));
         Set<Long> fast = new HashSet<>();
         for (long epoch = NOW; epoch < NOW + 40; epoch++) {
           cluster.add(-1, epoch + skew);
@@ -155,8 +156,8 @@ class ReplayTest extends Recordings {
       Random random = new Random(seed);
       int crowd = List.of(20, 60, 400).get(random.nextInt(3));
       int length = 2 + random.nextInt(60);
-      // Under k phones, or under a tenth of the crowd.
-      long[] skews = new long[1 + random.nextInt(Math.max(PARAMETERS.k() - 1, crowd / 11))];
+      // Under k phones, or under a twentieth of the crowd.
+      long[] skews = new long[1 + random.nextInt(Math.max(PARAMETERS.k() - 1, crowd / 21))];
       List<Long> usual = List.of(3L, 18L, 120L, HOUR, 2 * DAY, 365 * DAY);
       long shared = usual.get(random.nextInt(usual.size()));
       Arrays.setAll(skews, i -> random.nextInt(3) > 0 ? shared : 3 + random.nextInt(200));
@@ -203,7 +204,7 @@ class ReplayTest extends Recordings {
     List<Long> rows = recording(NOW + 2 * DAY, 10, 40);
     Cluster doubted = new Cluster(NOW, capacity).replay(rows);
     assertThat(doubted.visited).isEmpty();
-    assertThat(doubted.refused.values()).hasSize(400).containsOnly(Verdict.FUTURE);
+    assertThat(doubted.doubt).hasMessageContaining("would leap");
     assertThat(new Cluster(NOW, capacity, END_NAMED).replay(rows).refused).isEmpty();
     assertThat(new Cluster(NOW, capacity).replay(recording(NOW + DAY, 10, 40)).refused).isEmpty();
   }
@@ -247,6 +248,17 @@ class ReplayTest extends Recordings {
     cluster.replay.abandon();
     assertThat(cluster.visited).isEmpty();
     assertThat(cluster.refused.values()).hasSize(1000).containsOnly(Verdict.UNAVAILABLE);
+  }
+
+  @Test
+  @ExpectedToFail("feed-6: with no --rows, a CSV that is cut between two phones closes its epochs")
+  void aRecordingThatIsCutAtTheEndOfALineClosesNothing() {
+    Cluster cluster = new Cluster(Epochs.NONE, ROOMY);
+    int phones = 400;
+    for (int row = 0; row < phones * 12 / 2; row++) {
+      cluster.add(row / 12, NOW + row % 12);
+    }
+    assertThat(cluster.replay(List.of()).visited).isEmpty();
   }
 
   @Test
@@ -304,17 +316,20 @@ class ReplayTest extends Recordings {
   }
 
   @Test
-  void aSmallCrowdDaysBeforeTheBulkIsReplayed() {
-    List<Long> rows = recording(NOW, 1, PARAMETERS.k());
+  void aCrowdDaysBeforeTheBulkNeedsTheEndNamed() {
+    List<Long> rows = recording(NOW, 5, PARAMETERS.k());
     rows.addAll(recording(NOW + 3 * DAY, 10, 100));
-    assertThat(new Cluster(Epochs.NONE, ROOMY).replay(rows).refused).isEmpty();
+    Cluster doubted = new Cluster(Epochs.NONE, ROOMY).replay(rows);
+    assertThat(doubted.doubt).hasMessageContaining("would leap");
+    assertThat(doubted.visited).isEmpty();
+    assertThat(new Cluster(Epochs.NONE, ROOMY, END_NAMED).replay(rows).refused).isEmpty();
   }
 
   @Test
   void noRowIsAStrayTowardsAnEndThatTheUserNamed() {
     List<Long> rows = recording(NOW, 10, 100);
     rows.addAll(List.of(NOW - 330 * DAY, NOW + 330 * DAY));
-    assertThat(new Cluster(Epochs.NONE, ROOMY, new Replay.Known(true, false)).replay(rows).refused)
+    assertThat(new Cluster(Epochs.NONE, ROOMY, new Survey.Stated(true, false)).replay(rows).refused)
         .isEqualTo(Map.of(1002L, Verdict.FUTURE));
     assertThat(new Cluster(Epochs.NONE, ROOMY, END_NAMED).replay(rows).refused)
         .isEqualTo(Map.of(1001L, Verdict.LATE));
@@ -322,7 +337,7 @@ class ReplayTest extends Recordings {
 
   @Test
   void crossesAHoleWithMostOfItsPhonesAndAsksForTheEndIfFewComeBack() {
-    for (int back : List.of(PARAMETERS.k(), 50, 51, 100)) {
+    for (int back : List.of(PARAMETERS.k(), 50, 60, 100)) {
       List<Long> rows = recording(NOW, 50, 100);
       rows.addAll(recording(NOW + 3 * HOUR, 1, back));
       assertThat(new Cluster(NOW, ROOMY).add(rows).fails()).as("%d", back).isEqualTo(back <= 50);

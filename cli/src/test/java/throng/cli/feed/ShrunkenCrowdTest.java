@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -66,36 +65,6 @@ class ShrunkenCrowdTest extends Recordings {
 
     assertThat(cluster.fails()).isTrue();
     assertThat(cluster.clock - NOW).isLessThan(160);
-  }
-
-  @Test
-  void norDoTenThousandTimesAsManyInASortedFile() {
-    Cluster cluster = new Cluster(Epochs.NONE, 20 * ROOMY);
-    int k = PARAMETERS.k();
-    for (int epoch = 0; epoch < 166; epoch++) {
-      report(cluster, 0, epoch < 160 ? Math.max(k, 1000 - 10 * epoch) : 0, epoch);
-      report(cluster, 50_000, epoch < 158 ? 0 : 10_000 * k, epoch);
-    }
-
-    assertThat(cluster.fails()).isTrue();
-    assertThat(cluster.clock - NOW).isEqualTo(159);
-    assertThat(cluster.replay.hadTooManyPhones()).isFalse();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, false, true", "0, true, false", "50, false, false"})
-  void morePhonesThanCanBeFollowedNeedAProofOrANamedEnd(int steady, boolean named, boolean asks) {
-    Cluster cluster =
-        new Cluster(Epochs.NONE, new Replay.Room(20 * ROOMY, 1000), new Replay.Known(false, named));
-    ride(cluster, new SplittableRandom(1), epoch -> 50, 0);
-    for (int epoch = 0; epoch < EPOCHS; epoch++) {
-      report(cluster, 50_000, steady, epoch);
-    }
-
-    assertThat(cluster.fails()).isEqualTo(asks);
-    assertThat(cluster.replay.hadTooManyPhones()).isEqualTo(asks);
-    assertThat(cluster.clock - NOW)
-        .isBetween(asks ? 0 : EPOCHS - 1L, asks ? LONGEST_TRIP : EPOCHS - 1L);
   }
 
   private static void report(Cluster cluster, int firstName, int phones, long epoch) {
