@@ -1,6 +1,7 @@
 package throng.kafka.format;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +16,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.avro.LogicalType;
@@ -30,6 +32,12 @@ import throng.kafka.format.Values.Slot;
  * and build every field, so this walks the schema itself.
  */
 final class AvroDecoder implements Decoder {
+  private static final String VARIABLE_SCALE = "io.debezium.data.VariableScaleDecimal";
+
+  /** Writing out a decimal takes as many digits as its scale. */
+  private static final int MAX_SCALE = 1000;
+
+  private final Choices choices;
   private final Values values;
   private final Mapping mapping;
   private final Step root;
@@ -44,6 +52,7 @@ final class AvroDecoder implements Decoder {
 
   AvroDecoder(Path file, Choices choices, Values values, Consumer<String> notes)
       throws IOException {
+    this.choices = choices;
     this.values = values;
     Schema schema;
     try (InputStream text = Files.newInputStream(file)) {
@@ -78,10 +87,12 @@ final class AvroDecoder implements Decoder {
     values.finish(mapping);
   }
 
-  private static void list(Schema schema, String path, Set<String> around, Set<String> names) {
+  private void list(Schema schema, String path, Set<String> around, Set<String> names) {
     switch (schema.getType()) {
       case RECORD -> {
-        if (around.add(schema.getFullName())) {
+        if (schema.getFullName().equals(VARIABLE_SCALE)) {
+          names.add(path);
+        } else if (around.add(schema.getFullName())) {
           for (Schema.Field field : schema.getFields()) {
             list(field.schema(), Mapping.path(path, field.name()), around, names);
           }
@@ -89,7 +100,10 @@ final class AvroDecoder implements Decoder {
         }
       }
       case UNION -> schema.getTypes().forEach(type -> list(type, path, around, names));
-      case NULL, ARRAY, MAP, BOOLEAN -> {}
+      case ARRAY ->
+          Decoder.chosenIndexes(path, choices)
+              .forEach(index -> list(schema.getElementType(), path + "." + index, around, names));
+      case NULL, MAP, BOOLEAN -> {}
       default -> names.add(path);
     }
   }
@@ -112,6 +126,13 @@ final class AvroDecoder implements Decoder {
         }
       };
     }
+    if (schema.getType() == Schema.Type.ARRAY) {
+      Map<Integer, Step> items =
+          Maps.toMap(
+              Decoder.chosenIndexes(path, choices),
+              index -> compile(schema.getElementType(), path + "." + index, wanted));
+      return () -> readItems(schema, items, 0);
+    }
     Slot slot = mapping.slot(path, values);
     return slot == null ? () -> skip(schema, 0) : value(schema, slot);
   }
@@ -119,9 +140,20 @@ final class AvroDecoder implements Decoder {
   private Step value(Schema schema, Slot slot) {
     LogicalType logical = schema.getLogicalType();
     if (logical instanceof LogicalTypes.Decimal decimal) {
-      return () ->
-          slot.set(
-              new BigDecimal(new BigInteger(bytes(schema)), decimal.getScale()).toPlainString());
+      return () -> slot.set(decimal(bytes(schema), decimal.getScale()));
+    }
+    if (logical instanceof LogicalTypes.BigDecimal) {
+      return () -> {
+        // Its bytes hold further bytes, and then the scale.
+        in.readLong();
+        slot.set(decimal(bytes(schema), in.readInt()));
+      };
+    }
+    if (schema.getFullName().equals(VARIABLE_SCALE)) {
+      return () -> {
+        int scale = in.readInt();
+        slot.set(decimal(bytes(schema), scale));
+      };
     }
     if (logical != null && logical.getName().startsWith("local-timestamp-")) {
       ChronoUnit unit =
@@ -137,6 +169,13 @@ final class AvroDecoder implements Decoder {
       case ENUM -> () -> slot.set(schema.getEnumSymbols().get(in.readEnum()));
       default -> () -> skip(schema, 0);
     };
+  }
+
+  private static String decimal(byte[] unscaled, int scale) throws IOException {
+    if (scale < -MAX_SCALE || scale > MAX_SCALE) {
+      throw new IOException("no such scale");
+    }
+    return new BigDecimal(new BigInteger(unscaled), scale).toPlainString();
   }
 
   private byte[] bytes(Schema schema) throws IOException {
@@ -168,7 +207,7 @@ final class AvroDecoder implements Decoder {
         }
       }
       case UNION -> skip(schema.getTypes().get(in.readIndex()), depth);
-      case ARRAY, MAP -> skipItems(schema, depth);
+      case ARRAY, MAP -> readItems(schema, Map.of(), depth);
       case STRING, BYTES, FIXED -> in.skipFixed(length(schema));
       case INT, LONG, ENUM -> in.readLong();
       case FLOAT -> in.readFloat();
@@ -178,19 +217,25 @@ final class AvroDecoder implements Decoder {
     }
   }
 
-  private void skipItems(Schema schema, int depth) throws IOException {
+  /** Skips all but the wanted ones, which are by their indexes. */
+  private void readItems(Schema schema, Map<Integer, Step> wanted, int depth) throws IOException {
     boolean map = schema.getType() == Schema.Type.MAP;
+    int index = 0;
     for (long items = in.readLong(); items != 0; items = in.readLong()) {
       if (items < 0) {
-        // Such a block gives its size in bytes.
-        in.skipFixed(claim(in.readLong()));
-        continue;
+        // Such a block also gives its size in bytes.
+        in.readLong();
       }
-      for (int left = claim(items); left > 0; left--) {
+      for (int left = claim(Math.abs(items)); left > 0; left--) {
         if (map) {
           in.skipFixed(claim(in.readLong()));
         }
-        skip(map ? schema.getValueType() : schema.getElementType(), depth + 1);
+        Step item = wanted.get(index++);
+        if (item == null) {
+          skip(map ? schema.getValueType() : schema.getElementType(), depth + 1);
+        } else {
+          item.read();
+        }
       }
     }
   }

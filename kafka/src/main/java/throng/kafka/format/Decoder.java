@@ -1,5 +1,10 @@
 package throng.kafka.format;
 
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import throng.client.input.ReportLayout.Choices;
+
 /** Reads one format into the {@link Values} that it was made with. Only one thread may use it. */
 interface Decoder {
   /** Objects, records and messages may be nested so deep. */
@@ -10,4 +15,15 @@ interface Decoder {
    * and never throw.
    */
   void decode(byte[] bytes, int from);
+
+  /** The items of an array that {@code --column} names, as in {@code coordinates.1}. */
+  static List<Integer> chosenIndexes(String path, Choices choices) {
+    Pattern item = Pattern.compile("(?i)" + Pattern.quote(path) + "\\.(\\d{1,9})(\\..*)?");
+    return choices.names().values().stream()
+        .map(item::matcher)
+        .filter(Matcher::matches)
+        .map(name -> Integer.valueOf(name.group(1)))
+        .distinct()
+        .toList();
+  }
 }

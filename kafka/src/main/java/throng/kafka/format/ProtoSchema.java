@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,7 @@ record ProtoSchema(Schema types, MessageType message, Map<List<Integer>, Message
     return all.stream()
         .filter(other -> !other.getType().equals(message.getType()))
         .flatMap(other -> other.getFieldsAndOneOfFields().stream())
-        .noneMatch(field -> message.getType().equals(field.getType()));
+        .map(field -> Objects.requireNonNull(field.getType()))
+        .noneMatch(type -> message.getType().equals(type.isMap() ? type.getValueType() : type));
   }
 }

@@ -36,6 +36,7 @@ final class ProtobufDecoder implements Decoder {
 
   private final ProtoSchema schema;
   private final MessageIndexes indexes;
+  private final Choices choices;
   private final Values values;
   private final Mapping mapping;
   private final List<String> wanted = new ArrayList<>();
@@ -47,9 +48,41 @@ final class ProtobufDecoder implements Decoder {
 
   private record Reader(int wireType, Step step) {}
 
+  /** A repeated field, of which some items are wanted. Numbers may come packed, or one by one. */
+  private static final class Items {
+    final Map<Integer, Reader> wanted = new HashMap<>();
+    int wireType;
+    int next;
+
+    void read(CodedInputStream in, int tag) throws IOException {
+      int given = WireFormat.getTagWireType(tag);
+      if (given == wireType) {
+        readOne(in);
+      } else if (given == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+        int outer = in.pushLimit(in.readRawVarint32());
+        while (!in.isAtEnd()) {
+          readOne(in);
+        }
+        in.popLimit(outer);
+      } else {
+        throw new InvalidProtocolBufferException("an item has another type");
+      }
+    }
+
+    private void readOne(CodedInputStream in) throws IOException {
+      Reader reader = wanted.get(next++);
+      if (reader == null) {
+        in.skipField(FIRST_TAG | wireType);
+      } else {
+        reader.step.read(in);
+      }
+    }
+  }
+
   ProtobufDecoder(
       Path file, @Nullable String message, Choices choices, Values values, Consumer<String> notes)
       throws IOException {
+    this.choices = choices;
     this.values = values;
     schema = ProtoSchema.load(file, message);
     indexes = new MessageIndexes(schema);
@@ -79,22 +112,27 @@ final class ProtobufDecoder implements Decoder {
     if (!around.add(message.getType())) {
       return;
     }
-    for (Field field : singular(message)) {
+    for (Field field : readable(message)) {
       MessageType inner = nested(field);
+      String own = path(message, path, field);
+      List<String> paths =
+          field.isRepeated()
+              ? Decoder.chosenIndexes(own, choices).stream()
+                  .map(index -> own + "." + index)
+                  .toList()
+              : List.of(own);
       if (inner == null) {
-        wanted.add(path(message, path, field));
+        wanted.addAll(paths);
       } else {
-        list(inner, path(message, path, field), around);
+        paths.forEach(each -> list(inner, each, around));
       }
     }
     around.remove(message.getType());
   }
 
-  private static List<Field> singular(MessageType message) {
+  private static List<Field> readable(MessageType message) {
     return message.getFieldsAndOneOfFields().stream()
-        .filter(
-            field ->
-                !field.isRepeated() && !type(field).isMap() && !type(field).equals(ProtoType.BOOL))
+        .filter(field -> !type(field).isMap() && !type(field).equals(ProtoType.BOOL))
         .toList();
   }
 
@@ -119,19 +157,28 @@ final class ProtobufDecoder implements Decoder {
   private Step compile(MessageType message, String parent) {
     Map<Integer, Reader> readers = new HashMap<>();
     List<Slot> zeroed = new ArrayList<>();
-    for (Field field : singular(message)) {
+    Map<Integer, Items> repeated = new HashMap<>();
+    for (Field field : readable(message)) {
       String path = path(message, parent, field);
-      MessageType inner = nested(field);
+      if (field.isRepeated()) {
+        for (int index : Decoder.chosenIndexes(path, choices)) {
+          Reader item = reader(field, path + "." + index);
+          if (item != null) {
+            Items items = repeated.computeIfAbsent(field.getTag(), tag -> new Items());
+            items.wanted.put(index, item);
+            items.wireType = item.wireType;
+          }
+        }
+        continue;
+      }
+      Reader reader = reader(field, path);
       Slot slot = mapping.slot(path, values);
-      if (inner != null
-          && (slot != null || wanted.stream().anyMatch(name -> name.startsWith(path + ".")))) {
-        readers.put(field.getTag(), delimited(compile(inner, path)));
-      } else if (slot != null) {
-        Reader reader = value(type(field), slot);
+      if (reader != null) {
         readers.put(field.getTag(), reader);
         // Proto3 leaves out a number that is 0. A phone of 0 is one that was never set.
         if (field.getEncodeMode() == Field.EncodeMode.OMIT_IDENTITY
             && reader.wireType != WireFormat.WIRETYPE_LENGTH_DELIMITED
+            && slot != null
             && !slot.textual) {
           zeroed.add(slot);
         }
@@ -139,15 +186,30 @@ final class ProtobufDecoder implements Decoder {
     }
     return in -> {
       zeroed.forEach(Slot::zeroIfUnset);
+      repeated.values().forEach(items -> items.next = 0);
       for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
         Reader reader = readers.get(WireFormat.getTagFieldNumber(tag));
-        if (reader != null && reader.wireType == WireFormat.getTagWireType(tag)) {
+        Items items = repeated.get(WireFormat.getTagFieldNumber(tag));
+        if (items != null) {
+          items.read(in, tag);
+        } else if (reader != null && reader.wireType == WireFormat.getTagWireType(tag)) {
           reader.step.read(in);
         } else if (reader != null || !in.skipField(tag)) {
           throw new InvalidProtocolBufferException("a field has another type");
         }
       }
     };
+  }
+
+  /** Null if nothing of the value at a path is wanted. */
+  private @Nullable Reader reader(Field field, String path) {
+    MessageType inner = nested(field);
+    Slot slot = mapping.slot(path, values);
+    if (inner != null
+        && (slot != null || wanted.stream().anyMatch(name -> name.startsWith(path + ".")))) {
+      return delimited(compile(inner, path));
+    }
+    return slot == null ? null : value(type(field), slot);
   }
 
   private static Reader delimited(Step content) {

@@ -1,0 +1,129 @@
+package throng.kafka.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.CodedOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.avro.Conversions;
+import org.apache.avro.io.BinaryEncoder;
+import org.apache.avro.io.EncoderFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import throng.client.Report;
+import throng.client.input.ReportField;
+import throng.client.input.ReportLayout.Choices;
+import throng.client.input.RowParser;
+import throng.kafka.format.Format.Kind;
+
+/** The less usual ways in which a schema holds a position. */
+class SchemaTypesTest {
+  private static final Report REPORT =
+      new Report("p1", 1_799_168_403_250L, 45.5, 10.25, Double.NaN, Double.NaN);
+  private static final Choices INDEXED =
+      new Choices(Map.of(ReportField.LON, "at.0", ReportField.LAT, "at.1"), null);
+  private static final double[] POSITION = {10.25, 45.5, 120};
+  private static final String MESSAGE =
+      "message R { string phone = 1; int64 time = 2; repeated double at = 3; map<string, Tag> tags = 4; } message Tag {}";
+
+  @TempDir Path folder;
+  private final ByteArrayOutputStream value = new ByteArrayOutputStream();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anAvroArrayIsReadByIndex(boolean sizedBlocks) throws IOException {
+    BinaryEncoder out = avro(sizedBlocks);
+    out.writeArrayStart();
+    out.setItemCount(POSITION.length);
+    for (double each : POSITION) {
+      out.startItem();
+      out.writeDouble(each);
+    }
+    out.writeArrayEnd();
+    out.flush();
+
+    assertReads(
+        Kind.AVRO, record("{'name':'at','type':{'type':'array','items':'double'}}"), INDEXED);
+  }
+
+  @Test
+  void decimalsMayCarryTheirOwnScale() throws IOException {
+    BinaryEncoder out = avro(false);
+    out.writeInt(1);
+    out.writeBytes(new BigDecimal("45.5").unscaledValue().toByteArray());
+    out.writeBytes(
+        new Conversions.BigDecimalConversion().toBytes(new BigDecimal("10.25"), null, null));
+    String fields =
+        """
+        {'name':'lat','type':{'type':'record','name':'io.debezium.data.VariableScaleDecimal',
+          'fields':[{'name':'scale','type':'int'},{'name':'value','type':'bytes'}]}},
+        {'name':'lon','type':{'type':'bytes','logicalType':'big-decimal'}}
+        """;
+
+    assertReads(Kind.AVRO, record(fields), Choices.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRepeatedFieldIsReadByIndex(boolean packed) throws IOException {
+    protobuf(packed);
+    assertReads(Kind.PROTOBUF, "syntax = 'proto3'; " + MESSAGE, INDEXED);
+  }
+
+  @Test
+  @ExpectedToFail("feed-39: a .proto file that names an edition is refused")
+  void anEditionIsRead() throws IOException {
+    protobuf(true);
+    assertReads(Kind.PROTOBUF, "edition = '2023'; " + MESSAGE, INDEXED);
+  }
+
+  private BinaryEncoder avro(boolean sizedBlocks) throws IOException {
+    BinaryEncoder out =
+        sizedBlocks
+            ? EncoderFactory.get().blockingBinaryEncoder(value, null)
+            : EncoderFactory.get().directBinaryEncoder(value, null);
+    out.writeString(REPORT.phone());
+    out.writeLong(REPORT.timeMillis());
+    return out;
+  }
+
+  private void protobuf(boolean packed) throws IOException {
+    CodedOutputStream out = CodedOutputStream.newInstance(value);
+    out.writeString(1, REPORT.phone());
+    out.writeInt64(2, REPORT.timeMillis());
+    if (packed) {
+      out.writeTag(3, 2);
+      out.writeUInt32NoTag(POSITION.length * Double.BYTES);
+    }
+    for (double each : POSITION) {
+      if (packed) {
+        out.writeDoubleNoTag(each);
+      } else {
+        out.writeDouble(3, each);
+      }
+    }
+    out.flush();
+  }
+
+  private static String record(String position) {
+    return "{'type':'record','name':'R','fields':[{'name':'phone','type':'string'},{'name':'time','type':'long'},%s]}"
+        .formatted(position);
+  }
+
+  private void assertReads(Kind kind, String schema, Choices choices) throws IOException {
+    Path file = Files.writeString(folder.resolve("r.proto"), schema.replace('\'', '"'));
+    RecordParser parser =
+        new RecordParser(
+            new Format(kind, file, Map.of(), null, null, null), choices, null, note -> {});
+
+    assertThat(parser.parse(0, value.toByteArray(), name -> 1))
+        .isEqualTo(new RowParser.Valid(REPORT, 1));
+  }
+}
