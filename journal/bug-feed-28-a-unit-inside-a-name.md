@@ -11,4 +11,4 @@ The first fix also stopped at `drift` and `kursgrad`, which only end like units.
 
 **Test.** `ReportLayoutTest.aUnitThatIsNotKnownIsDoubtedEvenInAColumnThatIsChosen` failed for five new names before the fix.
 
-**Cost.** Such a column needs `--speed-unit`, or a plainer name. A short unit after any other word, as in `radiusft`, is still not seen, and `triumph_speed` stops the feed.
+**Cost.** Such a column needs `--speed-unit`, or a plainer name. A short unit after a word that says nothing of its field, as in `drift`, is not taken for one, and `triumph_speed` stops the feed.

@@ -41,7 +41,12 @@ public final class ExclusionFile {
     Map<String, List<Geometry>> parts = new LinkedHashMap<>();
     for (Named feature : input.places()) {
       try {
-        Geometry shape = PlaceFile.outline(feature, Optional.ofNullable(radius), "exclusion");
+        Geometry shape =
+            PlaceFile.outline(
+                feature,
+                input.parts().get(feature.path()),
+                Optional.ofNullable(radius),
+                "exclusion");
         if (!ExclusionValidator.isServed(served, shape)) {
           throw new IllegalArgumentException(
               "'%s' is outside the service area; GeoJSON has the longitude first"

@@ -1,5 +1,7 @@
 package throng.cli.places;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
@@ -28,8 +30,21 @@ final class Outlines {
     toDegrees = AffineTransformation.scaleInstance(1 / east, 1 / north);
   }
 
+  /**
+   * The circle around a point, stretched to hold each of its parts with half the radius to spare.
+   */
+  static Geometry station(Geometry point, List<Coordinate> parts, double radius) {
+    Geometry own = circle(point, radius);
+    List<Geometry> circles = new ArrayList<>(List.of(own));
+    parts.stream()
+        .map(part -> circle(point.getFactory().createPoint(part), radius / 2))
+        .filter(each -> !own.covers(each))
+        .forEach(circles::add);
+    return circles.size() == 1 ? own : point.getFactory().buildGeometry(circles).convexHull();
+  }
+
   /** A regular polygon with the area of a circle around a point. */
-  static Geometry circle(Geometry point, double radius) {
+  private static Geometry circle(Geometry point, double radius) {
     Outlines near = new Outlines(point);
     int corners =
         (int) Math.max(MIN_CORNERS, Math.PI * Math.sqrt(radius / CIRCLE_ERROR_METRES / 2));

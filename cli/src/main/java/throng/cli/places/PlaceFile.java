@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.index.quadtree.Quadtree;
@@ -86,6 +87,7 @@ public final class PlaceFile {
     Geometry drawn =
         outline(
             named,
+            input.parts().get(named.path()),
             Optional.ofNullable(options.radius)
                 .or(() -> Optional.of(PlaceOptions.TABLE_RADIUS).filter(any -> input.isTable())),
             "place");
@@ -114,7 +116,8 @@ public final class PlaceFile {
     }
   }
 
-  static Geometry outline(Named place, Optional<Double> defaultRadius, String command) {
+  static Geometry outline(
+      Named place, List<Coordinate> parts, Optional<Double> defaultRadius, String command) {
     if (place.shape().getDimension() > 0) {
       return place.shape();
     }
@@ -130,7 +133,7 @@ public final class PlaceFile {
     if (!(radius >= 1 && radius <= MAX_RADIUS)) {
       throw new IllegalArgumentException("a radius must be from 1 to 100,000 metres");
     }
-    return Outlines.circle(place.shape(), radius);
+    return Outlines.station(place.shape(), parts, radius);
   }
 
   private boolean isLargeEnough(Geometry shape) {

@@ -5,17 +5,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Doubles;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Coordinate;
+import throng.cli.places.Stations.Stop;
 import throng.model.Json;
 
 /** Reads a CSV of points, such as a GTFS {@code stops.txt}, as GeoJSON Features. */
@@ -26,19 +31,26 @@ final class PlaceTable {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int MAX_TITLE_LINES = 20;
 
-  private final Map<String, JsonNode> features = new LinkedHashMap<>();
-  private final Map<String, JsonNode> stations = new LinkedHashMap<>();
+  private final List<Stop> stops = new ArrayList<>();
   private final Consumer<String> faults;
+  private final String prefix;
+  private final char separator;
   private List<String> header = List.of();
-  private int partsOfStations;
 
-  /** {@code faults} is told of each row that can't be read. */
-  PlaceTable(byte[] bytes, Consumer<String> faults) {
+  /**
+   * Reads the rows.
+   *
+   * @param prefix goes before where each stands, such as {@code line 3}
+   * @param faults is told of each row that can't be read
+   */
+  PlaceTable(byte[] bytes, String prefix, Consumer<String> faults) {
     this.faults = faults;
+    this.prefix = prefix;
     String text = text(bytes);
+    separator = separator(text);
     var parser =
         CsvReader.builder()
-            .fieldSeparator(separator(text))
+            .fieldSeparator(separator)
             .trimWhitespacesAroundQuotes(true)
             .allowExtraFields(true)
             .allowMissingFields(true);
@@ -50,28 +62,17 @@ final class PlaceTable {
     }
   }
 
-  /**
-   * By where each stands, such as {@code line 3}. Stations come first, so that the bus stops around
-   * one don't crowd it out.
-   */
-  Map<String, JsonNode> features() {
-    Map<String, JsonNode> all = new LinkedHashMap<>(stations);
-    all.putAll(features);
-    return all;
-  }
-
-  /** The platforms and entrances that were left out, since their station stands for them. */
-  int partsOfStations() {
-    return partsOfStations;
+  List<Stop> stops() {
+    return stops;
   }
 
   private void take(CsvRecord row) {
     List<String> fields = row.getFields().stream().map(String::strip).toList();
-    String line = "line " + row.getStartingLineNumber();
+    String line = prefix + "line " + row.getStartingLineNumber();
     if (isHeader(fields)) {
       header = fields.stream().map(PlaceTable::column).toList();
     } else if (!header.isEmpty() && !String.join("", fields).isEmpty()) {
-      if (fields.stream().anyMatch(field -> field.lines().count() > 1 || field.endsWith("\n"))) {
+      if (takesInRows(fields)) {
         throw new IllegalArgumentException(
             line
                 + " opens a quote that takes in the lines below it; remove the stray quote, or that field's line breaks");
@@ -85,39 +86,66 @@ final class PlaceTable {
     }
   }
 
+  /** An address may have several lines, but only one of a row's lines has a position. */
+  private boolean takesInRows(List<String> fields) {
+    return String.join(String.valueOf(separator), fields)
+            .lines()
+            .map(Splitter.on(separator).trimResults()::splitToList)
+            .filter(cells -> cells.stream().filter(cell -> number(cell) != null).count() >= 2)
+            .count()
+        > 1;
+  }
+
   private void add(String line, List<String> fields) {
-    ObjectNode feature = Json.MAPPER.createObjectNode().put("type", "Feature");
-    ObjectNode properties = feature.putObject("properties");
+    ObjectNode cells = Json.MAPPER.createObjectNode();
     for (int i = 0; i < header.size(); i++) {
-      properties.put(header.get(i), i < fields.size() ? fields.get(i) : "");
+      cells.put(header.get(i), i < fields.size() ? fields.get(i) : "");
     }
-    if (!properties.path("parent_station").asText().isEmpty()) {
-      partsOfStations++;
-      return;
-    }
-    var position = feature.putObject("geometry").put("type", "Point").putArray("coordinates");
-    boolean decimalComma = false;
-    for (List<String> names : List.of(LONGITUDES, LATITUDES)) {
-      String column = names.stream().filter(header::contains).findFirst().orElseThrow();
-      Double degrees =
-          Doubles.tryParse(properties.path(column).asText().replace(',', '.').replace('−', '-'));
-      if (degrees == null) {
-        faults.accept("%s: %s must be a number of degrees".formatted(line, column));
-        return;
-      }
-      position.add(degrees);
-      decimalComma |= properties.path(column).asText().contains(",");
-    }
-    String radius = properties.path("radius").asText();
-    if (decimalComma && radius.matches(".*\\.\\d{3}")) {
+    Double lon = number(cells.path(first(LONGITUDES, cells)).asText());
+    Double lat = number(cells.path(first(LATITUDES, cells)).asText());
+    stops.add(new Stop(line, cells, lon == null || lat == null ? null : new Coordinate(lon, lat)));
+  }
+
+  /** Empty if the row has a fault. */
+  Optional<JsonNode> feature(Stop stop) {
+    String lon = first(LONGITUDES, stop.cells());
+    String lat = first(LATITUDES, stop.cells());
+    Coordinate position = stop.position();
+    if (position == null) {
       faults.accept(
-          "%s: radius may have a thousands separator; write it without one".formatted(line));
-      return;
-    } else if (decimalComma && radius.contains(",")) {
-      properties.put("radius", radius.replace(',', '.'));
+          "%s: %s must be a number of degrees"
+              .formatted(stop.line(), number(stop.cell(lon)) == null ? lon : lat));
+      return Optional.empty();
     }
-    (properties.path("location_type").asText().equals("1") ? stations : features)
-        .put(line, feature);
+    ObjectNode feature = Json.MAPPER.createObjectNode().put("type", "Feature");
+    feature
+        .putObject("geometry")
+        .put("type", "Point")
+        .putArray("coordinates")
+        .add(position.x)
+        .add(position.y);
+    ObjectNode properties = feature.putObject("properties");
+    boolean decimalComma = (stop.cell(lon) + stop.cell(lat)).contains(",");
+    for (Map.Entry<String, JsonNode> cell : stop.cells().properties()) {
+      String value = cell.getValue().asText();
+      boolean convert = decimalComma && cell.getKey().matches("radius.*|min.*stay.*");
+      if (convert && value.matches(".*\\.\\d{3}\\D*")) {
+        faults.accept(
+            "%s: %s may have a thousands separator; write it without one"
+                .formatted(stop.line(), cell.getKey()));
+        return Optional.empty();
+      }
+      properties.put(cell.getKey(), convert ? value.replace(',', '.') : value);
+    }
+    return Optional.of(feature);
+  }
+
+  private static String first(List<String> columns, JsonNode cells) {
+    return columns.stream().filter(cells::has).findFirst().orElseThrow();
+  }
+
+  private static @Nullable Double number(String cell) {
+    return Doubles.tryParse(cell.replace(',', '.').replace('−', '-'));
   }
 
   private static String text(byte[] bytes) {
@@ -142,7 +170,9 @@ final class PlaceTable {
   }
 
   private static String column(String name) {
-    return Ascii.toLowerCase(name.strip()).replaceFirst("^stop (id|name|lat|lon)$", "stop_$1");
+    return Ascii.toLowerCase(name.strip())
+        .replaceFirst("^stop[- .]?(id|name|lat|lon)$", "stop_$1")
+        .replaceFirst("^(parent|location)[- .]?(station|type)$", "$1_$2");
   }
 
   private static boolean isHeader(List<String> fields) {

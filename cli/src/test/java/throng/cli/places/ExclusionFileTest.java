@@ -31,6 +31,19 @@ class ExclusionFileTest {
         .hasMessageContaining("features[2], which has no geometry");
   }
 
+  @Test
+  void aRadiusIsReadInItsUnitAndNeverPassedOver() throws IOException {
+    String point = point("10.1,45.1");
+    String hut =
+        feature(
+            "{'type':'Polygon','coordinates':[[[10.1,45.1],[10.101,45.1],[10.1,45.101],[10.1,45.1]]]}");
+
+    assertThat(read(point.replace("'name'", "'radius':1.5,'radius_units':'km','name'")))
+        .isEqualTo(read(point.replace("'name'", "'radius':1500,'name'")));
+    assertThatThrownBy(() -> read(hut.replace("'name'", "'radius':1500,'name'")))
+        .hasMessageContaining("radius");
+  }
+
   private static String point(String position) {
     return feature("{'type':'Point','coordinates':[" + position + "]}");
   }

@@ -16,6 +16,9 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKTReader;
@@ -123,6 +126,89 @@ class PlaceFileTest {
       assertThat(squareMetres(places.get("" + id)))
           .isCloseTo(Math.PI * 1e4 * id * id, withinPercentage(1));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          radius_m,min_stay_s | 400,300
+          Radius (km),Minimum Stay (minutes) | 0.4,5
+          radiusInMetres,minStayMs | 400,300000
+          radius,radius_units,min_stay,min_stay_unit | 0.4,km,5,min
+          radius,units,min_stay | 0.4,kilometers,5m
+          radius,unit,min_stay,max_stay,dwellings | 0.4 km,Cardiology,5m,2h,7
+          """)
+  void aSettingIsReadInItsUnit(String columns, String values) throws IOException {
+    String file = "name,lat,lon,%s\nA,45,10,%s\n";
+    Path clean =
+        Files.writeString(folder.resolve("clean"), file.formatted("radius,min_stay", "400,5m"));
+
+    assertThat(read(clean)).isEqualTo(add(file.formatted(columns, values)));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          radius_deg | 0.1 | radius_deg
+          geofence_radius | 400 | geofence_radius
+          buffer_m | 400 | buffer_m
+          diameter | 400 | diameter
+          radius,radius_uni | 400,km | radius_uni
+          radius,radius_unit | 400,furlongs | radius_unit
+          radius_m,radius_unit | 400,km | radius_m
+          radius,radius_km | 400,2 | radius_km
+          min_dwell | 5m | min_dwell
+          min_stay_weeks | 1 | min_stay_weeks
+          """)
+  void whatOnlyLooksLikeASettingIsRefusedByName(String columns, String values, String name) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> add("name,lat,lon,%s\nA,45,10,%s\n".formatted(columns, values)))
+        .withMessageContaining("line 2: " + name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "NA", "gone", "8"})
+  void aStopWhoseParentIsNoOtherStopIsAPlace(String parent) throws IOException {
+    String stops =
+        STOPS.replace("10.1,,", "10.1,," + parent).replace("parent_station", "Parent Station");
+
+    assertThat(add(stops).keySet()).containsExactly("007", "8", "9");
+  }
+
+  @Test
+  void aStationCoversItsPlatformsUnlessTheyAreTooFarToBeItsOwn() throws Exception {
+    Map<String, PlaceDefinition> places =
+        add(
+            STOPS
+                + "n,N,45.002,10,0,007\nb,,45.002,10.003,4,n\ne,E,44.999,10,2,007\nfar,Far,45.1,10,0,007\n");
+
+    assertThat(places.keySet()).containsExactly("007", "8", "9", "far");
+    Geometry parts = shape("MULTIPOINT (10 45, 10 45.002, 10.003 45.002, 10 44.999)");
+    assertThat(shape(places.get("007").shape()).covers(parts.buffer(0.0002))).isTrue();
+  }
+
+  @Test
+  void everyFeedOfAZipFromWindowsIsRead() throws IOException {
+    Path zip = folder.resolve("feeds.zip");
+    try (ZipOutputStream out = new ZipOutputStream(Files.newOutputStream(zip), ISO_8859_1)) {
+      out.putNextEntry(new ZipEntry("légende.txt"));
+      out.putNextEntry(new ZipEntry("bus\\stops.txt"));
+      out.write(STOPS.getBytes(UTF_8));
+      out.putNextEntry(new ZipEntry("rail\\Stops.txt"));
+      out.write("stop_id,stop_name,stop_lat,stop_lon\nr,Central,45.2,10\n".getBytes(UTF_8));
+    }
+
+    assertThat(read(zip).keySet()).containsExactly("007", "8", "9", "r");
+  }
+
+  @Test
+  void anUnusedCellMayHaveALineBreak() throws IOException {
+    assertThat(add("name,address,lat,lon\nA,\"12 Mill St\n20100, Halvern\",45,10\n"))
+        .containsOnlyKeys("A");
   }
 
   @Test

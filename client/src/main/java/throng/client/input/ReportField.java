@@ -46,7 +46,7 @@ public enum ReportField {
           Pattern.compile("heading|course|bearing|azimuth|\\b(direction|dir|hdg|angle)\\b|^track$"),
           ACCURACY,
           Pattern.compile(
-              "accura|uncertain|precision|acc\\b|\\b(eph|e?hpe|hpa|cep\\d*|radius|err|error)\\b"));
+              "accura|uncertain|precision|acc\\b|\\b(eph|e?hpe|hpa|cep\\d*|radius\\w*|err|error)\\b"));
 
   /** Words that make a name such as {@code speed_accuracy} one of another quantity's accuracy. */
   private static final Pattern NOT_OF_POSITION =
@@ -63,9 +63,16 @@ public enum ReportField {
   /** A unit other than the default that is run into a name's other words, or stands amid them. */
   private static final Map<ReportField, Pattern> BURIED_UNITS =
       Map.of(
-          SPEED, Pattern.compile("km ?h|kph|mph|knot"),
-          HEADING, Pattern.compile("(\\b|heading|course|bearing|hdg)rad(ians)?\\b"),
-          ACCURACY, Pattern.compile("(\\b|acc|accuracy|error)(ft|feet|km)\\b"));
+          SPEED,
+              Pattern.compile(
+                  "km ?h|km?ph|mph|knot|(\\b|speed|spd|vel|velocity|sog)(kts?|fps|ftp?s|cmp?s)\\b"),
+          HEADING,
+              Pattern.compile(
+                  "(\\b|heading|course|bearing|hdg|azimuth|dir|direction|angle|track|cog)m?rad(s|ians?)?\\b"),
+          ACCURACY,
+              Pattern.compile(
+                  "(\\b|acc|accuracy|err|error|radius|uncertainty|precision|range|eph|hpe|cep\\d*)(ft|km|cm|mm|yds?|mi)\\b"
+                      + "|feet|yards|miles|kilomet"));
 
   /** A column that holds N or S, or E or W. */
   private static final Pattern HEMISPHERE =

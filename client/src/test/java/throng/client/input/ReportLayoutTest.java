@@ -92,6 +92,10 @@ class ReportLayoutTest {
     "heading_mrad, HEADING",
     "headingrad, HEADING",
     "accuracyft, ACCURACY",
+    "radiusft, ACCURACY",
+    "uncertaintymiles, ACCURACY",
+    "azimuthrad, HEADING",
+    "speedkts, SPEED",
     "accuracy (yd), ACCURACY"
   })
   void aUnitThatIsNotKnownIsDoubtedEvenInAColumnThatIsChosen(String name, ReportField field) {

@@ -3,27 +3,24 @@ package throng.index.area;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableList;
-import com.google.common.primitives.Doubles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import throng.index.geometry.Polygons;
-import throng.model.Durations;
 import throng.model.Place;
+import throng.model.Wgs84;
 
 /** Gathers the named places in GeoJSON Features and their collections. */
 public final class PlaceFeatures {
   private static final String NAME = "name";
   private static final String STOP_NAME = "stop_name";
-  private static final Pattern MIN_STAY = Pattern.compile("(?i) *min[-_ ]?stay *");
   private static final int MAX_ID_LENGTH = 200;
 
   /**
@@ -102,12 +99,32 @@ public final class PlaceFeatures {
           case "Circle" -> point(geometry, "center", path);
           default -> GeoJson.shape(feature, path);
         };
+    Optional<Duration> minStay =
+        PlaceSetting.MIN_STAY
+            .in(properties, path + ".properties", true)
+            .or(() -> PlaceSetting.MIN_STAY.in(feature, path, true))
+            .map(millis -> Duration.ofMillis(Math.round(millis)));
+    return new Named(path, id(feature), name, shape, radius(feature, shape, path), minStay);
+  }
+
+  private static Optional<Double> radius(JsonNode feature, Geometry shape, String path) {
+    boolean point = shape.getDimension() == 0;
     Optional<Double> radius =
-        Stream.concat(given(geometry, "radius"), given(properties, "radius"))
-            .filter(any -> shape.getDimension() == 0)
-            .findFirst()
-            .map(value -> metres(value, path + ".radius"));
-    return new Named(path, id(feature), name, shape, radius, minStay(properties, path));
+        PlaceSetting.RADIUS
+            .in(feature.path("geometry"), path, point)
+            .or(
+                () ->
+                    PlaceSetting.RADIUS.in(feature.path("properties"), path + ".properties", point))
+            .or(() -> PlaceSetting.RADIUS.in(feature, path, point));
+    Envelope box = shape.getEnvelopeInternal();
+    // A circle that was exported as a polygon often keeps its radius, and is twice as tall.
+    if (!point
+        && radius.orElse(0.0) > box.getHeight() * Wgs84.metresPerDegreeOfLatitude(box.getMinY())) {
+      throw AreaException.invalid(
+          path + ".properties.radius",
+          "reaches beyond the polygon, and only widens a Point; remove it, or draw the whole outline");
+    }
+    return radius.filter(any -> point);
   }
 
   private static Geometry point(JsonNode geometry, String member, String path) {
@@ -117,14 +134,6 @@ public final class PlaceFeatures {
     return Polygons.FACTORY.createPoint(
         new GeoJsonShapeReader(new Envelope())
             .position(geometry.path(member), field + "." + member));
-  }
-
-  private static double metres(JsonNode value, String field) {
-    Double metres = Doubles.tryParse(value.asText());
-    if (metres == null) {
-      throw AreaException.invalid(field, "must be a number of metres, such as 80 or 62.5");
-    }
-    return metres;
   }
 
   /** A Feature's own {@code id} comes last, since many programs write its row's number there. */
@@ -151,32 +160,6 @@ public final class PlaceFeatures {
         .filter(each -> each.getKey().strip().equalsIgnoreCase(name))
         .map(Map.Entry::getValue)
         .filter(value -> !value.isNull() && !(value.isTextual() && value.asText().isBlank()));
-  }
-
-  /** A spelling that was passed over would count passers-by without a word, so any is taken. */
-  private static Optional<Duration> minStay(JsonNode properties, String feature) {
-    String field = feature + ".properties.min_stay";
-    List<Duration> given =
-        properties.properties().stream()
-            .filter(each -> MIN_STAY.matcher(each.getKey()).matches())
-            .map(Map.Entry::getValue)
-            .filter(value -> !value.isNull() && !(value.isTextual() && value.asText().isBlank()))
-            .map(value -> duration(value, field))
-            .distinct()
-            .toList();
-    if (given.size() > 1) {
-      throw AreaException.invalid(field, "is given twice, with different values");
-    }
-    return given.stream().findAny();
-  }
-
-  private static Duration duration(JsonNode value, String field) {
-    try {
-      return value.asText().equals("0") ? Duration.ZERO : Durations.parse(value.asText());
-    } catch (IllegalArgumentException e) {
-      throw AreaException.invalid(
-          field, "must be a length of time with its unit, such as 90s or 2m");
-    }
   }
 
   /** KML calls it {@code Name} and a shapefile {@code NAME}; {@code name} comes before those. */

@@ -1,0 +1,15 @@
+# feed-40: A radius or a stay with a unit was passed over
+
+**Found by** a model tester. An exclusion with `radius: 1.5` and `radius_units: "km"` covered one cell. A place with `radius_m` of 400 got 80 m, and its 300 phones read 0. `min_stay_s` gave no stay.
+
+**Cause.** Each setting was looked up by one name, and every other property was ignored.
+
+**Fix.** `PlaceSetting` reads both, for places and exclusions, in CSV and GeoJSON. A unit may be in the name, the value or a second property, and they must agree.
+A look-alike, such as `buffer_m` or `min_dwell`, is refused by name if a default would otherwise take its place. So is a radius that reaches far beyond its polygon.
+Refusing every polygon with a radius was rejected, since drawing tools keep it on the circles that they export.
+
+In a report's header, `radiusft`, `azimuthrad` and `speedkts` now stop the feed, as [`accuracyft` did](bug-feed-28-a-unit-inside-a-name.md).
+
+**Tests.** `PlaceFileTest.aSettingIsReadInItsUnit` and `whatOnlyLooksLikeASettingIsRefusedByName`, and `ExclusionFileTest.aRadiusIsReadInItsUnitAndNeverPassedOver`. All failed before. `ReportLayoutTest` has the new names.
+
+**Cost.** A file with an unrelated `diameter` or `turning_radius`, and no `radius`, needs that column renamed. Names in other languages are still passed over.
