@@ -96,7 +96,7 @@ class InputsTest {
           'min_stay':0                     | 0
           'min_stay':null                  | 60
           'min_stay':''                    | 60
-          'stay':'2m'                      | 60
+          'max_stay':'2m'                  | 60
           """)
   void aFeaturesOwnLeastStayComesFirst(String properties, long seconds) throws IOException {
     assertThat(withProperties("'name':'A'," + properties).get("A").minStayMillis())

@@ -2,8 +2,11 @@ package throng.cli.feed;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import throng.model.Epochs;
 
 /** One epoch's rows in the input's order, packed, so that millions cost the collector nothing. */
 final class EpochBuffer {
@@ -40,9 +43,17 @@ final class EpochBuffer {
     return !placed.isEmpty();
   }
 
-  /** Whether it has at least so many different phones in the service area. */
-  boolean hasPhones(int wanted) {
-    return placed.stream().mapToLong(this::phone).distinct().limit(wanted).count() == wanted;
+  /** The epoch by which these have had k phones in the service area, or {@link Epochs#NONE}. */
+  static long crowdedAt(Iterable<EpochBuffer> buffers, int k) {
+    LongSet phones = new LongOpenHashSet();
+    for (EpochBuffer buffer : buffers) {
+      for (int i = buffer.placed.nextSetBit(0); i >= 0; i = buffer.placed.nextSetBit(i + 1)) {
+        if (phones.add(buffer.phone(i)) && phones.size() == k) {
+          return buffer.epoch;
+        }
+      }
+    }
+    return Epochs.NONE;
   }
 
   /** Removes the rows that are numbered up to {@code last}, and returns how many they were. */

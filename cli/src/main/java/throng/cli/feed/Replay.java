@@ -110,7 +110,7 @@ final class Replay {
       addedAtPause = added;
       try {
         decide(Long.MAX_VALUE);
-        releaseThrough(Long.MAX_VALUE);
+        releaseThrough(EpochBuffer.crowdedAt(waiting.descendingMap().values(), rules.k()));
       } catch (TimeInDoubt e) {
         // Later rows may settle it.
       }
@@ -138,7 +138,7 @@ final class Replay {
         survey.forgetBefore(epochs.startMillis(clock) - STREAMS_MEMORY.toMillis());
       }
       Span found = survey.span(clock, through);
-      span = advanced ? span.with(found) : found;
+      span = advanced ? found.with(new Span(span.first(), clock)) : found;
     }
   }
 
@@ -173,7 +173,7 @@ final class Replay {
   /** Gives up on the rows that are numbered up to {@code last}, and on no other. */
   private void evictThrough(long last) {
     EpochBuffer next = advanced ? waiting.get(clock + 1) : null;
-    if (next != null && next.hasPhones(rules.k())) {
+    if (next != null && EpochBuffer.crowdedAt(List.of(next), rules.k()) != Epochs.NONE) {
       // The cluster takes the next epoch's rows without time moving.
       take(List.of(next), last, this::send);
     }

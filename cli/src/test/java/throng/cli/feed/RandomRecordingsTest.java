@@ -65,6 +65,7 @@ class RandomRecordingsTest extends Recordings {
     SplittableRandom random = new SplittableRandom(1);
     List<Report> reports = reports(random, Habit.STEADY, 100, 900, 0);
     reports.addAll(reports(random, Habit.STEADY, 400, 900, 60));
+    reports.replaceAll(each -> new Report(each.second + each.skew, each.phone, 0));
 
     assertThat(replay(reports, 0).clock - NOW).isLessThan(90);
   }

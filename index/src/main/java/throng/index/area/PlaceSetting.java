@@ -51,7 +51,7 @@ final class PlaceSetting {
           "a length of time with its unit, such as 90s or 2m");
 
   private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
-  private static final Pattern QUANTITY = Pattern.compile("([-+.\\deE]*\\d) ?(\\p{L}*)");
+  private static final Pattern QUANTITY = Pattern.compile("([.\\d]+(?:[eE][-+]?\\d+)?) ?(\\p{L}*)");
   private static final String UNIT = "(units?|uom)";
 
   private final String name;
@@ -100,7 +100,7 @@ final class PlaceSetting {
     for (Map.Entry<String, String> each : given.entrySet()) {
       Matcher key = named.matcher(letters(each.getKey()));
       if (key.matches()) {
-        String field = path + "." + each.getKey();
+        String field = path + "." + (key.group(1) == null ? name : each.getKey());
         double value =
             value(each.getValue(), units.get(key.group(1)), statedUnit(given, path), field);
         if (found != null && Math.abs(found - value) >= 1) {
