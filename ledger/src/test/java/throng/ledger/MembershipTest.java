@@ -128,7 +128,7 @@ class MembershipTest {
         .toList();
   }
 
-  private static void changeMembers(LedgerCluster cluster, List<Node> nodes) {
+  static void changeMembers(LedgerCluster cluster, List<Node> nodes) {
     cluster.up().forEach(proxy -> proxy.ledger().members(nodes));
     for (Proxy proxy : cluster.up()) {
       eventually(

@@ -3,8 +3,8 @@ package throng.cluster.folder;
 import java.io.IOException;
 import java.nio.file.Path;
 import throng.ledger.ratis.RatisLedger;
-import throng.model.Node;
 import throng.model.Role;
+import throng.net.DurableFiles;
 import throng.net.node.NodeServer;
 import throng.proxy.publishing.SettingsConfirmation;
 
@@ -12,22 +12,24 @@ import throng.proxy.publishing.SettingsConfirmation;
 public final class LedgerRecovery {
   private LedgerRecovery() {}
 
-  /** Marks one voter, running or not. {@code dir} is its folder or its cluster's. */
+  /**
+   * Marks one proxy, running or not. {@code dir} is its folder or its cluster's. Any proxy will do,
+   * since only the newest log knows who votes.
+   */
   public static void request(Path dir, String name) throws IOException {
-    Path folder = FolderResolver.node(dir, name);
-    Node node = FolderResolver.node(folder);
-    if (!node.voter()) {
-      throw new IllegalArgumentException(name + " is not a proxy that votes in the ledger");
-    }
-    RatisLedger.recover(folder.resolve(NodeServer.DATA).resolve("ledger"));
+    RatisLedger.recover(DurableFiles.createFolders(dataOf(dir, name).resolve("ledger")));
   }
 
   /** Leaves a {@link SettingsConfirmation} with one proxy, running or not. */
   public static void confirmSettings(Path dir, String name) throws IOException {
+    SettingsConfirmation.write(dataOf(dir, name));
+  }
+
+  private static Path dataOf(Path dir, String name) throws IOException {
     Path folder = FolderResolver.node(dir, name);
     if (FolderResolver.node(folder).role() != Role.PROXY) {
       throw new IllegalArgumentException(name + " is not a proxy");
     }
-    SettingsConfirmation.write(folder.resolve(NodeServer.DATA));
+    return folder.resolve(NodeServer.DATA);
   }
 }

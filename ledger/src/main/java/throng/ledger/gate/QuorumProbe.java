@@ -93,6 +93,21 @@ public final class QuorumProbe {
                 Sets.filter(configuration().everyone().keySet(), name -> !revoked.test(name)));
   }
 
+  /**
+   * The members with the newest log, if this voter must copy that for a recovery to keep it. It can
+   * elect only a voter that its own log or settings name.
+   */
+  public List<String> logsToCopy() {
+    List<String> holders =
+        answers.stream()
+            .filter(other -> self.last().before(other.last()) && other.last().equals(newest.last()))
+            .map(MemberStatus::name)
+            .toList();
+    boolean canElect =
+        holders.stream().allMatch(name -> configuration().votes(name) && self.roster().votes(name));
+    return recovering() && configuration().votes(self.name()) && !canElect ? holders : List.of();
+  }
+
   /** Why these answers are too few; empty if they are enough. */
   public Optional<String> shortfall() {
     for (Set<String> electorate : configuration().electorates()) {
@@ -132,7 +147,8 @@ public final class QuorumProbe {
    */
   private long termToEndDoubt() {
     if (forced && !recoveryUnderWay()) {
-      return LogPosition.firstTermOf(LogPosition.generationOf(term()) + 1);
+      return LogPosition.firstTermOf(
+          Math.max(LogPosition.generationOf(term()), newest.last().generation()) + 1);
     }
     boolean leaderAnswered =
         voters.stream().anyMatch(voter -> voter.state() == State.LEADING && voter.term() == term());

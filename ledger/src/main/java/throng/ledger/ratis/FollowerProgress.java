@@ -7,6 +7,7 @@ import throng.ledger.log.LogPosition;
 
 /** Whether a follower hears from a leader and keeps up with it. */
 final class FollowerProgress {
+  static final String NO_LEADER = "has no leader: a majority of the voters must be up and in reach";
   static final String BEHIND = "is catching up with the leader";
 
   /** Long enough that a failover, or one large entry, is not reported as a problem. */
@@ -44,7 +45,7 @@ final class FollowerProgress {
     long now = System.nanoTime();
     if (now - heardNanos >= TIMEOUT.toNanos()) {
       goal = LogPosition.NONE;
-      return Optional.of("has no leader: a majority of the voters must be up and in reach");
+      return Optional.of(NO_LEADER);
     }
     if (goal.equals(LogPosition.NONE)) {
       goal = leaderCommit;

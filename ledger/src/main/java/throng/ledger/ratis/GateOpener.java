@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import throng.ledger.gate.MemberStatus;
 import throng.ledger.gate.QuorumProbe;
@@ -72,6 +73,15 @@ final class GateOpener {
     long fence = probe.fence(Instant.now());
     if (fence > 0) {
       probe = probe(fence);
+    }
+    List<String> holders = probe.logsToCopy();
+    if (!holders.isEmpty()) {
+      // One of them may only have that log as its floor, so a second try must be able to ask
+      // another.
+      String holder = holders.get(ThreadLocalRandom.current().nextInt(holders.size()));
+      folder.keep(peers.copyLog(holder));
+      faults.stop("it takes the newer log of " + holder, FaultLatch.Remedy.FORGET);
+      return Optional.of(RaftMember.STARTING);
     }
     if (probe.shortfall().isEmpty()) {
       gate.open(probe);

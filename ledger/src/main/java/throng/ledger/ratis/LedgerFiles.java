@@ -30,6 +30,7 @@ import throng.net.DurableFiles;
  *
  * <pre>
  * raft/       Ratis's log, term and vote, and the snapshot
+ * copy/       another member's raft/, about to replace this one's
  * set-aside/  the last raft/ that could not be used, kept for an operator to look at
  * recover     an operator's word that a majority of the disks is lost
  * </pre>
@@ -115,6 +116,18 @@ final class LedgerFiles {
     }
   }
 
+  byte[] copy() throws IOException {
+    return LogCopy.of(group);
+  }
+
+  /** Keeps a {@link LogCopy}, which takes the place of the log if that is set aside next. */
+  void keep(byte[] copy) throws IOException {
+    Path draft = root.resolve("copy.new");
+    deleteTree(draft);
+    LogCopy.unpack(copy, draft.resolve(raft().relativize(group)));
+    DurableFiles.move(draft, copied());
+  }
+
   /** Readies the files for Ratis, or sets them aside if they are damaged. */
   void prepare() throws IOException {
     DurableFiles.createFolders(root);
@@ -122,6 +135,10 @@ final class LedgerFiles {
     if (failure.isPresent()) {
       throw new IOException("its disk takes no writes (" + failure.get().getMessage() + ")");
     }
+    if (Files.exists(copied()) && Files.notExists(raft())) {
+      DurableFiles.move(copied(), raft());
+    }
+    deleteTree(copied());
     if (Files.notExists(group)) {
       return;
     }
@@ -185,6 +202,10 @@ final class LedgerFiles {
         Files.write(members, snapshot.get().configuration);
       }
     }
+  }
+
+  private Path copied() {
+    return root.resolve("copy");
   }
 
   private Path aside() {

@@ -2,6 +2,7 @@ package throng.ledger.ratis;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Futures;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,6 +39,7 @@ import throng.net.tls.Identity;
 /** Knows where the other members are, and calls their {@link MemberService}. */
 public final class MemberClient implements AutoCloseable {
   private static final Duration ASK_TIMEOUT = Duration.ofMillis(700);
+  private static final Duration COPY_TIMEOUT = Duration.ofMinutes(2);
 
   /** How long a connection may answer nothing before it is replaced. */
   private static final Duration REDIAL_AFTER = Duration.ofSeconds(5);
@@ -53,6 +55,9 @@ public final class MemberClient implements AutoCloseable {
   private final X509TrustManager trust;
   private final GrpcTlsConfig tls;
   private final SslContext clientTls;
+
+  /** This member's name and address, for members whose settings are older than it is. */
+  private final byte[] introduction;
 
   /** The first address learned for a name stays, so the settings outrank the log. */
   private final Map<String, String> addresses = new ConcurrentHashMap<>();
@@ -86,6 +91,9 @@ public final class MemberClient implements AutoCloseable {
             .setSslProvider(SslContext.defaultServerProvider())
             .build();
     this.clientTls = GrpcUtil.buildSslContextForClient(tls);
+    this.introduction =
+        Json.write(
+            MemberConfiguration.of(settings.catalog().node(settings.name()).stream().toList()));
     learn(MemberConfiguration.of(settings.catalog().nodes(Role.PROXY)));
   }
 
@@ -154,6 +162,19 @@ public final class MemberClient implements AutoCloseable {
     return asked.stream().map(CompletableFuture::join).flatMap(Optional::stream).toList();
   }
 
+  /** Tells every member where this one is, and waits for none. */
+  void introduce() {
+    addresses.keySet().stream()
+        .filter(name -> !name.equals(settings.name()))
+        .forEach(name -> ask(name, 0));
+  }
+
+  /** Blocks for a member's {@link LogCopy}. */
+  byte[] copyLog(String name) throws IOException {
+    return Futures.getChecked(
+        call(name, MemberService.COPY, new byte[0], COPY_TIMEOUT), IOException.class);
+  }
+
   /** Completes as soon as most voters, with this member, have a log that ends in a term. */
   CompletableFuture<Void> confirm(long term, MemberConfiguration members) {
     learn(members);
@@ -188,7 +209,8 @@ public final class MemberClient implements AutoCloseable {
   }
 
   private CompletableFuture<Optional<MemberStatus>> ask(String name, long fence) {
-    return call(name, MemberService.ASK, new Output().unsigned(fence).toByteArray(), ASK_TIMEOUT)
+    byte[] request = new Output().unsigned(fence).bytes(introduction).toByteArray();
+    return call(name, MemberService.ASK, request, ASK_TIMEOUT)
         .thenApply(reply -> Optional.of(Json.read(reply, MemberStatus.class)))
         .thenApply(status -> status.filter(answer -> answer.name().equals(name)))
         .exceptionally(unreachable -> Optional.empty());
@@ -244,6 +266,7 @@ public final class MemberClient implements AutoCloseable {
         NettyChannelBuilder.forTarget(target(name))
             .proxyDetector(address -> null)
             .sslContext(clientTls)
+            .maxInboundMessageSize(LogCopy.MAX_BYTES)
             .disableRetry()
             .build());
   }

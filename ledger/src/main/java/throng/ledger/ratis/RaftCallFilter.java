@@ -36,7 +36,7 @@ final class RaftCallFilter {
   private final FollowerProgress progress;
   private final ElectionTimeout timeout;
 
-  /** The last term in which this member voted for a log that contains its own. */
+  /** The last term in which this member found that a leader's log contains its own. */
   private long endorsedTerm;
 
   private String endorsedLeader = "";
@@ -185,16 +185,19 @@ final class RaftCallFilter {
 
   /**
    * A log from before a recovery may hold committed entries that the new generation lacks. It is
-   * known not to only if this member voted for the leader that carries it over.
+   * known not to only if this member voted for the leader that carries it over, or has all of it
+   * from that leader.
    */
   private void checkGeneration(RaftServer.Division division, RaftRpcRequestProto call, long term)
       throws IOException {
     LogPosition last = RaftMember.lastOf(division);
+    if (last.equals(LogPosition.NONE)) {
+      endorsedTerm = term;
+      endorsedLeader = call.getRequestorId().toStringUtf8();
+    }
     boolean endorsed =
         term == endorsedTerm && call.getRequestorId().toStringUtf8().equals(endorsedLeader);
-    if (!last.equals(LogPosition.NONE)
-        && last.generation() < LogPosition.generationOf(term)
-        && !endorsed) {
+    if (last.generation() < LogPosition.generationOf(term) && !endorsed) {
       throw forget("its log is from before a recovery");
     }
   }

@@ -58,6 +58,9 @@ final class RaftMember implements Closeable {
 
   private static final int APPLY_STALL_TICKS = 600;
 
+  /** Well within the least time that a starting member waits at its gate. */
+  private static final int INTRODUCTION_TICKS = 3;
+
   /** A leader, and the term in which this member knows it as such. */
   record Leader(String name, long term) {}
 
@@ -66,6 +69,7 @@ final class RaftMember implements Closeable {
 
   private final String name;
   private final LedgerFiles folder;
+  private final MemberClient peers;
   private final FaultLatch faults = new FaultLatch();
   private final StartGate gate = new StartGate();
   private final FollowerProgress progress = new FollowerProgress();
@@ -83,6 +87,7 @@ final class RaftMember implements Closeable {
   private volatile boolean following;
   private volatile @Nullable Members members;
   private boolean markedAtGate;
+  private int leaderlessTicks;
 
   /** Entries that other members forward go to {@code submit}. Call {@link #start} next. */
   RaftMember(
@@ -94,11 +99,13 @@ final class RaftMember implements Closeable {
       throws IOException {
     this.name = settings.name();
     this.folder = folder;
+    this.peers = peers;
     this.opener = new GateOpener(gate, folder, peers, faults, this::status);
     this.machine = new LedgerStateMachine(applier, folder, faults);
     this.filter = new RaftCallFilter(gate, folder, faults, progress, timeout);
     this.transport =
-        new GatedTransport(peers, MemberService.of(this::answer, submit), filter, faults);
+        new GatedTransport(
+            peers, MemberService.of(this::answer, this::meet, this::copy, submit), filter, faults);
     MemberConfiguration configuration =
         MemberConfiguration.of(settings.catalog().nodes(Role.PROXY));
     Node self = settings.catalog().node(name).orElseThrow();
@@ -189,6 +196,12 @@ final class RaftMember implements Closeable {
     Optional<String> problem = problem();
     following = problem.isEmpty();
     watch(problem);
+    if (problem.filter(FollowerProgress.NO_LEADER::equals).isPresent()
+        && leaderlessTicks++ % INTRODUCTION_TICKS == 0) {
+      // The others may have lost their disks, and have settings from before this member was added.
+      peers.learn(configuration());
+      peers.introduce();
+    }
     if (recoveryAsked && following) {
       folder.recoveryDone();
     } else if (recoveryAsked && !markedAtGate) {
@@ -318,6 +331,23 @@ final class RaftMember implements Closeable {
     try {
       return CompletableFuture.completedFuture(
           filter.answer(term, this::status, division.getRaftLog()));
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private void meet(MemberConfiguration caller) {
+    if (!gate.isOpen()) {
+      peers.learn(caller);
+    }
+  }
+
+  private CompletableFuture<byte[]> copy() {
+    if (lastOf(division).before(status().last())) {
+      return CompletableFuture.failedFuture(new IOException("its log ends below its floor"));
+    }
+    try {
+      return CompletableFuture.completedFuture(folder.copy());
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -1,0 +1,82 @@
+package throng.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static throng.ledger.LedgerCluster.eventually;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import throng.ledger.ratis.RatisLedger;
+import throng.model.Node;
+
+/** A recovery goes on from the newest log that is left, whoever has it. */
+class RecoveryTest {
+  @ParameterizedTest(name = "asked of p{0}, the survivor restarts: {1}")
+  @CsvSource({"1, false", "3, false", "1, true"})
+  void aSurvivorThatTheOthersSettingsDoNotNameKeepsItsLog(
+      int asked, boolean restarts, @TempDir Path home) throws Exception {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 0)) {
+      List<Node> added = IntStream.range(0, 4).mapToObj(i -> cluster.node(i, i < 3)).toList();
+      Proxy survivor = cluster.add(added.get(3), added);
+      survivor.start();
+      MembershipTest.changeMembers(cluster, added);
+      cluster.all().get(0).stop();
+      MembershipTest.changeMembers(
+          cluster, IntStream.range(1, 4).mapToObj(i -> cluster.node(i, true)).toList());
+
+      List<Proxy> lost = cluster.all().subList(1, 3);
+      for (Proxy proxy : lost) {
+        proxy.wipe();
+      }
+      if (restarts) {
+        survivor.stop();
+        survivor.start();
+      }
+      cluster.start(lost);
+      eventually(() -> assertThat(survivor.problems()).isNotEmpty());
+      RatisLedger.recover(Files.createDirectories(cluster.all().get(asked).folder()));
+
+      assertNothingLost(cluster);
+    }
+  }
+
+  @ParameterizedTest(name = "a voter has an older log: {0}, the listener restarts: {1}")
+  @CsvSource({"false, false", "true, true"})
+  void soDoesOneThatHasNoVote(boolean older, boolean restarts, @TempDir Path home)
+      throws Exception {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 1)) {
+      Proxy voter = cluster.all().get(0);
+      Proxy listener = cluster.all().get(3);
+      voter.backUp();
+      cluster.outgrowLog(cluster.leader(), "later");
+      cluster.commit("last");
+      cluster.awaitAgreement();
+
+      for (Proxy lost : cluster.votersBut()) {
+        lost.wipe();
+      }
+      if (older) {
+        Files.move(voter.home().resolve("backup"), voter.folder());
+      }
+      if (restarts) {
+        listener.stop();
+        listener.start();
+      }
+      cluster.start(cluster.votersBut());
+      eventually(() -> assertThat(voter.problems()).contains("throng node recover"));
+      RatisLedger.recover(voter.folder());
+
+      assertNothingLost(cluster);
+    }
+  }
+
+  private static void assertNothingLost(LedgerCluster cluster) {
+    cluster.commit("afresh");
+    assertThat(cluster.leader().replica().lines()).contains("first", RecordingReplica.RECOVERED);
+    cluster.awaitAgreement();
+  }
+}
