@@ -1,6 +1,7 @@
 package throng.net.rpc;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -34,6 +35,7 @@ import throng.net.tls.Identity;
  */
 public final class ParameterCheck {
   static final String FILE = "parameters";
+  private static final String COUNTRY = "country";
 
   /** One node's word must not be enough to stop another. */
   private static final int DISSENTERS_TO_STOP = 2;
@@ -74,12 +76,21 @@ public final class ParameterCheck {
       LOG.warn("{} is damaged, so other nodes must confirm the parameters", file);
       return new ParameterCheck(parameters, file, stop);
     }
-    Optional<String> difference = difference(parameters, recorded, "in " + file);
+    boolean gainsCountry =
+        !parameters.country().isEmpty()
+            && Json.read(recorded, JsonNode.class).path(COUNTRY).asText().isEmpty();
+    Optional<String> difference =
+        difference(parameters, gainsCountry ? withoutCountry(recorded) : recorded, "in " + file);
     if (difference.isPresent()) {
       throw new IllegalArgumentException(
           "a cluster's parameters are fixed when it is created, but " + difference.get());
     }
-    return new ParameterCheck(parameters, null, stop);
+    return new ParameterCheck(parameters, gainsCountry ? file : null, stop);
+  }
+
+  /** The country only says how phones are named, so no stored byte depends on it. */
+  public static byte[] withoutCountry(byte[] parameters) {
+    return Json.write(Json.read(parameters, ObjectNode.class).without(COUNTRY));
   }
 
   /**

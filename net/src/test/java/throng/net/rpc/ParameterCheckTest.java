@@ -81,6 +81,22 @@ class ParameterCheckTest extends AbstractNetTest {
   }
 
   @Test
+  void aClusterWithNoCountryCanBeGivenOneButNotAnother() throws Exception {
+    NetFixture.Running peer = fixture.start("s1", Role.STORAGE);
+    Node node = nodeBeside(Role.GATEWAY, peer.node());
+    start(node).server().close();
+    peer.server().close();
+
+    edit("s1", "country", "\"RU\"");
+    edit("it", "country", "\"RU\"");
+    start(peer.node());
+    start(node).server().close();
+
+    edit("it", "country", "\"IT\"");
+    assertThatThrownBy(() -> start(node)).hasMessageContaining("but country is");
+  }
+
+  @Test
   void oneThatStartedAloneIsCutOffAndStopsOnceTwoDisagree() throws Exception {
     Node first = fixture.node("s1", Role.STORAGE);
     Node second = fixture.node("s2", Role.STORAGE);

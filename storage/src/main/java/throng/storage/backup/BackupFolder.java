@@ -76,7 +76,8 @@ public final class BackupFolder implements Closeable {
     }
     requireKnownVersion(index.catalog());
     Optional<String> difference =
-        ParameterCheck.difference(parameters, index.parameters(), "in the backup");
+        ParameterCheck.difference(
+            parameters, ParameterCheck.withoutCountry(index.parameters()), "in the backup");
     if (difference.isPresent()) {
       throw new IOException("the parameters differ: " + difference.get());
     }
