@@ -140,19 +140,23 @@ final class NodeCommands {
     @Override
     public void run() throws IOException {
       try (LocalCluster cluster = LocalCluster.open(dir())) {
-        Node node =
-            new NodeAdmin(cluster.admin())
-                .add(
-                    cluster.folder(), new NodeAdmin.Newcomer(role, name, host, port, rack, listen));
-        if (noStart || !Addresses.loopback(node.host())) {
-          System.out.printf(
-              "%s is added. Copy %s to %s, and run 'throng serve' on it%n",
-              node.name(), cluster.folder().node(node.name()), node.host());
-        } else {
-          cluster.startNode(node.name(), OutputOption::note);
-          cluster.awaitCalm(OutputOption::note);
-          System.out.println(cluster.admin().ask(node).describe());
-        }
+        new NodeAdmin(cluster.admin())
+            .add(
+                cluster.folder(),
+                new NodeAdmin.Newcomer(role, name, host, port, rack, listen),
+                node -> launch(cluster, node));
+      }
+    }
+
+    private void launch(LocalCluster cluster, Node node) throws IOException {
+      if (noStart || !Addresses.loopback(node.host())) {
+        System.out.printf(
+            "%s is added. Copy %s to %s, and run 'throng serve' on it%n",
+            node.name(), cluster.folder().node(node.name()), node.host());
+      } else {
+        cluster.startNode(node.name(), OutputOption::note);
+        cluster.awaitCalm(OutputOption::note);
+        System.out.println(cluster.admin().ask(node).describe());
       }
     }
   }

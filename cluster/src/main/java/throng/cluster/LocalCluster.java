@@ -17,10 +17,8 @@ import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.ClusterSpec;
 import throng.cluster.folder.FolderResolver;
 import throng.cluster.folder.LocalPorts;
-import throng.cluster.folder.TopologyRules;
 import throng.cluster.partner.GatewayClient;
 import throng.cluster.partner.GatewaySelector;
-import throng.model.Catalog;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
@@ -145,19 +143,9 @@ public final class LocalCluster implements Closeable {
     status().troubles().forEach(trouble -> progress.accept("not healthy yet: " + trouble));
   }
 
-  /**
-   * As {@link NodeAdmin#remove}; then stops the node, and moves its folder to removed/. It also
-   * finishes a run that was cut short between the two.
-   */
+  /** As {@link NodeAdmin#remove}; then stops the node, and moves its folder to removed/. */
   public void removeNode(String name, boolean force, Consumer<String> progress) throws IOException {
-    Catalog catalog = admin.catalog();
-    if (catalog.node(name).isEmpty()
-        && catalog.revoked().contains(name)
-        && FolderResolver.hasSettings(folder.node(name))) {
-      admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
-    } else {
-      new NodeAdmin(admin).remove(name, force, progress);
-    }
+    new NodeAdmin(admin).remove(name, force, progress);
     stopIn(List.of(folder.node(name)));
     folder.setAside(name);
   }

@@ -1,13 +1,19 @@
 package throng.cluster;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,6 +33,7 @@ import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
 import throng.model.Node;
 import throng.model.Role;
+import throng.net.DurableFiles;
 import throng.net.tls.CertificateAuthority;
 
 /** Adds nodes to a running cluster, moves their work away, and removes them. */
@@ -35,6 +42,9 @@ public final class NodeAdmin {
   private static final Duration TIME_TO_DRAIN = Duration.ofDays(1);
 
   private static final Duration TIME_TO_ANSWER = Duration.ofSeconds(30);
+
+  /** In a node's folder until the command that adds it has ended. */
+  private static final String UNFINISHED = "being-added";
 
   /** Proxies are not ready during an election. */
   private static final Duration TIME_TO_BE_READY = Duration.ofSeconds(5);
@@ -61,23 +71,45 @@ public final class NodeAdmin {
     }
   }
 
+  /** What is left to do for a node once its folder is written. */
+  public interface Launch {
+    void launch(Node node) throws IOException;
+  }
+
   private final AdminClient admin;
 
   public NodeAdmin(AdminClient admin) {
     this.admin = admin;
   }
 
-  /**
-   * Enters a node in the catalog and writes its folder, or finishes a run that was cut short
-   * between the two. The caller starts it.
-   */
+  /** Adds a node, which the caller starts. */
   public Node add(ClusterFolder folder, Newcomer newcomer) throws IOException {
+    return add(folder, newcomer, node -> {});
+  }
+
+  /** Enters a node in the catalog, writes its folder and launches it; or finishes such a run. */
+  public Node add(ClusterFolder folder, Newcomer newcomer, Launch last) throws IOException {
+    Node node = enter(folder, newcomer);
+    last.launch(node);
+    Files.deleteIfExists(folder.node(node.name()).resolve(UNFINISHED));
+    DurableFiles.sync(folder.node(node.name()));
+    return node;
+  }
+
+  private Node enter(ClusterFolder folder, Newcomer newcomer) throws IOException {
     CertificateAuthority authority = folder.authority();
     Catalog before = admin.catalog();
     for (Node entered : before.nodes(newcomer.role())) {
+      Path home = folder.node(entered.name());
       if (newcomer.describes(entered)
-          && !FolderResolver.hasSettings(folder.node(entered.name()))
+          && FolderResolver.hasSettings(home)
+          && Files.exists(home.resolve(UNFINISHED))) {
+        return entered;
+      }
+      if (newcomer.describes(entered)
+          && !FolderResolver.hasSettings(home)
           && admin.ask(entered).answer() == null) {
+        markUnfinished(home);
         folder.writeNode(authority, entered, newcomer.listen(), admin.parameters(), before);
         return entered;
       }
@@ -101,8 +133,18 @@ public final class NodeAdmin {
                       node, current.catalog().nodes(), draft.nodes(), running));
               return draft;
             });
+    markUnfinished(folder.node(node.name()));
     folder.writeNode(authority, node, newcomer.listen(), admin.parameters(), catalog);
     return find(catalog, node.name());
+  }
+
+  private static void markUnfinished(Path home) throws IOException {
+    DurableFiles.write(DurableFiles.createFolders(home).resolve(UNFINISHED), new byte[0]);
+  }
+
+  private Set<String> silent(List<Node> nodes) {
+    return Sets.difference(
+        ImmutableSet.copyOf(Lists.transform(nodes, Node::name)), answering(nodes));
   }
 
   private Set<String> answering(List<Node> nodes) {
@@ -213,42 +255,48 @@ public final class NodeAdmin {
     admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
   }
 
-  private static CatalogDraft withDraining(Catalog catalog, String name, boolean draining) {
+  /**
+   * The ledger can't give a vote to a proxy that is down, so the votes then stay where they are.
+   */
+  private CatalogDraft withDraining(Catalog catalog, String name, boolean draining) {
     Node node = find(catalog, name);
     CatalogDraft draft = CatalogDraft.after(catalog);
     draft
         .nodes()
         .set(draft.nodes().indexOf(node), TopologyRules.with(node, node.voter(), draining));
-    draft.chooseVoters();
+    Set<String> unfit =
+        silent(catalog.nodes(Role.PROXY).stream().filter(proxy -> !proxy.voter()).toList());
+    List<Node> chosen = TopologyRules.withVoters(draft.nodes(), unfit);
+    if (chosen.stream().noneMatch(each -> each.voter() && unfit.contains(each.name()))) {
+      Collections.copy(draft.nodes(), chosen);
+    }
     return draft;
   }
 
   /**
-   * Drains a node if it answers, takes it out of the catalog and revokes its certificate. The
-   * caller stops it.
+   * Drains a node if it answers, takes it out of the catalog and revokes its certificate; or
+   * finishes such a run. The caller stops it.
    *
-   * @param force remove a dead node even while others of its role are silent too, and a storage
-   *     server even while others lack what it may hold; and don't drain one that is not ready
+   * @param force remove a node even while others of its role are silent, and a storage server even
+   *     while others lack what it may hold; and don't drain one that is not ready
    */
   public void remove(String name, boolean force, Consumer<String> progress) throws IOException {
     Catalog before = admin.catalog();
+    if (before.node(name).isEmpty() && before.revoked().contains(name)) {
+      admin.awaitSpread(before, TopologyRules.NODE_ROLES);
+      return;
+    }
     Node node = find(before, name);
     checkSize(before, node);
     if (node.role() == Role.PROXY) {
       // Only to refuse before anything is changed.
       withoutVote(before, name);
     }
+    if (!force && node.role() != Role.GATEWAY) {
+      requirePeersUp(node, before);
+    }
     if (admin.ask(node).answer() != null) {
       drainToRemove(node, force, progress);
-    } else if (!force) {
-      for (Member other : admin.ask(before.nodes(node.role()))) {
-        if (other.answer() == null && !other.name().equals(name) && node.role() != Role.GATEWAY) {
-          throw new IllegalArgumentException(
-              "%s does not answer either, so %s may hold what no other node has. Start one of them,"
-                      .formatted(other.name(), name)
-                  + " or use --force if this one is gone for good");
-        }
-      }
     }
     if (node.role() == Role.STORAGE && !force) {
       requireOthersWhole(name, progress);
@@ -258,6 +306,23 @@ public final class NodeAdmin {
       catalog = admin.change(current -> stepOut(current.catalog(), name));
     } while (catalog.node(name).isPresent());
     admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
+  }
+
+  private void requirePeersUp(Node leaving, Catalog catalog) throws IOException {
+    List<Node> peers =
+        catalog.nodes(leaving.role()).stream().filter(peer -> !peer.equals(leaving)).toList();
+    Set<String> down = new TreeSet<>(silent(peers));
+    Polling.until(
+        TIME_TO_BE_READY,
+        () -> {
+          down.retainAll(silent(peers));
+          return down.isEmpty();
+        });
+    if (!down.isEmpty()) {
+      throw new IllegalArgumentException(
+          "%s does not answer, so the cluster may need %s. Start what is down, or use --force"
+              .formatted(String.join(", ", down), leaving.name()));
+    }
   }
 
   /** One whose disk has failed answers, but can't drain. It may learn that only as it tries. */
@@ -300,11 +365,7 @@ public final class NodeAdmin {
   }
 
   private List<Node> withoutVote(Catalog catalog, String name) {
-    Set<String> silent =
-        admin.ask(catalog.nodes(Role.PROXY)).stream()
-            .filter(proxy -> proxy.answer() == null)
-            .map(Member::name)
-            .collect(Collectors.toSet());
+    Set<String> silent = silent(catalog.nodes(Role.PROXY));
     List<Node> nodes = TopologyRules.withoutVote(find(catalog, name), catalog.nodes(), silent);
     for (Node node : nodes) {
       boolean unfit = silent.contains(node.name()) || node.draining();

@@ -61,7 +61,8 @@ public final class TopologyRules {
     return all;
   }
 
-  private static List<Node> withVoters(List<Node> nodes, Set<String> silent) {
+  /** As {@link #withVoters(List)}, but the silent proxies vote only if they must. */
+  public static List<Node> withVoters(List<Node> nodes, Set<String> silent) {
     List<Node> others = new ArrayList<>(nodes);
     others.removeIf(node -> node.role() != Role.PROXY);
     // One that has given up its vote may be on its way out, so it gets one only if it must.

@@ -295,7 +295,7 @@ class AdminClientTest extends StubbedCluster {
     assertThat(node.onExit()).succeedsWithin(Duration.ofMinutes(1));
     assertThat(home).doesNotExist();
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> cluster.removeNode("gateway-1", false, line -> {}))
+        .isThrownBy(() -> cluster.removeNode("gateway-9", false, line -> {}))
         .withMessageContaining("there is no node");
   }
 
