@@ -17,5 +17,6 @@ The fall counts an hour after it comes into force: a change can be decided just 
 
 **What is left.** The mark does not move back for a longer retention, so if that is
 shortened again before the history has grown into it, while the operator has accepted a wrong clock, the mark can follow that clock by up to the fall.
+`ExpiryMarkTest.norIfTheRetentionThatFallsHadJustBeenLengthened` shows it, and is expected to fail. Bounding the jump by the history that is held was not tried.
 
 **Cost.** No format changes.

@@ -9,6 +9,7 @@ import java.security.KeyPairGenerator;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.ClockSource;
 import throng.model.Digest;
 import throng.model.EpochTotals;
@@ -35,6 +36,21 @@ class StolenSigningKeyTest {
         .singleElement()
         .asString()
         .contains("retired key", "once the proxies are ready");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ops-48: a gateway believes no manifest until the proxies have signed one again",
+      withExceptions = AssertionError.class)
+  void afterARotationClosedWindowsNeedNoProxy() throws GeneralSecurityException {
+    GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
+    cluster.publisher.publish(START - 6, START);
+
+    cluster.world.rotate(KeyPairGenerator.getInstance(Signed.ALGORITHM).generateKeyPair(), START);
+    cluster.gateways.forEach(SimMachine::restart);
+    cluster.world.runFor(4000);
+
+    assertThat(cluster.gateways.get(0).service().status().ready()).isTrue();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.wire.Shedding;
 import throng.model.Bounds;
 import throng.model.Catalog;
@@ -66,6 +67,20 @@ class ExpiryMarkTest {
     sealedByAnEarlierRelease(START + 20 * DAY, mark);
 
     assertThat(seal(START + 60 * DAY, START + 60 * DAY + 1)).isEqualTo(mark + 7);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ops-8: the mark may jump by the whole fall, though the history never grew into it",
+      withExceptions = AssertionError.class)
+  void norIfTheRetentionThatFallsHadJustBeenLengthened() {
+    keep(200 * DAY, START + HOUR);
+    List<RuleChange> longer = changes;
+    keep(100 * DAY, START + 2 * HOUR);
+    changes = List.of(longer.get(0), changes.get(0));
+    long mark = seal(START, START + 2 * HOUR);
+
+    assertThat(seal(START + 40 * DAY, START + 40 * DAY + 1)).isLessThanOrEqualTo(mark + 7);
   }
 
   private void sealedByAnEarlierRelease(long epoch, long mark) {

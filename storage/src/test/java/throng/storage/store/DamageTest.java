@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Format;
 import throng.model.Output;
 import throng.model.Role;
@@ -98,13 +99,27 @@ class DamageTest {
   }
 
   @Test
-  void aBitThatTheDiskFlippedIsFoundByAScrub() throws IOException {
-    Path file = StorageCluster.files(server, ".segment").get(0);
-    byte[] sound = Files.readAllBytes(file);
-    byte[] bytes = sound.clone();
+  @ExpectedToFail(
+      value = "ops-46: status is well beside a damaged copy that nothing has read",
+      withExceptions = AssertionError.class)
+  void aServerWithAFlippedBitIsNotCalledWell() throws IOException {
+    flipABitUnseen(StorageCluster.files(server, ".segment").get(0));
+
+    assertThat(server.service().status().problems()).isNotEmpty();
+  }
+
+  private static void flipABitUnseen(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 4;
     FileTime written = Files.getLastModifiedTime(file);
     Files.setLastModifiedTime(Files.write(file, bytes), written);
+  }
+
+  @Test
+  void aBitThatTheDiskFlippedIsFoundByAScrub() throws IOException {
+    Path file = StorageCluster.files(server, ".segment").get(0);
+    byte[] sound = Files.readAllBytes(file);
+    flipABitUnseen(file);
     assertThat(server.service().status().problems()).as("nothing has read it").isEmpty();
     cluster.servers().forEach(peer -> cluster.world.cut(server.name(), peer.name()));
 
