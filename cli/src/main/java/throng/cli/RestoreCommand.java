@@ -30,8 +30,18 @@ final class RestoreCommand extends ClusterCommand {
       description = "If the backup is damaged, restore the rest. It still exits with 1.")
   private boolean partial;
 
+  @Option(
+      names = "--trust",
+      paramLabel = "FINGERPRINT",
+      description =
+          "After 'cert rotate', take what the old key signed and this folder can't vouch for. Without it, restore shows that, and its fingerprint.")
+  private String trusted = "";
+
   @Override
   public void run() throws IOException {
+    if (ClusterFolder.exists(dir())) {
+      ClusterFolder.open(dir()).catchUp();
+    }
     try (AdminClient admin = AdminClient.open(dir());
         Restore restore = new Restore(admin, folder, OutputOption::note)) {
       List<String> damage = restore.check();
@@ -67,10 +77,10 @@ final class RestoreCommand extends ClusterCommand {
 
   private Restore.Result withStorage(Restore restore) throws IOException {
     if (!ClusterFolder.exists(dir())) {
-      return restore.run();
+      return restore.run(trusted);
     }
     try (LocalCluster cluster = LocalCluster.open(dir())) {
-      Restore.Result result = cluster.withStorage(restore::run);
+      Restore.Result result = cluster.withStorage(() -> restore.run(trusted));
       if (restore.showsOnlyTheFirstCatalog()) {
         for (NodeProcess proxy : cluster.nodes(Role.PROXY)) {
           LedgerRecovery.confirmSettings(dir(), proxy.name());

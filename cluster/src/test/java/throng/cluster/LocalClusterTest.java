@@ -136,7 +136,9 @@ class LocalClusterTest {
 
       assertThat(Json.MAPPER.readTree(file.toFile()).get("parameters"))
           .isEqualTo(old.get("parameters"));
-      assertThat(Settings.read(dir.resolve("feed")).catalog()).isEqualTo(next);
+      // From cluster version 6, a feed is given only what an old one can read.
+      assertThat(Settings.read(dir.resolve("feed")).catalog())
+          .isEqualTo(new Catalog(2, next.nodes(), List.of(), List.of(), List.of()));
     }
   }
 }

@@ -135,6 +135,20 @@ public record Catalog(
         CatalogPart.SOURCES, sources().stream().filter(each -> !each.name().equals(name)).toList());
   }
 
+  /** Whether this has a revocation, an exclusion or a later opt-out list that another lacks. */
+  public boolean protectsMoreThan(Catalog other) {
+    return Revocations.of(this).addTo(other)
+        || !PrivacyRecords.of(this)
+            .applyTo(other, Place.ALWAYS)
+            .withoutTrail()
+            .equals(other.withoutTrail());
+  }
+
+  /** As {@link #protectsMoreThan}, or this has a line of the audit trail that the other lacks. */
+  public boolean recordsMoreThan(Catalog other) {
+    return Revocations.of(this).addTo(other) || PrivacyRecords.of(this).addTo(other);
+  }
+
   /** Whether this is the other, or can have come from it by changes, which take nothing back. */
   public boolean follows(Catalog earlier) {
     if (version <= earlier.version) {

@@ -43,6 +43,13 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
   public static final CatalogPart<String> JSON_OPT_OUT =
       new CatalogPart<>("jsonOptOut", new TypeReference<>() {}, "");
 
+  /**
+   * When an operator chose {@link #JSON_OPT_OUT}, in Unix milliseconds, from cluster version 6. It
+   * stays the same when a folder brings the path back after a restore.
+   */
+  public static final CatalogPart<Long> JSON_OPT_OUT_CHOSEN =
+      new CatalogPart<>("jsonOptOutChosen", new TypeReference<>() {}, 0L);
+
   /** The address of the map page's tiles, or a GeoJSON file on each gateway; or empty. */
   public static final CatalogPart<String> BASE_MAP =
       new CatalogPart<>("baseMap", new TypeReference<>() {}, "");
@@ -61,7 +68,8 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
           SUPERSEDED,
           TIME_ZONE,
           EXCLUSIONS,
-          JSON_OPT_OUT);
+          JSON_OPT_OUT,
+          JSON_OPT_OUT_CHOSEN);
 
   /** A part that is unknown may revoke or forbid something, so it is never skipped. */
   static CatalogPart<?> named(String name) {

@@ -3,13 +3,12 @@ package throng.model;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Iterables;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -17,18 +16,15 @@ import java.util.stream.Stream;
  * only add up, whichever catalog goes on after a restore or a recovery.
  *
  * @param exclusions by id
- * @param optOuts for each {@link CatalogPart#JSON_OPT_OUT} path, the last change after which it was
- *     in force
+ * @param optOut the latest choice of a list, or of none
  */
 public record PrivacyRecords(
-    Map<Long, Exclusion> exclusions,
-    Map<String, OperatorChange> optOuts,
-    List<OperatorChange> trail) {
+    Map<Long, Exclusion> exclusions, Optional<OptOutChoice> optOut, List<OperatorChange> trail) {
   private static final Comparator<OperatorChange> BY_TIME =
       Comparator.comparingLong(OperatorChange::timeMillis);
 
   public static PrivacyRecords of(Catalog catalog) {
-    return new PrivacyRecords(Map.of(), Map.of(), List.of()).plus(catalog);
+    return new PrivacyRecords(Map.of(), Optional.empty(), List.of()).plus(catalog);
   }
 
   public PrivacyRecords plus(Catalog catalog) {
@@ -36,14 +32,10 @@ public record PrivacyRecords(
     for (Exclusion each : catalog.get(CatalogPart.EXCLUSIONS)) {
       all.merge(each.id(), each, (known, shown) -> known.stands() ? shown : known);
     }
-    Map<String, OperatorChange> lists = new LinkedHashMap<>(optOuts);
-    String path = catalog.get(CatalogPart.JSON_OPT_OUT);
-    List<OperatorChange> changes = catalog.get(CatalogPart.AUDIT);
-    if (!path.isEmpty() && !changes.isEmpty()) {
-      lists.merge(path, Iterables.getLast(changes), BinaryOperator.maxBy(BY_TIME));
-    }
-    return new PrivacyRecords(
-        ImmutableMap.copyOf(all), ImmutableMap.copyOf(lists), trailWith(catalog));
+    Optional<OptOutChoice> latest =
+        Stream.concat(OptOutChoice.of(catalog).stream(), optOut.stream())
+            .max(Comparator.comparingLong(OptOutChoice::timeMillis));
+    return new PrivacyRecords(ImmutableMap.copyOf(all), latest, trailWith(catalog));
   }
 
   /**
@@ -54,11 +46,10 @@ public record PrivacyRecords(
     Stream<Exclusion> renewed =
         lackedBy(catalog).stream()
             .map(each -> each.withSlots(Math.max(each.fromSlot(), freeSlot), Place.FOREVER));
-    return catalog
+    return withOptOut(catalog)
         .with(
             CatalogPart.EXCLUSIONS,
             Stream.concat(catalog.get(CatalogPart.EXCLUSIONS).stream(), renewed).toList())
-        .with(CatalogPart.JSON_OPT_OUT, optOutFor(catalog))
         .with(CatalogPart.AUDIT, trailWith(catalog));
   }
 
@@ -76,15 +67,13 @@ public record PrivacyRecords(
         .toList();
   }
 
-  /** A catalog with no list has given one up only if it came from the catalog that had it. */
-  private String optOutFor(Catalog catalog) {
-    String own = catalog.get(CatalogPart.JSON_OPT_OUT);
-    return optOuts.entrySet().stream()
-        .filter(list -> own.isEmpty() && !catalog.get(CatalogPart.AUDIT).contains(list.getValue()))
-        .filter(list -> trailWith(catalog).contains(list.getValue()))
-        .max(Map.Entry.comparingByValue(BY_TIME))
-        .map(Map.Entry::getKey)
-        .orElse(own);
+  /** A choice from before all that a full trail holds may have been replaced without a trace. */
+  private Catalog withOptOut(Catalog catalog) {
+    return optOut
+        .filter(choice -> !choice.applyTo(catalog).equals(catalog))
+        .filter(choice -> trailWith(catalog).contains(choice.lastChange()))
+        .map(choice -> choice.applyTo(catalog))
+        .orElse(catalog);
   }
 
   private List<OperatorChange> trailWith(Catalog catalog) {

@@ -2,6 +2,9 @@ package throng.model;
 
 import java.security.PublicKey;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The key that verifies what the proxies sign, and those that rotations have replaced. A retired
@@ -44,8 +47,22 @@ public record PublisherKeys(PublicKey current, List<Retired> retired) {
     return signed.verify(current) || retired.stream().anyMatch(old -> old.accepts(signed));
   }
 
+  /** Whether a retired key signed this, at any time. */
+  public boolean isRetired(Signed signed) {
+    return retired.stream().anyMatch(old -> signed.verify(old.key));
+  }
+
+  /** The content, if a retired key signed it and it can be read. It may be a thief's. */
+  public <T> Optional<T> readRetired(@Nullable Signed signed, Function<byte[], T> decoder) {
+    try {
+      return Optional.ofNullable(signed).filter(this::isRetired).map(Signed::content).map(decoder);
+    } catch (FormatException forged) {
+      return Optional.empty();
+    }
+  }
+
   /** Whether any of the keys signed this. It tells whose a folder is, and vouches for nothing. */
   public boolean isOwn(Signed signed) {
-    return signed.verify(current) || retired.stream().anyMatch(old -> signed.verify(old.key));
+    return signed.verify(current) || isRetired(signed);
   }
 }

@@ -189,7 +189,7 @@ public final class StorageService implements Service {
         manifest -> confirm(catchUp.onPublished(writes.manifest(manifest))));
     router.answer(PublishProtocol.EXPIRY, this::makeRoom);
     router.on(ReadProtocol.RELAY, relay -> confirm(writes.relay(relay)));
-    router.on(PublishProtocol.CATALOG, catalog -> confirm(writes.catalog(catalog, true)));
+    router.on(PublishProtocol.CATALOG, catalog -> confirm(writes.catalog(catalog)));
     router.answer(
         PublishProtocol.TIP,
         call ->

@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatRuntimeException;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Catalog;
 import throng.model.Place;
+import throng.model.PublisherKeys;
+import throng.model.Signed;
 import throng.net.rpc.Empty;
 import throng.protocol.PublishProtocol;
 import throng.testkit.SimDisk;
@@ -129,6 +134,27 @@ class OldCatalogTest {
 
     assertThat(cluster.asProxy(old, PublishProtocol.TIP, Empty.VALUE).catalog().content())
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void aRetiredKeysCatalogYieldsToTheCurrentKeysWhateverItsVersion(int version)
+      throws GeneralSecurityException {
+    KeyPair stolen = KeyPairGenerator.getInstance(Signed.ALGORITHM).generateKeyPair();
+    cluster.world.retire(new PublisherKeys.Retired(stolen.getPublic(), 0, 9));
+    cluster.servers().forEach(SimMachine::restart);
+    cluster.world.runFor(5000);
+    Signed forged =
+        Signed.sign(catalog(version, List.of(), List.of("edge")).encode(), stolen.getPrivate());
+    Catalog live = catalog(3, List.of(), List.of());
+
+    cluster.asProxy(old, PublishProtocol.CATALOG, forged);
+    give(old, live);
+    cluster.asProxy(old, PublishProtocol.CATALOG, forged);
+    cluster.world.runFor(30_000);
+
+    assertThat(shownToProxies()).isEqualTo(live);
+    assertThat(version(old)).isEqualTo(3);
   }
 
   private Catalog shownToProxies() {

@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.FolderResolver;
+import throng.cluster.folder.LastEpochFile;
 import throng.cluster.folder.SignedCatalogFile;
 import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
@@ -29,6 +30,7 @@ import throng.model.PrivacyRecords;
 import throng.model.Revocations;
 import throng.model.Role;
 import throng.net.CallException;
+import throng.net.Settings;
 import throng.net.node.ClientEndpoint;
 import throng.net.rpc.RpcMethod;
 import throng.protocol.AdminProtocol;
@@ -45,12 +47,19 @@ public final class AdminClient implements Closeable {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final Path dir;
+  private final Path folder;
+
+  /** What the operators' folders in {@link #dir} held when this was opened. */
+  private final List<Catalog> inFolders;
+
   private final ClientEndpoint endpoint;
   private final SignedCatalogFile signedCatalog;
   private final StatusCollector statusCollector;
   private final AtomicReference<Catalog> known;
 
-  private AdminClient(Path dir, Path folder, ClientEndpoint endpoint) {
+  private AdminClient(Path dir, Path folder, ClientEndpoint endpoint, List<Catalog> inFolders) {
+    this.folder = folder;
+    this.inFolders = inFolders;
     this.signedCatalog = new SignedCatalogFile(folder);
     this.dir = dir;
     this.endpoint = endpoint;
@@ -65,6 +74,8 @@ public final class AdminClient implements Closeable {
 
   /** Acts as the operator in {@code folder}, and keeps the settings in {@code dir} up to date. */
   static AdminClient open(Path dir, Path folder) throws IOException {
+    List<Catalog> inFolders =
+        FolderResolver.operators(dir).values().stream().map(Settings::catalog).toList();
     ClientEndpoint endpoint = ClientEndpoint.open(folder);
     Role role = endpoint.credentials().role();
     if (role != Role.OPERATOR) {
@@ -72,7 +83,7 @@ public final class AdminClient implements Closeable {
       throw new IllegalArgumentException(
           dir + " is the folder of a " + role + ", and this needs an operator's");
     }
-    return new AdminClient(dir, folder, endpoint);
+    return new AdminClient(dir, folder, endpoint, inFolders);
   }
 
   public Parameters parameters() {
@@ -108,21 +119,25 @@ public final class AdminClient implements Closeable {
   /** After a restore, this folder may be all that still knows of a revocation. It hands that on. */
   private Current current(List<Member> proxies) throws IOException {
     Revocations revocations = Revocations.of(knownCatalog());
+    PrivacyRecords records = PrivacyRecords.of(knownCatalog());
+    for (Catalog other : inFolders) {
+      revocations = revocations.plus(other);
+      records = records.plus(other);
+    }
     Current current = CatalogReader.of(this, proxies);
     while (revocations.addTo(current.catalog())) {
       Catalog next =
           revocations.applyTo(current.catalog()).withVersion(current.catalog().version() + 1);
       current = insist(Member::ready, AdminProtocol.PROPOSE, next);
     }
-    return learn(withPrivacyRecords(current));
+    return learn(withPrivacyRecords(records, current));
   }
 
   /**
    * It hands exclusions and the opt-out list on too, before this folder forgets them for a later
    * catalog.
    */
-  private Current withPrivacyRecords(Current found) throws IOException {
-    PrivacyRecords records = PrivacyRecords.of(knownCatalog());
+  private Current withPrivacyRecords(PrivacyRecords records, Current found) throws IOException {
     Current current = found;
     while (true) {
       Catalog next = records.applyTo(current.catalog(), current.firstFreeSlot());
@@ -142,7 +157,7 @@ public final class AdminClient implements Closeable {
     Catalog before = known.getAndUpdate(old -> old.version() < catalog.version() ? catalog : old);
     if (before.version() < catalog.version()) {
       ClusterFolder.remember(dir, catalog);
-    } else if (Revocations.of(catalog).addTo(before)) {
+    } else if (catalog.protectsMoreThan(before)) {
       signedCatalog.expectRival();
     }
     return current;
@@ -155,7 +170,7 @@ public final class AdminClient implements Closeable {
     long newest = proxies.stream().mapToLong(AdminClient::version).max().orElseThrow();
     long known = knownCatalog().version();
     if (newest > known
-        || (known > Catalog.FIRST_VERSION && proxies.stream().allMatch(Member::ready))) {
+        || (known > Catalog.FIRST_VERSION && proxies.stream().anyMatch(Member::ready))) {
       try {
         Catalog live = current(proxies).catalog();
         if (newest != known || live.version() != known) {
@@ -233,7 +248,13 @@ public final class AdminClient implements Closeable {
     }
   }
 
-  Path dir() {
+  /** Notes that the proxies have signed an epoch, so that no rotation voids it. */
+  public void rememberEpoch(long epoch) throws IOException {
+    LastEpochFile.raise(folder, epoch);
+  }
+
+  /** The operator's folder, or its cluster's. */
+  public Path dir() {
     return dir;
   }
 
@@ -249,6 +270,7 @@ public final class AdminClient implements Closeable {
    */
   public long reopen(long fed) throws IOException {
     long closed = insist(Member::leader, AdminProtocol.REOPEN, new Closed(fed)).epoch();
+    rememberEpoch(closed);
     // Feeds come next, so this folder's revocations and exclusions are handed on now.
     current();
     return closed;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import throng.cluster.folder.ClusterDefinition;
 import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.FolderResolver;
+import throng.cluster.folder.LastEpochFile;
 import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
@@ -128,6 +129,7 @@ public final class CertificateAdmin {
     List<Issued> live;
     Catalog catalog;
     long lastEpoch;
+    folder.catchUp();
     try (AdminClient admin = AdminClient.open(folder.path())) {
       boolean replay = admin.parameters().clock() == ClockSource.FEED;
       if (after == null && replay) {
@@ -151,6 +153,9 @@ public final class CertificateAdmin {
               "this needs every node's folder; put one back at " + folder.node(node.name()));
         }
       }
+    }
+    for (Path operator : FolderResolver.operators(folder.path()).keySet()) {
+      lastEpoch = Math.max(lastEpoch, LastEpochFile.read(operator));
     }
     List<Path> folders = live.stream().map(Issued::folder).toList();
     folder.authority().rotate(folders, lastEpoch, catalog.version());

@@ -8,6 +8,7 @@ import throng.cluster.admin.ClusterStatus.Member;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.Epochs;
+import throng.model.OptOutChoice;
 import throng.model.Parameters;
 import throng.model.Placement;
 import throng.model.Role;
@@ -60,7 +61,10 @@ public final class ParameterAdmin {
 
   /** Takes the file's path on every proxy, or an empty one for no list. */
   public void setJsonOptOut(String path) throws IOException {
-    setAtOnce(CatalogPart.JSON_OPT_OUT, path);
+    long now = admin.endpoint().loop().wallMillis();
+    awaitSpread(
+        admin.change(
+            current -> CatalogDraft.after(OptOutChoice.choose(current.catalog(), path, now))));
   }
 
   /** Takes a tile address, a GeoJSON file's path on every gateway, or an empty one for none. */

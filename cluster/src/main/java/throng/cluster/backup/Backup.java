@@ -93,7 +93,11 @@ public final class Backup {
       folder.index().spans().stream()
           .filter(span -> span.checkedMillis() > since)
           .forEach(span -> backup.checked.put(span.last(), span));
-      return backup.complete(tips);
+      Result result = backup.complete(tips);
+      // After a rotation, this folder must vouch for the backup, with no node left to ask.
+      admin.rememberEpoch(result.newest());
+      admin.status();
+      return result;
     }
   }
 

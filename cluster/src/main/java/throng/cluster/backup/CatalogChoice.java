@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
+import throng.model.Exclusion;
 import throng.model.Manifest;
 import throng.model.Parameters;
 import throng.model.PrivacyRecords;
@@ -52,7 +54,7 @@ final class CatalogChoice {
     this.parameters = parameters;
     this.rival =
         rival
-            .filter(each -> Revocations.of(StorageHeads.catalogIn(each)).addTo(known))
+            .filter(each -> StorageHeads.catalogIn(each).protectsMoreThan(known))
             .filter(each -> saved == null || areOfOneHistory(each, saved, parameters));
     histories.add(
         new History(backedUp, saved == null ? known.asCreated() : StorageHeads.catalogIn(saved)));
@@ -67,7 +69,7 @@ final class CatalogChoice {
   /**
    * The newest of the signed catalogs, but for those that an earlier restore gave up. Throws unless
    * the cluster will then have all that the others and the operator's settings have, and all that
-   * any has revoked.
+   * any has revoked or excluded.
    */
   Optional<Signed> newest(List<Signed> signed) throws IOException {
     List<Signed> kept =
@@ -96,7 +98,7 @@ final class CatalogChoice {
     Optional<Catalog> chosen = newest.map(StorageHeads::catalogIn);
     boolean onlyInSettings =
         wasGivenUp(known)
-            ? revokesMoreThan(chosen)
+            ? protectsMoreThan(chosen)
             : known.version() > chosen.map(Catalog::version).orElse(0L);
     if (onlyInSettings
         && storage.tips().values().stream().anyMatch(tip -> tip.catalogInUse() < known.version())) {
@@ -117,11 +119,15 @@ final class CatalogChoice {
   }
 
   /** Without a signed catalog, nodes go by their settings, in which any key may be good. */
-  private boolean revokesMoreThan(Optional<Catalog> chosen) {
+  private boolean protectsMoreThan(Optional<Catalog> chosen) {
     Revocations revoked = Revocations.of(known);
     return chosen
-        .map(revoked::addTo)
-        .orElse(!revoked.names().isEmpty() || !revoked.keys().isEmpty());
+        .map(known::protectsMoreThan)
+        .orElse(
+            !revoked.names().isEmpty()
+                || !revoked.keys().isEmpty()
+                || known.get(CatalogPart.EXCLUSIONS).stream().anyMatch(Exclusion::stands)
+                || !known.get(CatalogPart.JSON_OPT_OUT).isEmpty());
   }
 
   private static boolean areOfOneHistory(Signed one, Signed other, Parameters parameters) {
@@ -136,7 +142,7 @@ final class CatalogChoice {
         || rival
             .map(StorageHeads::catalogIn)
             .filter(live -> live.version() <= catalog.version())
-            .filter(live -> Revocations.of(live).addTo(catalog))
+            .filter(live -> live.protectsMoreThan(catalog))
             .isPresent();
   }
 

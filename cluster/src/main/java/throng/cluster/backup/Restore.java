@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.cluster.admin.Polling;
 import throng.cluster.admin.ProgressThrottle;
+import throng.cluster.folder.ClusterFolder;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Digest;
@@ -23,6 +25,7 @@ import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Node;
 import throng.model.Placement;
+import throng.model.PublisherKeys;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.CallException;
@@ -63,6 +66,7 @@ public final class Restore implements Closeable {
 
   private final AdminClient admin;
   private final Epochs epochs;
+  private final PublisherKeys keys;
   private final Path path;
   private final BackupFolder folder;
   private final Consumer<String> progress;
@@ -86,9 +90,8 @@ public final class Restore implements Closeable {
     this.path = path;
     this.progress = ProgressThrottle.throttled(progress);
     epochs = admin.parameters().epochs();
-    folder =
-        BackupFolder.forReading(
-            path, admin.endpoint().credentials().publisherKeys(), admin.parameters());
+    keys = admin.endpoint().credentials().publisherKeys();
+    folder = BackupFolder.forReading(path, keys, admin.parameters());
     Signed newest = folder.index().manifest();
     if (newest == null) {
       folder.close();
@@ -170,9 +173,17 @@ public final class Restore implements Closeable {
 
   /** Restores what {@link #check} found sound. Any refusal comes before the first change. */
   public Result run() throws IOException {
+    return run("");
+  }
+
+  /** As {@link #run()}, with the fingerprint by which the operator gives an {@link Endorsement}. */
+  public Result run(String trusted) throws IOException {
     Catalog known = admin.knownCatalog();
     StorageHeads tips =
-        StorageHeads.ask(admin, saved.version() > known.version() ? saved : known)
+        StorageHeads.ask(
+                admin,
+                saved.version() > known.version() ? saved : known,
+                tip -> Endorsement.isPossible(tip, keys))
             .requireMajority();
     RestoreTarget target = new RestoreTarget(admin, tips, partitions);
     Optional<Manifest> theirs = tips.signedManifest().map(StorageHeads::manifestIn);
@@ -202,6 +213,7 @@ public final class Restore implements Closeable {
                     tips.signedCatalog(),
                     admin.signedCatalog().read())
                 .flatMap(Optional::stream)
+                .sorted(Comparator.comparing(keys::isRetired))
                 .toList());
     if (choice.wasGivenUp(known)) {
       progress.accept(
@@ -214,7 +226,9 @@ public final class Restore implements Closeable {
           "the proxies could begin another history at any moment; stop them, and restore again");
     }
 
-    target.begin(new BackupProtocol.Head(signed, catalog.orElse(null)));
+    Endorsement endorsement = endorsementFor(tips, target, catalog, choice.wasGivenUp(known));
+    endorsement.require(trusted);
+    begin(tips, target, catalog, endorsement);
     for (Node proxy : proxies) {
       if (!Polling.until(TIMEOUT, () -> reconciles(proxy))) {
         throw new IOException(
@@ -229,6 +243,61 @@ public final class Restore implements Closeable {
       }
     }
     return new Result(head.epoch(), filled, target.leftOut(), ahead, damage());
+  }
+
+  private Endorsement endorsementFor(
+      StorageHeads tips, RestoreTarget target, Optional<Signed> catalog, boolean folderGivenUp)
+      throws IOException {
+    Endorsement endorsement = new Endorsement(admin);
+    if (!keys.accepts(signed) && !target.allHold(head.id())) {
+      endorsement.addManifest(signed, path.toString());
+    }
+    tips.signedManifest()
+        .filter(each -> !keys.accepts(each))
+        .filter(each -> StorageHeads.manifestIn(each).epoch() >= head.epoch())
+        .ifPresent(each -> endorsement.addManifest(each, holderOf(each, tips)));
+    catalog
+        .filter(each -> keys.isRetired(each) && (folderGivenUp || !isInSettings(each)))
+        .ifPresent(each -> endorsement.addCatalog(each, holderOf(each, tips)));
+    return endorsement;
+  }
+
+  /** Proxies take no retired key's catalog, which is no loss if their settings have all of it. */
+  private boolean isInSettings(Signed retired) {
+    Catalog catalog = StorageHeads.catalogIn(retired);
+    Catalog known = admin.knownCatalog();
+    return keys.accepts(retired)
+        && known.mayFollow(catalog, admin.parameters())
+        && !catalog.recordsMoreThan(known);
+  }
+
+  private String holderOf(Signed unproven, StorageHeads tips) {
+    if (unproven.equals(signed) || unproven.equals(folder.index().catalog())) {
+      return path.toString();
+    }
+    List<String> servers = tips.holdersOf(unproven);
+    return servers.isEmpty() ? admin.dir().toString() : String.join(", ", servers);
+  }
+
+  private void begin(
+      StorageHeads tips, RestoreTarget target, Optional<Signed> chosen, Endorsement endorsement)
+      throws IOException {
+    Signed catalog = chosen.isPresent() ? endorsement.of(chosen.get()) : null;
+    target.begin(new BackupProtocol.Head(endorsement.of(signed), catalog));
+    Signed stored = tips.signedManifest().orElse(signed);
+    if (endorsement.covers(stored)) {
+      target.begin(new BackupProtocol.Head(endorsement.of(stored), catalog));
+    }
+
+    // The keys may be rotated next. Storage's word alone is not enough to change the settings.
+    admin.rememberEpoch(head.epoch());
+    if (chosen.isPresent()
+        && (chosen.get().equals(folder.index().catalog()) || endorsement.covers(chosen.get()))) {
+      Catalog restored = StorageHeads.catalogIn(chosen.get());
+      if (!admin.knownCatalog().recordsMoreThan(restored)) {
+        ClusterFolder.remember(admin.dir(), restored);
+      }
+    }
   }
 
   /** Whether the backup is of a cluster that was never changed, and its manifests don't say so. */

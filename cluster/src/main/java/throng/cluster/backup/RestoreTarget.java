@@ -64,6 +64,12 @@ final class RestoreTarget {
         .toList();
   }
 
+  /** Whether every server has a manifest already, so that none needs its signature. */
+  boolean allHold(ManifestId manifest) throws IOException {
+    return call(working(), BackupProtocol.HOLDING, manifest).values().stream()
+        .allMatch(Holding::manifests);
+  }
+
   void begin(BackupProtocol.Head head) throws IOException {
     call(working(), BackupProtocol.HEAD, head);
   }

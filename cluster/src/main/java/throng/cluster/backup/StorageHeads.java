@@ -1,13 +1,16 @@
 package throng.cluster.backup;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.cluster.admin.AdminClient;
@@ -35,6 +38,12 @@ public record StorageHeads(Catalog catalog, Map<Node, Tip> tips, String failure)
 
   /** Asks the servers of a catalog, or of a newer one that they have. */
   public static StorageHeads ask(AdminClient admin, Catalog catalog) throws IOException {
+    return ask(admin, catalog, tip -> false);
+  }
+
+  /** As {@link #ask(AdminClient, Catalog)}, but it also keeps some answers that may be forged. */
+  static StorageHeads ask(AdminClient admin, Catalog catalog, Predicate<Tip> unproven)
+      throws IOException {
     Map<Node, CompletableFuture<Tip>> calls = new LinkedHashMap<>();
     String failure = "";
     for (Member server : admin.ask(catalog.nodes(Role.STORAGE))) {
@@ -54,7 +63,7 @@ public record StorageHeads(Catalog catalog, Map<Node, Tip> tips, String failure)
     for (Map.Entry<Node, CompletableFuture<Tip>> call : calls.entrySet()) {
       try {
         Tip tip = AdminClient.await(call.getValue());
-        if (present(tip.manifest(), tip.catalog()).allMatch(keys::accepts)) {
+        if (present(tip.manifest(), tip.catalog()).allMatch(keys::accepts) || unproven.test(tip)) {
           tips.put(call.getKey(), tip);
         } else {
           failure = call.getKey().name() + " sent something that the proxies did not sign";
@@ -64,8 +73,11 @@ public record StorageHeads(Catalog catalog, Map<Node, Tip> tips, String failure)
       }
     }
     StorageHeads answers = new StorageHeads(catalog, tips, failure);
-    Catalog newest = answers.signedCatalog().map(StorageHeads::catalogIn).orElse(catalog);
-    return newest.version() > catalog.version() ? ask(admin, newest) : answers;
+    Catalog newest =
+        newestCatalog(answers.all(Tip::catalog).filter(keys::accepts))
+            .map(StorageHeads::catalogIn)
+            .orElse(catalog);
+    return newest.version() > catalog.version() ? ask(admin, newest, unproven) : answers;
   }
 
   /** Without the servers that can't yet tell whether their disks are old. */
@@ -91,6 +103,15 @@ public record StorageHeads(Catalog catalog, Map<Node, Tip> tips, String failure)
 
   public Optional<Signed> signedCatalog() {
     return newestCatalog(all(Tip::catalog));
+  }
+
+  List<String> holdersOf(Signed signed) {
+    return Maps.filterValues(
+            tips, tip -> present(tip.manifest(), tip.catalog()).anyMatch(signed::equals))
+        .keySet()
+        .stream()
+        .map(Node::name)
+        .toList();
   }
 
   static Optional<Signed> newestCatalog(Stream<Signed> catalogs) {

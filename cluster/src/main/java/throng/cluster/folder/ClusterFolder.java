@@ -174,6 +174,17 @@ public final class ClusterFolder {
     }
   }
 
+  /** Gives every folder the changes that were made with one operator's folder here as --dir. */
+  public void catchUp() throws IOException {
+    Catalog newest = Settings.read(FolderResolver.operator(path)).catalog();
+    for (Settings other : FolderResolver.operators(path).values()) {
+      if (other.catalog().follows(newest) && !newest.recordsMoreThan(other.catalog())) {
+        newest = other.catalog();
+      }
+    }
+    remember(path, newest);
+  }
+
   public Path path() {
     return path;
   }

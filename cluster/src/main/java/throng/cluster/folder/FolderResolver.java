@@ -8,9 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.Node;
@@ -52,6 +56,26 @@ public final class FolderResolver {
       }
     }
     return Optional.empty();
+  }
+
+  /** The settings of each operator's folder in {@code dir} that can be read, and is not revoked. */
+  public static Map<Path, Settings> operators(Path dir) throws IOException {
+    Map<Path, Settings> found = new TreeMap<>();
+    for (Path folder : ClusterFolder.exists(dir) ? MoreFiles.listFiles(dir) : List.of(dir)) {
+      try {
+        if (hasSettings(folder) && Credentials.load(folder).role() == Role.OPERATOR) {
+          found.put(folder, Settings.read(folder));
+        }
+      } catch (IOException | IllegalArgumentException damaged) {
+        // A command that is given that folder says what is wrong; those on the others must go on.
+      }
+    }
+    Set<String> revoked =
+        found.values().stream()
+            .flatMap(each -> each.catalog().revoked().stream())
+            .collect(Collectors.toSet());
+    found.values().removeIf(each -> revoked.contains(each.name()));
+    return found;
   }
 
   public static boolean revoked(Settings settings) {
@@ -121,10 +145,21 @@ public final class FolderResolver {
     edit.apply(Settings.read(folder)).write(folder);
   }
 
-  /** Brings a folder's list of nodes up to date, so that it can find the cluster as it is now. */
+  /**
+   * Brings a folder's list of nodes up to date, so that it can find the cluster as it is now. An
+   * operator's keeps a catalog with privacy records that it has yet to hand on.
+   */
   public static synchronized void remember(Path folder, Catalog catalog) throws IOException {
-    if (Settings.read(folder).catalog().version() < catalog.version()) {
-      Settings.replaceCatalog(folder, heldIn(folder, catalog));
+    Settings held = Settings.read(folder);
+    if (held.catalog().version() >= catalog.version()) {
+      return;
+    }
+    boolean hasMore =
+        held.catalog().protectsMoreThan(catalog) && !catalog.revoked().contains(held.name());
+    if (!hasMore || operators(folder).isEmpty()) {
+      // A node's certificate is not read, since it may be damaged.
+      boolean node = held.catalog().node(held.name()).isPresent() || revoked(held);
+      Settings.replaceCatalog(folder, node ? catalog : heldIn(folder, catalog));
     }
   }
 

@@ -11,7 +11,6 @@ import throng.model.Catalog;
 import throng.model.Format;
 import throng.model.FormatException;
 import throng.model.Output;
-import throng.model.Revocations;
 import throng.model.Signed;
 import throng.net.DurableFiles;
 
@@ -39,8 +38,9 @@ public final class SignedCatalogFile {
   }
 
   /**
-   * The last catalog that revoked more than this folder's, though its version was no higher. Either
-   * a restore gave the folder's up, or the cluster had lost its disks, and only a backup can tell.
+   * The last catalog that protected more than this folder's, though its version was no higher.
+   * Either a restore gave the folder's up, or the cluster had lost its disks, and only a backup can
+   * tell.
    */
   public Optional<Signed> readRival() throws IOException {
     return read(rivalFile);
@@ -59,7 +59,7 @@ public final class SignedCatalogFile {
       Optional<Signed> newest = StorageHeads.ask(admin, known).signedCatalog();
       if (newest.isPresent()) {
         Catalog stored = StorageHeads.catalogIn(newest.get());
-        if (stored.version() <= known.version() && Revocations.of(stored).addTo(known)) {
+        if (stored.version() <= known.version() && stored.protectsMoreThan(known)) {
           write(rivalFile, newest.get());
         } else if (stored.version() > kept) {
           write(file, newest.get());

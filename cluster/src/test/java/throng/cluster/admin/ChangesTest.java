@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,13 +13,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.cluster.LocalCluster;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.cluster.backup.StorageHeads;
+import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.FolderResolver;
 import throng.cluster.folder.SignedCatalogFile;
 import throng.model.Catalog;
 import throng.model.Node;
 import throng.model.Revocations;
+import throng.model.Role;
 import throng.model.RuleChange;
 import throng.net.CallException;
 import throng.net.Settings;
@@ -121,6 +125,35 @@ class ChangesTest extends StubbedCluster {
     assertThat(foldersCatalog()).isEqualTo(ahead);
     assertThat(file.read().map(StorageHeads::catalogIn)).contains(ahead);
     assertThat(file.readRival().map(StorageHeads::catalogIn)).contains(catalog);
+    assertThat(catalog.revoked()).containsExactly("feed");
+  }
+
+  @Test
+  void aRevocationInASecondOperatorsFolderIsHandedOnAndNotOverwritten() throws IOException {
+    run("proxy-1", "proxy-2", "proxy-3");
+    Path second =
+        new CertificateAdmin(cluster.folder()).addClient(cluster.admin(), "second", Role.OPERATOR);
+    Catalog restored = catalog;
+    CertificateAdmin.revoke(second, "feed");
+    catalog = restored.withVersion(9);
+
+    try (LocalCluster later = LocalCluster.open(dir)) {
+      later.status();
+    }
+
+    assertThat(catalog.revoked()).containsExactly("feed");
+  }
+
+  @Test
+  void statusHandsARevocationOnWhileAProxyIsDown() throws IOException {
+    run("proxy-1", "proxy-2");
+    ClusterFolder.remember(
+        dir, new Revocations(Set.of("feed"), Set.of()).applyTo(catalog).withVersion(2));
+
+    try (AdminClient admin = AdminClient.open(dir)) {
+      admin.status();
+    }
+
     assertThat(catalog.revoked()).containsExactly("feed");
   }
 

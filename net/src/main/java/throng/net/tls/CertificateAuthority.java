@@ -194,6 +194,12 @@ public final class CertificateAuthority {
     MoreFiles.deleteRecursively(nextHome, RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
+  /** Signs a manifest or a catalog, as the proxies would. */
+  public Signed endorse(byte[] content) throws IOException {
+    return Signed.sign(
+        content, new Pem(home.resolve(Credentials.SIGNING_FILE)).privateKey(Signed.ALGORITHM));
+  }
+
   private static X509Certificate certificateIn(Path folder) throws IOException {
     return new Pem(folder.resolve(Credentials.IDENTITY_FILE)).certificates().get(0);
   }

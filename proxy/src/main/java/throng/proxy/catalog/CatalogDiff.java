@@ -34,12 +34,13 @@ import throng.model.Source;
  * Says in words what a change does to the catalog. It is worked out here, so that the audit trail
  * need not take an operator's word for it. Places come last, since their list may be cut short.
  */
-final class CatalogDiff {
+public final class CatalogDiff {
   private static final Set<String> LISTED_PARTS =
       Set.of(
           CatalogPart.SOURCES.name(),
           CatalogPart.EXCLUSIONS.name(),
           CatalogPart.SUPERSEDED.name(),
+          CatalogPart.JSON_OPT_OUT_CHOSEN.name(),
           CatalogPart.AUDIT.name());
 
   /** More than a line of the trail holds. It spares the loop reading thousands of shapes. */
@@ -56,7 +57,7 @@ final class CatalogDiff {
     this.after = after;
   }
 
-  static String describe(Epochs epochs, Catalog before, Catalog after) {
+  public static String describe(Epochs epochs, Catalog before, Catalog after) {
     return new CatalogDiff(epochs, before, after).describe();
   }
 

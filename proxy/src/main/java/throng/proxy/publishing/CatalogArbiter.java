@@ -62,9 +62,11 @@ final class CatalogArbiter {
   private final Catalog settings;
   private final Epochs epochs;
   private final Map<String, StorageHighWatermark> shown = new TreeMap<>();
+  private final UnprovenRecords unproven = new UnprovenRecords();
   private Revocations revocations;
   private PrivacyRecords records;
   private boolean settingsConfirmed;
+  private boolean hasUnproven;
 
   /** The last ruling, which takes long with many places, and its question. */
   private @Nullable Ruling ruling;
@@ -83,9 +85,13 @@ final class CatalogArbiter {
     readConfirmation(LedgerState.NOTHING);
   }
 
-  /** Looks for the operator's {@link SettingsConfirmation}, while the ledger has no catalog. */
+  /** Looks for the operator's {@link SettingsConfirmation}, while that can make a difference. */
   void readConfirmation(LedgerState state) {
-    boolean confirmed = state.catalog() == null && SettingsConfirmation.isIn(context.data());
+    boolean wanted = state.catalog() == null || hasUnproven;
+    if (settingsConfirmed && !wanted) {
+      SettingsConfirmation.remove(context.data());
+    }
+    boolean confirmed = wanted && SettingsConfirmation.isIn(context.data());
     ruling = confirmed == settingsConfirmed ? ruling : null;
     settingsConfirmed = confirmed;
   }
@@ -96,6 +102,10 @@ final class CatalogArbiter {
     Optional<Catalog> catalog =
         tip.catalog().map(sent -> published().filter(sent::equals).findFirst().orElse(sent));
     StorageHighWatermark before = shown.put(server, tip.with(catalog));
+    if (before == null || !before.unproven().equals(tip.unproven())) {
+      unproven.note(server, tip.unproven());
+      ruling = null;
+    }
     if (before != null && before.catalog().equals(catalog)) {
       ruling = unstamped == null ? ruling : null;
       return false;
@@ -112,11 +122,14 @@ final class CatalogArbiter {
     records = records.plus(catalog);
   }
 
-  /** Names the nodes of a catalog that another has revoked. */
+  /** Names the nodes of a catalog that another has revoked, and unproven records that it lacks. */
   List<String> warnings(Catalog catalog) {
-    return revocations.nodesIn(catalog).stream()
-        .map("%1$s was revoked before a restore; run 'throng node remove %1$s' again"::formatted)
-        .toList();
+    Stream<String> nodes =
+        revocations.nodesIn(catalog).stream()
+            .map(
+                "%1$s was revoked before a restore; run 'throng node remove %1$s' again"
+                    ::formatted);
+    return Stream.concat(nodes, unproven.warnings(catalog).stream()).toList();
   }
 
   Ruling rule(Question question) {
@@ -156,10 +169,26 @@ final class CatalogArbiter {
     }
     long freeSlot =
         question.head == null ? Place.ALWAYS : epochs.slot(question.head.epoch() + OPEN_EPOCHS) + 1;
+    Catalog next = above(records.applyTo(revocations.applyTo(live.get()), freeSlot), rivals);
+    Optional<String> doubt = doubtAbout(next, question);
+    hasUnproven = doubt.isPresent();
+    if (hasUnproven && !settingsConfirmed) {
+      return new Ruling(Optional.empty(), doubt);
+    }
+    if (hasUnproven && !next.wasChanged()) {
+      // Only a published catalog ends the other proxies' doubt, and the first is never published.
+      next = next.withVersion(next.version() + 1);
+    }
     return new Ruling(
-        live.map(each -> above(records.applyTo(revocations.applyTo(each), freeSlot), rivals))
-            .filter(each -> each.version() > ledgers.version()),
-        Optional.empty());
+        Optional.of(next).filter(each -> each.version() > ledgers.version()), Optional.empty());
+  }
+
+  /** Once the cluster has gone on under the current key, no retired key can stop it. */
+  private Optional<String> doubtAbout(Catalog next, Question question) {
+    return question.decided != null && published().findAny().isPresent()
+        ? Optional.empty()
+        : UnprovenRecords.dispute(
+            shown, next, question.head == null ? Epochs.NONE : question.head.epoch());
   }
 
   /** Without a stamp, old settings look just like the right ones. */

@@ -19,23 +19,46 @@ import throng.protocol.PublishProtocol.Tip;
  *
  * @param lostCatalog it has none, but knows that there was a later one than the first
  * @param noticed the epoch of the newest {@link Notice}, or {@link Epochs#NONE}
+ * @param unproven what it has that is not believed
  */
 public record StorageHighWatermark(
-    Optional<Manifest> manifest, Optional<Catalog> catalog, boolean lostCatalog, long noticed) {
+    Optional<Manifest> manifest,
+    Optional<Catalog> catalog,
+    boolean lostCatalog,
+    long noticed,
+    Unproven unproven) {
+
+  /**
+   * What a retired key signed, and so either the proxies or a thief. Any catalog's revocations are
+   * taken over for good, so no such catalog is believed.
+   *
+   * @param epoch of a manifest that is later than the key's last, or {@link Epochs#NONE}
+   */
+  public record Unproven(Optional<Catalog> catalog, long epoch) {
+    public static final Unproven NOTHING = new Unproven(Optional.empty(), Epochs.NONE);
+  }
+
   public static StorageHighWatermark in(Tip tip, PublisherKeys keys) {
-    // Any catalog's revocations are taken over, so one that a retired key signed counts as lost.
+
     Signed signed = tip.catalog();
     Optional<Catalog> catalog =
         genuine(signed, new PublisherKeys(keys.current(), List.of()), Catalog::decode);
+    Optional<Manifest> manifest = genuine(tip.manifest(), keys, Manifest::decode);
     return new StorageHighWatermark(
-        genuine(tip.manifest(), keys, Manifest::decode),
+        manifest,
         catalog,
         signed != null && catalog.isEmpty() && (signed.content().length == 0 || keys.isOwn(signed)),
-        genuine(tip.notice(), keys, Notice::decode).map(Notice::epoch).orElse(Epochs.NONE));
+        genuine(tip.notice(), keys, Notice::decode).map(Notice::epoch).orElse(Epochs.NONE),
+        new Unproven(
+            keys.readRetired(signed, Catalog::decode),
+            keys.readRetired(tip.manifest(), Manifest::decode)
+                .filter(late -> manifest.isEmpty())
+                .map(Manifest::epoch)
+                .orElse(Epochs.NONE)));
   }
 
   public StorageHighWatermark with(Optional<Catalog> other) {
-    return new StorageHighWatermark(manifest, other, lostCatalog, noticed);
+    return new StorageHighWatermark(manifest, other, lostCatalog, noticed, unproven);
   }
 
   /** The manifest's epoch, or {@link Epochs#NONE}. */

@@ -5,8 +5,10 @@ import static throng.proxy.decisions.ReconcilingTest.EPOCH;
 import static throng.proxy.decisions.ReconcilingTest.assertCounts;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.ClockSource;
@@ -94,6 +96,20 @@ class PrivacyRecordsTest {
     bringBack(old, disk);
 
     assertThat(live()).isEqualTo(removed);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "leak-27: an exclusion that comes back holds only from the next five-minute slot",
+      withExceptions = AssertionError.class)
+  void oneThatComesBackHoldsAfterTheEpochsThatAreOpen() {
+    long closed = epochs.slot(LATER) * epochs.perSlot();
+    assertCounts(cluster, closed * 10_000);
+
+    bringBack(excluding(3, clinic), true);
+
+    assertThat(live().get(CatalogPart.EXCLUSIONS).get(0).fromSlot() * epochs.perSlot())
+        .isLessThanOrEqualTo(closed + 5);
   }
 
   private Catalog excluding(long version, Exclusion exclusion) {

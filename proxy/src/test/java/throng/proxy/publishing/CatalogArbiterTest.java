@@ -60,7 +60,11 @@ class CatalogArbiterTest {
     arbiter.show(
         cluster.storage.get(server).name(),
         new StorageHighWatermark(
-            Optional.of(manifest(epoch)), Optional.of(catalog), false, Epochs.NONE),
+            Optional.of(manifest(epoch)),
+            Optional.of(catalog),
+            false,
+            Epochs.NONE,
+            StorageHighWatermark.Unproven.NOTHING),
         first);
   }
 

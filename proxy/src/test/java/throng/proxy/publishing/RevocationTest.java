@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Verdict;
 import throng.client.wire.FeedProtocol;
@@ -134,6 +135,20 @@ class RevocationTest {
     assertEverywhere(catalog(6, List.of("edge")));
     assertThat(cluster.proxies.stream().flatMap(at -> at.service().status().problems().stream()))
         .anyMatch(problem -> problem.contains("throng node remove proxy-1"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "leak-27: a restore brings a removed node back until it is removed again",
+      withExceptions = AssertionError.class)
+  void aServerThatCanBeSparedStaysRevoked() {
+    String removed = cluster.storage.get(0).name();
+
+    claim(1, catalog(5, List.of(removed)));
+    cluster.world.runFor(20_000);
+
+    assertThat(cluster.proxies.stream().flatMap(at -> at.service().status().problems().stream()))
+        .noneMatch(problem -> problem.contains("throng node remove " + removed));
   }
 
   @Test

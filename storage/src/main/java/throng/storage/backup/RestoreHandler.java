@@ -78,7 +78,7 @@ public final class RestoreHandler {
     CompletableFuture<?> ready =
         catalog == null ? CompletableFuture.completedFuture(null) : intake.catalog(catalog);
     return knows(id.epoch()) && id.epoch() <= chain.newest()
-        ? ready
+        ? ready.thenCompose(done -> intake.renewHead(head.manifest()))
         : ready.thenCompose(done -> intake.manifest(head.manifest()));
   }
 

@@ -16,9 +16,7 @@ import throng.model.Catalog;
 import throng.model.Format;
 import throng.model.FormatException;
 import throng.model.Output;
-import throng.model.PrivacyRecords;
 import throng.model.PublisherKeys;
-import throng.model.Revocations;
 import throng.model.Signed;
 import throng.protocol.PublishProtocol;
 import throng.storage.disk.DamageListener;
@@ -88,16 +86,12 @@ public final class CatalogStore {
 
   /** The newest published one, or one that was given up while that lacks what must outlive it. */
   public @Nullable Signed forProxies() {
-    givenUp.removeIf(old -> stored != null && !addsTo(old.catalog, stored.catalog));
+    givenUp.removeIf(old -> stored != null && !old.catalog.recordsMoreThan(stored.catalog));
     if (!givenUp.isEmpty()) {
       return givenUp.get(0).signed;
     }
     boolean lost = stored == null && (foundDamaged || current.version() > Catalog.FIRST_VERSION);
     return lost ? PublishProtocol.LOST_CATALOG : after(-1);
-  }
-
-  private static boolean addsTo(Catalog old, Catalog live) {
-    return Revocations.of(old).addTo(live) || PrivacyRecords.of(old).addTo(live);
   }
 
   public void onCatalog(Consumer<Catalog> listener) {
@@ -122,9 +116,9 @@ public final class CatalogStore {
    * Completes once this catalog, whose origin has been checked, or a newer one is on disk. It is in
    * force at once, so that a full disk lets nobody in who is revoked.
    */
-  public CompletableFuture<?> accept(Catalog catalog, Signed signed) {
+  private CompletableFuture<?> accept(Catalog catalog, Signed signed) {
     if (offered == null || catalog.version() > offered.catalog.version()) {
-      if (offered != null && addsTo(offered.catalog, catalog)) {
+      if (offered != null && offered.catalog.recordsMoreThan(catalog)) {
         givenUp.add(offered);
         disk.quarantine(file);
       }
@@ -140,11 +134,29 @@ public final class CatalogStore {
     return disk.replace(file, encode(newest)).thenRun(() -> take(newest));
   }
 
-  /** Has the next {@link #accept} store a new signature, which proxies send after a rotation. */
-  public void renewSignature(Catalog catalog, Signed signed) {
-    if (offered != null && catalog.equals(offered.catalog)) {
-      offered = new Published(catalog, signed);
+  /**
+   * As {@link #accept(Catalog, Signed)}, but one that the current key signed outranks any of a
+   * retired key, whose version a thief may have made up.
+   */
+  public CompletableFuture<?> accept(Catalog catalog, Signed signed, PublisherKeys keys) {
+    Published held = offered;
+    if (held == null) {
+      return accept(catalog, signed);
     }
+    boolean retired = keys.isRetired(signed);
+    if (retired != keys.isRetired(held.signed)) {
+      if (retired) {
+        return CompletableFuture.completedFuture(null);
+      }
+      if (held.catalog.recordsMoreThan(catalog)) {
+        disk.quarantine(file);
+      }
+      offered = null;
+      if (current.equals(held.catalog) && catalog.version() <= current.version()) {
+        current = catalog;
+      }
+    }
+    return accept(catalog, signed);
   }
 
   /** Takes another history's catalog, whose origin has been checked, whatever its version. */

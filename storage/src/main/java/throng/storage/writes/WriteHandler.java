@@ -2,6 +2,7 @@ package throng.storage.writes;
 
 import com.google.common.base.Throwables;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -92,6 +93,17 @@ public final class WriteHandler {
     return take(() -> checkManifest(ChainedManifest.of(verified(signed))), store.chain()::accept);
   }
 
+  /** Takes the current key's signature of the newest manifest, in place of a retired key's. */
+  public CompletableFuture<?> renewHead(Signed signed) {
+    Signed head = store.chain().head();
+    return head != null
+            && Arrays.equals(head.content(), signed.content())
+            && publisher.isRetired(head)
+            && !publisher.isRetired(signed)
+        ? manifest(signed)
+        : CompletableFuture.completedFuture(null);
+  }
+
   /** Checks a manifest, and does not store it. */
   public CompletableFuture<ChainedManifest> checkedManifest(Signed signed) {
     return workers.run(() -> checkManifest(ChainedManifest.of(verified(signed))));
@@ -112,20 +124,17 @@ public final class WriteHandler {
         catalog -> store.catalogs().replace(catalog, signed));
   }
 
-  /** Takes a catalog from a peer or a backup, which a retired key may have signed. */
+  /**
+   * Takes a catalog from a proxy, or one from a peer or a backup, which a retired key may have
+   * signed.
+   */
   public CompletableFuture<?> catalog(Signed signed) {
-    return catalog(signed, false);
-  }
 
-  public CompletableFuture<?> catalog(Signed signed, boolean fromProxy) {
     return take(
         () -> Catalog.decode(verified(signed).content()),
         catalog -> {
-          if (fromProxy) {
-            store.catalogs().renewSignature(catalog, signed);
-          }
           try {
-            return store.catalogs().accept(catalog, signed);
+            return store.catalogs().accept(catalog, signed, publisher);
           } catch (ConflictException rival) {
             // The proxies settle that themselves, with a later version.
             throw StorageErrors.invalid(String.valueOf(rival.getMessage()));
