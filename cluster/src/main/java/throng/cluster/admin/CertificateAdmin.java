@@ -158,7 +158,9 @@ public final class CertificateAdmin {
       lastEpoch = Math.max(lastEpoch, LastEpochFile.read(operator));
     }
     List<Path> folders = live.stream().map(Issued::folder).toList();
-    folder.authority().rotate(folders, lastEpoch, catalog.version());
+    folder
+        .authority()
+        .rotate(folders, lastEpoch, catalog.version(), catalog.get(CatalogPart.CLUSTER_VERSION));
     AuditAdmin.recordLater(
         folder.path(), "replaced the authority, the phone key and the signing key");
     return list().stream().filter(each -> folders.contains(each.folder())).toList();

@@ -39,6 +39,7 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.jspecify.annotations.Nullable;
+import throng.model.Build;
 import throng.model.PublisherKeys;
 import throng.model.PublisherKeys.Retired;
 import throng.model.Role;
@@ -52,7 +53,6 @@ import throng.net.DurableFiles;
 public final class CertificateAuthority {
   private static final String KEY_FILE = "ca-key.pem";
   private static final String NEXT_FOLDER = "next";
-  private static final int PHONE_KEY_BYTES = 16;
   private static final Duration AUTHORITY_LIFE = Duration.ofDays(20 * 365);
   private static final Duration CERTIFICATE_LIFE = Duration.ofDays(2 * 365);
 
@@ -73,6 +73,10 @@ public final class CertificateAuthority {
 
   /** Makes a new authority in a folder that has none. */
   public static CertificateAuthority create(Path home) throws IOException {
+    return create(home, Build.newestVersion());
+  }
+
+  private static CertificateAuthority create(Path home, int clusterVersion) throws IOException {
     Path certificateFile = home.resolve(Credentials.AUTHORITY_FILE);
     if (Files.exists(certificateFile)) {
       throw new FileAlreadyExistsException(certificateFile.toString());
@@ -83,7 +87,8 @@ public final class CertificateAuthority {
       DurableFiles.writeSecret(home.resolve(Credentials.SIGNING_FILE), privateHalf(publishing));
       DurableFiles.writeSecret(
           home.resolve(Credentials.PHONE_FILE),
-          Pem.encode(Pem.PHONE_KEY, randomBytes(PHONE_KEY_BYTES)));
+          Pem.encode(
+              Pem.PHONE_KEY, PhoneKey.of(randomBytes(PhoneKey.SECRET_BYTES), clusterVersion)));
       KeyPair keys = newKeys();
       X500Principal name =
           new X500Principal("CN=Throng authority " + HexFormat.of().formatHex(randomBytes(4)));
@@ -167,10 +172,12 @@ public final class CertificateAuthority {
    * other folder stops working. The old signing key is retired as of an epoch and a version of the
    * catalog. If it is cut short, calling it again finishes it.
    */
-  public void rotate(List<Path> folders, long lastEpoch, long lastCatalog) throws IOException {
+  public void rotate(List<Path> folders, long lastEpoch, long lastCatalog, int clusterVersion)
+      throws IOException {
     Path nextHome = DurableFiles.createFolders(home.resolve(NEXT_FOLDER));
     Path begun = nextHome.resolve(Credentials.AUTHORITY_FILE);
-    CertificateAuthority next = Files.exists(begun) ? open(nextHome) : create(nextHome);
+    CertificateAuthority next =
+        Files.exists(begun) ? open(nextHome) : create(nextHome, clusterVersion);
     PublisherKeys old = PublisherFile.read(home);
     PublicKey fresh = PublisherFile.read(nextHome).current();
     if (!fresh.equals(old.current())) {

@@ -22,7 +22,7 @@ class RenewalTest {
     CertificateAuthority authority = CertificateAuthority.create(home);
     byte[] before = Files.readAllBytes(home.resolve(Credentials.SIGNING_FILE));
 
-    authority.rotate(List.of(), 0, 1);
+    authority.rotate(List.of(), 0, 1, 6);
 
     assertThat(Files.readAllBytes(home.resolve(Credentials.SIGNING_FILE))).isNotEqualTo(before);
   }
@@ -39,8 +39,8 @@ class RenewalTest {
     old.issue(proxy, "proxy-1", Role.PROXY, "127.0.0.1");
     old.issue(stolen, "feed", Role.FEED, "");
 
-    assertThatIOException().isThrownBy(() -> old.rotate(List.of(feed, added, proxy), 0, 1));
-    CertificateAuthority.open(home).rotate(List.of(feed, proxy), 0, 1);
+    assertThatIOException().isThrownBy(() -> old.rotate(List.of(feed, added, proxy), 0, 1, 6));
+    CertificateAuthority.open(home).rotate(List.of(feed, proxy), 0, 1, 6);
     CertificateAuthority.open(home).issue(added, "added", Role.FEED, "");
 
     Credentials judge = Credentials.load(proxy);

@@ -84,7 +84,7 @@ class TrustTest extends AbstractNetTest {
     }
     Credentials proxy = Credentials.load(fixture.folder("proxy"));
     Credentials feed = Credentials.load(fixture.folder("feed"));
-    assertThat(feed.phoneKey()).hasSize(16).isEqualTo(proxy.phoneKey());
+    assertThat(feed.phoneKey()).hasSize(17).isEqualTo(proxy.phoneKey());
     assertThat(Signed.sign(new byte[1], proxy.signingKey()).verify(feed.publisherKeys().current()))
         .isTrue();
   }
