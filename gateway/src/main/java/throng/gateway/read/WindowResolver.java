@@ -125,9 +125,10 @@ public final class WindowResolver {
     if (dependsOnNewest(when, range)) {
       requireFresh(when, range);
     }
-    boolean namesNewest = when.namesTimeFrom(epochs.startMillis(range.newest()));
+    long atHand = newest();
+    boolean needsNewer = when.namesTimeFrom(epochs.endMillis(atHand)) || isStale(when, atHand);
     KeyClock clock = new KeyClock(epochs, scope);
-    Window window = clock.window(when, namesNewest ? range.newest() : newest(), fromField, toField);
+    Window window = clock.window(when, needsNewer ? range.newest() : atHand, fromField, toField);
     return checked(clock, window, fromField);
   }
 
@@ -173,14 +174,24 @@ public final class WindowResolver {
     if (!majority.current()) {
       throw noMajority();
     }
-    long age = majority.time().millis() - epochs.endMillis(range.newest());
-    long allowed =
-        when.maxStalenessMillis() == 0 ? defaultStalenessMillis() : when.maxStalenessMillis();
-    if (parameters.clock() == ClockSource.WALL && age > allowed) {
+    if (isStale(when, range.newest())) {
       throw Problem.stale(
           "max_staleness",
           "the newest epoch ended %s ago, and the limit is %s"
-              .formatted(Durations.text(age), Durations.text(allowed)));
+              .formatted(
+                  Durations.text(ageMillis(range.newest())), Durations.text(allowedMillis(when))));
     }
+  }
+
+  private boolean isStale(When when, long epoch) {
+    return parameters.clock() == ClockSource.WALL && ageMillis(epoch) > allowedMillis(when);
+  }
+
+  private long ageMillis(long epoch) {
+    return majority.time().millis() - epochs.endMillis(epoch);
+  }
+
+  private long allowedMillis(When when) {
+    return when.maxStalenessMillis() == 0 ? defaultStalenessMillis() : when.maxStalenessMillis();
   }
 }
