@@ -124,6 +124,7 @@ public final class ReportHolder {
     router.on(
         ProxyProtocol.MIRROR,
         mirror -> frozen(mirror.epoch()).mirror(mirror).thenApply(done -> Empty.VALUE));
+
     router.answer(
         ProxyProtocol.LIST_PARCELS, mirror -> existing(mirror.epoch()).reports().list(mirror));
     router.answer(ProxyProtocol.FETCH_TALLIES, request -> existing(request.epoch()).fetch(request));
@@ -239,7 +240,7 @@ public final class ReportHolder {
     if (!decision.manifest().gap() && decision.manifest().totals() instanceof EpochTotals.V2) {
       unmeasuredShare = OptionalInt.of(decision.kept());
       Tallier tallier = open(decision.epoch());
-      make(tallier, decision, ALL_SHARDS);
+      make(tallier, decision, ALL_SHARDS, !runner.isFarBehind(false));
       fetcher.follow(decision, tallier.reports());
       tallier
           .reports()
@@ -248,7 +249,7 @@ public final class ReportHolder {
                   fetcher.rebuild(
                       decision,
                       shard -> tallier.stoodByWithParcels(shard, decision.shards().get(shard)),
-                      shard -> make(tallier, decision, List.of(shard))));
+                      shard -> make(tallier, decision, List.of(shard), true)));
     } else {
       fetcher.follow(decision, null);
     }
@@ -256,8 +257,9 @@ public final class ReportHolder {
     forgetThrough(decision.epoch());
   }
 
-  private void make(Tallier tallier, Decision decision, List<Integer> shards) {
-    Map<Integer, CompletableFuture<RowOutcomes>> outcomes = tallier.apply(decision, shards);
+  private void make(Tallier tallier, Decision decision, List<Integer> shards, boolean mayScan) {
+    Map<Integer, CompletableFuture<RowOutcomes>> outcomes =
+        tallier.apply(decision, shards, mayScan);
     outcomes.replaceAll((shard, scan) -> shedder.timingScan(decision.epoch(), scan));
     if (tallier.reports().rows() > 0) {
       rulings.add(decision, tallier.reports().openedAt(), outcomes);
@@ -354,6 +356,7 @@ public final class ReportHolder {
         reports != null && reports.missed(),
         !shedder.hasRoomForVisitors(tables.visitorBytes()),
         shedder.tablesFull(),
+        runner.isFarBehind(false),
         shedder.shares(),
         sources.news());
   }

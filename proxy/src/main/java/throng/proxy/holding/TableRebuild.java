@@ -20,6 +20,9 @@ import throng.proxy.wire.ProxyProtocol.TableRequest;
  * Makes one decision's tables on a standby that has their parcels, but not the tables before. The
  * holder that it replaces has kept those, so neither the new tables nor the verdicts depend on the
  * tallier alone. It goes on for as long as such a holder shows signs of life, however slow it is.
+ *
+ * <p>A standby that has an old table, but no time to scan it, copies the new one. It scans after
+ * all if the tallier is lost first.
  */
 final class TableRebuild {
   private final Loop loop;
@@ -90,10 +93,16 @@ final class TableRebuild {
   }
 
   private void rebuild(int shard) {
-    long base = decision.shards().get(shard).base();
-    TableRequest request = new TableRequest(decision.manifest().previous(), shard, base, 0);
+    Decision.Shard decided = decision.shards().get(shard);
+    boolean hasBase = tables.find(shard, decided.base()).isPresent();
+    TableRequest request =
+        hasBase
+            ? new TableRequest(decision.epoch(), shard, decided.table(), 0)
+            : new TableRequest(decision.manifest().previous(), shard, decided.base(), 0);
+    List<String> sources =
+        hasBase ? decided.holders().subList(0, 1) : keepers.getOrDefault(shard, List.of());
     loop.when(
-        copier.copy(request, keepers.getOrDefault(shard, List.of()), () -> pending.contains(shard)),
+        copier.copy(request, sources, () -> pending.contains(shard)),
         copy -> {
           PhoneTable table = copy.table();
           if (table == null
@@ -105,10 +114,12 @@ final class TableRebuild {
           }
           boolean wanted = pending.remove(shard) && !isHere(shard);
           if (table != null && wanted) {
-            tables.put(shard, new TableRef(base, completedFuture(table)));
-            make.accept(shard);
+            tables.put(shard, new TableRef(request.table(), completedFuture(table)));
           } else if (table != null) {
             table.free();
+          }
+          if (wanted && !isHere(shard) && (hasBase || table != null)) {
+            make.accept(shard);
           }
           next();
         },

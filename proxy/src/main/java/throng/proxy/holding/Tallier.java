@@ -133,13 +133,12 @@ final class Tallier {
    *
    * @return for those shards, what became of their rows
    */
-  Map<Integer, CompletableFuture<RowOutcomes>> apply(Decision decision, List<Integer> shards) {
+  Map<Integer, CompletableFuture<RowOutcomes>> apply(
+      Decision decision, List<Integer> shards, boolean mayScan) {
     List<Job> jobs = new ArrayList<>();
     for (int shard : shards) {
       if (!scans.containsKey(decision.shards().get(shard).table())) {
-        reproduce(shard, decision.shards().get(shard))
-            .filter(job -> !runner.isFarBehind(false))
-            .ifPresent(jobs::add);
+        reproduce(shard, decision.shards().get(shard)).filter(job -> mayScan).ifPresent(jobs::add);
       }
     }
     if (!jobs.isEmpty()) {

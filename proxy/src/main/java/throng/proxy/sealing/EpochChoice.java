@@ -84,11 +84,22 @@ final class EpochChoice {
     return scanned().filter(TallyPlan::awaitsTable).isPresent();
   }
 
+  /** Whether sealing now would leave a table in one site, though its old holder has not failed. */
+  boolean awaitsSecondTable() {
+    return scanned().filter(TallyPlan::awaitsSecondTable).isPresent();
+  }
+
   /** Whether it is sure that nothing is lost, even of what no holder could be waited for. */
   boolean losesNothing() {
     return !needsSilent()
         && survey.reach(Set.of()) == 1
-        && scanned().filter(TallyPlan::losesTable).isEmpty();
+        && scanned().filter(TallyPlan::losesTable).isEmpty()
+        && !awaitsSecondTable();
+  }
+
+  /** Whether the inventories that are yet to come can't change that. */
+  boolean isSettled() {
+    return losesNothing() && scanned().filter(TallyPlan::mayAwaitSecondTable).isEmpty();
   }
 
   /** The proxies that may lack reports for which they, or their peers, gave a receipt. */

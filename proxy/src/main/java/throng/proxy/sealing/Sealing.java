@@ -78,7 +78,7 @@ final class Sealing {
         .thenCompose(
             late -> {
               EpochChoice choice = choose(state, through, roll);
-              return late.isEmpty() || choice.losesNothing()
+              return late.isEmpty() || choice.isSettled()
                   ? completedFuture(choice)
                   : roll.ended().thenApply(all -> choose(state, through, roll));
             })
@@ -121,6 +121,9 @@ final class Sealing {
   }
 
   private boolean mayGoOn(EpochChoice choice) {
+    if (choice.awaitsSecondTable()) {
+      return false;
+    }
     return lastCall(choice)
         || !(choice.awaitsTable() || (choice.needsSilent() && showLife(choice.silent())));
   }

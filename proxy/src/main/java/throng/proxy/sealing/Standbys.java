@@ -25,7 +25,7 @@ import throng.proxy.wire.ProxyProtocol.Mirror;
  *
  * <p>The shard's other holder has the last table, so it is asked to fetch the parcels. If it is
  * late, a third proxy is asked too, and the first to have them is the standby. The third can get
- * the last table later, since the other holder keeps it.
+ * the last table later, since the other holder keeps it. If neither gets them, the attempt fails.
  */
 final class Standbys {
   private final String self;
@@ -34,7 +34,6 @@ final class Standbys {
   private final RollCall roll;
   private final TallyPlan plan;
   private final long epoch;
-  private final boolean lastResort;
 
   /** The shards' holders are named here as they become known. */
   private final List<Decision.Shard> shards;
@@ -52,15 +51,13 @@ final class Standbys {
       RollCall roll,
       TallyPlan plan,
       long epoch,
-      List<Decision.Shard> tallied,
-      boolean lastResort) {
+      List<Decision.Shard> tallied) {
     this.self = self;
     this.peers = peers;
     this.stragglers = stragglers;
     this.roll = roll;
     this.plan = plan;
     this.epoch = epoch;
-    this.lastResort = lastResort;
     shards = new ArrayList<>(tallied);
     Map<Route, SortedMap<Integer, Long>> wanted = new LinkedHashMap<>();
     for (int shard = 0; shard < shards.size(); shard++) {
@@ -131,22 +128,11 @@ final class Standbys {
         firstHasThem.exceptionallyCompose(
             failure -> {
               hedge.complete(null);
-              return lastHasThem.exceptionallyCompose(
-                  again -> doWithout(mirror, again).thenApply(sound -> last));
+              return lastHasThem;
             });
     return preferred
         .applyToEither(lastHasThem.exceptionallyCompose(failure -> preferred), winner -> winner)
         .thenAccept(winner -> digests.keySet().forEach(shard -> name(shard, winner)));
-  }
-
-  /**
-   * If none could fetch the parcels, the tallier may have died with them, and the next attempt does
-   * without it. Only as a last resort is it left as the one holder, and only if it still has them.
-   */
-  private CompletableFuture<?> doWithout(Mirror mirror, Throwable failure) {
-    return lastResort
-        ? peers.work(mirror.tallier(), ProxyProtocol.MIRROR, mirror)
-        : failedFuture(failure);
   }
 
   /** One that is late with its inventory has yet to freeze the epoch, and to show its tables. */

@@ -1,6 +1,7 @@
 package throng.proxy.sealing;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -116,10 +117,51 @@ final class TallyPlan {
 
   /** Whether one that answered is rebuilding such a table. */
   boolean awaitsTable() {
-    return withoutTables()
+    return isAnyRebuilt(withoutTables(), inventories);
+  }
+
+  /**
+   * Whether one that answered is rebuilding a table that only one site has. A site that alone is
+   * far behind has failed, so it is not waited for.
+   */
+  boolean awaitsSecondTable() {
+    boolean overload =
+        shards.sites().span(Maps.filterValues(inventories, Inventory::farBehind).keySet());
+    return isAnyRebuilt(
+        inOneSite(), Maps.filterValues(inventories, each -> overload || !each.farBehind()));
+  }
+
+  /** Whether one that has not answered may be, since it has only just become a standby. */
+  boolean mayAwaitSecondTable() {
+    return inOneSite()
         .anyMatch(
-            shard ->
-                inventories.values().stream().anyMatch(each -> each.rebuilding().contains(shard)));
+            shard -> absentHolders(shard).stream().anyMatch(proxy -> isNewStandby(proxy, shard)));
+  }
+
+  private boolean isNewStandby(String proxy, int shard) {
+    List<Decision> recent = state.recent();
+    Decision.Shard last = state.shard(shard);
+    return recent.size() > 1
+        && last.base() != Decision.NONE
+        && last.holders().indexOf(proxy) > 0
+        && !recent.get(recent.size() - 2).shards().get(shard).holders().contains(proxy);
+  }
+
+  private static boolean isAnyRebuilt(IntStream some, Map<String, Inventory> by) {
+    return some.anyMatch(
+        shard -> by.values().stream().anyMatch(each -> each.rebuilding().contains(shard)));
+  }
+
+  private IntStream inOneSite() {
+    return IntStream.range(0, Shards.COUNT)
+        .filter(shard -> base(shard) != Decision.NONE && !shards.sites().span(withTable(shard)));
+  }
+
+  private List<String> withTable(int shard) {
+    return candidates.get(shard).stream()
+        .filter(Candidate::hasTable)
+        .map(Candidate::proxy)
+        .toList();
   }
 
   private IntStream withoutTables() {

@@ -63,8 +63,7 @@ final class TallyRace {
   /**
    * Prepares a race.
    *
-   * @param lastResort whether attempts keep failing, so that it must do without other cloakers, and
-   *     without standbys that fail
+   * @param lastResort whether attempts keep failing, so that it must do without other cloakers
    * @param mayDoWithout whether a tally is good enough that lacks some proxies' parcels
    */
   TallyRace(
@@ -175,14 +174,7 @@ final class TallyRace {
     double reach = unreached.stream().mapToDouble(choice.survey::reach).min().orElseThrow();
     Standbys standbys =
         new Standbys(
-            means.self,
-            peers,
-            means.stragglers,
-            roll,
-            plan,
-            draft.epoch(),
-            tallied.shards(),
-            lastResort);
+            means.self, peers, means.stragglers, roll, plan, draft.epoch(), tallied.shards());
     CompletableFuture<Optional<Release>> release =
         means
             .releases

@@ -89,6 +89,7 @@ public final class ProxyProtocol {
    * @param missed it had no room for some of the epoch, or stood still as the epoch ended
    * @param visitorsFull the named places' visitors take more of its memory than they may
    * @param tablesFull it sheds phones to make room in its tables
+   * @param farBehind its scans are so far behind that it copies tables instead
    * @param admitted as in its {@link Heartbeat}
    * @param sources what feeds have told it
    */
@@ -106,6 +107,7 @@ public final class ProxyProtocol {
       boolean missed,
       boolean visitorsFull,
       boolean tablesFull,
+      boolean farBehind,
       Map<Long, Integer> admitted,
       SourceNews sources) {}
 

@@ -68,6 +68,7 @@ class TallyPlanTest {
             false,
             false,
             false,
+            false,
             Map.of(),
             new SourceNews(List.of(), List.of(), List.of()));
     Parameters parameters = Parameters.defaults(new Bounds(10, 45, 11, 46), ClockSource.WALL);

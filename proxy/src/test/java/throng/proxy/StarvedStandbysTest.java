@@ -1,0 +1,113 @@
+package throng.proxy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import throng.client.Feed;
+import throng.client.Report;
+import throng.client.Verdict;
+import throng.proxy.ProxyCluster.Sent;
+import throng.proxy.phones.EpochScanner;
+import throng.testkit.SimCore;
+import throng.testkit.SimMachine;
+import throng.testkit.World;
+
+/**
+ * No proxy has failed, but all are starved, so standbys can't keep up. One proxy then dies as soon
+ * as an epoch is decided, and every acknowledged phone must still be carried.
+ */
+class StarvedStandbysTest {
+  private static final long EPOCH_MILLIS = 10_000;
+  private static final long FIRST = World.START_MILLIS / EPOCH_MILLIS + 1;
+  private static final int EPOCHS = 16;
+
+  /** These report once, and a few of them in every epoch. */
+  private static final int PHONES = 150_000;
+
+  private static final int BUSY_PHONES = 300;
+
+  private final ProxyCluster cluster = ProxyCluster.withLongCarry(30, Long.MAX_VALUE);
+  private final World world = cluster.world;
+  private final Feed feed = cluster.feed("feed");
+  private final SimMachine<?> leader = world.machine(cluster.ledger.leader());
+  private final List<SimMachine<ProxyService>> followers =
+      cluster.proxies.stream().filter(proxy -> proxy != leader).toList();
+  private final List<Sent> carried = load();
+
+  @Test
+  void whenTheirScansAreFarBehind() {
+    for (SimMachine<?> proxy : cluster.proxies) {
+      proxy.workOn(new SimCore(world, result -> leader.isUp() && isStandbys(result) ? 45_000 : 0));
+    }
+    loseAfter(5, leader);
+  }
+
+  /** The first follower stalls as an epoch closes, so the second must take over its tables. */
+  @ParameterizedTest
+  @CsvSource({
+    "100000, false, 0",
+    "100000, false, 2",
+    "100000, true, 0",
+    "100000, true, 1",
+    "100000, true, 2",
+    "45000, false, 0"
+  })
+  void whenOneTakesOverAnothersTablesSlowly(int bytesASecond, boolean stallsInTurn, int lost) {
+    world.throttle(followers.get(0).name(), followers.get(1).name(), bytesASecond);
+    followers.forEach(follower -> world.throttle(follower.name(), leader.name(), bytesASecond));
+    stallAtTheCloseOf(2, followers.get(0));
+    world.schedule(900, () -> cluster.sendCrowd(feed, 2000, world.nowMillis()));
+    if (stallsInTurn) {
+      stallAtTheCloseOf(3, followers.get(1));
+    }
+    loseAfter(3, cluster.proxies.get(lost));
+  }
+
+  private static boolean isStandbys(Object result) {
+    return result instanceof EpochScanner.Output scan && scan.tallies().isEmpty();
+  }
+
+  private List<Sent> load() {
+    runTo(0, 1000);
+    List<Sent> once = cluster.sendCrowd(feed, PHONES, world.nowMillis());
+    for (int i = BUSY_PHONES; i < EPOCHS * BUSY_PHONES; i++) {
+      long time = FIRST * EPOCH_MILLIS + i * EPOCH_MILLIS / BUSY_PHONES;
+      Report report = new Report("p" + i % BUSY_PHONES, time, 45.0005, 10.0005, 0, 0);
+      world.schedule(time - world.nowMillis(), () -> cluster.send(feed, report));
+    }
+    runTo(1, 5000);
+    return once;
+  }
+
+  private void stallAtTheCloseOf(int epoch, SimMachine<?> proxy) {
+    runTo(epoch, 9000);
+    proxy.pause();
+    world.schedule(2600, proxy::resume);
+  }
+
+  private void loseAfter(int epoch, SimMachine<?> lost) {
+    world.runUntil(
+        () ->
+            LongStream.range(FIRST + epoch, FIRST + EPOCHS).anyMatch(cluster.archive::hasBlocksOf),
+        120_000);
+    lost.crash();
+    world.heal();
+    runTo(EPOCHS, 0);
+    cluster.finish(feed);
+
+    assertThat(carried).extracting(each -> each.verdict).containsOnly(Verdict.COUNTED);
+    assertThat(cluster.archive.hasBlocksOf(FIRST + EPOCHS - 1)).isTrue();
+    assertThat(cluster.archive.manifests())
+        .filteredOn(each -> !each.gap())
+        .extracting(cluster.archive::weight)
+        .containsOnly(PHONES);
+  }
+
+  private void runTo(int epoch, long millis) {
+    world.runFor((FIRST + epoch) * EPOCH_MILLIS + millis - world.nowMillis());
+  }
+}
