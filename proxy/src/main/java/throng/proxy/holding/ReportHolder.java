@@ -239,6 +239,9 @@ public final class ReportHolder {
     activity.onDecided();
     if (!decision.manifest().gap() && decision.manifest().totals() instanceof EpochTotals.V2) {
       unmeasuredShare = OptionalInt.of(decision.kept());
+      shedder.counted(
+          decision.shards().stream().mapToInt(Decision.Shard::phones).toArray(),
+          decision.admitted());
       Tallier tallier = open(decision.epoch());
       make(tallier, decision, ALL_SHARDS, !runner.isFarBehind(false));
       fetcher.follow(decision, tallier.reports());

@@ -19,6 +19,16 @@ final class EpochLoad {
   /** What it was expected to be offered, shortly before it began. */
   double forecast;
 
+  final PhoneSample sample = new PhoneSample();
+
+  /** Its phones that no earlier epoch had, shed or not. */
+  double unknownPhones;
+
+  /** The phones of the epoch before, shed or not, and the share of them that it took. */
+  double phonesBefore;
+
+  int shareBefore = Shedding.ALL;
+
   /** In a leap, the share that it seems bound to end with. */
   OptionalInt projectedShare = OptionalInt.empty();
 
@@ -41,6 +51,20 @@ final class EpochLoad {
 
   private double tallyMillis;
   private double busyMillis;
+
+  /** How many phones its scans add to the tables. */
+  double newPhones() {
+    return (unknownPhones * share + phonesBefore * Math.max(0, share - shareBefore)) / Shedding.ALL;
+  }
+
+  /** What came after the next epoch's share was set, had so much come before that. */
+  double tailAfter(double atNotice) {
+    return (offered - offeredAtNotice) * (offeredAtNotice > 0 ? atNotice / offeredAtNotice : 1);
+  }
+
+  double busyMillis() {
+    return busyMillis;
+  }
 
   /** Counts some time towards the scans that are under way. */
   void spend(double millis) {

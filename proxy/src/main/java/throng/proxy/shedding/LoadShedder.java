@@ -12,6 +12,7 @@ import java.util.function.ToIntFunction;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
+import throng.client.wire.Shards;
 import throng.client.wire.Shedding;
 import throng.model.Epochs;
 
@@ -29,7 +30,7 @@ import throng.model.Epochs;
  */
 public final class LoadShedder {
   /** No epoch takes under 1%. Past that, holders refuse what they have no room for. */
-  private static final int LEAST_SHARE = Shedding.ALL / 100;
+  private static final int LEAST_SHARE = PhoneSample.SHARE;
 
   /** The next epoch's share is set this long before it, so that feeds hear of it in time. */
   private static final long NOTICE_MILLIS = FeedProtocol.WATCH_MILLIS + 600;
@@ -43,12 +44,16 @@ public final class LoadShedder {
   /** Below this part of the share that they guessed, early scans add phones only to shed them. */
   private static final double LEAST_OF_GUESS = 0.8;
 
+  /** So much of an epoch shows its rate. */
+  private static final double TELLING_PART = 0.1;
+
   private static final int MAX_EPOCHS = 128;
   private static final int UNSHED_RESERVE_PART = 64;
 
   private final Epochs epochs;
   private final Capacity capacity;
   private final Pace pace;
+  private final NewPhones newPhones;
   private final ScanTimes times;
   private final Map<String, Long> paces = new HashMap<>();
   private final TableShare tables;
@@ -58,13 +63,18 @@ public final class LoadShedder {
   private long planned = Epochs.NONE;
 
   private EpochLoad lastDecided = new EpochLoad();
+
+  /** The epoch before the one that the last forecast was made in. */
+  private EpochLoad beforeForecast = new EpochLoad();
+
   private long limit;
 
   /** It is not {@code enabled} under the feed clock, where feeds wait for room instead. */
   public LoadShedder(
       Epochs epochs, Capacity capacity, boolean enabled, LongSupplier elapsedMillis) {
     pace = new Pace(capacity.fewReports(), capacity.unprovedReports(), epochs.lengthMillis());
-    times = new ScanTimes(pace, elapsedMillis);
+    newPhones = new NewPhones(epochs.lengthMillis());
+    times = new ScanTimes(pace, newPhones, elapsedMillis);
     this.epochs = epochs;
     this.capacity = capacity;
     this.enabled = enabled;
@@ -99,6 +109,11 @@ public final class LoadShedder {
   public void tablesMade(long phones, int kept) {
     tables.observe(phones, kept);
     loads.values().forEach(load -> lower(load, tables.share()));
+  }
+
+  /** Notes how many phones of each shard the newest decided epoch counted, and at which share. */
+  public void counted(int[] phones, int share) {
+    newPhones.decided(phones, share);
   }
 
   /** Whether it sheds for want of room in its tables, so that shed phones must leave them. */
@@ -174,11 +189,14 @@ public final class LoadShedder {
   public void held(long epoch, Parcel parcel) {
     EpochLoad load = load(epoch);
     Rows rows = new Rows(parcel.rows());
-    int admitted = rows.size();
-    if (load.share < Shedding.ALL) {
+    PhoneSample before = before(epoch).sample;
+    int admitted = 0;
+    for (int row = 0; row < rows.size(); row++) {
+      int level = Shedding.level(Shards.mix(rows.phone(row)));
       // Its feed may not have heard of the share yet, so only the rows within it are a fair sample.
-      for (int row = 0; row < rows.size(); row++) {
-        admitted -= Shedding.admits(rows.phone(row), load.share) ? 0 : 1;
+      admitted += level < load.share ? 1 : 0;
+      if (level < PhoneSample.SHARE) {
+        load.sample.add(rows.phone(row), before);
       }
     }
     load.offered += (double) admitted * Shedding.ALL / load.share;
@@ -207,6 +225,7 @@ public final class LoadShedder {
     // A new share for the epoch in hand would have its tallies made all over again.
     long inHand = loads.isEmpty() ? decided : Math.min(loads.firstKey(), epochs.at(nowMillis) - 1);
     loads.tailMap(inHand, false).values().forEach(this::fit);
+    loads.tailMap(inHand, false).forEach(this::fitNewPhones);
     loads.forEach((epoch, load) -> follow(epoch, load, nowMillis - epochs.startMillis(epoch)));
   }
 
@@ -216,8 +235,15 @@ public final class LoadShedder {
       load.firstShare = load.share;
       return;
     }
-    if (ageMillis < epochs.lengthMillis() && load.offered > FORECAST_ERROR * load.forecast) {
-      project(load, load.offered * epochs.lengthMillis() / ageMillis);
+    double part = (double) ageMillis / epochs.lengthMillis();
+    double offered = load.offered / part;
+    double share = Shedding.ALL * (limit / offered);
+    boolean leap = load.sample.hasLeapt() && offered > Pace.TRUST * load.forecast;
+    if (part >= TELLING_PART && part < 1 && leap && newPhones.isMeasured()) {
+      double unknown = newPhones.unknown(load, before(epoch), 1 / part);
+      project(load, Math.min(share, newPhones.share(load, offered, unknown, limit)));
+    } else if (part < 1 && load.offered > FORECAST_ERROR * load.forecast) {
+      project(load, share);
     }
     boolean waiting = epoch > loads.firstKey() || times.isEnding();
     load.behind |= waiting && ageMillis > Pace.BUSY * epochs.lengthMillis();
@@ -226,8 +252,7 @@ public final class LoadShedder {
   }
 
   /** Guesses once at a leap's share, and gives the guess up if it proves to have been a burst. */
-  private void project(EpochLoad load, double offered) {
-    double share = Shedding.ALL * (limit / offered);
+  private static void project(EpochLoad load, double share) {
     if (load.projectedShare.isPresent() && share > load.projectedShare.getAsInt()) {
       load.projectedShare = OptionalInt.of(Shedding.ALL);
     } else if (load.projectedShare.isEmpty() && share < load.firstShare / Pace.TRUST) {
@@ -242,12 +267,17 @@ public final class LoadShedder {
     }
     planned = next;
     EpochLoad current = load(next - 1);
-    EpochLoad before = loads.getOrDefault(next - 2, lastDecided);
+    EpochLoad before = before(next - 1);
     current.offeredAtNotice = current.offered;
-    // The current epoch will end as the one before did, or with less if the load has fallen.
-    double fall =
-        before.offeredAtNotice > current.offered ? current.offered / before.offeredAtNotice : 1;
-    load(next).forecast = current.offered + fall * (before.offered - before.offeredAtNotice);
+    // A backlog comes once, so only what two epochs running have had is expected again.
+    double forecast =
+        current.offered
+            + Math.min(
+                before.tailAfter(current.offered), beforeForecast.tailAfter(current.offered));
+    // An overload of other phones is no backlog.
+    boolean lasts = current.share < Shedding.ALL && current.sample.hasLeapt();
+    load(next).forecast = lasts ? forecast : Math.min(forecast, before.offered);
+    beforeForecast = before;
   }
 
   /** Forgets the epochs up to one that is decided, or never will be. */
@@ -262,13 +292,29 @@ public final class LoadShedder {
   private void fit(EpochLoad load) {
     lower(load, tables.share());
     fit(load, Math.max(load.offered, load.forecast), capacity.reports());
-    fit(load, load.offered > FORECAST_ERROR * load.forecast ? load.offered : load.forecast, limit);
+    fit(load, expected(load), limit);
   }
 
   private void fit(EpochLoad load, double expected, long most) {
     if (expected > most) {
       lower(load, (int) (Shedding.ALL * (most / expected)));
     }
+  }
+
+  private void fitNewPhones(long epoch, EpochLoad load) {
+    EpochLoad before = before(epoch);
+    load.unknownPhones = newPhones.unknown(load, before, 1);
+    load.phonesBefore = before.sample.phones();
+    load.shareBefore = before.share;
+    lower(load, (int) newPhones.share(load, expected(load), load.unknownPhones, limit));
+  }
+
+  private static double expected(EpochLoad load) {
+    return load.offered > FORECAST_ERROR * load.forecast ? load.offered : load.forecast;
+  }
+
+  private EpochLoad before(long epoch) {
+    return loads.getOrDefault(epoch - 1, lastDecided);
   }
 
   private void lower(EpochLoad load, int share) {

@@ -27,7 +27,7 @@ final class Pace {
   private static final double IN_BACKLOG = 0.92;
 
   /** A fault or a cold start slows one or two epochs. */
-  private static final int REMEMBERED = 3;
+  static final int REMEMBERED = 3;
 
   /** So many times what was scanned in time is risked to keep an epoch whole. */
   static final double TRUST = 1.5;

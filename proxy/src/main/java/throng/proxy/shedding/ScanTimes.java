@@ -22,6 +22,7 @@ final class ScanTimes {
   private static final int MAX_ENDING = 16;
 
   private final Pace pace;
+  private final NewPhones newPhones;
   private final LongSupplier elapsedMillis;
   private final Set<EpochLoad> busy = new LinkedHashSet<>();
 
@@ -33,8 +34,9 @@ final class ScanTimes {
 
   private long countedThrough;
 
-  ScanTimes(Pace pace, LongSupplier elapsedMillis) {
+  ScanTimes(Pace pace, NewPhones newPhones, LongSupplier elapsedMillis) {
     this.pace = pace;
+    this.newPhones = newPhones;
     this.elapsedMillis = elapsedMillis;
   }
 
@@ -84,6 +86,7 @@ final class ScanTimes {
   private void passOn() {
     while (ending.size() > MAX_ENDING || (!ending.isEmpty() && ending.getFirst().scans == 0)) {
       pace.add(ending.getFirst().work(ended));
+      newPhones.scanned(ending.getFirst());
       ended.addFirst(ending.removeFirst());
       if (ended.size() > RECENT_EPOCHS) {
         ended.removeLast();

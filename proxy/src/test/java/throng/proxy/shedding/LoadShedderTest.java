@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
 import throng.client.wire.Shedding;
@@ -26,6 +25,9 @@ class LoadShedderTest {
       new LoadShedder(epochs, new Capacity(Long.MAX_VALUE, CAPACITY), true, () -> 0);
   private final Random random = new Random(1);
   private long epoch = 1000;
+
+  /** How many different phones report, or 0 if each report is of a new one. */
+  private int population;
 
   private record Outcome(int share, double heldOfCapacity) {}
 
@@ -90,12 +92,24 @@ class LoadShedderTest {
   }
 
   @Test
-  @ExpectedToFail("core-50: a backlog is expected again two epochs later")
   void aBacklogThatFitsMakesNoLaterEpochShed() {
     run(0.4, 0, STEPS, true);
     run(0.9, 90, STEPS, true);
     run(0.4, 0, STEPS, true);
     assertThat(run(0.4, 0, STEPS, true).share).isEqualTo(Shedding.ALL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 10", "40, 60", "80, 90", "90, 100", "0, 100"})
+  void norDoesOneThatOverflowsWheneverItComes(int firstStep, int endStep) {
+    population = CAPACITY / 5;
+    for (int i = 0; i < 3; i++) {
+      run(0.8, 0, STEPS, true);
+    }
+    assertThat(run(2.5, firstStep, endStep, true).share).isLessThan(Shedding.ALL);
+    for (int i = 0; i < 4; i++) {
+      assertThat(run(0.8, 0, STEPS, true).share).isEqualTo(Shedding.ALL);
+    }
   }
 
   @Test
@@ -125,6 +139,7 @@ class LoadShedderTest {
         long[] phones =
             random
                 .longs((long) (load * CAPACITY / (endStep - firstStep)))
+                .map(phone -> population == 0 ? phone : Math.floorMod(phone, population))
                 .filter(phone -> Shedding.admits(phone, share))
                 .toArray();
         Rows rows = new Rows(new byte[phones.length * Rows.BYTES]);
