@@ -64,3 +64,35 @@ An epoch's share is set before the last one has been timed, which adds two more.
 Compiling only code that is twenty times hotter saved about half of the compilers' time, but the loops then took 0.77 cores for 0.54 at 40 million phones. Shedding ended no sooner than in the run beside it, so that was dropped.
 
 Five proxies with no reports took 0.16 cores in their loops, and 0.14 in the ledger. The loop's profile is flat, over about a hundred wake-ups a second. Only fewer heartbeats would cut it, and every limit on silence rests on those.
+
+## A leap, and the cost of new phones
+
+**Partly fixed.** A model tester of 0.5.0 listed it again: after a leap in load, verdicts took up to 68 s.
+
+**Cause.** Logging each early scan showed it. A phone that is new to a large table costs about seven known ones, and the pace was measured on known ones.
+Shedding goes by a phone's hash, so in a leap's first epoch nearly all admitted phones are new, *at any share*. Early scans also began before the leap was noticed, and added phones that were then shed.
+
+**Fix.** `NewPhones` counts each new phone as seven reports, both in what the last three epochs showed time for and in the next one's work. So a leap's first epoch takes few phones, and the share rises as fast as there is time to add them.
+Phones are new if a sample shows more of a shard than the ledger last counted. So neither a backlog nor a dead proxy's shards are new. The same sample shows a leap a second in, before the first early scan.
+
+Each row is one run of `checker/record/overload.py`, with the cluster on one core of a busy machine.
+
+| Rule | Load, in millions | Counted in each epoch of the leap | Slowest verdict | Epochs over 15 s |
+|---|---|---|---|---|
+| 0.5.0 | 2, then 12 | 8.0, 8.0, 7.8, 7.1, 6.8, 7.2, 6.7 | 40.8 s | 7 of 7 |
+| **Failed:** bound only the rise in reports, as the deleted `bounded-leap.patch` did | 2, then 12 | 3.2, 3.3, 3.1, 3.2, 3.2, 3.8, 4.5 | 28.1 s | 3 of 7 |
+| New phones count sevenfold, against the old pace | 2, then 12 | 1.2, 2.1, 2.8, 3.2, 3.4, 3.7, 4.0, 4.2, 4.6 | 16.5 s | 1 of 9 |
+| **Chosen:** and in the measured time too | 2, then 12 | 2.0, 3.5, 4.7, 6.8, 7.6, 7.5, 9.2 | 15.0 s | 0 or 1 of 7 |
+| The same | 5, then 20 | 2.1, 3.4, 4.2, 6.7, 7.2, 7.1, 6.5 | 21.4 s | 4 of 7 |
+
+In two more runs the machine was far slower, and lost about a fifth of its time to other guests. A cold start of 3 million took 37 s with the new rule, and one of 5 million 56 s on 0.5.0. Both were still shedding when the leap came, and neither was then much late.
+
+**Test.** `NewPhonesTest`. Before, a leap's first scans took 31 to 48 s in its model; now no epoch's take 10.
+
+**Cost.** A leap's first three epochs count a quarter to three fifths of what they did, and can count fewer phones than before the leap.
+
+**What is left.**
+
+- A leap from 5 million was still late, in its first epoch and again near the best rate. The cause was not traced.
+- A cold start, or a leap from under a million reports a proxy, still risks 4 million, since no large epoch has been timed. `norOneOfALeapFromFewPhones` is marked for that. Timing the open epoch's own early scans is the fix to try.
+- Five proxies with a thirtieth of a core each still need more than that when idle. 0.5.0 took 74.5 s there, and nothing here changes it.

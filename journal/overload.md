@@ -172,4 +172,4 @@ Each row is one run of `overload.py` on a busy machine, and adds to the one befo
 Counting more has its price. A leap is now late for five to ten epochs and its verdicts take up to 68 s, where it was three and 26 s. **That is a regression:** at about 70 s an epoch would be a gap. Today's rule lets in the same first epoch as the two slowest of those last rows.
 The last row halves the delay, but fails three of `LargeEpochsPaceTest`'s cases by shedding more. Cheaper new phones would help both. The first epoch after the fall is still shed by the old forecast.
 
-`rivals/bounded-leap.patch` has the unfinished bound on a leap. It fails three tests of the pace, and loosens one.
+That was release 0.5.0. A leap is now [shed by the cost of its new phones](bug-core-16-four-failures-not-shown-again.md#a-leap-and-the-cost-of-new-phones).
