@@ -12,7 +12,8 @@
 **Fix.** Only what two epochs running have had is expected again, both in all and after the notice. The exception is an epoch that is being shed and has many other phones than the last, since that is no backlog.
 `PhoneSample` tells the two apart, by the 1% of phones that are never shed.
 
-**Option that lost.** "A forecast alone starts no overload" is four lines, and passes the first test. But it still expects a backlog again if that overflowed.
+**Options that lost.** "A forecast alone starts no overload" is four lines, and passes the first test. But it still expects a backlog again if that overflowed.
+Scaling the last epoch's end up with the load suits a leap, but shed a sixth too much after a burst, which `LocalSurgeTest` caught.
 
 **Test.** `LoadShedderTest.aBacklogThatFitsMakesNoLaterEpochShed` and `norDoesOneThatOverflowsWheneverItComes`. All six cases failed before.
 

@@ -270,10 +270,8 @@ public final class LoadShedder {
     EpochLoad before = before(next - 1);
     current.offeredAtNotice = current.offered;
     // A backlog comes once, so only what two epochs running have had is expected again.
-    double forecast =
-        current.offered
-            + Math.min(
-                before.tailAfter(current.offered), beforeForecast.tailAfter(current.offered));
+    double tail = before.tailAfter(Math.min(current.offered, before.offeredAtNotice));
+    double forecast = current.offered + Math.min(tail, beforeForecast.tailAfter(current.offered));
     // An overload of other phones is no backlog.
     boolean lasts = current.share < Shedding.ALL && current.sample.hasLeapt();
     load(next).forecast = lasts ? forecast : Math.min(forecast, before.offered);
