@@ -12,6 +12,7 @@
   It is part of closed answers, so a window that was closed by an epoch of estimator 0 or 1 still goes by the marks.
 - A forecast's `Timetable` reads two hours in full, of the last three days with today's weekday and of the latest other day.
   What most of them had moves the value, and the range holds a train that any one of them had. Today's train is taken out before similar moments are looked for.
+- A drawn platform reads its train [far too low](bug-est-63-a-walking-crowd-spills.md), and so would forecast it low. So the range also reaches as high as those days' own ranges did.
 - A watch said `below` when there was no forecast at all. It now says `unknown`.
 
 **Tests.** `TimetableTest`. On a real cluster, the tester's `usual` is 1,207, and the watch says `below` in none of the 361 epochs.

@@ -69,6 +69,24 @@ class TimetableTest {
     assertThat(ask(where, "'to':'+10m'").at("/peak/estimate/high").asInt()).isGreaterThan(1200);
   }
 
+  /** The train's crowd is stored in a region of 400 m, of which the area has a fifth. */
+  @Test
+  void theRangeHoldsATrainThatADrawnAreaAlwaysReadsLow() {
+    station.cluster.publisher.state(VaguePhones.NONE);
+    station.standingLevel = 2;
+    for (int day = 0; day < 4; day++) {
+      for (int at = 0; at < (day < 3 ? 3 * SLOT + 1 : 6); at++) {
+        station.standing = at >= ARRIVES && at < LEAVES ? 3000 : 100;
+        station.publish(day * DAY + at, day * DAY + at + 1);
+      }
+    }
+
+    JsonNode peak = ask(AREA.replace("500", "100"), "'to':'+10m'").at("/peak/estimate");
+
+    assertThat(peak.get("value").asInt()).isLessThan(1000);
+    assertThat(peak.get("high").asInt()).isBetween(3000, 4000);
+  }
+
   @Test
   void aWatchIsCalmOnlyOnceThereIsAForecast() {
     station.cluster.publisher.completeness = Completeness.COMPLETE;

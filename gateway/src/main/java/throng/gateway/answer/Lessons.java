@@ -28,9 +28,10 @@ public final class Lessons {
    * What one epoch teaches.
    *
    * @param withheld whether an answer about it has no estimate, so that {@code people} is a guess
+   * @param above how far its range reaches over {@code people}
    */
-  public record Lesson(double people, boolean withheld) {
-    public static final Lesson NONE = new Lesson(Double.NaN, false);
+  public record Lesson(double people, boolean withheld, double above) {
+    public static final Lesson NONE = new Lesson(Double.NaN, false, 0);
   }
 
   private Lessons() {}
@@ -95,7 +96,10 @@ public final class Lessons {
   private static Lesson lesson(EpochEstimate estimate, long min, double reached) {
     Estimate stated =
         estimate.grounds().state(estimate.present(), (double) min, Double.POSITIVE_INFINITY);
-    return new Lesson(estimate.present().value() / reached, stated != null && !stated.known());
+    return new Lesson(
+        estimate.present().value() / reached,
+        stated != null && !stated.known(),
+        estimate.present().above() / reached);
   }
 
   /** Until a place has settled, its count lacks those who have yet to prove their stay. */

@@ -200,6 +200,7 @@ final class Experiences {
                             training.hour,
                             training.precedents,
                             either(atMarks, between),
+                            between::above,
                             key.fewest)));
   }
 

@@ -59,7 +59,10 @@ final class SlotReader {
    */
   private record Key(HashCode subject, long hour, int stride, int known) {}
 
-  /** Lessons by epoch, or NaN. Each is one number, whose sign says whether it was withheld. */
+  /**
+   * Lessons by epoch, or NaN. Each is one number, whose sign says whether it was withheld. An hour
+   * of a drawn area that is read in full then has each epoch's {@link Lesson#above} too.
+   */
   record People(Long2ObjectMap<float[]> hours, int perHour, int stride)
       implements LongToDoubleFunction {
     private static float pack(Lesson lesson) {
@@ -76,6 +79,14 @@ final class SlotReader {
       int offset = (int) (epoch - hour * perHour);
       float[] people = offset % stride == 0 ? hours.get(hour) : null;
       return people == null ? Double.NaN : people[offset / stride];
+    }
+
+    /** How far an epoch's range reaches over its people, or 0 if that was not kept. */
+    double above(long epoch) {
+      float[] hour = hours.get(Math.floorDiv(epoch, perHour));
+      return hour == null || hour.length <= perHour
+          ? 0
+          : hour[perHour + Math.floorMod(epoch, perHour)];
     }
 
     /** 1 if the epoch was withheld, 0 if it was not, or NaN. */
@@ -157,7 +168,8 @@ final class SlotReader {
               .thenAccept(
                   people -> {
                     for (long hour : batch) {
-                      float[] slots = packed(people, hour, stride);
+                      float[] slots =
+                          packed(people, hour, stride, stride == 1 && subject.place() == null);
                       cache.put(key(subject, hour, stride, newest), slots);
                       found.put(hour, slots);
                     }
@@ -254,11 +266,16 @@ final class SlotReader {
     return people;
   }
 
-  private float[] packed(Map<Long, Lesson> people, long hour, int stride) {
-    float[] packed = new float[frames.epochsPerSpan() / stride];
-    for (int i = 0; i < packed.length; i++) {
+  private float[] packed(Map<Long, Lesson> people, long hour, int stride, boolean withRanges) {
+    int length = frames.epochsPerSpan() / stride;
+    float[] packed = new float[withRanges ? 2 * length : length];
+    for (int i = 0; i < length; i++) {
       long epoch = hour * frames.epochsPerSpan() + (long) i * stride;
-      packed[i] = People.pack(people.getOrDefault(epoch, Lesson.NONE));
+      Lesson lesson = people.getOrDefault(epoch, Lesson.NONE);
+      packed[i] = People.pack(lesson);
+      if (withRanges) {
+        packed[length + i] = (float) lesson.above();
+      }
     }
     return packed;
   }

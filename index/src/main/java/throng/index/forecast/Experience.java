@@ -131,6 +131,19 @@ public final class Experience {
       Precedents precedents,
       LongToDoubleFunction people,
       double fewest) {
+    return learn(epochs, hour, precedents, people, epoch -> 0, fewest);
+  }
+
+  /**
+   * The same, with how far the range of each epoch that is read in full reaches over its people.
+   */
+  public static Experience learn(
+      Epochs epochs,
+      Instant hour,
+      Precedents precedents,
+      LongToDoubleFunction people,
+      LongToDoubleFunction above,
+      double fewest) {
     LongFunction<double[]> rows = rows(epochs, hour, people);
     long firstMillis = hour.toEpochMilli() - SLOTS_BEFORE * Epochs.SLOT_MILLIS;
     // A count that flickers in and out of a blank is no train, and no rush.
@@ -154,8 +167,8 @@ public final class Experience {
         Suppliers.memoize(() -> Fit.of(others, fewest, NEAR_HORIZONS + 1, HORIZONS)),
         Timetable.Times.of(precedents, ago -> hasData(rows.apply(ago)))
             .read(
-                ago -> new Ripple(epochs, hour, ago, rows.apply(ago), people),
-                ago -> new Ripple(epochs, hour, ago, clearRows.apply(ago), clear)));
+                ago -> new Ripple(epochs, hour, ago, rows.apply(ago), people, above),
+                ago -> new Ripple(epochs, hour, ago, clearRows.apply(ago), clear, above)));
   }
 
   /**

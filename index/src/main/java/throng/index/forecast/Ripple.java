@@ -1,6 +1,7 @@
 package throng.index.forecast;
 
 import com.google.common.collect.Range;
+import com.google.common.primitives.Floats;
 import java.time.Instant;
 import java.util.function.LongToDoubleFunction;
 import throng.model.Epochs;
@@ -23,17 +24,28 @@ final class Ripple {
   private final float[] roots;
   private final double[] row;
 
-  /** Takes the row of the time so long ago, and its people by epoch. */
-  Ripple(Epochs epochs, Instant hour, long millisAgo, double[] row, LongToDoubleFunction people) {
+  /** Empty if they are all 0, as a named place's are. */
+  private final float[] aboves;
+
+  /** Takes the row of the time so long ago, and by epoch its people and their range over them. */
+  Ripple(
+      Epochs epochs,
+      Instant hour,
+      long millisAgo,
+      double[] row,
+      LongToDoubleFunction people,
+      LongToDoubleFunction above) {
     this.row = row;
     perSlot = epochs.perSlot();
     first = epochs.at(hour.toEpochMilli());
     roots = new float[SLOTS * perSlot];
+    float[] over = new float[roots.length];
     for (int i = 0; i < roots.length; i++) {
-      roots[i] =
-          (float)
-              Math.sqrt(people.applyAsDouble(epochs.at(epochs.startMillis(first + i) - millisAgo)));
+      long epoch = epochs.at(epochs.startMillis(first + i) - millisAgo);
+      roots[i] = (float) Math.sqrt(people.applyAsDouble(epoch));
+      over[i] = (float) above.applyAsDouble(epoch);
     }
+    aboves = Floats.max(over) > 0 ? over : new float[0];
   }
 
   /** The slots whose every epoch is read, as a closed range. */
@@ -61,7 +73,12 @@ final class Ripple {
         : roots[(int) (epoch - first)];
   }
 
-  /** How far that is over the line between the marks. */
+  /** How far its range reached over its people, in an epoch whose root is known. */
+  double above(long epoch) {
+    return aboves.length == 0 ? 0 : aboves[(int) (epoch - first)];
+  }
+
+  /** How far its root is over the line between the marks. */
   double height(long epoch) {
     return root(epoch) - Rows.at(row, position(epoch));
   }

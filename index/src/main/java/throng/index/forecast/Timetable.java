@@ -79,14 +79,33 @@ record Timetable(List<Ripple> events, List<Ripple> weekly, List<Ripple> daily) {
 
   /** Trains run early and late, so a range holds what any one of the days had at that moment. */
   Approximation widen(Approximation people, long epoch) {
-    Approximation wide = people;
+    Approximation wide = people.holding(people.value() + usualAbove(people.value(), epoch));
     for (Ripple day : Iterables.concat(weekly, daily)) {
       if (Math.abs(day.height(epoch)) > Ripple.CHANCE) {
+        double then = Rows.square(day.root(epoch));
         wide =
-            wide.holding(Forecast.people(Rows.square(day.root(epoch)), Approximation.normal(0, 1)));
+            wide.holding(Forecast.people(then, Approximation.normal(0, 1)))
+                .holding(then + day.above(epoch));
       }
     }
     return wide;
+  }
+
+  /**
+   * A drawn area may read a crowd far too low, which its present range can't show before the crowd
+   * has come. So this is the range of the earlier time that was nearest to so many people.
+   */
+  private double usualAbove(double people, long epoch) {
+    double nearest = Double.POSITIVE_INFINITY;
+    double above = 0;
+    for (Ripple time : Iterables.concat(events, weekly, daily)) {
+      double then = Rows.square(time.root(epoch));
+      if (Math.abs(then - people) < nearest) {
+        nearest = Math.abs(then - people);
+        above = time.above(epoch) * (people < then ? people / then : 1);
+      }
+    }
+    return above;
   }
 
   /** As much as over half of the days had, as far as that is beyond chance. */
