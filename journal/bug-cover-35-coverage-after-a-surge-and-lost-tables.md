@@ -17,4 +17,9 @@ Of 57 coverages of uneven losses, 11 were far off, which breaks P3. Nothing else
 **Cause.** Not known. A sixth is what [cover-30](bug-cover-30-coverage-after-a-surge-on-a-faulty-source.md) gave, when a baseline still held a surge's phones.
 Its fix bounds a loss by `Baseline.mostLost`, and `NextState.hidesRows` lifts that bound for `table-lost`. That is a guess from reading, and does not explain the three numbers that are too high.
 
-It has no test yet.
+**Repeated** by a model tester: restarting the feed after a surge is enough. `SmallSignsTest.aSurgeThatHasEndedIsNotMissedWhenItsFeedRestarts` gave 0.17 for 1.0, which confirms the guess.
+
+**Fix.** A baseline that was taken under shedding, with far more phones than the source [usually has](bug-cover-37-a-dead-feed-is-taken-for-replaced.md), measures no loss that hides rows. `coverage` is then `null`.
+It needs cluster version 6.
+
+**Still open** for a surge that was not shed: the same test's other case is expected to fail. The three numbers that were too high are still not explained.

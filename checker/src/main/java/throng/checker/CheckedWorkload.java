@@ -304,7 +304,17 @@ final class CheckedWorkload implements Closeable, LoadControl {
 
   private List<Area> areas() {
     List<Area> areas = new ArrayList<>();
-    questions.areas().forEach((name, shape) -> areas.add(new Area(name, shape, ground(shape))));
+    questions
+        .areas()
+        .forEach(
+            (name, shape) ->
+                areas.add(
+                    new Area(
+                        name,
+                        shape,
+                        ground(shape),
+                        exclusions.justOpened(
+                            shape.tiles(exclusions.grid()), parameters.carryMillis()))));
     return areas;
   }
 

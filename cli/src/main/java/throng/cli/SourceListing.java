@@ -2,6 +2,7 @@ package throng.cli;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.List;
 import throng.model.Catalog;
 import throng.model.Durations;
@@ -66,7 +67,9 @@ record SourceListing(List<SourceStatus> sources, Catalog catalog) {
           settings.minPhones(),
           areaWord(settings));
     }
-    return problems().isEmpty() ? table.toString() : table + "\n\n" + String.join("\n", problems());
+    List<String> notes = new ArrayList<>(problems());
+    sources.forEach(source -> SourceAdvice.ofUnnamedFeeds(source).ifPresent(notes::add));
+    return notes.isEmpty() ? table.toString() : table + "\n\n" + String.join("\n", notes);
   }
 
   private Source settings(SourceStatus status) {

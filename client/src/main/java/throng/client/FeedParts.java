@@ -1,5 +1,7 @@
 package throng.client;
 
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
 import java.util.Set;
 
@@ -14,9 +16,28 @@ public final class FeedParts {
     this.session = session;
   }
 
-  /** Says which parts the feed holds from now on, and how many there are. That never falls. */
+  /** Says which parts the feed holds from now on, and how many there are. */
   public void hold(Set<Integer> parts, int count) {
     session.accumulator.changeParts(held -> held.assign(parts, count));
+  }
+
+  /**
+   * Names the log, before the first {@link #hold}. A source may have several logs, and the parts of
+   * each are then expected on their own.
+   */
+  public void nameLog(String name) {
+    int log = Hashing.sha256().hashString(name, StandardCharsets.UTF_8).asInt() & Integer.MAX_VALUE;
+    session.accumulator.changeParts(held -> held.nameLog(log));
+  }
+
+  /**
+   * Says what the silence of a held part means, until the next such call.
+   *
+   * @param behind it may have records that can't be read yet
+   * @param scattered its producers write to any part, so it is often idle while nobody is missing
+   */
+  public void describe(int part, boolean behind, boolean scattered) {
+    session.accumulator.changeParts(held -> held.of(part).describe(behind, scattered));
   }
 
   /** Says which part the next reports and notes belong to. It must follow each {@link #hold}. */

@@ -36,6 +36,7 @@ final class HeldParts {
     this.rules = rules;
     if (part != FeedSource.NO_PART) {
       current = new PartAccounts(part, parameters, rules, exclusions);
+      current.describe(origin.parts() > 0 && !origin.request(), false);
       held.put(part, current);
     }
   }
@@ -44,7 +45,7 @@ final class HeldParts {
   void assign(Set<Integer> parts, int count) {
     Preconditions.checkArgument(
         parts.stream().allMatch(part -> part >= 0 && part < count), "the source has no such part");
-    origin = origin.withParts(Math.max(count, origin.parts()));
+    origin = origin.withParts(count);
     released.putAll(held);
     Set<Integer> before = Set.copyOf(held.keySet());
     held.clear();
@@ -52,18 +53,29 @@ final class HeldParts {
       PartAccounts accounts = released.remove(part);
       if (accounts == null) {
         accounts = new PartAccounts(part, parameters, rules, exclusions);
-      } else if (!before.contains(part)) {
+      }
+      if (!before.contains(part)) {
         accounts.restart();
       }
       accounts.follow(rules, maxDelayMillis);
       held.put(part, accounts);
     }
+    released.keySet().removeIf(part -> part >= count);
     current = null;
   }
 
+  void nameLog(int log) {
+    origin = origin.withLog(log);
+  }
+
   void turnTo(int part) {
-    Preconditions.checkArgument(held.containsKey(part), "the feed does not hold part %s", part);
-    current = held.get(part);
+    current = of(part);
+  }
+
+  PartAccounts of(int part) {
+    PartAccounts accounts = held.get(part);
+    Preconditions.checkArgument(accounts != null, "the feed does not hold part %s", part);
+    return accounts;
   }
 
   /** Those of the part that rows now belong to. */

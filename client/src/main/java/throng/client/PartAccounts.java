@@ -1,9 +1,12 @@
 package throng.client;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
 import throng.client.wire.Account.Span;
@@ -26,6 +29,9 @@ final class PartAccounts {
   /** Rows come out of order, so among a run's first the newest time jumps with no hole. */
   private static final int FIRST_ROWS = 50;
 
+  /** So many of the oldest of those may be stragglers, with no hole after them. */
+  private static final int STRAGGLERS = 4;
+
   /** In place of a tile, for all excluded ground. */
   private static final long EXCLUDED = Long.MIN_VALUE;
 
@@ -45,6 +51,12 @@ final class PartAccounts {
   private long lastUntil = NEVER;
   private long newestTime = NEVER;
   private long timedRows;
+
+  /** The times of the first rows of a part that was taken over, in order; null for any other. */
+  private @Nullable List<Long> firstTimes;
+
+  private boolean awaited;
+  private boolean scattered;
   private long maxDelayMillis = Source.DEFAULT_MAX_DELAY_MILLIS;
   private Rules rules;
   private @Nullable Grid grid;
@@ -103,6 +115,9 @@ final class PartAccounts {
     long delayed;
     long silenceMillis;
     long holeMillis;
+    long leftOut;
+    boolean awaited;
+    boolean scattered;
 
     /** Null while it is out of date. The feed compares finished accounts many times a second. */
     @Nullable Account made;
@@ -121,7 +136,10 @@ final class PartAccounts {
                 silenceMillis,
                 times.span(),
                 holeMillis,
-                tiles.values().stream().map(TileRows::tile).toList());
+                tiles.values().stream().map(TileRows::tile).toList(),
+                leftOut,
+                awaited,
+                scattered);
       }
       return made;
     }
@@ -147,6 +165,7 @@ final class PartAccounts {
   void restart() {
     newestTime = NEVER;
     timedRows = 0;
+    firstTimes = new ArrayList<>();
   }
 
   /** Declares that the feed holds the part in an epoch, whether or not a row comes. */
@@ -154,6 +173,24 @@ final class PartAccounts {
     if (epoch != Epochs.NONE) {
       entryAt(epochs.startMillis(epoch));
     }
+  }
+
+  /** Sets {@link Account#awaited} and {@link Account#scattered}, from the newest epoch on. */
+  void describe(boolean nowAwaited, boolean nowScattered) {
+    awaited = nowAwaited;
+    scattered = nowScattered;
+    if (!entries.isEmpty()) {
+      described(entries.lastEntry().getValue());
+    }
+  }
+
+  private Entry described(Entry entry) {
+    if (entry.awaited != awaited || entry.scattered != scattered) {
+      entry.awaited = awaited;
+      entry.scattered = scattered;
+      entry.made = null;
+    }
+    return entry;
   }
 
   /** Enters a good row, even if it is shed: bad ones are entered whichever phones they are of. */
@@ -165,7 +202,7 @@ final class PartAccounts {
 
   /** A row that is outside or excluded is no loss of the part's, but shows that it is alive. */
   void leftOut(long arrivalMillis, long timeMillis) {
-    arrived(arrivalMillis, timeMillis);
+    arrived(arrivalMillis, timeMillis).leftOut++;
   }
 
   /**
@@ -225,12 +262,25 @@ final class PartAccounts {
       long time = arrivalMillis == NEVER ? timeMillis : Math.min(timeMillis, arrivalMillis);
       if (++timedRows > FIRST_ROWS) {
         entry.holeMillis = Math.max(entry.holeMillis, jump(newestTime, time));
+      } else if (firstTimes != null) {
+        firstTimes.add(time);
+        Collections.sort(firstTimes);
+        entry.holeMillis = longestGap(firstTimes, Math.min(time, entry.times.first));
       }
       entry.times.add(time);
       newestTime = Math.max(newestTime, time);
     }
     entry.made = null;
     return entry;
+  }
+
+  /** Of those that end at some time or later. */
+  private static long longestGap(List<Long> times, long fromMillis) {
+    return IntStream.range(STRAGGLERS + 1, times.size())
+        .filter(at -> times.get(at) >= fromMillis)
+        .mapToLong(at -> times.get(at) - times.get(at - 1))
+        .max()
+        .orElse(0);
   }
 
   private static long jump(long from, long to) {
@@ -240,7 +290,7 @@ final class PartAccounts {
   private Entry entryAt(long millis) {
     if (millis < lastFrom || millis >= lastUntil) {
       long epoch = epochs.at(millis);
-      last = entries.computeIfAbsent(epoch, unused -> newEntry(millis));
+      last = entries.computeIfAbsent(epoch, unused -> described(newEntry(millis)));
       lastFrom = epochs.startMillis(epoch);
       lastUntil = epochs.endMillis(epoch);
     }

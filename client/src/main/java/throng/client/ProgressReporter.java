@@ -77,15 +77,19 @@ final class ProgressReporter {
     if (!changed && (request || loop.elapsedMillis() - toldAt < renew)) {
       return;
     }
-    // The number of parts only grows, so an origin that is read later covers these accounts.
-    List<Account> accounts = declarations.accounts(Long.MAX_VALUE);
+    // The reading thread may change the number of parts between these two calls.
+    Origin origin = declarations.origin();
+    List<Account> accounts =
+        declarations.accounts(Long.MAX_VALUE).stream()
+            .filter(each -> each.part() < Math.max(1, origin.parts()))
+            .toList();
     progress =
         new Progress(
             progress.feed(),
             progress.revision() + 1,
             epoch,
             done,
-            declarations.origin(),
+            origin,
             declarations.due(Long.MAX_VALUE),
             accounts);
     if (changed) {

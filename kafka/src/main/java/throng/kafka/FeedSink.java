@@ -59,6 +59,11 @@ final class FeedSink implements Sink {
   }
 
   @Override
+  public void describe(int partition, boolean behind, boolean scattered) {
+    parts.describe(partition, behind, scattered);
+  }
+
+  @Override
   public void turnTo(int partition) {
     parts.turnTo(partition);
   }

@@ -3,7 +3,6 @@ package throng.kafka;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
-import com.google.common.primitives.Ints;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -79,6 +78,10 @@ final class GroupMember implements ConsumerRebalanceListener {
   private boolean retired;
   private boolean paused;
   private int partitionCount;
+
+  /** Whether the last record of any partition had a key. */
+  private boolean keyed;
+
   private long outOfTouchSince = Long.MAX_VALUE;
   private long polledAt;
   private long tickedAt;
@@ -266,6 +269,8 @@ final class GroupMember implements ConsumerRebalanceListener {
         // A tombstone deletes its key from a compacted topic, and was never a report.
         continue;
       }
+      keyed = record.key() != null;
+      partition.keyed = keyed;
       long time = sink.send(checkpoints.nextRow(), record);
       time = time == Sink.NO_TIME ? record.timestamp() : time;
       if (time >= oldestMillis) {
@@ -288,7 +293,7 @@ final class GroupMember implements ConsumerRebalanceListener {
 
   private void tick(long now) {
     TopicWatch.Ends known = ends.get();
-    if (known.offsets().size() > partitionCount) {
+    if (known.offsets().size() != partitionCount) {
       declare();
     }
     findPositions();
@@ -302,6 +307,11 @@ final class GroupMember implements ConsumerRebalanceListener {
       lagRecords += partition.lagRecords();
       blocked = partition.lagMillis(now) > lagMillis ? partition.blocked : blocked;
       lagMillis = Math.max(lagMillis, partition.lagMillis(now));
+    }
+    for (Partition partition : held.values()) {
+      // Kafka's producers send records with no key to one partition after another, by chance.
+      boolean scattered = !Objects.requireNonNullElse(partition.keyed, keyed);
+      sink.describe(partition.id.partition(), partition.behind(now), scattered);
     }
     status = new Status(held.size(), lagRecords, lagMillis, blocked, skipped);
   }
@@ -424,7 +434,7 @@ final class GroupMember implements ConsumerRebalanceListener {
     Set<Integer> indexes =
         held.keySet().stream().map(TopicPartition::partition).collect(Collectors.toSet());
     int highest = indexes.stream().max(Integer::compare).orElse(0);
-    partitionCount = Ints.max(partitionCount, highest + 1, ends.get().offsets().size());
+    partitionCount = Math.max(highest + 1, ends.get().offsets().size());
     Preconditions.checkArgument(
         partitionCount <= Origin.MAX_PARTS,
         "the topic has %s partitions, and a source may have %s",

@@ -60,6 +60,7 @@ public final class KafkaFeed implements AutoCloseable {
   private final GroupMember member;
   private final Set<String> toldProblems = new HashSet<>();
   private long troubledAt;
+  private boolean found;
   private volatile boolean stopped;
   private int toldPartitions;
   private long toldSkipped;
@@ -166,7 +167,7 @@ public final class KafkaFeed implements AutoCloseable {
   private void stepWhile(BooleanSupplier going, long mostMillis) throws InterruptedException {
     long start = elapsedMillis();
     while (going.getAsBoolean() && elapsedMillis() - start < mostMillis) {
-      if (!watch.found() || !member.step()) {
+      if (!found() || !member.step()) {
         Thread.sleep(IDLE_MILLIS);
       }
       if (elapsedMillis() - toldAt >= IDLE_MILLIS) {
@@ -174,6 +175,14 @@ public final class KafkaFeed implements AutoCloseable {
         tellChanges();
       }
     }
+  }
+
+  private boolean found() {
+    if (!found && watch.found()) {
+      found = true;
+      feed.parts().nameLog(watch.logName());
+    }
+    return found;
   }
 
   private long overdueMillis() {

@@ -3,12 +3,16 @@ package throng.kafka;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** How far one partition has been read. */
 final class Partition {
   static final long UNKNOWN = -1;
 
   private static final int MAX_ENDS = 600;
+
+  /** A record may wait so long for a fetch or a rebalance. */
+  private static final long USUAL_LAG_MILLIS = 5000;
 
   final TopicPartition id;
   final Backlog backlog = new Backlog();
@@ -18,6 +22,11 @@ final class Partition {
 
   /** Whether its next record waits for a transaction to end. */
   boolean blocked;
+
+  /** Whether its last record had a key; null before the first. */
+  @Nullable Boolean keyed;
+
+  private boolean leaderless;
 
   /** Where the partition ended at some moments, oldest first, as far as that is still ahead. */
   private final Deque<End> ahead = new ArrayDeque<>();
@@ -30,6 +39,7 @@ final class Partition {
 
   void follow(TopicWatch.Ends ends) {
     long end = ends.written().getOrDefault(id, 0L);
+    leaderless = ends.offsets().containsKey(id) && !ends.written().containsKey(id);
     blocked = end > position && position >= ends.offsets().getOrDefault(id, 0L);
     if (position != UNKNOWN && (ahead.isEmpty() || end > ahead.getLast().offset)) {
       if (ahead.size() == MAX_ENDS) {
@@ -41,6 +51,11 @@ final class Partition {
     if (ahead.isEmpty()) {
       backlog.caughtUp();
     }
+  }
+
+  /** Whether it may have records that can't be read now. */
+  boolean behind(long nowMillis) {
+    return leaderless || lagMillis(nowMillis) > USUAL_LAG_MILLIS;
   }
 
   long lagRecords() {

@@ -22,6 +22,9 @@ interface Sink {
   /** Says which partitions are held from now on, and how many the topic has. */
   void hold(Set<Integer> partitions, int count);
 
+  /** As {@link throng.client.FeedParts#describe}. */
+  void describe(int partition, boolean behind, boolean scattered);
+
   /** Says which partition the next calls are for. */
   void turnTo(int partition);
 

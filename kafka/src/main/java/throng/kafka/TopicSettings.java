@@ -179,9 +179,13 @@ public final class TopicSettings {
   }
 
   KafkaConsumer<byte[], byte[]> open(Map<String, Object> consumer) throws IOException {
+    return open(consumer, new ByteArrayDeserializer());
+  }
+
+  KafkaConsumer<byte[], byte[]> open(Map<String, Object> consumer, ByteArrayDeserializer values)
+      throws IOException {
     try {
-      return new KafkaConsumer<>(
-          consumer, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+      return new KafkaConsumer<>(consumer, new ByteArrayDeserializer(), values);
     } catch (KafkaException e) {
       String cause = file + ": " + KafkaErrors.describe(e);
       // DNS may only be down, and systemd does not restart a feed whose settings are wrong.

@@ -16,11 +16,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.ClusterResource;
+import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.WakeupException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +48,16 @@ final class TopicWatch implements Closeable {
   private volatile Ends ends = new Ends(Map.of(), Map.of(), 0);
   private volatile @Nullable String problem;
   private volatile @Nullable String refusal;
+  private volatile @Nullable String clusterId;
+
+  /** A consumer tells the cluster's id only to its plug-ins. */
+  private final class ClusterListener extends ByteArrayDeserializer
+      implements ClusterResourceListener {
+    @Override
+    public void onUpdate(ClusterResource cluster) {
+      clusterId = cluster.clusterId();
+    }
+  }
 
   /**
    * The offsets after each partition's last readable record and its last of all, and when they were
@@ -64,13 +77,18 @@ final class TopicWatch implements Closeable {
     consumer = settings.open(properties);
     properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_uncommitted");
     properties.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (name, id) -> id + "-all");
-    uncommitted = settings.open(properties);
+    uncommitted = settings.open(properties, new ClusterListener());
     thread.scheduleWithFixedDelay(() -> ask(clock.getAsLong()), 0, 1, TimeUnit.SECONDS);
   }
 
   /** It has no offsets until the topic is found. */
   Ends ends() {
     return ends;
+  }
+
+  /** Names the topic among those of all Kafka clusters, once it is {@link #found}. */
+  String logName() {
+    return clusterId + "/" + topic;
   }
 
   /** Why the last question failed, if it did. */
@@ -91,7 +109,8 @@ final class TopicWatch implements Closeable {
 
   private void ask(long nowMillis) {
     try {
-      List<PartitionInfo> all = consumer.partitionsFor(topic, TIMEOUT);
+      // A consumer answers from its cache, which only its own calls to Kafka refresh.
+      List<PartitionInfo> all = uncommitted.partitionsFor(topic, TIMEOUT);
       if (all.isEmpty()) {
         refuse("has no topic '" + topic + "'");
         return;

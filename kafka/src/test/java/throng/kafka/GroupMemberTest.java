@@ -55,6 +55,7 @@ class GroupMemberTest {
   private long openTransaction = Long.MAX_VALUE;
   private Set<Integer> held = Set.of();
   private int declaredCount;
+  private final Map<Integer, Boolean> behinds = new HashMap<>();
   private final long[] skipped = new long[2];
   private final List<Sent> sent = new ArrayList<>();
   private final Map<Integer, Long> committed = new HashMap<>();
@@ -116,6 +117,18 @@ class GroupMemberTest {
     openTransaction = Long.MAX_VALUE;
     run(2000);
     assertThat(member.status()).isEqualTo(new GroupMember.Status(2, 0, 0, false, 0));
+  }
+
+  @Test
+  void aPartitionThatStallsBeforeItsFirstRecordIsSaidToBeBehind() {
+    openTransaction = 0;
+    run(8000);
+    assertThat(sent).isEmpty();
+    assertThat(behinds).isEqualTo(Map.of(0, true, 1, true));
+
+    openTransaction = Long.MAX_VALUE;
+    run(2000);
+    assertThat(behinds).isEqualTo(Map.of(0, false, 1, false));
   }
 
   @Test
@@ -379,6 +392,11 @@ class GroupMemberTest {
     public void hold(Set<Integer> partitions, int count) {
       held = partitions;
       declaredCount = count;
+    }
+
+    @Override
+    public void describe(int partition, boolean behind, boolean scattered) {
+      behinds.put(partition, behind);
     }
 
     @Override

@@ -33,7 +33,13 @@ public record Completeness(
 
   /** A state is stored as its place in this list. */
   private static final List<State> STORED_STATES =
-      List.of(State.COMPLETE, State.UNDECLARED, State.SHORT, State.UNKNOWN, State.UNLOCATED);
+      List.of(
+          State.COMPLETE,
+          State.UNDECLARED,
+          State.SHORT,
+          State.UNKNOWN,
+          State.UNLOCATED,
+          State.FALLEN);
 
   private static final int SQUARES_OF_DISTRICT = 16;
 
@@ -51,6 +57,10 @@ public record Completeness(
     COMPLETE,
     /** There is none, or one does not say how many rows it received. */
     UNDECLARED,
+    /**
+     * Many of one's phones have gone at once, and may have switched off. From cluster version 6.
+     */
+    FALLEN,
     /** One is not complete, and its loss is in {@link Patch#missing}. */
     SHORT,
     /** One is not complete, and its loss is known only for the whole service area. */
@@ -187,6 +197,9 @@ public record Completeness(
     }
     if (worst == State.SHORT || kept < 1 || loss > MOST_MISSING) {
       return Coverage.incomplete(kept * (1 - loss));
+    }
+    if (worst == State.FALLEN) {
+      return Coverage.FALLEN;
     }
     return worst == State.UNDECLARED ? Coverage.unstated(1) : Coverage.COMPLETE;
   }

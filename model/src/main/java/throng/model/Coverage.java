@@ -7,12 +7,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param complete null if that is not known, as for every epoch before version 5
  * @param share of the area's phones that were counted; NaN if that is not known
+ * @param fallen neither is known because many phones have just gone from this one epoch
  */
-public record Coverage(@Nullable Boolean complete, double share) {
+public record Coverage(@Nullable Boolean complete, double share, boolean fallen) {
+  public static final Coverage FALLEN = new Coverage(null, Double.NaN, true);
   public static final Coverage COMPLETE = new Coverage(true, 1);
 
   /** The highest share that a count which is not complete is given. */
   private static final double NEARLY_ALL = 0.9999;
+
+  public Coverage(@Nullable Boolean complete, double share) {
+    this(complete, share, false);
+  }
 
   /** A count that is not complete. Its share is never 1. */
   public static Coverage incomplete(double share) {

@@ -2,6 +2,7 @@ package throng.model;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import throng.model.SourceStatus.Failure;
 
 /** Says in words why a source is not complete, and what to do. */
@@ -14,6 +15,17 @@ public final class SourceAdvice {
   /** A line for each rule that the source breaks, which names the source and the rule. */
   public static List<String> lines(SourceStatus source) {
     return source.brokenRules().stream().map(rule -> line(source, rule)).toList();
+  }
+
+  /** What to pass, if the source has feeds that can't be told apart. */
+  public static Optional<String> ofUnnamedFeeds(SourceStatus source) {
+    int feeds = source.unnamedFeeds();
+    return feeds < 2
+        ? Optional.empty()
+        : Optional.of(
+            ("source %s has %d feeds that name no part. Unless one is replacing another, give each its"
+                    + " own --source, or --part 0/%d to %d/%d, so that it is known when it returns.")
+                .formatted(source.name(), feeds, feeds, feeds - 1, feeds));
   }
 
   /** One of the {@link #lines}. */
@@ -68,6 +80,8 @@ public final class SourceAdvice {
       case SHED -> "the proxies are overloaded, and have shed some of its phones";
       case TABLE_LOST -> "the proxies have lost some phones' last reports";
       case SETTLING -> "it has been sound for less than a carry";
+      case FALLEN ->
+          "many of its phones have gone at once, and about " + source.phones() + " are left";
       case UNDECLARED -> "it does not say how many reports it received";
     };
   }
@@ -98,6 +112,10 @@ public final class SourceAdvice {
       case MIN_PHONES -> "Look for a loss upstream, or run " + set + " min-phones=N'.";
       case SHED -> "Add proxies, or memory.";
       case TABLE_LOST, SETTLING -> "Wait up to a carry.";
+      case FALLEN ->
+          "Look for a loss upstream. If they are gone for good, wait, or run 'throng source retire "
+              + source
+              + "' to start anew.";
       case UNDECLARED -> "Add 'received' to its JSON bodies.";
     };
   }

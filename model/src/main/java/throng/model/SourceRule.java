@@ -33,7 +33,19 @@ public enum SourceRule {
   /** Every part is sound, but has not been for a whole carry. */
   SETTLING,
   /** It does not say how many rows it received, so nobody knows whether it is complete. */
-  UNDECLARED;
+  UNDECLARED,
+  /** Many of its phones have gone at once. Nobody knows whether they have switched off. */
+  FALLEN;
+
+  /** Whether it leaves {@code complete} unknown, and not false. */
+  public boolean onlyDoubts() {
+    return this == UNDECLARED || this == FALLEN;
+  }
+
+  /** The oldest cluster version whose nodes and feeds can read it. */
+  public int since() {
+    return this == FALLEN ? 6 : 5;
+  }
 
   /** As the operator reads it, in {@code status} and metrics. */
   public String word() {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param phones how many it has, as held back
  * @param neededCarryMillis a carry that would do, if the present one is too short; else 0
  * @param failures why it is not complete
+ * @param unnamedFeeds how many of its running feeds name no part
  */
 public record SourceStatus(
     String name,
@@ -21,7 +22,8 @@ public record SourceStatus(
     int parts,
     long maxDelayMillis,
     long neededCarryMillis,
-    List<Failure> failures) {
+    List<Failure> failures,
+    int unnamedFeeds) {
 
   /**
    * A broken rule.
@@ -36,6 +38,34 @@ public record SourceStatus(
 
   public SourceStatus {
     failures = List.copyOf(failures);
+  }
+
+  /** Of a source whose feeds all name their parts. */
+  public SourceStatus(
+      String name,
+      long epoch,
+      @Nullable Boolean complete,
+      long phones,
+      int parts,
+      long maxDelayMillis,
+      long neededCarryMillis,
+      List<Failure> failures) {
+    this(name, epoch, complete, phones, parts, maxDelayMillis, neededCarryMillis, failures, 0);
+  }
+
+  /** Without the rules that a feed of some cluster version can't read. */
+  public SourceStatus inVersion(int version) {
+    List<Failure> known = failures.stream().filter(each -> each.rule().since() <= version).toList();
+    return new SourceStatus(
+        name,
+        epoch,
+        complete,
+        phones,
+        parts,
+        maxDelayMillis,
+        neededCarryMillis,
+        known,
+        unnamedFeeds);
   }
 
   /** In the order of their declaration. */

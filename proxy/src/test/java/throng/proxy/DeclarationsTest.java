@@ -149,7 +149,7 @@ class DeclarationsTest {
     runTo(START + 10_500);
 
     assertThat(account("proxy-0"))
-        .isEqualTo(new Account(EPOCH, 0, 0, 0, 0, 0, null, 0, null, 0, List.of()));
+        .isEqualTo(new Account(EPOCH, 0, 0, 0, 0, 0, null, 0, null, 0, List.of(), 0, false, false));
     assertThat(heard.values()).allMatch(each -> each.origin().source().equals("edge"));
   }
 
@@ -180,7 +180,9 @@ class DeclarationsTest {
 
     Span times = new Span(START + 1000, START + 8000);
     assertThat(account("proxy-0"))
-        .isEqualTo(new Account(EPOCH, 0, 201, 1, 0, 0, times, 7000, times, 7000, List.of()));
+        .isEqualTo(
+            new Account(
+                EPOCH, 0, 201, 1, 0, 0, times, 7000, times, 7000, List.of(), 0, false, false));
   }
 
   @Test

@@ -16,7 +16,9 @@ import throng.client.Report;
 import throng.client.Verdict;
 import throng.client.VerdictListener;
 import throng.model.Bounds;
+import throng.model.Build;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.EpochTotals;
 import throng.model.Manifest;
@@ -217,8 +219,12 @@ public final class ProxyCluster {
       String rack = String.valueOf(racks.charAt(i % proxyCount)).strip();
       nodes.add(new Node(role + "-" + i, role, "host", 1000 + i, rack, i < proxyCount, false));
     }
-    world =
-        new World(seed, parameters, new Catalog(1, nodes, List.of(SQUARE), List.of(), List.of()));
+    Catalog first = new Catalog(1, nodes, List.of(SQUARE), List.of(), List.of());
+    // The plain cluster, with no holdback, also stands for one whose upgrade is not finished.
+    if (parameters.holdback() > 0) {
+      first = first.with(CatalogPart.CLUSTER_VERSION, Build.newestVersion());
+    }
+    world = new World(seed, parameters, first);
     ledger = new ModelLedger(world);
     for (Node node : nodes) {
       if (node.role() == Role.STORAGE) {

@@ -49,7 +49,15 @@ class RaisedCarryTest {
             cluster.parameters.retentionMillis());
     Catalog now = cluster.world.catalog();
     Catalog next =
-        new Catalog(2, now.nodes(), now.places(), List.of(), List.of(), List.of(), List.of(longer));
+        new Catalog(
+            2,
+            now.nodes(),
+            now.places(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(longer),
+            now.parts());
     Network operator = cluster.world.client("operator", Role.OPERATOR).network();
     cluster.world.await(
         operator.call(cluster.proxies.get(0).node(), AdminProtocol.PROPOSE, next, 5000));

@@ -42,7 +42,15 @@ class WidenedAreaTest {
             cluster.parameters.retentionMillis());
     Catalog now = cluster.world.catalog();
     Catalog next =
-        new Catalog(2, now.nodes(), now.places(), List.of(), List.of(), List.of(), List.of(wider));
+        new Catalog(
+            2,
+            now.nodes(),
+            now.places(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(wider),
+            now.parts());
     Network operator = cluster.world.client("operator", Role.OPERATOR).network();
     cluster.world.await(
         operator.call(cluster.proxies.get(0).node(), AdminProtocol.PROPOSE, next, 5000));

@@ -4,9 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.GeometryFactory;
@@ -95,6 +99,26 @@ public record Exclusions(Grid grid, Epochs epochs, List<Square> squares, Optiona
   /** The squares that are excluded in any of the epochs from one to another. */
   public List<Square> between(long first, long last) {
     return squares.stream().filter(square -> holds(square, first, last)).toList();
+  }
+
+  /** The epochs in which a tile of an area has ground that was excluded less than a carry ago. */
+  public Set<Long> justOpened(BitSet tiles, long carryMillis) {
+    Set<Long> all = new HashSet<>();
+    for (Square square : squares) {
+      Envelope box = square.drawn;
+      boolean touches =
+          Stream.of(new GeometryFactory().toGeometry(box).getCoordinates())
+              .anyMatch(at -> tiles.get(grid.nearestTile(grid.x(at.x), grid.y(at.y))));
+      if (touches && square.untilSlot != Place.FOREVER) {
+        long first = square.untilSlot * epochs.perSlot();
+        LongStream.iterate(
+                first,
+                epoch -> epochs.referenceMillis(epoch) - carryMillis < epochs.startMillis(first),
+                epoch -> epoch + 1)
+            .forEach(all::add);
+      }
+    }
+    return all;
   }
 
   /** Whether a cell overlaps ground that is excluded in any of those epochs. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import throng.checker.evidence.Deliveries;
 import throng.checker.evidence.EpochPhones;
@@ -55,8 +56,12 @@ public final class CompletenessCheck {
   private final Disturbances disturbances;
   private final UnplacedPhones unplaced;
 
-  /** An area that is asked about. */
-  public record Area(String name, ScanArea shape, Ground ground) {}
+  /** An area that is asked about, and the epochs in which some of its ground is newly served. */
+  public record Area(String name, ScanArea shape, Ground ground, Set<Long> justOpened) {
+    public Area(String name, ScanArea shape, Ground ground) {
+      this(name, shape, ground, Set.of());
+    }
+  }
 
   /** What is known of the sources that serve an area, beside the well-behaved ones. */
   public enum Ground {
@@ -230,6 +235,9 @@ public final class CompletenessCheck {
     }
 
     private Optional<String> failure(long epoch) {
+      if (area.justOpened.contains(epoch)) {
+        return Optional.of("its ground is newly served");
+      }
       if (area.ground == Ground.CLEAN_WHOLE && unplaced.surelyOver(epoch, MOST_KEPT_OUT)) {
         return Optional.of("phones have no position");
       }
@@ -268,6 +276,7 @@ public final class CompletenessCheck {
               && wasComplete
               && truth.leastLoss() > MOST_KEPT_OUT
               && !hasIdleSource
+              && !area.justOpened.contains(epoch)
               && sources.values().stream().noneMatch(source -> source.mayHaveGrown(epoch));
       if (needsNumber) {
         findings.count("coverages_demanded", 1);

@@ -83,7 +83,9 @@ public final class AnswerCheck {
       double value = estimate.path("value").asDouble(Double.NaN);
       double least = estimate.path("low").asDouble(Double.NaN);
       // Only a count that is not complete may have no upper limit.
-      boolean open = estimate.path("high").isNull() && !answer.path("complete").asBoolean(true);
+      boolean open =
+          estimate.path("high").isNull()
+              && (!answer.path("complete").asBoolean(true) || answer.path("coverage").isNull());
       double most = open ? Double.POSITIVE_INFINITY : estimate.path("high").asDouble(Double.NaN);
       if (estimate.isObject() && !(0 <= least && least <= value && value <= most)) {
         differences.add("the estimate " + estimate + " is outside its own range");

@@ -129,6 +129,9 @@ final class PatchScan {
       return new ScanCoverage(
           false, Math.min(MOST_IF_SHORT, kept * (1 - loss)), asWhole ? 0 : doubt(peopled, loss));
     }
+    if (worst == State.FALLEN) {
+      return ScanCoverage.NONE;
+    }
     return new ScanCoverage(worst == State.UNDECLARED ? null : true, 1, 0);
   }
 

@@ -54,6 +54,9 @@ final class SourceWatcher {
       toldCarryMillis = source.neededCarryMillis();
       told.remove(SourceRule.CARRY_TOO_SHORT);
     }
+    if (last == null || source.unnamedFeeds() > last.unnamedFeeds()) {
+      SourceAdvice.ofUnnamedFeeds(source).ifPresent(notes);
+    }
     last = source;
     if (Boolean.TRUE.equals(source.complete())) {
       if (!told.isEmpty()) {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  *     earlier epochs too
  * @param tiles where the refused rows and the backlog were, as far as they say and the list has
  *     room
+ * @param leftOut the rows that are outside or excluded
+ * @param awaited the part is not just empty: a feed was started for it alone, or records wait in it
+ * @param scattered the source's rows go to any of its parts, whichever phone they are of
  */
 public record Account(
     long epoch,
@@ -37,7 +40,10 @@ public record Account(
     long silenceMillis,
     @Nullable Span times,
     long holeMillis,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Tile> tiles) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Tile> tiles,
+    long leftOut,
+    boolean awaited,
+    boolean scattered) {
   public static final int MAX_TILES = 4096;
 
   /** From one time to another, both included, in Unix milliseconds. */
@@ -59,7 +65,7 @@ public record Account(
 
   public Account {
     Preconditions.checkArgument(
-        (part | received | refused | skipped | delayed | silenceMillis | holeMillis) >= 0,
+        (part | received | refused | skipped | delayed | silenceMillis | holeMillis | leftOut) >= 0,
         "an account has a negative number");
     Preconditions.checkArgument(tiles.size() <= MAX_TILES, "an account has too many tiles");
     tiles = List.copyOf(tiles);

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.Verdict;
+import throng.model.Build;
 import throng.model.CellSet;
 import throng.model.Epochs;
 import throng.model.Node;
@@ -43,8 +44,13 @@ public final class FeedProtocol {
    * Asks for a {@link View}: at once, or as soon as an epoch after {@code published} is.
    *
    * @param source the name of the feed's. Feeds of 0.4.0 give none, and are refused.
+   * @param version the newest cluster version that the feed knows. Feeds of 0.5.0 give 0.
    */
-  public record Watch(long published, boolean immediately, @Nullable String source) {}
+  public record Watch(long published, boolean immediately, @Nullable String source, int version) {
+    public Watch(long published, boolean immediately, @Nullable String source) {
+      this(published, immediately, source, Build.newestVersion());
+    }
+  }
 
   /**
    * The cluster as one proxy sees it.

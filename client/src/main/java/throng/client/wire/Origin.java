@@ -12,9 +12,10 @@ import throng.model.SourceNames;
  * @param request the run is for one JSON request. Those of a source that name no part are one part.
  * @param declared false for a JSON request that does not say how many rows its client received. Its
  *     accounts are only what the proxy saw.
+ * @param log tells the partitions of one log from those of another; 0 if the run names none
  */
 public record Origin(
-    String source, String certificate, int parts, boolean request, boolean declared) {
+    String source, String certificate, int parts, boolean request, boolean declared, int log) {
   public static final int MAX_PARTS = 1024;
 
   public Origin {
@@ -24,8 +25,17 @@ public record Origin(
         parts >= 0 && parts <= MAX_PARTS, "a source has at most %s parts", MAX_PARTS);
   }
 
+  /** Of a run that names no log. */
+  public Origin(String source, String certificate, int parts, boolean request, boolean declared) {
+    this(source, certificate, parts, request, declared, 0);
+  }
+
   public Origin withParts(int count) {
-    return new Origin(source, certificate, count, request, declared);
+    return new Origin(source, certificate, count, request, declared, log);
+  }
+
+  public Origin withLog(int other) {
+    return new Origin(source, certificate, parts, request, declared, other);
   }
 
   /** The id of a run, which its parcels and calls carry. */

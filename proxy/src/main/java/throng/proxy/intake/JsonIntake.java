@@ -29,7 +29,6 @@ import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Role;
-import throng.model.SourceNames;
 import throng.net.http.Admission;
 import throng.net.http.Request;
 import throng.net.http.Response;
@@ -78,7 +77,7 @@ public final class JsonIntake implements Admission {
   private final PeerClient peers;
   private final Supplier<Catalog> catalog;
   private final CallAdmission admission;
-  private final IntConsumer turnedAway;
+  private final RefusedRequests refused;
   private final Epochs epochs;
   private final Multiset<String> requests = HashMultiset.create();
 
@@ -94,7 +93,7 @@ public final class JsonIntake implements Admission {
 
   private record Answers(List<Answer> verdicts) {}
 
-  /** {@code turnedAway} hears the source of each request that gets a 429 or 503. */
+  /** {@code turnedAway} hears the source of each request that is refused as a whole. */
   public JsonIntake(
       NodeContext context,
       byte[] phoneKey,
@@ -107,7 +106,7 @@ public final class JsonIntake implements Admission {
     this.context = context;
     this.peers = peers;
     this.catalog = catalog;
-    this.turnedAway = turnedAway;
+    refused = new RefusedRequests(turnedAway);
     this.clock = clock;
     numbers = new RequestNumbers(context.self().name());
     this.phoneKey = phoneKey.clone();
@@ -134,7 +133,7 @@ public final class JsonIntake implements Admission {
   @Override
   public Response refuse(Request head, int status, String detail) {
     if (head.hasRole(Role.FEED)) {
-      turnedAway.accept(SourceNames.number(certificate(head)));
+      refused.chargeUnread(certificate(head));
     }
     return Response.problem(status, detail);
   }
@@ -168,17 +167,24 @@ public final class JsonIntake implements Admission {
     if (!request.query().isEmpty()) {
       return problem(400, "this route takes no parameters in its address");
     }
-    String feed = request.memory().client();
-    if (requests.size() >= MAX_REQUESTS || requests.count(feed) >= MAX_REQUESTS_PER_FEED) {
-      return CompletableFuture.completedFuture(
-          later(request, 429, "this proxy has too many requests waiting for their verdicts"));
-    }
-    requests.add(feed);
+    // Even a body that will be refused is read, since only that names its source.
+
     CompletableFuture<Body> read =
         lastRead.thenCompose(
             turn -> context.loop().offload(() -> JsonReportParser.read(request.body())));
     lastRead = read.handle((body, failure) -> null);
-    return read.thenCompose(body -> take(request, body))
+    String feed = request.memory().client();
+    if (requests.size() >= MAX_REQUESTS || requests.count(feed) >= MAX_REQUESTS_PER_FEED) {
+      return read.thenApply(
+          body ->
+              charged(
+                  request,
+                  body,
+                  later(429, "this proxy has too many requests waiting for their verdicts")));
+    }
+    requests.add(feed);
+    return read.thenCompose(
+            body -> take(request, body).thenApply(response -> charged(request, body, response)))
         .whenComplete((response, failure) -> requests.remove(feed));
   }
 
@@ -186,33 +192,43 @@ public final class JsonIntake implements Admission {
     if (body.status() != 200) {
       return problem(body.status(), body.problem());
     }
+    refused.heard(certificate(request), body.declaration().source());
     // The reports go on under this proxy's own certificate, so nobody else will check the feed's.
     Optional<String> closed = admission.closedToFeeds();
     if (closed.isPresent()) {
-      return CompletableFuture.completedFuture(later(request, 503, closed.get()));
+      return CompletableFuture.completedFuture(later(503, closed.get()));
     }
     if (admission.isRevoked(certificate(request))) {
       return problem(403, "this feed's certificate is revoked");
     }
     if (!peers.passesReportsOn()) {
-      return CompletableFuture.completedFuture(later(request, 503, TOO_SLOW));
+      return CompletableFuture.completedFuture(later(503, TOO_SLOW));
     }
     if (clock.nowMillis() == ClusterClock.NO_TIME) {
-      return CompletableFuture.completedFuture(later(request, 503, NO_TIME));
+      return CompletableFuture.completedFuture(later(503, NO_TIME));
     }
     if (optOuts.problem().isPresent()) {
       return CompletableFuture.completedFuture(
-          later(request, 503, "this proxy can't read its opt-out list; 'throng status' says why"));
+          later(503, "this proxy can't read its opt-out list; 'throng status' says why"));
     }
     long details = body.rows().stream().mapToLong(row -> 2L * row.problem().length()).sum();
     return request.memory().resize(bytesForReports(body.rows().size()) + details)
         ? send(request, body)
         : CompletableFuture.completedFuture(
-            later(request, 429, "this proxy has no memory for the verdicts of so many reports"));
+            later(429, "this proxy has no memory for the verdicts of so many reports"));
   }
 
-  private Response later(Request request, int status, String detail) {
-    return refuse(request, status, detail).withHeader("Retry-After", "1");
+  private Response charged(Request request, Body body, Response response) {
+    if (body.status() != 200 && body.declaration().source().name() == null) {
+      refused.chargeUnread(certificate(request));
+    } else if (response.status() != 200 && !admission.isRevoked(certificate(request))) {
+      refused.charge(certificate(request), body.declaration().source());
+    }
+    return response;
+  }
+
+  private static Response later(int status, String detail) {
+    return Response.problem(status, detail).withHeader("Retry-After", "1");
   }
 
   private CompletableFuture<Response> send(Request request, Body body) {
@@ -246,17 +262,17 @@ public final class JsonIntake implements Admission {
         .thenCompose(
             carried -> {
               if (!carried) {
-                return feed.finish().thenApply(done -> later(request, 503, TOO_SLOW));
+                return feed.finish().thenApply(done -> later(503, TOO_SLOW));
               }
               if (!feed.connected().isDone() || feed.clockEpoch() == Epochs.NONE) {
-                return feed.finish().thenApply(done -> later(request, 503, NO_TIME));
+                return feed.finish().thenApply(done -> later(503, NO_TIME));
               }
               return optOuts
                   .applyTo(feed)
                   .thenCompose(
                       applied -> {
                         if (!applied) {
-                          return feed.finish().thenApply(done -> later(request, 503, OLD_OPT_OUTS));
+                          return feed.finish().thenApply(done -> later(503, OLD_OPT_OUTS));
                         }
                         feed.noteSkipped(received == null ? 0 : received - rows.size());
                         offer(feed, rows, answers);

@@ -75,6 +75,20 @@ final class JsonReportParser {
     } catch (JsonInput.Malformed e) {
       return e.tooLarge() ? TOO_LARGE : refusal(String.valueOf(e.getMessage()));
     }
+    FeedSource source;
+    try {
+      source =
+          body.hasNonNull("source") ? FeedSource.named(text(body, "source")) : FeedSource.DEFAULT;
+    } catch (IllegalArgumentException e) {
+      return refusal(String.valueOf(e.getMessage()));
+    }
+    Body read = read(body, source);
+    return read.status == 200
+        ? read
+        : new Body(read.status, read.problem, List.of(), new Declaration(source, null));
+  }
+
+  private static Body read(JsonNode body, FeedSource source) {
     JsonNode reports = body.path("reports");
     if (!reports.isArray()) {
       return refusal("the body must be JSON with a `reports` array");
@@ -86,17 +100,15 @@ final class JsonReportParser {
     }
     Declaration declaration;
     try {
-      declaration = declaration(body, reports.size());
+      declaration = declaration(body, source, reports.size());
     } catch (IllegalArgumentException e) {
       return refusal(String.valueOf(e.getMessage()));
     }
     return reports.size() > MAX_REPORTS ? TOO_LARGE : rows(reports, declaration);
   }
 
-  private static Declaration declaration(JsonNode body, int reports) {
-    FeedSource source =
-        body.hasNonNull("source") ? FeedSource.named(text(body, "source")) : FeedSource.DEFAULT;
-    source = body.hasNonNull("part") ? source.part(text(body, "part")) : source;
+  private static Declaration declaration(JsonNode body, FeedSource whole, int reports) {
+    FeedSource source = body.hasNonNull("part") ? whole.part(text(body, "part")) : whole;
     if (!body.hasNonNull("received")) {
       return new Declaration(source, null);
     }

@@ -55,7 +55,13 @@ record Arrivals(Part.First first, Rhythm rhythm) {
   }
 
   /** A span of time, and the longest gap that ended within it. */
-  private record Stretch(long epoch, Span span, long gapMillis) {}
+  private record Stretch(long epoch, Span span, long gapMillis, long silenceMillis) {
+    /** The gap that is left of this one's beside another, which may have ended before it. */
+    long gapBeside(Stretch other) {
+      long silent = Math.min(gapMillis, silenceMillis);
+      return Math.max(other.gapMillis, span.last() - other.span.last() >= silent ? silent : 0);
+    }
+  }
 
   /** How far some stretches reach, and the longest gap on the way. */
   private record Reach(long untilMillis, long gapMillis) {}
@@ -73,7 +79,10 @@ record Arrivals(Part.First first, Rhythm rhythm) {
                     .map(
                         found ->
                             new Stretch(
-                                account.epoch(), found, withGaps ? gap.applyAsLong(account) : 0)))
+                                account.epoch(),
+                                found,
+                                withGaps ? gap.applyAsLong(account) : 0,
+                                account.silenceMillis())))
         .sorted(Comparator.comparingLong(each -> each.span.first()))
         .toList();
   }
@@ -99,7 +108,7 @@ record Arrivals(Part.First first, Rhythm rhythm) {
             .filter(
                 each ->
                     each.span.first() <= one.span.last() && one.span.first() <= each.span.last())
-            .mapToLong(Stretch::gapMillis)
+            .mapToLong(one::gapBeside)
             .min()
             .orElseThrow();
   }

@@ -5,13 +5,16 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import throng.client.wire.Account;
 import throng.client.wire.FeedProtocol.Due;
 import throng.client.wire.FeedProtocol.Progress;
@@ -23,11 +26,15 @@ import throng.proxy.wire.SourceNews.Refusals;
 
 /** What one source's runs have declared since the last decision, to whichever proxy. */
 final class Declarations {
+  private static final int LOGS_SINCE = 6;
+
   private final EpochFacts facts;
   private final int source;
   private final List<Progress> runs;
   private final Map<PartId, List<Declared>> entries = new LinkedHashMap<>();
   private final Map<PartId, Boolean> over = new HashMap<>();
+
+  private final Set<PartId> namedParts = new HashSet<>();
 
   /** An account, and the run that gave it. */
   record Declared(Progress run, Account account) {
@@ -58,6 +65,18 @@ final class Declarations {
         }
       }
     }
+    all().stream()
+        .map(each -> each.run().origin())
+        .distinct()
+        .forEach(
+            origin ->
+                IntStream.range(0, origin.parts())
+                    .forEach(index -> namedParts.add(PartId.of(source, origin, index))));
+  }
+
+  /** The parts that the source has, by the word of the runs that have declared anything. */
+  Set<PartId> namedParts() {
+    return namedParts;
   }
 
   /** The newest word of each run whose certificate holds, by its source's name. */
@@ -69,10 +88,23 @@ final class Declarations {
     SortedMap<String, List<Progress>> bySource = new TreeMap<>();
     for (Progress run : newest.values()) {
       if (!facts.catalog().revoked().contains(run.origin().certificate())) {
-        bySource.computeIfAbsent(run.origin().source(), unused -> new ArrayList<>()).add(run);
+        bySource
+            .computeIfAbsent(run.origin().source(), unused -> new ArrayList<>())
+            .add(facts.inVersion(LOGS_SINCE) ? run : withoutLog(run));
       }
     }
     return bySource;
+  }
+
+  private static Progress withoutLog(Progress run) {
+    return new Progress(
+        run.feed(),
+        run.revision(),
+        run.epoch(),
+        run.done(),
+        run.origin().withLog(0),
+        run.due(),
+        run.accounts());
   }
 
   List<Declared> of(PartId part) {
@@ -144,6 +176,7 @@ final class Declarations {
 
   private boolean over(Progress run) {
     return run.done()
+        && !run.origin().request()
         && run.accounts().stream()
             .noneMatch(each -> each.epoch() > facts.epoch() && each.arrivals() != null);
   }

@@ -25,7 +25,11 @@ final class DeclaredArea {
 
   /** The largest patches that together are the tiles which an outline touches. */
   static Set<PatchId> footprint(String wellKnownText, Patches patches) {
-    PreparedGeometry outline = PreparedGeometryFactory.prepare(parse(wellKnownText));
+    return footprint(parse(wellKnownText), patches);
+  }
+
+  static Set<PatchId> footprint(Geometry inDegrees, Patches patches) {
+    PreparedGeometry outline = PreparedGeometryFactory.prepare(inDegrees);
     Grid grid = patches.grid();
     Multimap<PatchId, PatchId> children = LinkedHashMultimap.create();
     IntStream.range(0, grid.tiles())

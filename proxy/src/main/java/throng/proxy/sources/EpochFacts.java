@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import throng.client.wire.Shedding;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Parameters;
@@ -105,6 +106,11 @@ public record EpochFacts(
   /** Whether a carry of whole epochs has passed since a moment. */
   boolean carrySince(long millis) {
     return millis < endMillis() - carryEpochs() * epochMillis();
+  }
+
+  /** Whether every node can read what a cluster version added. */
+  boolean inVersion(int version) {
+    return catalog.get(CatalogPart.CLUSTER_VERSION) >= version;
   }
 
   boolean gap() {

@@ -59,6 +59,11 @@ record Loss(
       return Optional.empty();
     }
     double lost = then.phones() - then.moved() - state.phones();
+    // A new neighbour's phones make up the number, but are not those that are missing.
+    if (state.parts().stream().anyMatch(part -> part.handover() != null)
+        && new PhoneBalance(subject).phonesOfEmptiedTiles() > 2 * Math.max(0, lost)) {
+      return Optional.empty();
+    }
     if (lost <= 0) {
       return Optional.of(NONE);
     }
@@ -128,6 +133,7 @@ record Loss(
       return true;
     }
     if (state.fails(SourceRule.CARRY_TOO_SHORT)
+        || state.fails(SourceRule.FALLEN)
         || facts.millisSince(then.epoch()) > PARTIAL_MILLIS) {
       return false;
     }
@@ -143,6 +149,14 @@ record Loss(
         && !state.failing()
         && facts.epoch() - then.epoch() <= facts.carryEpochs() + 1) {
       return true;
+    }
+    // A surge's phones may have left as fast as they came, and the fault hides whether they did.
+    Fall.Usual usual = state.marks().usual();
+    if (usual != null
+        && then.leastAdmitted() < Shedding.ALL
+        && then.mostLost() == Long.MAX_VALUE
+        && (1 - Fall.LARGE) * (double) then.phones() > usual.counted()) {
+      return false;
     }
     double left = (double) (state.phones() + then.moved()) / Math.max(1, then.phones());
     boolean grown = (left - 1 - TOLERANCE) * then.phones() > subject.noise().floor();

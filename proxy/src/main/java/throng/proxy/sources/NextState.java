@@ -102,11 +102,18 @@ final class NextState {
    */
   private boolean failing(@Nullable Baseline baseline) {
     return judge.interruption != null
+        || handingOver()
         || (!sound
             && baseline != null
             && facts.millisSince(baseline.epoch()) < PhoneTable.MISSING_MILLIS
             && failures.stream()
                 .anyMatch(each -> each.rule() != SourceRule.SHED && SourceState.isFault(each)));
+  }
+
+  private boolean handingOver() {
+    return judge.parts.stream()
+        .map(Part::handover)
+        .anyMatch(each -> each != null && each.through() > facts.epoch());
   }
 
   /** Whether a part has had rows throughout its probation. A named one is never a stray. */
@@ -145,11 +152,14 @@ final class NextState {
                 last.vitalShare(),
                 (2.0 * count.seldom() + count.newcomers())
                     / facts.admittedShare()
-                    / subject.received()));
+                    / subject.received()),
+        judge.usual);
   }
 
   private double mean(double mean, double now) {
-    if (facts.gap() || judge.findings().stalled()) {
+    // A stopped part's phones are looked for in the mean, so it can't stand still for that part.
+    boolean balancing = judge.parts.stream().anyMatch(part -> part.handover() != null);
+    if (facts.gap() || (judge.findings().stalled() && !balancing)) {
       return mean;
     }
     return mean + (now - mean) * Math.min(1, facts.epochMillis() / MEAN_MILLIS);
@@ -165,7 +175,8 @@ final class NextState {
 
   private @Nullable Baseline baseline(Supplier<Shares> shares) {
     Baseline last = before.baseline();
-    if (sound && (judge.interruption == null || last == null || last.shares() == null)) {
+    boolean calm = judge.interruption == null && !handingOver();
+    if (sound && (calm || last == null || last.shares() == null)) {
       boolean counted = facts.census() && facts.leastAdmitted() == facts.admitted();
       Shares kept = last == null ? null : last.shares();
       return new Baseline(

@@ -12,10 +12,10 @@ import throng.proxy.wire.SourceNews.PartId;
  * @param declaredMillis the end of the last epoch that a run declared it for; null if none has
  * @param kept it has been part of a complete or lasting source past its probation, so it is waited
  *     for if it stops
- * @param spare it has not taken over from another part
+ * @param spare it has stopped, and its source has had as many rows without it
  * @param ended its recording has, under the feed clock
  * @param delayed the share of its last rows that was delayed, if that was too many; else 0
- * @param handover the one to this part that is still being watched
+ * @param handover null unless it has stopped, and {@link StoppedParts} may drop it
  */
 public record Part(
     PartId id,
@@ -32,13 +32,16 @@ public record Part(
   public record First(long arrivalMillis, long timeMillis) {}
 
   /**
-   * An unnamed run has stopped beside a newer one, which may be its successor or a neighbour.
+   * Whether a stopped part's phones go to others is decided in the epoch {@code through}.
    *
-   * @param from the part as it was then
-   * @param phones if the source has fewer in some epoch {@code through} that one, it was a
-   *     neighbour. Under a long carry, they are those that report.
+   * @param from the part. Release 0.5.0 reads this during an upgrade.
+   * @param phones until then, how many the source should have; afterwards, how many it lacked
    */
-  public record Handover(Part from, long phones, long through) {}
+  public record Handover(Part from, long phones, long through) {
+    boolean isOpenIn(EpochFacts facts) {
+      return through > facts.previous();
+    }
+  }
 
   static Part unheard(PartId id) {
     return new Part(id, null, null, null, false, true, false, 0, null);
@@ -62,7 +65,18 @@ public record Part(
     return new Part(id, first, rhythm, declaredMillis, true, spare, ended, delayed, handover);
   }
 
-  Part withHandover(@Nullable Handover other) {
-    return new Part(id, first, rhythm, declaredMillis, kept, spare, ended, delayed, other);
+  Part running() {
+    return new Part(id, first, rhythm, declaredMillis, kept, spare, ended, delayed, null);
+  }
+
+  Part handingOver(boolean nowSpare, long phones, long through) {
+    Handover next = new Handover(running(), phones, through);
+    return new Part(id, first, rhythm, declaredMillis, kept, nowSpare, ended, delayed, next);
+  }
+
+  /** With the past of an older part, whose phones it has. */
+  Part continuing(Part old, Rhythm both) {
+    return new Part(
+        id, old.first, both, declaredMillis, kept || old.kept, false, ended, delayed, null);
   }
 }

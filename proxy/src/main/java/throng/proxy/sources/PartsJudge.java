@@ -4,8 +4,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import throng.client.wire.Account;
 import throng.model.SourceRule;
 import throng.model.SourceStatus.Failure;
@@ -19,6 +20,10 @@ final class PartsJudge {
   private final EpochFacts facts;
   private final Findings findings;
   private final FlowRules flow;
+
+  /** Parts that take turns by chance wait about as long as each other. */
+  private final long longestWaitMillis;
+
   private final Map<PartId, Part> parts =
       new TreeMap<>(Comparator.comparing(PartId::named).thenComparingLong(PartId::id));
 
@@ -27,35 +32,48 @@ final class PartsJudge {
     this.findings = findings;
     facts = subject.facts();
     flow = new FlowRules(subject, findings);
+    longestWaitMillis =
+        subject.before().parts().stream()
+            .flatMap(part -> Stream.ofNullable(part.rhythm()))
+            .flatMap(rhythm -> rhythm.samples().stream())
+            .mapToLong(Rhythm.Sample::silenceMillis)
+            .max()
+            .orElse(0);
   }
 
   /** Adds to the findings, and gives the parts as they now are. */
   List<Part> judge() {
-    subject.before().parts().forEach(part -> parts.put(part.id(), part));
+    subject.before().parts().forEach(this::recall);
     addDeclared();
     parts.replaceAll((id, part) -> advance(part));
-    Successions successions = new Successions(subject, findings, parts);
+    StoppedParts stopped = new StoppedParts(subject, findings, parts);
     if (!facts.gap()) {
-      successions.takeOver();
+      stopped.joinRestarts();
     }
     forgetStrays();
-    parts.values().forEach(this::judgePart);
-    if (!facts.gap()) {
-      successions.watchHandovers();
-    }
+    Set<PartId> covered = stopped.handOver();
+    parts.values().stream().filter(part -> !covered.contains(part.id())).forEach(this::judgePart);
     return List.copyOf(parts.values());
+  }
+
+  /** Release 0.5.0 kept a stopped part inside the one that it took for its successor. */
+  private void recall(Part part) {
+    parts.put(part.id(), part);
+    Part.Handover open = part.handover();
+    if (open != null) {
+      parts.putIfAbsent(
+          open.from().id(), open.from().handingOver(false, open.phones(), open.through()));
+    }
   }
 
   private void addDeclared() {
     Declarations declared = subject.declared();
-    int named =
-        declared.all().stream().mapToInt(each -> each.run().origin().parts()).max().orElse(0);
-    if (named > 0) {
-      parts.keySet().removeIf(id -> id.named() && id.id() >= named);
+    Set<PartId> named = declared.namedParts();
+    if (!declared.all().isEmpty()) {
+      // A part that never had a row has no phones to miss.
+      parts.values().removeIf(part -> part.rhythm() == null && !named.contains(part.id()));
     }
-    IntStream.range(0, named)
-        .mapToObj(index -> new PartId(subject.number(), true, index))
-        .forEach(id -> parts.computeIfAbsent(id, Part::unheard));
+    named.forEach(id -> parts.computeIfAbsent(id, Part::unheard));
     declared.withRows().forEach(each -> parts.computeIfAbsent(each.part(), Part::unheard));
   }
 
@@ -64,7 +82,9 @@ final class PartsJudge {
     Optional<Arrivals> came = Arrivals.of(entries, part.rhythm(), true, subject.count(), facts);
     if (came.isPresent() && part.rhythm() != null) {
       Rhythm.Sample rows = came.get().rhythm().last();
-      flow.judgeHole(part.rhythm(), rows.holeMillis(), rows.silenceMillis(), part.index(), false);
+      if (!waitsItsTurn(entries, rows.holeMillis())) {
+        flow.judgeHole(part.rhythm(), rows.holeMillis(), rows.silenceMillis(), part.index(), false);
+      }
     }
     long received = Declared.sum(entries, Account::received);
     boolean ended =
@@ -86,6 +106,12 @@ final class PartsJudge {
             : subject.beyondSlack(
                 Counted.DELAYED, Declared.sum(entries, Account::delayed), received),
         part.handover());
+  }
+
+  /** Whether chance explains a gap, in a part whose feed says that rows go to any part. */
+  private boolean waitsItsTurn(List<Declared> entries, long gapMillis) {
+    return entries.stream().anyMatch(each -> each.account().scattered())
+        && gapMillis <= Rhythm.TELLING_ROWS * longestWaitMillis;
   }
 
   /** Named parts come as a set, so they go as one. */
@@ -111,7 +137,16 @@ final class PartsJudge {
     } else if (flow.pastMaxDelay(part.declaredMillis())) {
       findings.fail(silent);
     }
-    if (part.rhythm() != null) {
+    List<Declared> entries = subject.declared().of(part.id());
+    boolean awaited = entries.stream().anyMatch(each -> each.account().awaited());
+    if (part.rhythm() == null) {
+      if (awaited) {
+        findings.fail(silent);
+        // Its first row comes in the next epoch at the earliest.
+        findings.settleThrough(facts.heldThrough() + 1);
+      }
+    } else if (awaited
+        || !waitsItsTurn(entries, facts.endMillis() - part.rhythm().arrivalMillis())) {
       flow.judgeSilence(part.rhythm(), part.index(), false);
     }
     if (part.delayed() > 0) {

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  */
 public record Rhythm(long arrivalMillis, long newestMillis, List<Sample> samples) {
   /** Chance leaves a gap in which so many rows were due once in 500 million times. */
-  private static final int TELLING_ROWS = 20;
+  static final int TELLING_ROWS = 20;
 
   private static final int SAMPLES = 5;
 

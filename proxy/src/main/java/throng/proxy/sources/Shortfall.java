@@ -91,9 +91,15 @@ public final class Shortfall {
     unlocated += (double) hidden > Subject.SLACK * phones ? (double) hidden : 0;
     Set<Integer> known =
         all.stream().map(each -> each.subject().number()).collect(Collectors.toSet());
-    boolean undeclaredRows =
+    // A row that comes in the grace is tallied an epoch before its feed declares it.
+    long rows =
         facts.counts().stream()
-            .anyMatch(each -> !each.runs().isEmpty() && !known.contains(each.source()));
+            .filter(each -> !known.contains(each.source()))
+            .flatMap(each -> each.runs().values().stream())
+            .mapToLong(SourceCount.Run::rows)
+            .sum();
+    boolean undeclaredRows =
+        (onlySlight ? rows : patches.noise().shown(Counted.HEARD, ALL_SOURCES, rows)) > 0;
     if (undeclaredRows || refill.deviation() > MOST_SD) {
       served.add(new Served(EVERYWHERE, State.UNKNOWN));
     }
@@ -104,6 +110,14 @@ public final class Shortfall {
           .filter(each -> each.state().listed() || counts.test(each))
           .filter(each -> each.state().fails(SourceRule.UNDECLARED))
           .forEach(each -> served.add(new Served(footprint(each), State.UNDECLARED)));
+    }
+    all.stream()
+        .filter(counts)
+        .filter(each -> each.state().fails(SourceRule.FALLEN))
+        .forEach(each -> served.add(new Served(footprint(each), State.FALLEN)));
+    Set<PatchId> opened = NewGround.in(facts, patches);
+    if (!opened.isEmpty()) {
+      served.add(new Served(opened, State.UNKNOWN));
     }
     if (facts.shed()) {
       served.add(new Served(EVERYWHERE, State.SHORT));

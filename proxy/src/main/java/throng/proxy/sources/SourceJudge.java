@@ -38,6 +38,7 @@ final class SourceJudge {
   final LostRows lost;
   final Attrition attrition;
   final long undeclaredThrough;
+  final Fall.@Nullable Usual usual;
 
   SourceJudge(Subject subject) {
     this.subject = subject;
@@ -55,6 +56,7 @@ final class SourceJudge {
     judgePhones();
     absences = judgeAbsences();
     undeclaredThrough = judgeDeclaring();
+    usual = new Fall(subject, findings).judge();
     if (findings.settling() && findings.failures().stream().noneMatch(SourceState::isFault)) {
       findings.fail(whole(SourceRule.SETTLING, Double.NaN));
     }
@@ -79,6 +81,11 @@ final class SourceJudge {
         && before.rhythm() != null
         && Boolean.FALSE.equals(before.complete())) {
       findings.settle();
+    }
+    long stood = count.phones() + count.ranOut();
+    if (facts.rules().carryMillis() < before.absences().carryMillis()
+        && subject.over(Counted.RAN_OUT, count.ranOut(), Completeness.MOST_MISSING, stood)) {
+      findings.hold(whole(SourceRule.CARRY_TOO_SHORT, (double) count.ranOut() / stood));
     }
   }
 
@@ -185,6 +192,9 @@ final class SourceJudge {
       } else if (!earlier.over() || earlier.through() >= facts.epoch()) {
         now = now.and(earlier);
       }
+    } else if (now != null && before.marks().settlingThrough() >= facts.epoch()) {
+      // Phones that an earlier fault kept out are not back, and can't run out again.
+      now = now.plus(stillOut());
     }
     if (now == null) {
       return null;

@@ -44,7 +44,8 @@ public final class SourceNoise {
     CARRIED_BACK,
     FIXLESS,
     REPORTING,
-    EXCLUDED
+    EXCLUDED,
+    MOVED
   }
 
   public SourceNoise(Holdback holdback, int k, long epoch) {

@@ -1,5 +1,6 @@
 package throng.proxy.sources;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ public record SourceState(
    * @param missedMillis the rows that never came in about the last carry, as time of its whole flow
    * @param reporting how many phones have had a new report in its last epochs, as held back
    * @param vitalShare at most so many of its last rows would, if lost, have left a phone out
+   * @param usual what a {@link Fall} is measured from; null before cluster version 6
    */
   public record Marks(
       long largeSince,
@@ -56,7 +58,8 @@ public record SourceState(
       boolean sizeable,
       double missedMillis,
       double reporting,
-      double vitalShare) {
+      double vitalShare,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Fall.@Nullable Usual usual) {
     static final Marks NONE =
         new Marks(
             Long.MAX_VALUE,
@@ -67,7 +70,8 @@ public record SourceState(
             false,
             0,
             0,
-            0);
+            0,
+            null);
   }
 
   static SourceState unheard(String name, @Nullable String certificate, boolean listed) {
@@ -88,9 +92,9 @@ public record SourceState(
         null);
   }
 
-  /** Null if all that it fails is to say how many rows it received. */
+  /** Null if nobody knows. */
   public @Nullable Boolean complete() {
-    if (failures.stream().anyMatch(each -> each.rule() != SourceRule.UNDECLARED)) {
+    if (failures.stream().anyMatch(each -> !each.rule().onlyDoubts())) {
       return false;
     }
     return failures.isEmpty() ? true : null;
@@ -104,10 +108,7 @@ public record SourceState(
     return failures.stream()
         .map(Failure::rule)
         .anyMatch(
-            rule ->
-                rule != SourceRule.UNDECLARED
-                    && rule != SourceRule.UNPLACED
-                    && rule != SourceRule.LAPSED);
+            rule -> !rule.onlyDoubts() && rule != SourceRule.UNPLACED && rule != SourceRule.LAPSED);
   }
 
   boolean fails(SourceRule rule) {
@@ -122,7 +123,7 @@ public record SourceState(
   /** Whether a failure loses reports, and is not about how often phones send them, or how well. */
   static boolean isFault(Failure failure) {
     return switch (failure.rule()) {
-      case NOT_STANDING, CARRY_TOO_SHORT, LAPSED, UNPLACED, UNDECLARED -> false;
+      case NOT_STANDING, CARRY_TOO_SHORT, LAPSED, UNPLACED, UNDECLARED, FALLEN -> false;
       default -> true;
     };
   }

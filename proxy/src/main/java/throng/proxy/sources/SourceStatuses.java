@@ -29,7 +29,13 @@ public final class SourceStatuses {
                     state.fails(SourceRule.CARRY_TOO_SHORT)
                         ? state.absences().neededCarryMillis()
                         : 0,
-                    state.failures()))
+                    state.failures(),
+                    (int)
+                        state.parts().stream()
+                            .filter(
+                                part ->
+                                    !part.id().named() && !part.ended() && part.handover() == null)
+                            .count()))
         .toList();
   }
 }

@@ -15,7 +15,9 @@ import throng.client.wire.FeedProtocol.View;
 import throng.client.wire.FeedProtocol.Watch;
 import throng.client.wire.Shards;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.Parameters;
+import throng.model.SourceStatus;
 import throng.net.CallException;
 import throng.net.node.NodeContext;
 import throng.net.rpc.Router;
@@ -90,14 +92,15 @@ public final class VerdictHandler {
           CallException.Code.INVALID,
           "this feed names no source, so it is from release 0.4.0 or earlier; upgrade it");
     }
+    int version = Math.max(watch.version(), CatalogPart.CLUSTER_VERSION.absent());
     return ledgerClient
         .await(
             now -> watch.immediately() || now.published() > watch.published(),
             FeedProtocol.WATCH_MILLIS)
-        .thenApply(now -> view(now.published(), source));
+        .thenApply(now -> view(now.published(), sources.of(source).inVersion(version)));
   }
 
-  private View view(long published, String source) {
+  private View view(long published, SourceStatus source) {
     Catalog catalog = ledgerClient.catalog();
     long epoch = Math.max(clock.current(), published);
     Parameters parameters = context.settings().parameters();
@@ -112,7 +115,7 @@ public final class VerdictHandler {
             .filter(change -> change.from() > epoch)
             .toList(),
         shedder.sharesForFeeds(),
-        sources.of(source),
+        source,
         exclusions.version(catalog, epoch));
   }
 

@@ -22,7 +22,7 @@ public record SourceNews(List<Progress> runs, List<Refusals> refusals, List<Inte
   /**
    * Names a part of a source.
    *
-   * @param id its index if it is named, and else its run's number
+   * @param id its log and index if it is named, and else its run's number
    */
   public record PartId(int source, boolean named, long id) {
     /** Each JSON request is a run. Those that name no part are one part together. */
@@ -31,10 +31,14 @@ public record SourceNews(List<Progress> runs, List<Refusals> refusals, List<Inte
     public static PartId of(Progress run, Account account) {
       Origin origin = run.origin();
       long unnamed = origin.request() ? REQUESTS : Integer.toUnsignedLong((int) run.feed());
-      return new PartId(
-          Parcel.source(run.feed()),
-          origin.parts() > 0,
-          origin.parts() > 0 ? account.part() : unnamed);
+      int source = Parcel.source(run.feed());
+      return origin.parts() > 0
+          ? of(source, origin, account.part())
+          : new PartId(source, false, unnamed);
+    }
+
+    public static PartId of(int source, Origin origin, int index) {
+      return new PartId(source, true, (long) origin.log() << Integer.SIZE | index);
     }
   }
 

@@ -311,7 +311,7 @@ class BadRowsTest extends TwoTowns {
     run(120_000);
 
     assertThat(since(east)).noneMatch(Reading::whole);
-    assertCompleteThroughout(west);
+    assertCompleteUntilFallen(west, "west");
   }
 
   @Test

@@ -24,7 +24,7 @@ import throng.proxy.ProxyCluster;
 import throng.proxy.sources.Scenario.Reading;
 import throng.testkit.SimMachine;
 
-/** Phones that switch off or move on while their feeds are well leave every area complete. */
+/** Phones that switch off or move on while their feeds are well make no area incomplete. */
 class SwitchedOffPhonesTest extends TwoTowns {
   @ParameterizedTest
   @ValueSource(ints = {0, 1000})
@@ -38,7 +38,7 @@ class SwitchedOffPhonesTest extends TwoTowns {
     east.phones /= 2;
     run(70_000);
 
-    assertCompleteThroughout(east);
+    assertCompleteUntilFallen(east, "east");
   }
 
   @ParameterizedTest
@@ -58,10 +58,11 @@ class SwitchedOffPhonesTest extends TwoTowns {
     run(40_000);
     settle();
     run(100_000);
+    assertCompleteThroughout(east);
     east.phones /= 2;
     run(100_000);
 
-    assertCompleteThroughout(east);
+    assertCompleteUntilFallen(east, "east");
   }
 
   @Test
@@ -96,7 +97,7 @@ class SwitchedOffPhonesTest extends TwoTowns {
         network.call(cluster.proxies.get(0).node(), FeedProtocol.PROGRESS, told, 5000));
     run(60_000);
 
-    assertCompleteThroughout(east);
+    assertCompleteUntilFallen(east, "east");
   }
 
   @Test

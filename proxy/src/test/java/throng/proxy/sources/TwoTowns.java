@@ -2,6 +2,7 @@ package throng.proxy.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Set;
@@ -57,19 +58,25 @@ abstract class TwoTowns {
 
   @AfterEach
   void keepsBothPromises() {
-    List<Reading> all =
-        released().stream()
-            .filter(each -> !unseen.contains(each.epoch()))
-            .flatMap(this::readings)
-            .toList();
-    assertThat(all)
-        .as("short counts that pass for whole ones %s", description)
-        .filteredOn(each -> each.whole() && each.counted() < 1 - DOUBT - each.blur())
-        .isEmpty();
-    assertThat(all)
+    assertNoShortCountIsWhole();
+    assertThat(seen())
         .as("coverages that are off %s", description)
         .filteredOn(each -> Math.abs(each.said().share() - each.counted()) > DOUBT + each.blur())
         .isEmpty();
+  }
+
+  void assertNoShortCountIsWhole() {
+    assertThat(seen())
+        .as("short counts that pass for whole ones %s", description)
+        .filteredOn(each -> each.whole() && each.counted() < 1 - DOUBT - each.blur())
+        .isEmpty();
+  }
+
+  private List<Reading> seen() {
+    return released().stream()
+        .filter(each -> !unseen.contains(each.epoch()))
+        .flatMap(this::readings)
+        .toList();
   }
 
   void use(ProxyCluster another) {
@@ -118,6 +125,19 @@ abstract class TwoTowns {
 
   Feed runOf(FeedSource source) {
     return cluster.feed("run-" + ++clients, source);
+  }
+
+  /** A run that holds all partitions of a log, and has turned to the first. */
+  Feed memberOf(FeedSource source, String log, int partitions) {
+    Feed feed = runOf(source.shared());
+    feed.parts().nameLog(log);
+    hold(feed, partitions);
+    return feed;
+  }
+
+  static void hold(Feed feed, int partitions) {
+    feed.parts().hold(ContiguousSet.closedOpen(0, partitions), partitions);
+    feed.parts().turnTo(0);
   }
 
   void kill(Town town) {
@@ -222,6 +242,13 @@ abstract class TwoTowns {
 
   void assertCompleteThroughout(Town town) {
     assertThat(since(town)).isNotEmpty().allMatch(each -> each.said().equals(Coverage.COMPLETE));
+  }
+
+  /** No epoch is incomplete, and only those after a large fall are not known to be complete. */
+  void assertCompleteUntilFallen(Town town, String source) {
+    assertThat(since(town).stream().map(Reading::said).distinct())
+        .containsExactly(Coverage.COMPLETE, Coverage.FALLEN);
+    assertThat(failed(source)).contains(SourceRule.FALLEN);
   }
 
   List<Manifest> afterFault() {

@@ -68,18 +68,6 @@ class UnseenLossesTest {
         towns.run(60_000);
       }
     },
-    AN_UNNAMED_RUN_DIES_AS_ONE_WITH_AS_MANY_PHONES_STARTS {
-      @Override
-      void tell(TwoTowns towns, IntConsumer remove) {
-        towns.east = towns.town(Town.EAST, PHONES, towns.runOf("both"));
-        towns.settle();
-        towns.west = towns.town(Town.WEST, PHONES, towns.runOf("both"));
-        towns.run(5000);
-        towns.kill(towns.east);
-        remove.accept(PHONES);
-        towns.run(80_000);
-      }
-    },
     AN_UNNAMED_RUN_DIES_WITH_THE_LEDGER {
       @Override
       void tell(TwoTowns towns, IntConsumer remove) {

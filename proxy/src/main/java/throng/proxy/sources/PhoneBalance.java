@@ -1,0 +1,114 @@
+package throng.proxy.sources;
+
+import com.google.common.base.Suppliers;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import throng.model.SourceRule;
+import throng.proxy.sources.Part.Handover;
+import throng.proxy.sources.Patches.PatchId;
+import throng.proxy.sources.Patches.PatchLevel;
+import throng.proxy.sources.Shares.Share;
+import throng.proxy.sources.SourceNoise.Counted;
+
+/** Compares a source's phones with those that it had before one of its parts stopped. */
+final class PhoneBalance {
+  /** The phones that report, or run out, vary more than those that are counted. */
+  private static final double ROUGHLY = 0.25;
+
+  private final Subject subject;
+  private final EpochFacts facts;
+  private final SourceState before;
+  private final Supplier<Double> inEmptiedTiles = Suppliers.memoize(this::phonesOfEmptiedTiles);
+
+  PhoneBalance(Subject subject) {
+    this.subject = subject;
+    facts = subject.facts();
+    before = subject.before();
+  }
+
+  /**
+   * Whether a stopped part's phones stand for longer than a count stays comparable. The balance is
+   * then of the phones that report.
+   */
+  boolean phonesLinger() {
+    return facts.carryEpochs() > facts.probationEpochs();
+  }
+
+  /** The epoch by which a change in this one has had its whole effect. */
+  long through() {
+    return facts.epoch() + facts.probationEpochs() + 1;
+  }
+
+  boolean isBlurred(Findings findings) {
+    return !phonesLinger() && findings.faulty();
+  }
+
+  /** How many phones the source would have, if others had all those of a stopped part. */
+  long expected(@Nullable Handover last) {
+    if (last != null && last.isOpenIn(facts)) {
+      return last.phones();
+    }
+    long owed = last == null ? 0 : last.phones();
+    if (phonesLinger()) {
+      return Math.round(before.marks().reporting()) + owed;
+    }
+    Baseline then = before.baseline();
+    return then == null || !before.fails(SourceRule.SILENT)
+        ? before.phones() + owed
+        : Math.max(before.phones() + owed, then.phones() - then.moved());
+  }
+
+  long lacking(long expected) {
+    long now = phonesLinger() ? Math.round(before.marks().reporting()) : subject.heldPhones();
+    return Math.max(0, expected - now);
+  }
+
+  /** Whether the source has its usual rows, though a part that had so many has stopped. */
+  boolean rowsHoldUp(double rows) {
+    Rhythm usual = before.rhythm();
+    return usual != null
+        && !before.fails(SourceRule.SILENT)
+        && (double) subject.received()
+            >= usual.rowsIn(facts.epochMillis(), facts.epochMillis()) - ROUGHLY * rows;
+  }
+
+  /**
+   * Whether a stopped part's phones still come.
+   *
+   * @param share its rows, as a share of those that the running parts have
+   * @param spare the source has had as many rows without it
+   * @param atLast all its reports have run out. Until then a small loss may be the start of a large
+   *     one.
+   */
+  boolean holds(long expected, double share, boolean spare, boolean atLast) {
+    double own = share * (double) expected;
+    if (phonesLinger()) {
+      return (double) lacking(expected)
+          <= Math.max(ROUGHLY * own, 2 * Math.sqrt((double) expected));
+    }
+    if (!atLast
+        && subject.over(Counted.RAN_OUT, subject.count().ranOut(), Fall.LARGE, Math.round(own))) {
+      return false;
+    }
+    long shown = subject.noise().shown(Counted.FEWER, subject.number(), lacking(expected));
+    return (double) shown - subject.noise().floor()
+            <= (spare || atLast ? Fall.LARGE : Subject.SLACK) * own
+        && inEmptiedTiles.get() <= (spare ? ROUGHLY : Subject.SLACK) * own;
+  }
+
+  /** A town can vanish while the source grows elsewhere, or be small beside its share of rows. */
+  double phonesOfEmptiedTiles() {
+    Baseline then = before.baseline();
+    if (then == null || then.shares() == null) {
+      return 0;
+    }
+    Patches patches = new Patches(facts.parameters().grid(facts.rules()), subject.noise());
+    Map<PatchId, Double> had = then.shares().on(patches, facts, Share::own);
+    return subject.absent(patches).shown().entrySet().stream()
+        .filter(each -> each.getKey().level() == PatchLevel.TILE)
+        .filter(each -> each.getValue() > had.getOrDefault(each.getKey(), Double.MAX_VALUE) / 2)
+        .mapToDouble(Map.Entry::getValue)
+        .sum();
+  }
+}

@@ -1,0 +1,129 @@
+package throng.proxy.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.Feed;
+import throng.client.FeedSource;
+import throng.model.Coverage;
+import throng.model.SourceRule;
+
+/** A feed that has stopped is expected until its phones are back, whatever the others do. */
+class ExpectedFeedsTest extends TwoTowns {
+  private static final FeedSource CITY = FeedSource.named("city");
+
+  @ParameterizedTest
+  @CsvSource({"2000, 8000, 800", "2000, 2000, 800", "20000, 9500, 800", "500, 8000, 8000"})
+  void aDeadFeedIsNotTakenOverByANewerNeighbour(int periodMillis, int intoEpoch, int others) {
+    west = town(Town.WEST, PHONES, runOf(CITY));
+    west.periodMillis = periodMillis;
+    settle();
+    east = town(Town.EAST, others, runOf(CITY));
+    run(20_000);
+    settle();
+    run(intoEpoch);
+    kill(west);
+    run(120_000);
+
+    assertThat(now(west).whole()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restarts", "restarts slowly", "pauses", "is deployed"})
+  void norIsItForgottenWhenTheNeighbour(String does) {
+    west = town(Town.WEST, PHONES, runOf(CITY));
+    settle();
+    east = town(Town.EAST, PHONES, runOf(CITY));
+    run(20_000);
+    settle();
+    run(2000);
+    kill(west);
+    run(does.equals("restarts") ? 12_000 : 70_000);
+    switch (does) {
+      case "pauses" -> silence(28_000);
+      case "is deployed" -> {
+        Town copy = town(Town.EAST, PHONES, runOf(CITY));
+        run(60_000);
+        close(east);
+        east = copy;
+      }
+      default -> {
+        kill(east);
+        run(does.equals("restarts") ? 0 : 50_000);
+        east.feed = runOf(CITY);
+      }
+    }
+    run(120_000);
+    assertThat(failed("city")).containsExactly(SourceRule.SILENT);
+
+    west.feed = runOf(CITY);
+    run(60_000);
+    assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  @Test
+  void norDoesAnotherTownThatStartsJustThenStandInForIt() {
+    east = town(Town.EAST, PHONES, runOf(CITY));
+    settle();
+    west = town(Town.WEST, PHONES, runOf(CITY));
+    run(5000);
+    kill(east);
+    run(80_000);
+
+    assertThat(now(east).whole()).isFalse();
+  }
+
+  @Test
+  void aPartThatWasAddedIsExpectedThoughTheOthersNeverCountedIt() {
+    west = town(Town.WEST, PHONES, runOf(CITY.part(0, 1)));
+    east = town(Town.EAST, PHONES, runOf(CITY.part(1, 2)));
+    settle();
+    kill(east);
+    run(120_000);
+
+    assertShortAndNumbered();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60_000})
+  void oneWhosePhonesGoToFewerPartsIsNot(int pauseMillis) {
+    west = town(Town.WEST, PHONES, runOf(CITY.part(0, 2)));
+    east = town(Town.EAST, PHONES, runOf(CITY.part(1, 2)));
+    settle();
+    close(west);
+    close(east);
+    run(pauseMillis);
+    west.feed = runOf(CITY.part(0, 1));
+    east.feed = west.feed;
+    run(80_000);
+
+    assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeployIsCompleteThoughPhonesSwitchOffOrItIsTriedTwice(boolean twice) {
+    start(null);
+    Feed old = west.feed;
+    west.phones = 10 * PHONES;
+    run(30_000);
+    settle();
+    west.phones -= twice ? 0 : 250;
+    run(8000);
+    west.feed = runOf("west");
+    run(5000);
+    if (twice) {
+      close(west);
+      west.feed = runOf("west");
+      run(25_000);
+    }
+    east.feed = west.feed;
+    assertThat(old.finish()).isNotNull();
+    run(100_000);
+
+    assertCompleteThroughout(east);
+  }
+}

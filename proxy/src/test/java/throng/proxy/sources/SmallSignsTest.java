@@ -1,0 +1,239 @@
+package throng.proxy.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import throng.client.Feed;
+import throng.client.FeedSource;
+import throng.client.Report;
+import throng.model.Coverage;
+import throng.proxy.ProxyCluster;
+
+/** Losses and healthy runs that differ from each other in little. */
+@Execution(ExecutionMode.CONCURRENT)
+class SmallSignsTest {
+  private static final int PHONES = TwoTowns.PHONES;
+
+  private final TwoTowns towns = new TwoTowns() {};
+
+  @Test
+  void aSurgeThatHasEndedIsNotMissedWhenItsFeedRestarts() {
+    restartAfterASurge(2400);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "cover-35: coverage is far too low after a surge that was not shed, and a restart")
+  void norIsOneThatWasNotShed() {
+    restartAfterASurge(Long.MAX_VALUE);
+  }
+
+  @Test
+  @ExpectedToFail("cover-45: under long epochs, rows that a deploy reads again count as delayed")
+  void rowsThatADeployReadsAgainAreNotDelayed() {
+    towns.use(ProxyCluster.withCarry(90_000, 3, Long.MAX_VALUE));
+    towns.build(towns.memberOf(FeedSource.named("east"), "log", 1));
+    towns.run(120_000);
+    towns.settle();
+    towns.run(29_000 - towns.cluster.world.nowMillis() % 30_000);
+    long committed = towns.cluster.world.nowMillis() - 29_000;
+    towns.close(towns.east);
+    towns.east.feed = towns.memberOf(FeedSource.named("east"), "log", 1);
+    towns.sentFromEast().stream()
+        .filter(each -> each.timeMillis() >= committed)
+        .forEach(each -> towns.cluster.send(towns.east.feed, each));
+    towns.run(90_000);
+
+    towns.assertCompleteThroughout(towns.east);
+  }
+
+  private void restartAfterASurge(long maxReports) {
+    towns.use(ProxyCluster.inRacks(1, "   ", maxReports));
+    towns.build(towns.cluster.feed("east"));
+    towns.scenario.towns.forEach(each -> each.periodMillis = 10_000);
+    towns.settle();
+    towns.east.phones += 8000;
+    towns.run(70_000);
+    towns.east.phones -= 8000;
+    towns.run(15_000);
+    towns.kill(towns.east);
+    towns.run(4000);
+    towns.east.feed = towns.runOf("east");
+    towns.run(70_000);
+
+    towns.keepsBothPromises();
+  }
+
+  @Test
+  @ExpectedToFail("cover-36: idle phones whose rows are all late vanish from a complete count")
+  void idlePhonesWhoseRowsAreAllLateAreMissed() {
+    towns.use(ProxyCluster.withCarry(60_000, 6, Long.MAX_VALUE));
+    towns.build(null);
+    towns.west.periodMillis = 1000;
+    towns.east.phones = 100;
+    towns.east.periodMillis = 50_000;
+    towns.run(30_000);
+    towns.settle();
+    towns.east.lagMillis = 120_000;
+    towns.run(80_000);
+
+    assertThat(towns.now(towns.east).said()).isNotEqualTo(Coverage.COMPLETE);
+  }
+
+  @Test
+  @ExpectedToFail("cover-42: epochs that are under 15% short become the baseline")
+  void phonesThatBeginToLagStayInTheBaseline() {
+    towns.start(towns.cluster.feed("east"));
+    Town lagging = towns.town(Town.EAST + 1e-5, PHONES / 8, towns.east.feed);
+    towns.settle();
+    lagging.feed = null;
+    towns.run(60_000);
+    towns.unseen = towns.epochsSinceFault();
+    lagging.feed = towns.east.feed;
+    lagging.lagMillis = 60_000;
+    towns.run(12_000);
+    towns.unseen = towns.epochsSinceFault();
+    towns.run(40_000);
+
+    towns.keepsBothPromises();
+  }
+
+  @Test
+  @ExpectedToFail("cover-43: a feed that dies within a carry of its start is forgotten")
+  void aYoungFeedThatDiesIsMissed() {
+    towns.west = towns.town(Town.WEST, PHONES, towns.runOf("both"));
+    towns.settle();
+    towns.east = towns.town(Town.EAST, PHONES, towns.runOf("both"));
+    towns.run(20_000);
+    towns.kill(towns.east);
+    towns.run(90_000);
+
+    assertThat(towns.now(towns.east).said()).isNotEqualTo(Coverage.COMPLETE);
+  }
+
+  @Test
+  void swappedCoordinatesGetTheirCoverageOrNone() {
+    towns.start(towns.cluster.feed("east"));
+    towns.east.spoiledPercent = 50;
+    towns.east.spoil =
+        good -> {
+          towns.east.feed.noteInvalid();
+          return new Report(good.phone(), good.timeMillis(), good.lon(), good.lat(), 0, 0);
+        };
+    towns.run(90_000);
+
+    towns.keepsBothPromises();
+  }
+
+  @Test
+  @ExpectedToFail("cover-44: coverage is 0.9999 while a new town has swapped coordinates")
+  void soDoThoseOfATownThatIsNew() {
+    towns.start(towns.cluster.feed("east"));
+    Town swapped = towns.town(Town.EAST + 1e-5, PHONES, towns.east.feed);
+    swapped.spoiledPercent = 101;
+    swapped.spoil =
+        good -> {
+          swapped.feed.noteInvalid();
+          return new Report(good.phone(), good.timeMillis(), good.lon(), good.lat(), 0, 0);
+        };
+    towns.run(90_000);
+
+    towns.keepsBothPromises();
+  }
+
+  @Test
+  @ExpectedToFail("cover-46: a new source settles for a carry though every phone is counted")
+  void aNewSourceThatSendsACarrysBacklogIsComplete() {
+    towns.use(ProxyCluster.withLongCarry(30, Long.MAX_VALUE));
+    Feed feed = towns.cluster.feed("east");
+    for (long age = 300_000; age > 0; age -= 10_000) {
+      towns.cluster.sendCrowd(feed, PHONES, towns.cluster.world.nowMillis() - age);
+    }
+    for (int epoch = 0; epoch < 12; epoch++) {
+      towns.cluster.sendCrowd(feed, PHONES, towns.cluster.world.nowMillis());
+      towns.run(10_000);
+    }
+
+    assertThat(towns.failed("east")).isEmpty();
+  }
+
+  @Test
+  void aFeedThatDiesAgainBeforeItsPhonesAreBackStaysIncomplete() {
+    towns.start(towns.cluster.feed("east"));
+    towns.run(7500);
+    towns.silence(28_000);
+    towns.run(14_500);
+    towns.kill(towns.east);
+    towns.run(40_000);
+
+    towns.keepsBothPromises();
+  }
+
+  @Test
+  void aHoleJustAfterADeployIsSeen() {
+    towns.start(towns.runOf(FeedSource.named("east").part(0, 1)));
+    Town copy = towns.town(Town.EAST, PHONES, towns.runOf(FeedSource.named("east").part(0, 1)));
+    towns.run(21_000);
+    towns.close(towns.east);
+    towns.east = copy;
+    towns.run(1000);
+    towns.silence(5000);
+    towns.run(40_000);
+
+    towns.keepsBothPromises();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "cover-49: phones that switch off lower a sound town's coverage during another's outage")
+  void aSoundTownKeepsItsCoverageWhileAnotherPartIsDown() {
+    towns.west = towns.town(Town.WEST, PHONES, towns.runOf(FeedSource.named("both").part(0, 2)));
+    towns.east = towns.town(Town.EAST, PHONES, towns.runOf(FeedSource.named("both").part(1, 2)));
+    towns.west.churn = 4;
+    towns.settle();
+    towns.kill(towns.east);
+    towns.run(300_000);
+
+    towns.keepsBothPromises();
+  }
+
+  @Test
+  void oneReportOfANewSourceInAnEpochsGraceChangesNothing() {
+    towns.use(ProxyCluster.withGrace(1, 1000));
+    Feed stray = towns.runOf("stray");
+    towns.start(towns.cluster.feed("east"));
+    towns.run(9000);
+    towns.cluster.world.runFor(10_050 - towns.cluster.world.nowMillis() % 10_000);
+    towns.cluster.sendCrowd(stray, 1, towns.cluster.world.nowMillis() - 1000);
+    towns.run(30_000);
+
+    towns.assertCompleteThroughout(towns.east);
+  }
+
+  @Test
+  void phonesThatEndTheirOptOutsDoNotMakeTheCarryTooShort() {
+    towns.start(towns.cluster.feed("east"));
+    towns.east.feed.optOut(phone -> phone % 4 == 0);
+    towns.run(120_000);
+    towns.east.feed.optOut(phone -> false);
+    towns.run(50_000);
+
+    assertThat(towns.failed("east")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("cover-48: a run that is replaced during a mass switch-off stays expected")
+  void aDeployWhileAThirdOfThePhonesSwitchOffEndsComplete() {
+    towns.start(towns.cluster.feed("east"));
+    towns.east.phones = PHONES * 2 / 3;
+    towns.town(Town.EAST, towns.east.phones, towns.runOf("east"));
+    towns.run(5000);
+    towns.close(towns.east);
+    towns.run(1_200_000);
+
+    assertThat(towns.failed("east")).isEmpty();
+  }
+}
