@@ -181,7 +181,7 @@ class DeclaredGapTest {
         .toList();
   }
 
-  private static void delete(Path folder, String glob) throws IOException {
+  static void delete(Path folder, String glob) throws IOException {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, glob)) {
       for (Path file : files) {
         Files.delete(file);

@@ -63,8 +63,8 @@ public final class ReadProtocol {
    *
    * @param manifest its newest, if that is newer
    * @param catalog its own, if that is newer
-   * @param oldest the epoch of its oldest manifest, or {@link Epochs#NONE}. A server under repair
-   *     may lack older ones, so take the least.
+   * @param oldest the epoch of the history's oldest manifest, or {@link Epochs#NONE} if it lacks
+   *     that one. Releases before 0.6.0 give the oldest that they have, so take the least.
    * @param wallMillis its clock
    * @param head its newest manifest, whether or not that is newer
    * @param ancestry how the caller's head stands to that

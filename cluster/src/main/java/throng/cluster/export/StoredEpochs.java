@@ -66,7 +66,8 @@ public final class StoredEpochs {
   public StoredEpochs(AdminClient admin) throws IOException {
     endpoint = admin.endpoint();
     Catalog catalog = admin.knownCatalog();
-    long oldest = Long.MAX_VALUE;
+    // If no server knows where history begins, any epoch that has not expired may have had data.
+    long oldest = Epochs.NONE;
     Manifest newest = null;
     for (ReadProtocol.News news : ofLiveHistory(catalog)) {
       if (news.catalog() != null) {
@@ -76,7 +77,9 @@ public final class StoredEpochs {
       if (news.manifest() != null) {
         Manifest manifest = Manifest.decode(verified(news.manifest()));
         newest = newest == null || manifest.epoch() > newest.epoch() ? manifest : newest;
-        oldest = Math.min(oldest, news.oldest() == Epochs.NONE ? manifest.epoch() : news.oldest());
+      }
+      if (news.oldest() != Epochs.NONE && (oldest == Epochs.NONE || news.oldest() < oldest)) {
+        oldest = news.oldest();
       }
     }
     extent =

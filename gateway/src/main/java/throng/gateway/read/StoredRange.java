@@ -6,7 +6,8 @@ import throng.model.Epochs;
  * How far the stored epochs reach, as far as this gateway knows.
  *
  * @param newest the epoch of the newest manifest, or {@link Epochs#NONE}
- * @param first the epoch of the oldest manifest that a server has, or {@link Epochs#NONE}
+ * @param first the epoch of the history's oldest manifest, or {@link Epochs#NONE} if no server has
+ *     that one
  * @param expiredBefore epochs before this one have expired
  */
 public record StoredRange(long newest, long first, long expiredBefore) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import throng.index.geometry.ReferenceFrames;
+import throng.model.Epochs;
 import throng.model.Placement;
 import throng.net.node.NodeContext;
 import throng.net.rpc.ParameterCheck;
@@ -69,10 +70,16 @@ public record LocalStore(
     return new ReadProtocol.News(
         chain.newest() > seen.epoch() ? chain.head() : null,
         catalogs.after(seen.catalog()),
-        chain.oldest(),
+        beginning(),
         wallMillis,
         chain.headId(),
         chain.ancestry(seen.head()));
+  }
+
+  /** The epoch of the first manifest here, or {@link Epochs#NONE} if earlier ones are missing. */
+  private long beginning() {
+    long oldest = chain.oldest();
+    return chain.holeBefore(oldest) == null ? oldest : Epochs.NONE;
   }
 
   public Quarantine quarantine() {
