@@ -5,9 +5,14 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.security.GeneralSecurityException;
 import java.security.Principal;
 import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
+import java.security.interfaces.RSAKey;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -45,7 +50,30 @@ public final class PemKeyManager extends X509ExtendedKeyManager {
   private static Version read(Path file) throws IOException {
     Pem pem = new Pem(file);
     List<X509Certificate> chain = pem.certificates();
-    return new Version(pem.privateKey(chain.get(0).getPublicKey().getAlgorithm()), chain);
+    PublicKey certified = chain.get(0).getPublicKey();
+    PrivateKey key = pem.privateKey(certified.getAlgorithm());
+    if (!isPair(key, certified)) {
+      throw new IOException(file + " has a private key that does not match its first certificate");
+    }
+    return new Version(key, chain);
+  }
+
+  private static boolean isPair(PrivateKey key, PublicKey certified) {
+    if (key instanceof RSAKey own && certified instanceof RSAKey other) {
+      return own.getModulus().equals(other.getModulus());
+    }
+    try {
+      Signature signature =
+          Signature.getInstance(key instanceof ECKey ? "SHA256withECDSA" : key.getAlgorithm());
+      signature.initSign(key);
+      signature.update(certified.getEncoded());
+      byte[] signed = signature.sign();
+      signature.initVerify(certified);
+      signature.update(certified.getEncoded());
+      return signature.verify(signed);
+    } catch (GeneralSecurityException ofAnotherCurve) {
+      return false;
+    }
   }
 
   private synchronized String newest() {
