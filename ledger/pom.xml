@@ -39,5 +39,10 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>throng</groupId>
+      <artifactId>throng-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -3,6 +3,7 @@ package throng.ledger.ratis;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -20,9 +21,9 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 import throng.net.tls.Identity;
 
 /**
- * Checks the caller's certificate again as each call starts, and its revocation with each message,
- * since a connection and a stream can outlast either check. Also shuts Ratis's client and admin
- * services, which would bypass the ledger's rules.
+ * Checks the caller's certificate again as each call starts, and its revocation and expiry with
+ * each message, since a connection and a stream can outlast either check. Also shuts Ratis's client
+ * and admin services, which would bypass the ledger's rules.
  */
 final class CallerInterceptor implements ServerInterceptor {
   private final X509TrustManager trust;
@@ -55,10 +56,10 @@ final class CallerInterceptor implements ServerInterceptor {
     return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
       @Override
       public void onMessage(Q message) {
-        if (revoked.test(caller)) {
+        if (revoked.test(caller) || Instant.now().isAfter(caller.expiry())) {
           // gRPC ends the call when a listener throws, and then cancels the handler.
           throw Status.PERMISSION_DENIED
-              .withDescription(caller + " is revoked")
+              .withDescription(caller + " is revoked or has expired")
               .asRuntimeException();
         }
         super.onMessage(message);

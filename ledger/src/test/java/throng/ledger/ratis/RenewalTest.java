@@ -71,7 +71,7 @@ class RenewalTest {
   }
 
   /** A leader that drains hands the lead to one that does not. */
-  private static void giveLead(LedgerCluster cluster, Proxy heir) {
+  static void giveLead(LedgerCluster cluster, Proxy heir) {
     List<Node> nodes =
         cluster.all().stream()
             .map(proxy -> proxy.node)
