@@ -18,3 +18,6 @@ Each proxy takes the earlier shares from the ledger's decisions (`PastShares`), 
 
 **Cost.** Such a report is refused even if it was its phone's newest. That takes a phone that is shed and taken again within a carry, and a report that is over an epoch late, or sent just after one epoch's shedding.
 A proxy that has missed one of those decisions scans as before. That takes one that is cut off from the ledger and was also left out of a freeze, or one that restarts with a carry of over 128 epochs.
+
+**That is still open,** and `ForgottenSharesTest.norIsItAfterARollingRestart` is expected to fail. Under an hour's carry, 200 phones leave the service area, and full tables drop some of them.
+About 38 minutes later the proxies restart in turn, and the phones' older reports arrive. 150 phones are stored for 20. Without the restarts it is 20.

@@ -19,3 +19,5 @@ With 4 million phones and up to ten busy loops on the follower's core, nothing w
 A gateway whose lease has run out waits 250 ms for a majority, and that wait counted its own stalls. It now goes by [the running clock](running-clock.md) (`FaultTest`). That was not all: the next run had 21. Cold storage servers that take longer than 250 ms would give the same answer.
 
 In two of three later runs, `status --check` passed at one of its three looks, 20 s after the follower was starved.
+
+**The 503s are still open.** `ColdNodesTest` is expected to fail: a gateway stalls for 4 s, and every server answers it in 340 ms. It passes without the stall.

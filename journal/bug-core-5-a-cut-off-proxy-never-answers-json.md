@@ -22,3 +22,5 @@ No report has been offered by then, so a 503 still adds nothing. Once they are o
 ## Costs and limits
 
 A request that was already waiting for its verdicts when the cut came still waits: until the cut is mended, or for 90 s and `unknown`. Its reports have their two copies, and are counted on time.
+
+That is still open, and `WaitingJsonTest` is expected to fail. There the answer is `unknown` after 30 s, though the reports are counted. It passes if a storage server is cut off instead.

@@ -144,3 +144,8 @@ With each step logged, three kills took 15.3, 13.4 and 15.0 s. A stand-in had th
 They were not run apart, and the scans became faster meanwhile. The script then passed three times of three: 14.6 and 14.5 s, 13.4 and 14.9, and 14.7 and 13.4. Verdicts took up to 15.7 s.
 
 **It stays open,** since that is no margin. Ratis's own timer often fires before the voters agree, and an election then takes up to 2.8 s. The winner loads about 300 classes in its first second.
+
+## A test that shows it
+
+`BusyFailoverTest` runs each simulated proxy for a quarter of the time, with the tally's 1.1 s and the election's 2.8 s from above. A report is stored after 12.8 s with no fault.
+If the leader dies 1.1 s after the close, it takes 15.2 s, and that case is expected to fail. The election's length is given, so a quicker election must be measured on real processes, and then put into the test.

@@ -19,3 +19,5 @@ That stops after 64 gaps, which expire an hour, so that the ledger stays bounded
 **Tests.** `FullDiskTest`, with and without a restart; `FullStorageTest` and `BacklogTest`, of the proxies. On real processes, four full servers deleted an hour about two minutes after its time, and publishing went on.
 
 **Cost.** Until publishing goes on, a question about such an hour gets 503, and not 410. After a long outage up to 64 more manifests are published first.
+
+**Still open under the feed clock.** `FullStorageInAReplayTest` is expected to fail. Storage refuses writes while a feed goes on for two hours, with a retention of one. The mark never reaches the first stored epoch. It passes if storage takes writes.

@@ -1,0 +1,11 @@
+# feed-47: `/healthz` says 200 while a member can't join its group
+
+**Found by** a model tester, on release 0.5.0.
+
+**How it showed.** The only broker with the group's offsets was down, and the topic's was up. A minute later nothing was read or logged, and the lag was 0.
+
+**Cause.** A member measures lag only on partitions that it holds. So one that has never joined looks like a spare one, which was given none.
+
+**It is open.** A member should say so once it has waited some time for an assignment.
+
+**Test.** `GroupFaultsTest.aMemberThatCannotJoinIsToldFromOneThatWasGivenNoPartition` is expected to fail. It compares the two statuses that `/healthz` goes by.
