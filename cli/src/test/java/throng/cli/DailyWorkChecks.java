@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 
 /** What a control room and a planner do with the page: the board, windows, links and files. */
-abstract class DailyWorkChecks extends MapPageChecks {
+abstract class DailyWorkChecks extends HonestPageChecks {
   @Test
   void theBoardHoldsEachPlaceToItsLimitAndKeepsThatInTheAddress() throws Exception {
     JsonNode present = reference.place(now - 1, now, "").get("peak");

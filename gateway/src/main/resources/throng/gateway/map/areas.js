@@ -7,6 +7,7 @@ import * as L from "./lib/leaflet.js";
 import { layerOf, Sketch } from "./sketch.js";
 
 const PLACE_ZOOM = 14;
+const NONE = "none";
 
 const isDrawn = (area) => ["Circle", "Polygon"].includes(area.type) && layerOf(area);
 
@@ -74,6 +75,7 @@ export class Areas {
   }
 
   #open() {
+    if (address.read("area") === NONE) return;
     const area = address.readJson("area", isDrawn);
     const id = address.read("place") ?? this.#places.keys().next().value;
     if (area || id) this.#choose(area ? drawn(area) : this.#place(id));
@@ -91,6 +93,6 @@ export class Areas {
     this.#highlight.clearLayers();
     if (area) this.#highlight.addLayer(area.layer);
     this.#onChosen(area);
-    address.write({ place: null, area: null, ...area?.where });
+    address.write({ place: null, area: area ? null : NONE, ...area?.where });
   }
 }

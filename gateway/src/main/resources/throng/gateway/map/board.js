@@ -1,7 +1,7 @@
 // The board: every place now, as usual, and in the next 15 minutes, beside its limit.
 
 import * as address from "./address.js";
-import { Card, limitIn } from "./card.js";
+import { Card, limitIn, onLimitTyped } from "./card.js";
 import { byId, element, whole, whyBlurred } from "./format.js";
 import { Refresher } from "./refresher.js";
 import { clock, date, zone } from "./time.js";
@@ -56,7 +56,11 @@ export class Board extends Refresher {
     this.#onOpen = onOpen;
     const limits = address.readJson("limits", (all) => Object.values(all).every(isLimit));
     this.#limits = new Map(Object.entries(limits ?? {}));
-    this.#bind("limit", "change", () => this.#render());
+    byId("limit").value = address.read("limit") >= 0 ? address.read("limit") : "";
+    onLimitTyped(byId("limit"), (limit) => {
+      this.#render();
+      address.write({ limit });
+    });
     this.#bind("sort", "change", () => this.showStates());
     this.#bind("filter", "input", () => this.restart());
     byId("sort").value ||= "warnings";
@@ -136,8 +140,10 @@ export class Board extends Refresher {
     const blur = Math.max(0, ...present.value.map((answer) => answer.blur ?? 0));
     const notes = [this.#note(places.length, matching.length), whyBlurred({ blur })];
     byId("board-note").textContent = notes.filter(Boolean).join(" ");
-    byId("board-time").textContent = clock(this.#asOf);
-    byId("board-date").textContent = `${date(this.#asOf)}, ${zone}`;
+    const from = this.#asOf - timeline.epoch;
+    byId("board-time").textContent = clock(from);
+    const until = info.scope.min_step ? `to ${clock(this.#asOf)}, ` : "";
+    byId("board-date").textContent = `${until}${date(from)}, ${zone}`;
     this.#render();
   }
 

@@ -10,18 +10,31 @@ const GROUPS_HELD_BACK = 3;
 /** What a field for a limit holds, or null. */
 export const limitIn = (input) => (input.valueAsNumber >= 0 ? input.valueAsNumber : null);
 
-function againstUsual({ mean, usual }) {
-  if (!mean.estimate || !usual) return "";
+/** A limit is in force as it is typed. What is no limit is named as such, and goes when left. */
+export function onLimitTyped(input, listener) {
+  input.addEventListener("input", () => {
+    input.reportValidity();
+    listener(limitIn(input));
+  });
+  input.addEventListener("blur", () => {
+    if (!input.validity.valid) input.value = "";
+  });
+}
+
+/** A short count is not compared, since it would pass for a quiet day. */
+function againstUsual({ mean, usual, complete }, name) {
+  if (!mean.estimate || !usual || complete === false) return "";
   const ratio = best(mean) / usual;
-  if (ratio >= 2) return `now ${ratio.toFixed(1)}×`;
+  if (ratio >= 2) return `${name} ${ratio.toFixed(1)}×`;
   const percent = Math.round((ratio - 1) * 100);
-  return percent === 0 ? "as now" : `now ${percent > 0 ? "+" : "−"}${Math.abs(percent)}%`;
+  return percent === 0 ? `as ${name}` : `${name} ${percent > 0 ? "+" : "−"}${Math.abs(percent)}%`;
 }
 
 export class Card {
   element = byId("card").content.firstElementChild.cloneNode(true);
   #k;
   #leastShown;
+  #meanName;
   #plot;
   #inView = false;
   #answers;
@@ -30,6 +43,7 @@ export class Card {
   constructor(name, { k, holdback, scope }, { onOpen, onLimit }) {
     this.name = name;
     this.#k = k;
+    this.#meanName = scope.min_step ? "mean" : "now";
     this.#leastShown = k * (1 + GROUPS_HELD_BACK * holdback);
     Object.assign(this.#part("name"), { textContent: name, title: name, onclick: onOpen });
     if (scope.min_step) {
@@ -39,7 +53,7 @@ export class Card {
     }
     const input = this.#part("limit");
     input.ariaLabel = `Limit for ${name}`;
-    input.addEventListener("change", () => onLimit(limitIn(input)));
+    onLimitTyped(input, onLimit);
     // A board has hundreds of cards, and a screen holds a few dozen.
     new IntersectionObserver((changes) => {
       this.#inView = changes.at(-1).isIntersecting;
@@ -79,7 +93,7 @@ export class Card {
 
   #showUsual(answer) {
     const { usual, usual_withheld, blur } = answer;
-    if (usual !== null) this.#fill("usual", whole(usual), "", againstUsual(answer));
+    if (usual !== null) this.#fill("usual", whole(usual), "", againstUsual(answer, this.#meanName));
     else this.#fill("usual", null, usual_withheld && !blur ? "Few" : "Unknown", "");
   }
 

@@ -1,20 +1,23 @@
 // The chosen area's chart, and its points in words.
 
-import { best, byId, isShort, range, whole } from "./format.js";
+import { best, byId, gapPercent, isShort, range, whole } from "./format.js";
 import { Plot } from "./plot.js";
-import { clock, during } from "./time.js";
+import { clock, date, during } from "./time.js";
 
 const HINT = "Click to move the map to that time.";
 
 /** A point of several epochs is their mean. */
-function describe(point, epochMillis) {
-  const when =
-    point.to - point.from > epochMillis ? `Mean of ${during(point)}` : `At ${clock(point.from)}`;
+function describe(point, { epoch, now }) {
+  const time =
+    point.to - point.from > epoch ? `Mean of ${during(point)}` : `At ${clock(point.from)}`;
+  const oneDay = point.to - point.from <= epoch || date(point.from) === date(point.to);
+  const when = oneDay && date(point.from) !== date(now) ? `${time} on ${date(point.from)}` : time;
   if (point.words) return `${when}: ${point.words.toLowerCase()}`;
   return [
     `${when}: ${whole(best(point))} (${range(point)})`,
+    point.predicted && "a forecast",
     typeof point.usual === "number" && `usually ${whole(point.usual)}`,
-    point.data_share < 1 && "partly a gap",
+    point.data_share < 1 && `${gapPercent(point)}% a gap`,
     isShort(point) && "not complete",
   ]
     .filter(Boolean)
@@ -49,9 +52,9 @@ export class Chart {
 
   /** With no pointer it reads the slider's time, which a keyboard can move. */
   #read() {
-    const { time, when, epoch } = this.#timeline;
+    const { time, when } = this.#timeline;
     const chosen = when && this.#plot.points.find(({ from, to }) => from <= time && time < to);
     const point = this.#plot.pointed ?? chosen;
-    byId("chart-readout").textContent = point ? describe(point, epoch) : HINT;
+    byId("chart-readout").textContent = point ? describe(point, this.#timeline) : HINT;
   }
 }

@@ -5,6 +5,7 @@ import {
   best,
   byId,
   element,
+  gapPercent,
   inPlaceOf,
   isShort,
   isUnknown,
@@ -66,7 +67,7 @@ function peakOf(answer, k) {
 }
 
 function details(answer, k) {
-  const { people, forecast, passing, series, withheld_at_most, gaps, clipped } = answer;
+  const { people, forecast, passing, series, withheld_at_most } = answer;
   if (answer.excluded === 1) return ["The operator counts nobody here, however many there are."];
   if (people.count === null) return ["This is a gap. It does not mean that nobody was there."];
   if (isUnknown(answer)) return [UNKNOWN_COVERAGE, `At least ${whole(people.min)}`];
@@ -84,8 +85,18 @@ function details(answer, k) {
     words === WITHHELD && WHY_WITHHELD,
     whyBlurred(answer),
     words && answer.blur && "This may be too small to count from them. Try a larger area.",
-    gaps.length > 0 && "Part of this time has no data.",
-    isShort(answer) && whyShort(answer),
+  ].filter(Boolean);
+}
+
+/** Why a figure may be too low. */
+function warnings(answer) {
+  const { people, gaps, clipped, complete } = answer;
+  if (answer.excluded === 1 || people.count === null || isUnknown(answer)) return [];
+  return [
+    gaps.length > 0 && `Part of this time has no data: ${gapPercent(answer) || 1}% of it.`,
+    isShort(answer)
+      ? whyShort(answer)
+      : complete !== true && gaps.length === 0 && "May not be complete.",
     answer.excluded && "Those on excluded ground are not counted.",
     clipped && "The part outside the service area is not counted.",
   ].filter(Boolean);
@@ -104,7 +115,13 @@ class Figure extends Refresher {
         const answer = this.#area && (await ask(this.#area.where));
         if (!answer || !current()) return;
         const lines = details(answer, k).map((line) => element("p", line, "quiet"));
-        this.#show(answer, element("h3", title(answer)), ...headline(answer, k), ...lines);
+        // Warnings come before the number, so that the screen's edge never cuts them off alone.
+        const above = [
+          element("h3", title(answer)),
+          element("p", "Out of date: no newer counts have come.", "warning old"),
+          ...warnings(answer).map((line) => element("p", line, "warning")),
+        ];
+        this.#show(answer, ...above, ...headline(answer, k), ...lines);
       },
       (problem) => {
         const kind = problem.field?.startsWith("area") ? "problem with-area" : "problem";
@@ -136,8 +153,8 @@ export class Counts {
   #page;
   #area = null;
 
-  /** Whether the past was last asked about before its window had ended. */
-  #growing = true;
+  /** The past window that was last asked about, as JSON. */
+  #asked;
 
   constructor(page) {
     const {
@@ -162,7 +179,7 @@ export class Counts {
     });
     this.past = new Figure("past", k, {
       ask: (where) => {
-        this.#growing = timeline.growing;
+        this.#asked = JSON.stringify(timeline.past);
         return api.count(this.#question(where, timeline.past));
       },
       title: during,
@@ -183,14 +200,15 @@ export class Counts {
     }
     byId("save-csv").addEventListener("click", async () => {
       const problem = await this.#save().catch((error) => error.message);
-      byId("csv-problem").textContent = problem ?? "";
+      byId("csv-problem").textContent =
+        problem?.replace(/Trying again.*|Waiting .*/, "Nothing was saved.") ?? "";
     });
   }
 
   /** Asks again whatever a later now changes. */
   refresh() {
     if (this.#page.timeline.following) this.moment.refresh();
-    if (this.#growing) this.past.refresh();
+    if (this.#asked !== JSON.stringify(this.#page.timeline.past)) this.past.refresh();
     this.future.refresh();
   }
 

@@ -40,7 +40,8 @@ export class Events extends EventTarget {
   }
 
   #row(event) {
-    const words = `${date(event.start)}, ${shortClock(event.start)} to ${shortClock(event.end)}`;
+    const lastDay = date(event.end) === date(event.start) ? "" : `${date(event.end)}, `;
+    const words = `${date(event.start)}, ${shortClock(event.start)} to ${lastDay}${shortClock(event.end)}`;
     const remove = Object.assign(element("button", "Remove"), { ariaLabel: `Remove ${words}` });
     remove.addEventListener("click", () => {
       this.#set(this.#all.filter((other) => other !== event));

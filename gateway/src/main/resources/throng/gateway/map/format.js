@@ -51,10 +51,14 @@ export const isShort = ({ complete, coverage }) => complete === false || coverag
 
 export const UNKNOWN_COVERAGE = "After a fault, nobody can tell how many phones were left out.";
 
-export const whyShort = ({ coverage }) =>
+/** How much of an answer's time has no data. It is rounded up, so that a gap is never 0%. */
+export const gapPercent = ({ data_share }) =>
+  Math.min(99, Math.ceil((100 - data_share * 100).toFixed(6)));
+
+export const whyShort = ({ coverage, data_share }) =>
   coverage === null
     ? "Not complete: nobody can tell how many phones are missing."
-    : `Not complete: about ${Math.floor(coverage * 100)}% of the phones were counted.`;
+    : `Not complete: about ${Math.floor(coverage * 100)}% of the phones were counted${data_share < 1 ? " in the rest" : ""}.`;
 
 /** An answer has a `blur` if its positions come from the network, and not from GPS. */
 export const whyBlurred = ({ blur }) =>

@@ -1,6 +1,6 @@
 // The heat map: one shape for each band of density, and hatching where people are withheld.
 
-import { best, byId, element, range, whole } from "./format.js";
+import { best, byId, element, isShort, range, whole } from "./format.js";
 import * as L from "./lib/leaflet.js";
 
 /** Where each band starts, in people per km². Fixed, so a colour means the same at any zoom. */
@@ -110,7 +110,11 @@ export class HeatLayer {
     const size = `${whole(this.#grid.cell)} m cell`;
     if (cell.excluded === 1) return `${size}: excluded, so nobody is counted`;
     const people = cell.blank ? "withheld" : `${whole(cell.count)} people (${range(cell)})`;
-    return `${size}: ${people}${cell.excluded > 0 ? "; partly excluded" : ""}`;
+    const lacks = [
+      isShort(this.#grid) && "the map is not complete",
+      cell.excluded > 0 && "partly excluded",
+    ];
+    return [`${size}: ${people}`, ...lacks].filter(Boolean).join("; ");
   }
 
   *#cells() {

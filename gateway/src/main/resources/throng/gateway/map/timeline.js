@@ -33,7 +33,11 @@ export class Timeline extends EventTarget {
     this.#readAddress(Date.parse(info.now));
     this.#slider.addEventListener("input", () => this.#slide(this.#slider.valueAsNumber));
     this.#slider.addEventListener("change", () => this.#writeAddress());
-    byId("go-live").addEventListener("click", () => this.#setWindow(null, this.#newest));
+    byId("go-live").addEventListener("click", () => {
+      this.goLive();
+      // The button is disabled by now, and would drop the keyboard's focus.
+      this.#slider.focus();
+    });
     this.#span.addEventListener("change", () =>
       this.#setWindow(null, this.#fixed ? this.#newest : this.time),
     );
@@ -80,11 +84,6 @@ export class Timeline extends EventTarget {
     return this.#fixed !== null;
   }
 
-  /** Whether a later now changes the window. */
-  get growing() {
-    return !this.#fixed || this.#fixed.to > this.#now;
-  }
-
   /** The chosen epoch as the API takes it. Live is left unsaid, so that stale data is refused. */
   get when() {
     return this.following && this.#ahead === 0 ? undefined : iso(this.time);
@@ -98,8 +97,7 @@ export class Timeline extends EventTarget {
 
   /** What the key may ask of a past window, in whole epochs and at most so many points. */
   series(from, to, points) {
-    const start = this.#floor(to > this.#oldest ? Math.max(this.#oldest, from) : from);
-    const end = this.#floor(to - 1) + this.#epoch;
+    const { from: start, to: end } = this.#allowed(from, to);
     return { from: iso(start), to: iso(end), step: this.step(end - start, points) };
   }
 
@@ -113,6 +111,10 @@ export class Timeline extends EventTarget {
   step(millis, points) {
     const round = [this.#epoch, ...STEPS].find((step) => step * points >= millis) ?? millis;
     return `${Math.ceil(round / this.#epoch) * this.#epoch}ms`;
+  }
+
+  goLive() {
+    this.#setWindow(null, this.#newest);
   }
 
   moveTo(time) {
@@ -133,7 +135,14 @@ export class Timeline extends EventTarget {
 
   get #bounds() {
     if (!this.#fixed) return { from: this.#now - parseDuration(this.#span.value), to: this.#now };
-    return { from: this.#fixed.from, to: Math.min(this.#fixed.to, this.#now) };
+    return this.#allowed(this.#fixed.from, Math.min(this.#fixed.to, this.#now));
+  }
+
+  #allowed(from, to) {
+    return {
+      from: this.#floor(to > this.#oldest ? Math.max(this.#oldest, from) : from),
+      to: this.#floor(to - 1) + this.#epoch,
+    };
   }
 
   /** The window's last epoch, which is the slider's notch 0. */
@@ -214,7 +223,7 @@ export class Timeline extends EventTarget {
 
   #render() {
     const { from, to } = this.#bounds;
-    const name = (time) => (date(from) === date(to) ? shortClock(time) : date(time));
+    const name = (time) => (date(from) === date(to) ? clock(time) : date(time));
     const offset = this.time - this.#last;
     document.body.classList.toggle("fixed-window", this.fixed);
     this.#slider.max = this.#fixed ? 0 : NOTCHES_AHEAD;
@@ -232,6 +241,7 @@ export class Timeline extends EventTarget {
     byId("date").textContent = `${date(time)}, ${zone}`;
     const textContent = mode === "live" ? this.liveName : mode;
     Object.assign(byId("mode"), { textContent, className: `badge ${mode}` });
+    document.body.classList.toggle("past-time", chosen === "past");
     byId("go-live").disabled = chosen === "live";
     this.#slider.ariaValueText = `${clock(time)}, ${mode}`;
   }

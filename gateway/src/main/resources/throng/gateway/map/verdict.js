@@ -1,6 +1,6 @@
 // How a place stands to its limit. As in /v1/watch, it is calm only if that is known.
 
-import { best, inPlaceOf, WITHHELD } from "./format.js";
+import { best, gapPercent, inPlaceOf, WITHHELD } from "./format.js";
 import { shortClock } from "./time.js";
 
 /** From the most urgent, each with its words in the board's summary. */
@@ -27,16 +27,20 @@ export function inPlaceOfForecast({ present, future }, k) {
 /** Why an answer can't vouch for a place, if it can't. Takes what stands in place of its peak. */
 function doubt(answer, words) {
   if (!answer) return words;
-  if (answer.excluded) return answer.excluded === 1 ? "Excluded" : "Partly excluded";
+  if (answer.excluded === 1) return "Excluded";
   if (words === "No data") return words;
-  if (answer.complete === false || answer.clipped) return "Not complete";
+  const lacks = [
+    (answer.complete === false || answer.clipped) && "Not complete",
+    answer.data_share < 1 && `No data for ${gapPercent(answer)}% of the time`,
+    answer.excluded && "Partly excluded",
+  ].filter(Boolean);
+  if (lacks.length > 0) return lacks.join(". ");
   if (answer.complete !== true) return "May not be complete";
   if (words && answer.blur) return "Too small for these positions";
   return words === WITHHELD ? null : words;
 }
 
-/** Takes the answers about now and the next minutes; the latter is missing if it was refused. */
-export function verdict({ present, future }, limit, k) {
+function warning({ present, future }, limit) {
   const passes = (figure, part) => limit !== null && (figure?.estimate?.[part] ?? 0) > limit;
   if (passes(present.peak, "value")) return { state: "over", words: "Over the limit" };
   if (passes(future?.peak, "value")) {
@@ -47,9 +51,16 @@ export function verdict({ present, future }, limit, k) {
   }
   if (passes(present.peak, "high")) return { state: "possible", words: "May be over now" };
   if (passes(future?.peak, "high")) return { state: "possible", words: "Could go over" };
+  return null;
+}
+
+/** Takes the answers about now and the next minutes; the latter is missing if it was refused. */
+export function verdict({ present, future }, limit, k) {
   const why =
     doubt(present, inPlaceOf(present.peak, present, k)) ??
     doubt(future, inPlaceOfForecast({ present, future }, k));
+  const warned = warning({ present, future }, limit);
+  if (warned) return why ? { ...warned, words: `${warned.words}. ${why}` } : warned;
   if (why) return { state: "unknown", words: why };
   if (!present.peak.estimate || !future.peak.estimate) {
     return { state: "withheld", words: "Too few to show" };

@@ -78,6 +78,7 @@ export class Views {
 
   #open(id) {
     this.#show("map");
+    this.#page.timeline.goLive();
     this.#shown.pick(id);
     byId("places").focus();
   }
