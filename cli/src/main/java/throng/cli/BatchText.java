@@ -51,6 +51,9 @@ final class BatchText {
   }
 
   private static String alert(JsonNode alert) {
+    if (alert.path("ended").asBoolean()) {
+      return "no longer watched: retired, or redrawn outside the key's area";
+    }
     return "now "
         + level(alert, "present")
         + (alert.has("forecast") ? "; forecast " + level(alert, "forecast") : "");

@@ -17,6 +17,7 @@ import throng.gateway.question.Question;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Series;
 import throng.gateway.question.Terms;
+import throng.gateway.question.WatchedItems;
 import throng.gateway.question.Window;
 import throng.model.Epochs;
 import throng.model.Place;
@@ -42,11 +43,9 @@ public final class BatchExecutor {
 
   /**
    * A batch's items, once it is clear that they are within the limits and their places exist.
-   *
-   * @param pending whether {@code "*"} takes in the places whose counting has yet to begin
+   * {@code "*"} takes in the places whose counting has yet to begin.
    */
-  public CompletableFuture<List<Batch.Item>> items(
-      Caller caller, Batch batch, Window window, boolean pending) {
+  public CompletableFuture<List<Batch.Item>> items(Caller caller, Batch batch, Window window) {
     long firstSlot = epochs.slot(Math.min(window.first(), window.newest()));
     List<Batch.Item> items =
         batch.listed() != null
@@ -54,9 +53,21 @@ public final class BatchExecutor {
             : places.visible(caller).stream()
                 .filter(place -> place.untilSlot() > firstSlot)
                 .filter(place -> places.isVisibleThroughout(caller, place, window))
-                .filter(place -> pending || places.firstSlot(place) <= epochs.slot(window.newest()))
                 .map(place -> Batch.Item.named("places", place.publicId()))
                 .toList();
+    return checked(caller, batch, items, window);
+  }
+
+  /** What a watch of a batch compares with its threshold in a window's newest epoch. */
+  public WatchedItems watched(Caller caller, Batch batch, Window window) {
+    return batch.listed() != null
+        ? new WatchedItems(batch.listed(), List.of())
+        : places.watched(caller, window);
+  }
+
+  /** Some items of a batch, once it is clear that they are within the limits and exist. */
+  public CompletableFuture<List<Batch.Item>> checked(
+      Caller caller, Batch batch, List<Batch.Item> items, Window window) {
     Batch.requireFew("places", items.size());
     long points = items.size() * Series.of(batch.terms(), epochs, window).points(window);
     if (points > Limits.MAX_BATCH_POINTS) {

@@ -98,7 +98,7 @@ final class BatchRoute implements RequestPipeline.Handler {
     BatchWriter writer = new BatchWriter(format, batch.terms());
     BiFunction<Batch.Item, ItemAnswer, byte[]> write = (item, answer) -> writer.write(answer);
     return batches
-        .items(caller, batch, window, /* pending= */ true)
+        .items(caller, batch, window)
         .thenCompose(
             items -> batches.write(caller, items, batch.terms(), window, request.memory(), write))
         .thenCompose(

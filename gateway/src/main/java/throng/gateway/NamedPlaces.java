@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Equivalence;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,9 +14,12 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.AnswerJson;
 import throng.gateway.partner.Caller;
+import throng.gateway.question.Batch;
 import throng.gateway.question.Fields;
 import throng.gateway.question.Problem;
 import throng.gateway.question.QuestionPlan;
+import throng.gateway.question.WatchedItems;
+import throng.gateway.question.Where;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochFrames;
 import throng.gateway.read.ManifestFollower;
@@ -138,9 +143,39 @@ final class NamedPlaces {
     return directory().newest().stream().filter(caller.ground()::has).toList();
   }
 
-  /** The first slot in which any drawing of a place is counted. */
-  long firstSlot(Place place) {
-    return directory().drawings(place).get(0).fromSlot();
+  /**
+   * The places of {@code "*"}, by their drawings in a window's newest epoch. Gateways learn of a
+   * change at different times, but agree on the epoch in which it begins.
+   */
+  WatchedItems watched(Caller caller, Window window) {
+    long slot = follower.frames().epochs().slot(window.newest());
+    List<Batch.Item> current = new ArrayList<>();
+    List<Batch.Item> ended = new ArrayList<>();
+    for (Place place : directory().newest()) {
+      List<Place> begun =
+          directory().drawings(place).stream().filter(each -> each.fromSlot() <= slot).toList();
+      Place own = Streams.findLast(begun.stream().filter(caller.ground()::has)).orElse(null);
+      if (own == null) {
+        continue;
+      }
+      if (own.equals(Iterables.getLast(begun)) && isVisibleThroughout(caller, own, window)) {
+        (own.countedIn(slot) ? current : ended).add(Batch.Item.named("places", own.publicId()));
+      } else {
+        ended.add(outlineOf(own));
+      }
+    }
+    return new WatchedItems(current, ended);
+  }
+
+  /** A key may still ask about the ground that a place had before it left the key's area. */
+  private Batch.Item outlineOf(Place place) {
+    ReferenceFrame frame = follower.frame();
+    return new Batch.Item(
+        "places",
+        place.publicId(),
+        place.name(),
+        () -> new Where.Drawn(Area.of(frame, place)),
+        true);
   }
 
   private PlaceDirectory directory() {

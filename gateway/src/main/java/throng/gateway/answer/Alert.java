@@ -16,9 +16,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param present in the newest epoch
  * @param forecast at the peak of the window's predicted epochs, if it has any
+ * @param ended whether the place has left the watch
  */
 public record Alert(
-    BigDecimal above, Level present, @JsonInclude(Include.NON_NULL) @Nullable Level forecast) {
+    BigDecimal above,
+    Level present,
+    @JsonInclude(Include.NON_NULL) @Nullable Level forecast,
+    @JsonInclude(Include.NON_DEFAULT) boolean ended) {
+  public Alert(BigDecimal above, Level present, @Nullable Level forecast) {
+    this(above, present, forecast, false);
+  }
+
+  /** Its states are unknown, so that no client takes it for calm. */
+  public static Alert ofEnded(BigDecimal above, boolean withForecast) {
+    Level unknown = new Level(State.UNKNOWN, Estimate.UNKNOWN, null);
+    return new Alert(above, unknown, withForecast ? unknown : null, true);
+  }
+
   /** Only {@link #BELOW} is calm. */
   public enum State {
     ABOVE,
@@ -83,6 +97,8 @@ public record Alert(
 
   /** All that an event is sent for, when it changes. A window with no future is calm in that. */
   public List<State> states() {
-    return List.of(present.state, forecast == null ? State.BELOW : forecast.state);
+    return ended
+        ? List.of()
+        : List.of(present.state, forecast == null ? State.BELOW : forecast.state);
   }
 }

@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 import throng.gateway.question.Cost;
 import throng.gateway.question.Footprint;
 import throng.gateway.question.Problem;
@@ -17,6 +18,7 @@ public final class Caller {
   private final KeyGround ground;
   private final Extent extent = new Extent();
   private double cost;
+  private @Nullable ScopeCheck scope;
 
   Caller(Partners partners, PartnerKey key, KeyGround ground) {
     this.ground = ground;
@@ -37,9 +39,15 @@ public final class Caller {
     return extent;
   }
 
-  /** What holds its questions to its key's scope, as of now. Call this on the loop. */
+  /**
+   * What holds its questions to its key's scope. That is as of the first call, so that the key's
+   * history does not move under a slow batch. Call this on the loop.
+   */
   public ScopeCheck scope() {
-    return partners.scopeOf(this);
+    if (scope == null) {
+      scope = partners.scopeOf(this);
+    }
+    return scope;
   }
 
   /** What it has been charged so far. */

@@ -97,6 +97,23 @@ public record KeyClock(Epochs epochs, KeyScope scope) {
         : Duration.ofMillis(scope.historyMillis() - slotsAgo * Epochs.SLOT_MILLIS).toDays();
   }
 
+  /**
+   * The window of a late event, less the points that have left the key's history since its epoch.
+   * One that the key could never have had, or that has left it wholly, stays as it is, to be
+   * refused.
+   */
+  public Window withinHistory(Window window, long stepMillis, long newestOfAll) {
+    long earliest = earliest(newestOfAll);
+    if (window.first() >= earliest
+        || window.first() < earliest(window.newest())
+        || window.end() <= earliest) {
+      return window;
+    }
+    long point = Math.max(1, stepMillis / epochs.lengthMillis());
+    long first = earliest + Math.floorMod(window.first() - earliest, point);
+    return new Window(first < window.end() ? first : earliest, window.end(), window.newest());
+  }
+
   /** The first epoch of the key's history. */
   public long earliest(long newestOfAll) {
     // An epoch may have come since the question's relative times were worked out.

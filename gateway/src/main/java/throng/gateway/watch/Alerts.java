@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import throng.gateway.BatchExecutor;
 import throng.gateway.answer.Alert;
 import throng.gateway.answer.ItemAnswer;
@@ -14,6 +15,7 @@ import throng.gateway.partner.Caller;
 import throng.gateway.question.Batch;
 import throng.gateway.question.Terms;
 import throng.gateway.question.Watch;
+import throng.gateway.question.WatchedItems;
 import throng.gateway.question.Window;
 
 /**
@@ -28,13 +30,25 @@ record Alerts(BatchExecutor batches, Caller caller, Watch watch, Window present,
     }
   }
 
-  CompletableFuture<List<Found>> of(List<Batch.Item> items) {
-    return batches.each(items, item -> ask(item, present).thenCompose(now -> of(item, now)));
+  CompletableFuture<List<Found>> of(WatchedItems items) {
+    return batches
+        .each(items.current(), item -> ask(item, present).thenCompose(now -> of(item, now)))
+        .thenApply(
+            found ->
+                Stream.concat(found.stream(), items.ended().stream().map(this::ended)).toList());
+  }
+
+  private Found ended(Batch.Item item) {
+    return new Found(item, item.id(), Alert.ofEnded(threshold(item.id()), !window.closed()));
+  }
+
+  private BigDecimal threshold(String id) {
+    return watch.aboveById().getOrDefault(id, requireNonNull(watch.above()));
   }
 
   private CompletableFuture<Found> of(Batch.Item item, ItemAnswer now) {
     String id = requireNonNull(now.id());
-    BigDecimal above = watch.aboveById().getOrDefault(id, requireNonNull(watch.above()));
+    BigDecimal above = threshold(id);
     Alert.Level level = Alert.Level.of(now.answer(), above);
     return window.closed()
         ? completedFuture(new Found(item, id, new Alert(above, level, null)))

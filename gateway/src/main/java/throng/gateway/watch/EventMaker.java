@@ -18,6 +18,7 @@ import throng.gateway.question.Batch;
 import throng.gateway.question.Fields;
 import throng.gateway.question.Problem;
 import throng.gateway.question.Watch;
+import throng.gateway.question.WatchedItems;
 import throng.gateway.question.When;
 import throng.gateway.question.Window;
 import throng.gateway.read.WindowResolver;
@@ -26,29 +27,33 @@ import throng.model.KeyScope;
 
 /** Works out what a watch sends for one epoch. Use it on the loop. */
 record EventMaker(Epochs epochs, WindowResolver resolver, BatchExecutor batches) {
-  private static final List<Alert.State> CALM = List.of(Alert.State.BELOW, Alert.State.BELOW);
-
-  /** Takes the states of the event before, or none for the first. */
   CompletableFuture<WatchEvent> make(
-      Caller caller, Subscription asked, long epoch, Map<String, List<Alert.State>> before) {
+      Caller caller, Subscription asked, long epoch, ClientStates before) {
     Watch watch = asked.watch();
     KeyScope scope = caller.key().scope();
-    Window window = resolver.asOf(scope, asked.terms().when(), epoch);
+    Window window =
+        caller
+            .scope()
+            .clock()
+            .withinHistory(
+                resolver.asOf(scope, asked.terms().when(), epoch),
+                asked.terms().stepMillis(),
+                caller.scope().newest());
     if (watch.above() == null) {
       return batches
-          .items(caller, watch.batch(), window, /* pending= */ true)
+          .items(caller, watch.batch(), window)
           .thenCompose(items -> text(caller, asked, window, items, Map.of()))
-          .thenApply(text -> new WatchEvent(epoch, text, Map.of()));
+          .thenApply(text -> new WatchEvent(epoch, text, ClientStates.NEW));
     }
-    // Gateways learn of a new place at different times, but agree on the epoch in which it begins.
+    WatchedItems watched = batches.watched(caller, watch.batch(), window);
+    Alerts alerts =
+        new Alerts(batches, caller, watch, resolver.asOf(scope, When.NEWEST, epoch), window);
     return batches
-        .items(caller, watch.batch(), window, /* pending= */ false)
+        .checked(caller, watch.batch(), watched.current(), window)
         // Otherwise a calm watch would be refused only when it had its first alert to send.
         .thenCompose(items -> batches.checkTimes(caller, items, asked.terms(), window))
-        .thenCompose(
-            new Alerts(batches, caller, watch, resolver.asOf(scope, When.NEWEST, epoch), window)
-                ::of)
-        .thenCompose(alerts -> changes(caller, asked, window, alerts, before));
+        .thenCompose(items -> alerts.of(watched))
+        .thenCompose(found -> changes(caller, asked, window, found, before));
   }
 
   private CompletableFuture<WatchEvent> changes(
@@ -56,16 +61,16 @@ record EventMaker(Epochs epochs, WindowResolver resolver, BatchExecutor batches)
       Subscription asked,
       Window window,
       List<Alerts.Found> alerts,
-      Map<String, List<Alert.State>> before) {
+      ClientStates before) {
     requireKnownIds(caller, asked.watch(), alerts);
     Map<String, List<Alert.State>> states = new HashMap<>();
     Map<Batch.Item, Alert> changed = new LinkedHashMap<>();
     for (Alerts.Found found : alerts) {
       List<Alert.State> now = found.alert().states();
-      if (!now.equals(CALM)) {
+      if (!now.equals(ClientStates.CALM)) {
         states.put(found.key(), now);
       }
-      if (!now.equals(before.getOrDefault(found.key(), CALM))) {
+      if (before.lacks(found)) {
         changed.put(found.item(), found.alert());
       }
     }
@@ -73,7 +78,8 @@ record EventMaker(Epochs epochs, WindowResolver resolver, BatchExecutor batches)
         changed.isEmpty()
             ? completedFuture(WatchEvent.text(epochs.start(window.newest()), null))
             : text(caller, asked, window, List.copyOf(changed.keySet()), changed);
-    return text.thenApply(written -> new WatchEvent(window.newest(), written, states));
+    return text.thenApply(
+        written -> new WatchEvent(window.newest(), written, ClientStates.of(states)));
   }
 
   /** A mistyped id would leave its place with the wrong threshold. */

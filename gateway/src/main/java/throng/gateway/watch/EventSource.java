@@ -1,22 +1,22 @@
 package throng.gateway.watch;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import throng.gateway.BatchExecutor;
 import throng.gateway.RequestPipeline;
-import throng.gateway.answer.Alert;
 import throng.gateway.partner.Caller;
 import throng.gateway.partner.Extent;
 import throng.gateway.question.KeyClock;
+import throng.gateway.question.Problem;
 import throng.gateway.read.ManifestFollower;
 import throng.gateway.read.StorageReaders;
 import throng.model.PartnerKey;
@@ -41,7 +41,7 @@ final class EventSource {
       HashCode watch,
       long epoch,
       long present,
-      Map<String, List<Alert.State>> before) {}
+      ClientStates before) {}
 
   /** An event, and what it shows, for the audit log of each watch that gets it. */
   private record Made(WatchEvent event, Extent extent) {}
@@ -69,9 +69,46 @@ final class EventSource {
   }
 
   /** The event that a watch begins with, as part of its request. */
-  CompletableFuture<WatchEvent> first(Caller caller, Subscription asked, long epoch) {
-    Key key = key(caller.key(), asked, epoch, Map.of());
+  CompletableFuture<WatchEvent> first(
+      Caller caller, Subscription asked, long epoch, ClientStates before) {
+    Key key = key(caller.key(), asked, epoch, before);
     return shared(key, () -> make(caller, asked, key), caller.extent()::add);
+  }
+
+  /**
+   * What a watch begins with if its client has had an epoch's event. The question is judged as of
+   * the newest epoch, as a new watch's is.
+   */
+  CompletableFuture<WatchEvent> resume(Caller caller, Subscription asked, long had, long newest) {
+    return first(caller, asked, newest, ClientStates.NEW)
+        .thenCompose(answerable -> statesAfter(caller, asked, had))
+        .thenCompose(
+            states ->
+                had >= newest && states.equals(ClientStates.UNKNOWN)
+                    ? first(caller, asked, had, states)
+                    : completedFuture(WatchEvent.had(had, states)));
+  }
+
+  private CompletableFuture<ClientStates> statesAfter(Caller caller, Subscription asked, long had) {
+    KeyClock clock = caller.scope().clock();
+    if (asked.watch().above() == null) {
+      clock.requireRecent(WatchRoute.LAST_ID, had + 1, caller.scope().newest());
+      return completedFuture(ClientStates.NEW);
+    }
+    CompletableFuture<ClientStates> unknown = completedFuture(ClientStates.UNKNOWN);
+    return new ReplayCheck(readers, clock, asked.terms(), had)
+        .isExact()
+        .thenCompose(
+            exact ->
+                exact
+                    ? first(caller, asked, had, ClientStates.NEW).thenApply(WatchEvent::states)
+                    : unknown)
+        .exceptionallyCompose(failure -> isTooOld(failure) ? unknown : failedFuture(failure));
+  }
+
+  private static boolean isTooOld(Throwable failure) {
+    Problem.Kind kind = Problem.of(failure).kind();
+    return kind == Problem.Kind.FORBIDDEN || kind == Problem.Kind.EXPIRED;
   }
 
   /**
@@ -79,7 +116,7 @@ final class EventSource {
    * about the newest epoch would now.
    */
   CompletableFuture<Optional<WatchEvent>> after(
-      Subscription asked, long epoch, Map<String, List<Alert.State>> states) {
+      Subscription asked, long epoch, ClientStates states) {
     PartnerKey key = pipeline.keyOf(asked.request());
     return readers
         .resolver()
@@ -88,10 +125,25 @@ final class EventSource {
             newest ->
                 newest.newest() <= epoch
                     ? completedFuture(Optional.empty())
-                    : following(epoch, epoch, newest.newest())
-                        .thenApply(new KeyClock(maker.epochs(), key.scope())::lastOfStep)
-                        .thenCompose(next -> later(key, key(key, asked, next, states), asked))
-                        .thenApply(Optional::of));
+                    : next(key, asked, epoch, states, newest.newest()).thenApply(Optional::of));
+  }
+
+  /** Alerts pass over the epochs that the key may no longer see: the present matters more. */
+  private CompletableFuture<WatchEvent> next(
+      PartnerKey key, Subscription asked, long had, ClientStates states, long newest) {
+    KeyClock clock = new KeyClock(maker.epochs(), key.scope());
+    boolean alerts = asked.watch().above() != null;
+    long earliest = alerts ? Math.min(newest, clock.earliest(readers.resolver().newest())) : had;
+    Function<Long, CompletableFuture<WatchEvent>> of =
+        epoch -> later(key, key(key, asked, epoch, states), asked);
+    return following(had, had, newest)
+        .thenApply(epoch -> clock.lastOfStep(Math.max(epoch, earliest)))
+        .thenCompose(of)
+        .exceptionallyCompose(
+            failure ->
+                alerts && had + 1 < newest && isTooOld(failure)
+                    ? of.apply(newest)
+                    : failedFuture(failure));
   }
 
   private CompletableFuture<WatchEvent> later(PartnerKey partner, Key key, Subscription asked) {
@@ -133,8 +185,7 @@ final class EventSource {
                     : completedFuture(Math.max(epoch + 1, found.get(0).epoch())));
   }
 
-  private Key key(
-      PartnerKey key, Subscription asked, long epoch, Map<String, List<Alert.State>> before) {
+  private Key key(PartnerKey key, Subscription asked, long epoch, ClientStates before) {
     ManifestFollower follower = readers.follower();
     return new Key(
         follower.history(),
@@ -164,11 +215,11 @@ final class EventSource {
   }
 
   private static int weigh(Key key, CompletableFuture<Made> made) {
-    int bytes = BYTES_PER_EVENT + BYTES_PER_STATE * key.before.size();
+    int bytes = BYTES_PER_EVENT + BYTES_PER_STATE * key.before.notCalm().size();
     if (!made.isDone() || made.isCompletedExceptionally()) {
       return bytes;
     }
     WatchEvent event = made.join().event;
-    return bytes + event.text().length + BYTES_PER_STATE * event.states().size();
+    return bytes + event.text().length + BYTES_PER_STATE * event.states().notCalm().size();
   }
 }

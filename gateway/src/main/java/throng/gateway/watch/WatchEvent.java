@@ -4,23 +4,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
 import java.time.Instant;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.RequestPipeline;
-import throng.gateway.answer.Alert;
 import throng.gateway.question.Problem;
 
 /**
  * What a watch sends for one epoch.
  *
  * @param text as it goes on the wire
- * @param states of the items that are not calm, which the next epoch's are compared with
+ * @param states what the client holds after it, which the next epoch's are compared with
  */
 @SuppressWarnings("ArrayRecordComponent")
-record WatchEvent(long epoch, byte[] text, Map<String, List<Alert.State>> states) {
+record WatchEvent(long epoch, byte[] text, ClientStates states) {
   /** A comment, which keeps a quiet connection open. */
   static final byte[] KEEP_ALIVE = ":\n\n".getBytes(UTF_8);
+
+  /** Sends nothing, for a client that has had an epoch's event. */
+  static WatchEvent had(long epoch, ClientStates states) {
+    return new WatchEvent(epoch, KEEP_ALIVE, states);
+  }
 
   /** With no data, it only tells the client how far the watch has come. */
   static byte[] text(Instant id, byte @Nullable [] json) {

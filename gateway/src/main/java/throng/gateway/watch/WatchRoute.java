@@ -1,7 +1,5 @@
 package throng.gateway.watch;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.common.base.Strings;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
@@ -31,7 +29,7 @@ import throng.net.loop.Loop;
 
 /** {@code POST /v1/watch}: opens streams, and wakes them when an epoch comes. */
 public final class WatchRoute implements RequestPipeline.Handler {
-  private static final String LAST_ID = "Last-Event-ID";
+  static final String LAST_ID = "Last-Event-ID";
   private static final long POLL_MILLIS = 20;
 
   private final Loop loop;
@@ -78,7 +76,6 @@ public final class WatchRoute implements RequestPipeline.Handler {
                     .thenApply(event -> open(caller.key().hash(), asked, event)));
   }
 
-  /** A watch that resumes has had the event of its last id, and needs only the states of it. */
   private CompletableFuture<WatchEvent> first(
       Caller caller, Subscription asked, Optional<Instant> last) {
     WindowResolver resolver = readers.resolver();
@@ -88,13 +85,10 @@ public final class WatchRoute implements RequestPipeline.Handler {
         .thenCompose(answerable -> resolver.window(scope, asked.newest(), "from", "to"))
         .thenCompose(
             newest ->
-                last.isEmpty() ? completedFuture(newest.newest()) : epochOf(scope, last.get()))
-        .thenCompose(epoch -> source.first(caller, asked, epoch))
-        .thenApply(
-            event ->
                 last.isEmpty()
-                    ? event
-                    : new WatchEvent(event.epoch(), WatchEvent.KEEP_ALIVE, event.states()));
+                    ? source.first(caller, asked, newest.newest(), ClientStates.NEW)
+                    : epochOf(scope, last.get())
+                        .thenCompose(had -> source.resume(caller, asked, had, newest.newest())));
   }
 
   private static Optional<Instant> lastId(Request request) {

@@ -2,10 +2,7 @@ package throng.gateway.watch;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.List;
-import java.util.Map;
 import throng.gateway.RequestPipeline;
-import throng.gateway.answer.Alert;
 import throng.gateway.question.Problem;
 import throng.model.Epochs;
 import throng.net.http.BodySink;
@@ -34,7 +31,7 @@ final class Watcher {
   private final String keyHash;
   private final BodySink sink;
   private long epoch;
-  private Map<String, List<Alert.State>> states = Map.of();
+  private ClientStates states = ClientStates.NEW;
   private boolean busy;
   private boolean retrying;
   private long newestSeen = Epochs.NONE;

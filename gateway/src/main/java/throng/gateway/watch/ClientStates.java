@@ -1,0 +1,39 @@
+package throng.gateway.watch;
+
+import java.util.List;
+import java.util.Map;
+import throng.gateway.answer.Alert;
+
+/**
+ * What a client holds of each watched item, and so what is news to it.
+ *
+ * @param notCalm by {@link Alerts.Found#key}
+ */
+record ClientStates(Kind kind, Map<String, List<Alert.State>> notCalm) {
+  static final List<Alert.State> CALM = List.of(Alert.State.BELOW, Alert.State.BELOW);
+
+  /** A client that has been told nothing, and takes every item to be calm. */
+  static final ClientStates NEW = new ClientStates(Kind.NEW, Map.of());
+
+  /** A client that may hold anything. */
+  static final ClientStates UNKNOWN = new ClientStates(Kind.UNKNOWN, Map.of());
+
+  enum Kind {
+    NEW,
+    KNOWN,
+    UNKNOWN
+  }
+
+  static ClientStates of(Map<String, List<Alert.State>> notCalm) {
+    return new ClientStates(Kind.KNOWN, notCalm);
+  }
+
+  boolean lacks(Alerts.Found found) {
+    boolean differs = !found.alert().states().equals(notCalm.getOrDefault(found.key(), CALM));
+    return switch (kind) {
+      case NEW -> differs && !found.alert().ended();
+      case KNOWN -> differs;
+      case UNKNOWN -> true;
+    };
+  }
+}
