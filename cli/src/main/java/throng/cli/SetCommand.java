@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Streams;
 import java.io.IOException;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +17,8 @@ import throng.cluster.admin.ParameterAdmin;
 import throng.gateway.map.BaseMap;
 import throng.model.Bounds;
 import throng.model.Durations;
+import throng.model.Epochs;
+import throng.model.Place;
 import throng.model.RuleChange;
 import throng.proxy.intake.JsonOptOuts;
 
@@ -24,11 +27,11 @@ import throng.proxy.intake.JsonOptOuts;
     name = "set",
     description =
         "Change carry or retention, raise k, or widen bbox, from the next hour of the cluster's"
-            + " time. Stored epochs keep their own rules. A time-zone, json-opt-out, base-map or base-map-credit is in force at once.",
+            + " time. Stored epochs keep their own rules. A time-zone begins with a coming five minutes. A json-opt-out, base-map or base-map-credit is in force at once.",
     footer = "%nUntil that hour begins, setting a name again replaces its new value.")
 final class SetCommand extends ClusterCommand {
   private static final String NONE = "none";
-  private static final Set<String> AT_ONCE =
+  private static final Set<String> NOT_HOURLY =
       Set.of("time-zone", "json-opt-out", "base-map", "base-map-credit");
 
   @Parameters(
@@ -44,7 +47,7 @@ final class SetCommand extends ClusterCommand {
         assignments.stream().map(each -> Assignment.parse(each, "k=30")).toList();
     Optional<Function<RuleChange, RuleChange>> edit =
         all.stream()
-            .filter(each -> !AT_ONCE.contains(each.name()))
+            .filter(each -> !NOT_HOURLY.contains(each.name()))
             .map(SetCommand::edit)
             .reduce(Function::andThen);
     Optional<ZoneId> zone = last(all, "time-zone").map(Values::timeZone);
@@ -72,8 +75,13 @@ final class SetCommand extends ClusterCommand {
             .forEach(OutputOption::note);
       }
       if (zone.isPresent()) {
-        parameters.setTimeZone(zone.get());
-        System.out.println("From now: time-zone=" + zone.get());
+        long slot = parameters.setTimeZone(zone.get());
+        System.out.printf(
+            "From %s: time-zone=%s%n",
+            slot == Place.ALWAYS
+                ? "the first epoch"
+                : Instant.ofEpochMilli(slot * Epochs.SLOT_MILLIS),
+            zone.get());
       }
       if (optOut.isPresent()) {
         parameters.setJsonOptOut(optOut.get().equals(NONE) ? "" : optOut.get());

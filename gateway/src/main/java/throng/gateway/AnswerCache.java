@@ -28,8 +28,12 @@ final class AnswerCache {
    */
   record Asking(int history, String keyHash, boolean csv, ByteBuffer body) {}
 
-  /** A question, with its last plan and the answer to that. */
-  record Last(Question question, QuestionPlan plan, Response response) {}
+  /**
+   * A question, with its last plan and the answer to that.
+   *
+   * @param usualFrom the first epoch that its usual level could go by, if it has one
+   */
+  record Last(Question question, QuestionPlan plan, long usualFrom, Response response) {}
 
   private final Cache<Asking, Last> cache =
       CacheBuilder.newBuilder()

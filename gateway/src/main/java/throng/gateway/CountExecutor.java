@@ -178,7 +178,9 @@ public final class CountExecutor {
 
   /** Whose weekdays and times of day the usual level goes by. */
   private ZoneId zone(QuestionPlan plan) {
-    return requireNonNullElse(plan.series().zone(), readers.follower().catalog().timeZone());
+    long last = Math.min(plan.window().end() - 1, plan.window().newest());
+    return requireNonNullElse(
+        plan.series().zone(), readers.follower().catalog().timeZoneIn(plan.epochs().slot(last)));
   }
 
   /** Adds any predicted epochs to the answer, and then takes the last step. */

@@ -9,6 +9,7 @@ import throng.gateway.answer.Answer;
 import throng.gateway.answer.AnswerJson;
 import throng.gateway.answer.SeriesCsv;
 import throng.gateway.partner.Caller;
+import throng.gateway.partner.ScopeCheck;
 import throng.gateway.question.AnswerFormat;
 import throng.gateway.question.Cost;
 import throng.gateway.question.Problem;
@@ -16,6 +17,7 @@ import throng.gateway.question.Question;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Terms;
 import throng.gateway.read.ManifestFollower;
+import throng.model.Epochs;
 import throng.net.http.Request;
 import throng.net.http.Response;
 
@@ -59,20 +61,28 @@ final class CountRoute implements RequestPipeline.Handler {
         .plan(caller, last.question())
         .thenCompose(
             plan ->
-                plan.hasTheAnswerOf(last.plan())
+                plan.hasTheAnswerOf(last.plan()) && usualFrom(caller, plan) == last.usualFrom()
                     ? caller.spend(Cost.REPEAT, worker -> completedFuture(last.response()))
                     : count(caller, asking, last.question(), plan));
   }
 
   private CompletableFuture<Response> count(
       Caller caller, AnswerCache.Asking asking, Question question, QuestionPlan plan) {
+    long usualFrom = usualFrom(caller, plan);
     return countExecutor
         .count(caller, plan, answer -> write(answer, question.terms(), asking.csv()))
         .thenApply(
             response -> {
-              answerCache.offer(asking, new AnswerCache.Last(question, plan, response));
+              answerCache.offer(asking, new AnswerCache.Last(question, plan, usualFrom, response));
               return response;
             });
+  }
+
+  private long usualFrom(Caller caller, QuestionPlan plan) {
+    ScopeCheck scope = caller.scope();
+    return plan.series().usual()
+        ? Math.max(follower.range().expiredBefore(), scope.clock().earliest(scope.newest()))
+        : Epochs.NONE;
   }
 
   private Question read(byte[] body, boolean csv) {

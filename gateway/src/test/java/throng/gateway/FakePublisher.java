@@ -44,6 +44,7 @@ import throng.model.Role;
 import throng.model.Rules;
 import throng.model.Signed;
 import throng.model.VaguePhones;
+import throng.model.ZoneChange;
 import throng.model.legacy.EpochCoverage;
 import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
@@ -216,6 +217,11 @@ public final class FakePublisher {
 
   void setTimeZone(ZoneId zone) {
     publish(catalog.withVersion(catalog.version() + 1).with(CatalogPart.TIME_ZONE, zone.getId()));
+  }
+
+  void changeTimeZone(ZoneChange change) {
+    publish(
+        catalog.withVersion(catalog.version() + 1).with(CatalogPart.ZONE_CHANGES, List.of(change)));
   }
 
   void add(Node node) {

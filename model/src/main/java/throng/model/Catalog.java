@@ -162,6 +162,7 @@ public record Catalog(
             Iterables.limit(changes, earlier.changes.size()), earlier.changes)
         && earlier.nodes.stream().allMatch(this::hasOrRemoved)
         && keepsAll(earlier.places)
+        && get(CatalogPart.ZONE_CHANGES).containsAll(earlier.get(CatalogPart.ZONE_CHANGES))
         && earlier.get(CatalogPart.EXCLUSIONS).stream().allMatch(this::keeps);
   }
 
@@ -193,14 +194,25 @@ public record Catalog(
         == 1;
   }
 
-  /** Where the service area's days begin and end. */
+  /** Where the service area's days begin and end, once every change has begun. */
   public ZoneId timeZone() {
-    return ZoneId.of(get(CatalogPart.TIME_ZONE));
+    return timeZoneIn(Place.FOREVER);
+  }
+
+  public ZoneId timeZoneIn(long slot) {
+    return ZoneId.of(
+        Iterables.getLast(
+            Lists.transform(zonesThrough(slot), ZoneChange::zone), get(CatalogPart.TIME_ZONE)));
+  }
+
+  List<ZoneChange> zonesThrough(long slot) {
+    return get(CatalogPart.ZONE_CHANGES).stream().filter(each -> each.fromSlot() <= slot).toList();
   }
 
   /** This with the places, the exclusions and the changes of another. */
   public Catalog withRulesOf(Catalog other) {
     return new Catalog(version, nodes, other.places, keys, revoked, gaps, other.changes, parts)
+        .with(CatalogPart.ZONE_CHANGES, other.get(CatalogPart.ZONE_CHANGES))
         .with(CatalogPart.EXCLUSIONS, other.get(CatalogPart.EXCLUSIONS));
   }
 
@@ -214,16 +226,18 @@ public record Catalog(
     return version == FIRST_VERSION
         ? this
         : new Catalog(FIRST_VERSION, nodes, first, keys, revoked, List.of(), List.of(), parts)
+            .with(CatalogPart.ZONE_CHANGES, List.of())
             .with(CatalogPart.EXCLUSIONS, List.of());
   }
 
   /**
-   * Whether this gives an epoch up to {@code last} other rules, places or exclusions than another
-   * does.
+   * Whether this gives an epoch up to {@code last} other rules, places, exclusions or time zones
+   * than another does.
    */
   public boolean backdates(Catalog other, Epochs epochs, long last) {
     return last != Epochs.NONE
         && !(changesThrough(last).equals(other.changesThrough(last))
+            && zonesThrough(epochs.slot(last)).equals(other.zonesThrough(epochs.slot(last)))
             && placesThrough(epochs.slot(last)).equals(other.placesThrough(epochs.slot(last)))
             && exclusionsThrough(epochs.slot(last))
                 .equals(other.exclusionsThrough(epochs.slot(last))));

@@ -27,9 +27,13 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
   public static final CatalogPart<Map<String, Long>> SUPERSEDED =
       new CatalogPart<>("superseded", new TypeReference<>() {}, Map.of());
 
-  /** An IANA name. It gives forecasts their local days, and changes no closed answer. */
+  /** An IANA name. It gives the local days until the first of {@link #ZONE_CHANGES}. */
   public static final CatalogPart<String> TIME_ZONE =
       new CatalogPart<>("timeZone", new TypeReference<>() {}, "UTC");
+
+  /** In order of time. None is ever taken back, and the last of a slot stands. */
+  public static final CatalogPart<List<ZoneChange>> ZONE_CHANGES =
+      new CatalogPart<>("timeZoneChanges", new TypeReference<>() {}, List.of());
 
   /** All ground that was ever excluded, in the order in which it was added. */
   public static final CatalogPart<List<Exclusion>> EXCLUSIONS =
@@ -67,6 +71,7 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
           SOURCES,
           SUPERSEDED,
           TIME_ZONE,
+          ZONE_CHANGES,
           EXCLUSIONS,
           JSON_OPT_OUT,
           JSON_OPT_OUT_CHOSEN);

@@ -8,8 +8,9 @@ import java.util.List;
  * Names the catalog that an epoch was made under.
  *
  * @param version of that catalog
- * @param digest of its places, parameters and exclusions up to the epoch. A change only takes
- *     effect later, so every catalog that came from that one gives the epoch the same digest.
+ * @param digest of its places, parameters, exclusions and changes of time zone up to the epoch. A
+ *     change only takes effect later, so every catalog that came from that one gives the epoch the
+ *     same digest.
  */
 public record CatalogStamp(long version, Digest digest) {
   public static CatalogStamp of(Catalog catalog, Epochs epochs, long epoch) {
@@ -31,6 +32,9 @@ public record CatalogStamp(long version, Digest digest) {
     for (Exclusion exclusion : catalog.exclusionsThrough(epochs.slot(epoch))) {
       out.signed(exclusion.fromSlot()).signed(exclusion.untilSlot());
       out.bytes(exclusion.shape().getBytes(UTF_8));
+    }
+    for (ZoneChange change : catalog.zonesThrough(epochs.slot(epoch))) {
+      out.signed(change.fromSlot()).bytes(change.zone().getBytes(UTF_8));
     }
     return new CatalogStamp(catalog.version(), Digest.of(out.toByteArray()));
   }

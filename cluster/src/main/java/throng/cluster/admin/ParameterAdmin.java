@@ -1,7 +1,11 @@
 package throng.cluster.admin;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import throng.cluster.admin.ClusterStatus.Member;
@@ -10,9 +14,11 @@ import throng.model.CatalogPart;
 import throng.model.Epochs;
 import throng.model.OptOutChoice;
 import throng.model.Parameters;
+import throng.model.Place;
 import throng.model.Placement;
 import throng.model.Role;
 import throng.model.RuleChange;
+import throng.model.ZoneChange;
 
 /** Changes parameters from an hour that has not begun, so that no stored epoch changes meaning. */
 public final class ParameterAdmin {
@@ -54,9 +60,29 @@ public final class ParameterAdmin {
     return newest(catalog);
   }
 
-  /** It changes no stored epoch's meaning, so it is in force at once. */
-  public void setTimeZone(ZoneId zone) throws IOException {
-    setAtOnce(CatalogPart.TIME_ZONE, zone.getId());
+  /** Gives the slot from which the zone holds, which is {@link Place#ALWAYS} if it always did. */
+  public long setTimeZone(ZoneId zone) throws IOException {
+    Catalog catalog =
+        admin.change(
+            current -> {
+              CatalogDraft draft = CatalogDraft.after(current.catalog());
+              if (!current.catalog().timeZone().equals(zone)) {
+                checkArgument(
+                    draft.get(CatalogPart.CLUSTER_VERSION) >= ZoneChange.FIRST_VERSION,
+                    "time-zone can't be set until 'throng upgrade finish' has been run");
+                List<ZoneChange> all = new ArrayList<>(draft.get(CatalogPart.ZONE_CHANGES));
+                long last = lastSlot(all);
+                all.add(new ZoneChange(Math.max(last, current.firstFreeSlot()), zone.getId()));
+                draft.set(CatalogPart.ZONE_CHANGES, List.copyOf(all));
+              }
+              return draft;
+            });
+    awaitSpread(catalog);
+    return lastSlot(catalog.get(CatalogPart.ZONE_CHANGES));
+  }
+
+  private static long lastSlot(List<ZoneChange> all) {
+    return all.isEmpty() ? Place.ALWAYS : Iterables.getLast(all).fromSlot();
   }
 
   /** Takes the file's path on every proxy, or an empty one for no list. */

@@ -24,7 +24,7 @@ import throng.protocol.EpochSummary;
 record ReplayCheck(StorageReaders readers, KeyClock clock, Terms terms, long epoch) {
   CompletableFuture<Boolean> isExact() {
     boolean forecasts = !terms.when().window(clock.epochs(), epoch, "from", "to").closed();
-    if (forecasts && (keyHasLostADay() || learnedHourHasExpired() || laterGroundDiffers())) {
+    if (forecasts && (keyHasLostADay() || learnedHourHasExpired() || catalogChangesLater())) {
       return completedFuture(false);
     }
     // An epoch that has no manifest may have lost it to a restore or a declared gap.
@@ -53,12 +53,17 @@ record ReplayCheck(StorageReaders readers, KeyClock clock, Terms terms, long epo
             || hour(mark - (range.newest() - epoch)) != hour(mark));
   }
 
-  /** A forecast goes by the places, exclusions and rules that are to come, once they are known. */
-  private boolean laterGroundDiffers() {
+  /**
+   * A forecast goes by the places, exclusions, rules and time zone that are to come, once they are
+   * known.
+   */
+  private boolean catalogChangesLater() {
     Catalog catalog = readers.follower().catalog();
     return catalog.places().stream().anyMatch(each -> isLater(each.fromSlot(), each.untilSlot()))
         || catalog.get(CatalogPart.EXCLUSIONS).stream()
             .anyMatch(each -> isLater(each.fromSlot(), each.untilSlot()))
+        || catalog.get(CatalogPart.ZONE_CHANGES).stream()
+            .anyMatch(each -> isLater(each.fromSlot(), Place.FOREVER))
         || catalog.changes().stream().anyMatch(change -> change.from() > epoch);
   }
 

@@ -6,6 +6,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +29,7 @@ import throng.model.Place;
 import throng.model.Placement;
 import throng.model.Role;
 import throng.model.Wgs84;
+import throng.model.ZoneChange;
 import throng.proxy.intake.JsonOptOuts;
 import throng.proxy.places.PlaceShapes;
 
@@ -102,12 +104,22 @@ public final class CatalogValidator {
         "the places, keys and nodes would take over 4 MiB; draw places with fewer points");
   }
 
+  private static void checkTimeZone(Catalog current, Catalog next, long slot) {
+    List<ZoneChange> before = current.get(CatalogPart.ZONE_CHANGES);
+    List<ZoneChange> after = next.get(CatalogPart.ZONE_CHANGES);
+    require(
+        Collections.indexOfSubList(after, before) == 0
+            && after.stream().skip(before.size()).allMatch(added -> added.fromSlot() > slot),
+        "the time zone can change only from a slot that has not begun");
+  }
+
   /** Checks a change, which may not touch what any place was in a slot up to {@code slot}. */
   static void checkChange(Parameters parameters, Catalog current, Catalog next, long slot) {
     check(parameters, next, Maps.uniqueIndex(current.places(), Place::id).keySet());
     SourceValidator.checkChange(next.rulesAt(parameters, Long.MAX_VALUE).bounds(), current, next);
     checkKeys(next.rulesAt(parameters, Long.MAX_VALUE).bounds(), current, next);
     ExclusionValidator.checkChange(parameters, current, next, slot);
+    checkTimeZone(current, next, slot);
     JsonOptOuts.checkPath(next.get(CatalogPart.JSON_OPT_OUT));
     require(next.gaps().containsAll(current.gaps()), "a declared gap can't be taken back");
     require(
