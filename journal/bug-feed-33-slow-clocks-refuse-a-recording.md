@@ -25,6 +25,8 @@ Behind that, it decided while it read, from five kinds of evidence that [had gro
 - A phone's length as its median step times its reports. With irregular events and a clock that jumps, that overstated it, and a recording grew by a day. Only its longest unbroken run counts now.
 - A doubt when a quarter leave. True files of seldom phones asked for options. It is two fifths.
 - No floor of k under the twentieth. Eight wrong clocks beside 20 right ones moved a stream's time.
+- Declaring a refused row in its neighbours' epoch. In a million rows that were 90 s out of order, with 2% of the phones refused, the source was often `complete`. They are now spread over all epochs.
+  A stream that is sent in steps still goes by neighbours until its last step.
 
 **Tests.** `SurveyTest` generates seven habits of reporting, with up to 2% of the clocks off by 3 s to 20 years, stuck or jumping, in mixes of up to four kinds.
 Of 350 recordings from seed 1000, on which nothing was tuned, 348 had exactly their true ends, and none was in doubt. Two, of one seed, began an epoch early.

@@ -115,9 +115,11 @@ final class Feeder {
         // A stream of a stated length is not known to be whole at a pause.
         Runnable onPause = options.rows == null ? replay::pause : () -> {};
         read(input, new Numbering(feed, target, Span.EMPTY, replay::add), onPause);
+        settle(replay, survey, target);
       } else {
         long rows = survey(feed, survey);
-        Numbering numbering = new Numbering(feed, target, replay.settle(), replay::add);
+        Numbering numbering =
+            new Numbering(feed, target, settle(replay, survey, target), replay::add);
         try (InputStream again = Inputs.open(file)) {
           if (read(new RowReader(again, options), numbering, () -> {}) != rows) {
             throw new IOException(
@@ -137,6 +139,12 @@ final class Feeder {
                   + " are taken for wrong clocks; --from and --to state other ends")
               .formatted(epochs.start(span.first()), epochs.start(span.last() + 1), target.strays));
     }
+  }
+
+  private static Span settle(Replay replay, Survey survey, Sending target) throws TimeInDoubt {
+    Span span = replay.settle();
+    target.unsent.spread(survey.rowsOutside(span), span);
+    return span;
   }
 
   /** Reads the whole file and sends nothing, so that any fault in it closes no epoch. */
@@ -245,9 +253,6 @@ final class Feeder {
       }
       Row row = Row.of(number, valid, feed);
       if (row != null && row.placed() && !span.isEmpty() && !span.contains(epoch)) {
-        unsent.addUnwanted(
-            Math.max(
-                epochs.startMillis(span.first()) - time, time - epochs.endMillis(span.last())));
         target.refuseStray(row, epoch < span.first() ? Verdict.LATE : Verdict.FUTURE);
         return;
       }

@@ -66,6 +66,16 @@ final class Survey {
     }
   }
 
+  /** About how many rows lie outside some epochs. */
+  long rowsOutside(Span span) {
+    long sampled =
+        times.values().stream()
+            .flatMapToLong(LongArrayList::longStream)
+            .filter(time -> !span.contains(epochs.at(time)))
+            .count();
+    return sampled << thinning;
+  }
+
   /** Lets an endless stream be judged by its recent past. */
   void forgetBefore(long millis) {
     times.values().forEach(each -> each.removeIf((long time) -> time < millis));

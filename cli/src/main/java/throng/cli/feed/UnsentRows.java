@@ -33,6 +33,7 @@ final class UnsentRows {
   private long lastRead = Epochs.NONE;
   private long reached;
   private long unwanted;
+  private long straysPerEpoch;
 
   /** {@code declare} is run once for each row; at once, unless this is for a {@code replay}. */
   UnsentRows(boolean replay, long epochMillis, Runnable declare) {
@@ -71,6 +72,14 @@ final class UnsentRows {
     unwanted += lastRead != Epochs.NONE && beyondMillis > DISORDER_MILLIS ? 1 : 0;
   }
 
+  /**
+   * Nothing says when the rows that lie outside a recording were really made, so their phones are
+   * taken to be missing evenly from all of its epochs.
+   */
+  void spread(long strays, Span span) {
+    straysPerEpoch = strays == 0 || span.isEmpty() ? 0 : strays / span.length();
+  }
+
   /** Adds a row, to the epoch of the last that had one. */
   void add() {
     if (lastRead <= reached) {
@@ -82,7 +91,7 @@ final class UnsentRows {
 
   void reach(long epoch) {
     reached = Math.max(reached, epoch);
-    for (int rows = mixed.count(epoch); rows > 0; rows--) {
+    for (long rows = Math.max(straysPerEpoch, mixed.count(epoch)); rows > 0; rows--) {
       declare.run();
     }
     mixed.headMultiset(epoch, BoundType.CLOSED).clear();

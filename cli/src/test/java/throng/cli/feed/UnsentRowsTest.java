@@ -3,6 +3,7 @@ package throng.cli.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -10,6 +11,17 @@ class UnsentRowsTest {
   private int declared;
 
   /** Declared as they are read, they would all fall into the first epoch, and spare the rest. */
+  @Test
+  void rowsFromOutsideARecordingAreMissingFromEachOfItsEpochs() {
+    AtomicInteger missing = new AtomicInteger();
+    UnsentRows strays = new UnsentRows(true, 10_000, missing::incrementAndGet);
+    strays.spread(300, new Span(1, 3));
+    for (int epoch = 1; epoch <= 3; epoch++) {
+      strays.reach(epoch);
+      assertThat(missing).hasValue(100 * epoch);
+    }
+  }
+
   @Test
   void aReplayDeclaresEachRowInItsOwnEpoch() {
     UnsentRows rows = new UnsentRows(true, 10_000, () -> declared++);
