@@ -1,5 +1,6 @@
 package throng.checker;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -20,5 +21,13 @@ class SeedOutcomeTest {
         .contains(
             "the share of phones that is counted", "the share of reports that is acknowledged")
         .doesNotContain("exact counts");
+  }
+
+  @Test
+  @ExpectedToFail("test-22: a run passes though its checks had no work")
+  void aRunThatCheckedNothingDoesNotPass() {
+    LoadPlan plan = new LoadPlan(1, Scenario.RUSH, 1, Duration.ZERO, Duration.ofSeconds(15));
+
+    assertThat(SeedOutcome.of(plan, Path.of("run"), new Findings()).passed()).isFalse();
   }
 }

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 class KnownIssuesTest {
   private static final Path ROOT = Path.of("..");
   private static final Pattern MARK = Pattern.compile("(?m)^ *@ExpectedToFail\\b[^\"]*\"([^\"]*)");
-  private static final Pattern LINK = Pattern.compile("\\(\\.\\./(journal/bug-[^)]+)\\)");
+  private static final Pattern LINK = Pattern.compile("\\[([a-z]+-\\d+)]\\((journal/bug-[^)]+)\\)");
+  private static final String UNMARKED = "### With no marked test";
 
   @Test
   void everyTestThatIsExpectedToFailNamesAKnownIssue() throws IOException {
@@ -28,19 +29,29 @@ class KnownIssuesTest {
         .allSatisfy(
             mark -> {
               assertThat(mark).matches("[a-z]+-\\d+: .+");
-              assertThat(knownIssues).contains("/journal/bug-" + mark.split(":", 2)[0] + "-");
+              assertThat(knownIssues).contains("(journal/bug-" + mark.split(":", 2)[0] + "-");
             });
   }
 
   @Test
+  void everyKnownIssueHasSuchATestOrSaysThatItHasNone() throws IOException {
+    String knownIssues = knownIssues();
+    String marked = knownIssues.substring(0, knownIssues.indexOf(UNMARKED));
+
+    assertThat(LINK.matcher(marked).results().map(link -> link.group(1)))
+        .hasSameElementsAs(marks().stream().map(mark -> mark.split(":", 2)[0]).toList());
+  }
+
+  @Test
   void everyKnownIssueHasItsFileInTheJournal() throws IOException {
-    assertThat(LINK.matcher(knownIssues()).results().map(link -> ROOT.resolve(link.group(1))))
+    assertThat(LINK.matcher(knownIssues()).results().map(link -> ROOT.resolve(link.group(2))))
         .isNotEmpty()
         .allSatisfy(file -> assertThat(file).isRegularFile());
   }
 
   private static String knownIssues() throws IOException {
-    return Files.readString(ROOT.resolve("docs/known-issues.md"));
+    String readme = Files.readString(ROOT.resolve("README.md"));
+    return readme.substring(readme.indexOf("## Known issues"));
   }
 
   private static List<String> marks() throws IOException {
