@@ -1,5 +1,6 @@
 package throng.cli;
 
+import throng.model.CatalogPart;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -174,7 +175,8 @@ class SavedDataIT {
       throws IOException {
     int basePort = portsApartFrom(settings.catalog().nodes());
     LocalCluster.create(dir, ClusterSpec.of(settings.parameters()).withBasePort(basePort)).close();
-    Catalog fresh = Settings.read(dir.resolve("operator")).catalog();
+    // A node never goes below the version in its settings, so they must state the saved one.
+    Catalog fresh = Settings.read(dir.resolve("operator")).catalog().with(CatalogPart.CLUSTER_VERSION, settings.catalog().get(CatalogPart.CLUSTER_VERSION));
     Map<String, String> routes = new HashMap<>();
     for (Node old : settings.catalog().nodes()) {
       Node moved = fresh.node(old.name()).orElseThrow();
