@@ -183,6 +183,12 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-48: a cluster that starts under a large overload is late for minutes](bug-core-48-a-cold-start-under-a-large-overload.md)
 - [core-49: near their limit, proxies shed after a start and after a kill](bug-core-49-shedding-after-a-kill.md)
 - [core-50: a backlog makes a later epoch shed with room to spare](bug-core-50-a-backlog-is-shed-again.md)
+- [core-51: an epoch was acknowledged with one holder, though no proxy had failed](bug-core-51-acknowledged-with-one-holder.md)
+- [core-52: two short totals were never explained](bug-core-52-two-short-totals.md)
+- [core-53: a new gateway is ready before it has read the past](bug-core-53-a-new-gateway-is-ready-too-soon.md)
+- [core-54: a small leap of the leader's clock closes an epoch early](bug-core-54-a-small-leap-closes-an-epoch-early.md)
+- [core-55: an acknowledged epoch was answered with an old prediction](bug-core-55-an-acknowledged-epoch-is-predicted.md)
+- [core-56: a cut log file on the leader keeps a replaced proxy out](bug-core-56-a-cut-log-on-the-leader.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
 
@@ -220,6 +226,21 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [feed-30: a partition that an open transaction blocks looks healthy](bug-feed-30-an-open-transaction-looks-healthy.md)
 - [feed-31: tombstones make a whole source incomplete](bug-feed-31-tombstones-make-a-source-incomplete.md)
 - [feed-32: a feed that heard the time late called punctual reports `future`](bug-feed-32-punctual-reports-called-future.md)
+- [feed-33: A few slow clocks made `feed` refuse a whole recording](bug-feed-33-slow-clocks-refuse-a-recording.md)
+- [feed-34: One damaged batch stopped every partition](bug-feed-34-a-damaged-batch-stops-every-partition.md)
+- [feed-35: `Feed.offer` deadlocked on a late report](bug-feed-35-offer-deadlocks.md)
+- [feed-36: A record was read with a schema that it did not name](bug-feed-36-a-record-read-with-the-wrong-schema.md)
+- [feed-37: One record that was stamped ahead kept a backlog from being skipped](bug-feed-37-one-stamp-hides-a-backlog.md)
+- [feed-38: One extra JSON field made every record invalid](bug-feed-38-an-extra-field-refuses-every-record.md)
+- [feed-39: Ordinary Avro and Protocol Buffers was refused](bug-feed-39-ordinary-schemas-refused.md)
+- [feed-40: A radius or a stay with a unit was passed over](bug-feed-40-a-setting-with-a-unit-is-passed-over.md)
+- [feed-41: GTFS stops vanished, with exit 0](bug-feed-41-gtfs-stops-vanish.md)
+- [feed-42: Platforms over 80 m from their station were in no place](bug-feed-42-platforms-outside-their-station.md)
+- [feed-43: Files from Windows and spreadsheets were refused](bug-feed-43-files-from-windows-refused.md)
+- [feed-44: a topic that is deleted and made again is no longer read](bug-feed-44-a-recreated-topic-is-not-read.md)
+- [feed-45: a Kafka member floods full proxies, where it should pause](bug-feed-45-a-member-floods-full-proxies.md)
+- [feed-46: a Kafka member could not log in by OAUTHBEARER](bug-feed-46-oauthbearer-could-not-start.md)
+- [feed-47: `/healthz` says 200 while a member can't join its group](bug-feed-47-healthy-without-a-group.md)
 
 ### The operator's tools
 
@@ -264,6 +285,21 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [ops-39: a place on wider ground stopped revocations after a restore](bug-ops-39-a-restored-place-stops-revocations.md)
 - [ops-40: a source that had entered the catalog stopped a restore](bug-ops-40-a-source-that-entered-stops-a-restore.md)
 - [ops-41: another cluster's newest manifest log stops a storage server](bug-ops-41-a-foreign-newest-log-stops-a-server.md)
+- [ops-42: a recovery set the only surviving log aside](bug-ops-42-recovery-drops-the-newest-log.md)
+- [ops-43: `node drain` and `node remove` overlooked a dead node](bug-ops-43-node-commands-beside-a-dead-node.md)
+- [ops-44: an interrupted `node add` or `node remove` could not be run again](bug-ops-44-node-commands-cut-short.md)
+- [ops-45: giving a cluster a country voided its backups](bug-ops-45-a-country-voids-backups.md)
+- [ops-46: `status --check` passes while the next fault is not safe](bug-ops-46-healthy-beside-an-unseen-fault.md)
+- [ops-47: upgrades changed closed answers about places](bug-ops-47-upgrades-changed-places-answers.md)
+- [ops-48: after a rotation, closed windows get 503](bug-ops-48-no-answers-after-a-rotation.md)
+- [ops-49: a rotation voided backups](bug-ops-49-a-rotation-voids-backups.md)
+- [ops-50: nothing warns that a feed's certificate is about to expire](bug-ops-50-no-warning-of-a-feeds-certificate.md)
+- [ops-51: a leader whose certificate had expired went on leading](bug-ops-51-an-expired-leader-goes-on-leading.md)
+- [ops-52: a lost oldest hour passed for the time before history](bug-ops-52-a-lost-oldest-hour-shortened-history.md)
+- [ops-53: a renewed certificate with the wrong key stopped HTTPS](bug-ops-53-a-certificate-with-the-wrong-key.md)
+- [ops-54: `key create` makes a key and never prints it](bug-ops-54-key-create-loses-the-secret.md)
+- [ops-55: `cert rotate` takes nodes with expired certificates for stopped ones](bug-ops-55-rotate-beside-expired-nodes.md)
+- [ops-56: an open connection outlasts its certificate](bug-ops-56-a-connection-outlasts-its-certificate.md)
 
 ### Coverage
 
@@ -303,6 +339,20 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-34: `coverage` was too high as shedding eased, if reports came late](bug-cover-34-late-reports-as-shedding-eases.md)
 - [cover-35: `coverage` is far off after a surge and the loss of two proxies](bug-cover-35-coverage-after-a-surge-and-lost-tables.md)
 - [cover-36: a few late rows can hide many idle phones](bug-cover-36-late-rows-of-idle-phones.md)
+- [cover-37: a dead feed is taken for a replaced one](bug-cover-37-a-dead-feed-is-taken-for-replaced.md)
+- [cover-38: a partition that stalls before its first row is not missed](bug-cover-38-a-partition-stalls-before-its-first-row.md)
+- [cover-39: an added part is forgotten when it dies](bug-cover-39-an-added-part-is-forgotten.md)
+- [cover-40: two Kafka clusters share a topic's name](bug-cover-40-two-kafkas-share-a-topics-name.md)
+- [cover-41: refused JSON is charged to its certificate](bug-cover-41-refused-json-is-charged-to-its-certificate.md)
+- [cover-42: short epochs become the baseline](bug-cover-42-short-epochs-become-the-baseline.md)
+- [cover-43: some losses that can be seen read complete](bug-cover-43-small-losses-read-complete.md)
+- [cover-44: swapped coordinates keep a coverage of 0.9999](bug-cover-44-swapped-coordinates-keep-coverage.md)
+- [cover-45: healthy Kafka feeds read incomplete](bug-cover-45-healthy-kafka-feeds-read-incomplete.md)
+- [cover-46: a new source is incomplete for a whole carry](bug-cover-46-a-new-source-settles-for-an-hour.md)
+- [cover-47: newly served ground reads complete](bug-cover-47-new-ground-reads-complete.md)
+- [cover-48: healthy feeds read incomplete](bug-cover-48-healthy-feeds-read-incomplete.md)
+- [cover-49: phones that switch off lower a sound town's coverage](bug-cover-49-churn-lowers-a-sound-towns-coverage.md)
+- [cover-50: a takeover hides a hole](bug-cover-50-a-takeover-hides-a-hole.md)
 
 ### Leaks and ways in
 
@@ -328,6 +378,17 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [leak-22: a place's notes went under k and the minimum area](bug-leak-22-notes-under-k-and-the-minimum-area.md)
 - [leak-23: a cut opt-out list passes for whole](bug-leak-23-a-cut-opt-out-list.md)
 - [leak-24: a crowd on excluded ground shows in the rest object](bug-leak-24-a-crowd-on-excluded-ground.md)
+- [leak-25: an opt-out line with more than a name matched nobody](bug-leak-25-a-line-that-matches-nobody.md)
+- [leak-26: usual spellings made a second phone](bug-leak-26-spellings-make-a-second-phone.md)
+- [leak-27: a restore undid an opt-out list, an exclusion or a revocation](bug-leak-27-a-restore-undoes-privacy-records.md)
+- [leak-28: a phone's number reached the feed's log](bug-leak-28-a-number-in-the-log.md)
+- [leak-29: holes in the audit](bug-leak-29-holes-in-the-audit.md)
+- [leak-30: a region can really hold under k phones](bug-leak-30-a-region-of-under-k-phones.md)
+- [leak-31: comings and goings at known times add up](bug-leak-31-repeated-visits-add-up.md)
+- [leak-32: a place shaped as a thread singles out one room](bug-leak-32-a-room-on-a-thread.md)
+- [leak-33: listed phones were taken by a stale list](bug-leak-33-a-stale-opt-out-list.md)
+- [leak-34: a cut-off gateway answered a revoked key, and a resumed watch passed `--history`](bug-leak-34-a-gateway-outlives-a-revocation.md)
+- [leak-35: `/v1/info` did not note a small k or cell](bug-leak-35-no-note-of-a-small-k.md)
 
 ### Estimates, forecasts and the map
 
@@ -378,6 +439,14 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-60: a crowd that changes over wide cells](bug-est-60-a-crowd-that-changes-over-wide-cells.md)
 - [est-61: one question can get two forecasts](bug-est-61-quick-and-learned-forecasts-differ.md)
 - [est-62: a small crowd on empty ground](bug-est-62-a-small-crowd-on-empty-ground.md)
+- [est-63: where people walk, a drawn outline's range missed](bug-est-63-a-walking-crowd-spills.md)
+- [est-64: `usual` and forecasts missed timetabled trains](bug-est-64-trains-between-the-marks.md)
+- [est-65: sending `events` hid the daily rush](bug-est-65-events-hid-the-daily-rush.md)
+- [est-66: CAMARA's device count had its own forecast, and hid its doubt](bug-est-66-camara-forecasts-differ.md)
+- [est-67: some kinds of range hold under nine times in ten](bug-est-67-other-ranges-that-miss.md)
+- [est-68: a forecast halves for a minute as its crowd grows](bug-est-68-a-forecast-falls-as-its-crowd-grows.md)
+- [est-69: a week's visits had an absurd range, and a crowd is called too few](bug-est-69-an-absurd-range-and-a-wrong-hint.md)
+- [est-70: on a network's events, a crowd between two wide cells is out of range](bug-est-70-a-crowd-between-two-wide-cells.md)
 
 ### Tests and the release
 
@@ -401,3 +470,9 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [test-19: A phone that stood on a place's corner was taken for a leak](bug-test-19-a-phone-on-a-places-corner.md)
 - [test-20: a test needed an open log segment on every stopped member](bug-test-20-a-member-stopped-between-two-segments.md)
 - [test-21: a fault run's spare server found its port taken](bug-test-21-a-stopped-clusters-ports.md)
+- [test-22: the checker passes when a check had no work](bug-test-22-a-check-with-no-work-passes.md)
+- [test-23: no test can see a missing sync](bug-test-23-no-test-sees-a-missing-sync.md)
+- [test-25: sixteen groups of tests are looser than in 0.4.0](bug-test-25-tests-looser-than-in-0.4.0.md)
+- [test-26: the checker lacks rules and loads](bug-test-26-missing-rules-and-loads.md)
+- [test-27: tests that can fail with no bug](bug-test-27-tests-that-fail-with-no-bug.md)
+- [test-28: the manual contradicts itself](bug-test-28-the-manual-contradicts-itself.md)

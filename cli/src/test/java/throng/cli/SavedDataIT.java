@@ -1,6 +1,5 @@
 package throng.cli;
 
-import throng.model.CatalogPart;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -28,6 +27,7 @@ import throng.cluster.folder.ClusterSpec;
 import throng.cluster.folder.SignedCatalogFile;
 import throng.cluster.partner.GatewayClient;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.Json;
 import throng.model.Node;
 import throng.model.Role;
@@ -176,7 +176,10 @@ class SavedDataIT {
     int basePort = portsApartFrom(settings.catalog().nodes());
     LocalCluster.create(dir, ClusterSpec.of(settings.parameters()).withBasePort(basePort)).close();
     // A node never goes below the version in its settings, so they must state the saved one.
-    Catalog fresh = Settings.read(dir.resolve("operator")).catalog().with(CatalogPart.CLUSTER_VERSION, settings.catalog().get(CatalogPart.CLUSTER_VERSION));
+    Catalog fresh =
+        Settings.read(dir.resolve("operator"))
+            .catalog()
+            .with(CatalogPart.CLUSTER_VERSION, settings.catalog().get(CatalogPart.CLUSTER_VERSION));
     Map<String, String> routes = new HashMap<>();
     for (Node old : settings.catalog().nodes()) {
       Node moved = fresh.node(old.name()).orElseThrow();
