@@ -448,6 +448,14 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-69: a week's visits had an absurd range, and a crowd is called too few](bug-est-69-an-absurd-range-and-a-wrong-hint.md)
 - [est-70: on a network's events, a crowd between two wide cells is out of range](bug-est-70-a-crowd-between-two-wide-cells.md)
 
+### Alerts and the board
+
+- [api-1: an alert was never sent, or never ended](bug-api-1-a-resumed-alert-is-wrong.md)
+- [api-2: `set time-zone` changed closed answers](bug-api-2-a-time-zone-changes-closed-answers.md)
+- [api-3: the page showed short or old numbers as good ones](bug-api-3-short-or-old-numbers-look-good.md)
+- [api-4: the time, window or limit on screen was not the one in use](bug-api-4-the-screen-and-the-question-differ.md)
+- [api-5: five small faults of the page](bug-api-5-small-faults-of-the-page.md)
+
 ### Tests and the release
 
 - [test-1: the run with mixed faults failed on coverage now and then](bug-test-1-coverage-failed-ci.md)
