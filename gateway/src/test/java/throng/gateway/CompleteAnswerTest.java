@@ -92,6 +92,15 @@ class CompleteAnswerTest {
   }
 
   @Test
+  void norHasOneAfterASuddenFall() {
+    publish(Completeness.everywhere(State.FALLEN));
+
+    assertThat(caveats(ask(0, 1))).isEqualTo("null null");
+    assertThat(ask(0, 1).at("/mean/estimate"))
+        .matches(estimate -> estimate.get("value").asInt() > 0 && estimate.get("high").isNull());
+  }
+
+  @Test
   void aLossShowsOnlyInAreasAndViewsThatOverlapItsTile() {
     int dead = grid.tileInRow(2, 0) + 1;
     int live = dead + 1;

@@ -85,7 +85,7 @@ final class EstimateSum {
   }
 
   private static boolean isMeasured(Coverage coverage) {
-    return !coverage.isIncomplete() || coverage.share() > 0;
+    return !(coverage.isIncomplete() || coverage.fallen()) || coverage.share() > 0;
   }
 
   private static double share(Grounds grounds, Coverage coverage) {
