@@ -18,6 +18,7 @@ For that case, and for losses before the feed, `Fall` makes `complete` and `cove
 - Compare the totals alone. `ExpectedFeedsTest` has a town that starts as another dies, which read `true` for an epoch until the phones that run out were counted too. Tiles that empty are checked for the same reason.
 - Keep each phone's run in the tables. That would be exact, but changes the hottest code.
 - Measure a fall from the peak of 15 minutes. Every surge then ends in doubt, and a fall of 99% reads `true` after 15 minutes.
+- Go by the share alone. `FaultSimulationTest` found a source of about 30 phones that fell by chance, so a fall must also pass four deviations.
 - Call 10% a fall. `chaos` switches off a tenth of its phones at once, and P3 promises `true` for that.
 
 **Tests.** `ExpectedFeedsTest`, `EvidenceTest` and `RandomLivesTest`. The last found two older mistakes, which are fixed too, and have cases in `SmallSignsTest`.

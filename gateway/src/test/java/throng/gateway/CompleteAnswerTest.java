@@ -96,8 +96,9 @@ class CompleteAnswerTest {
     publish(Completeness.everywhere(State.FALLEN));
 
     assertThat(caveats(ask(0, 1))).isEqualTo("null null");
-    assertThat(ask(0, 1).at("/mean/estimate"))
-        .matches(estimate -> estimate.get("value").asInt() > 0 && estimate.get("high").isNull());
+    JsonNode estimate = ask(0, 1).at("/mean/estimate");
+    assertThat(estimate.get("value").asInt()).isPositive();
+    assertThat(estimate.get("high").isNull()).isTrue();
   }
 
   @Test

@@ -18,6 +18,9 @@ public final class Fall {
   /** The usual number follows a night's switching off, and neither a surge nor an outage. */
   private static final double DRIFT_A_MINUTE = 0.02;
 
+  /** A small source gains and loses so many deviations of its phones by chance. */
+  private static final double DEVIATIONS = 4;
+
   private final Subject subject;
   private final EpochFacts facts;
   private final Findings findings;
@@ -80,6 +83,6 @@ public final class Fall {
 
   private boolean fell(double usual, double now) {
     long fewer = subject.noise().shown(Counted.FEWER, subject.number(), Math.round(usual - now));
-    return (double) fewer > LARGE * usual;
+    return (double) fewer > Math.max(LARGE * usual, DEVIATIONS * Math.sqrt(usual));
   }
 }
