@@ -11,3 +11,6 @@
 **Test.** `NodeChangesTest`.
 
 **Cost.** More removals need `--force`. The refusal takes 5 s, so that one slow answer is not taken for a death.
+
+**Still open.** With the tester's script, under load, the votes now stay, but `drain` had still not returned after 45 s. That was one run, on busy cores.
+A proxy is drained once it neither leads nor holds reports. Which of those was lacking was not traced, and no test shows it.
