@@ -1,5 +1,7 @@
 # leak-25: an opt-out line with more than a name matched nobody
 
+Partly fixed.
+
 **Found by** the `reports` and `privacy` testers, both models.
 
 **How it showed.** `+39 347 123 4567 2027-01-05` was taken for one name. Six of six such phones were counted, and `feed` exited with 0.
@@ -29,3 +31,38 @@ IMSIs and IMEIs are one kind, and so are two schemes of pseudonyms. For those, f
 **Tests.** `OptOutListTest.aLineThatWouldMatchNoPhoneIsRefusedByItsNumberAlone`, and `OptOutCheckTest`.
 
 **Cost.** A feed with several kinds of name needs each kind in some list, if only by a made-up name. A name with a space needs quotes, and can't be listed if it also has seven digits.
+
+## What the first fix broke or missed
+
+A model tester found these on real clusters. Each has a test in `OptOutCheckTest`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `+393471234560 1` was one name, and its phone was counted. 0.5.0 refused it. | Where numbers vary in length, the longer one is valid too. The tests had only British numbers. | A last group at most half as long as the one before, after a whole mobile number, is a second value. So are `1. ` before a number and `(2)` after it. |
+| `"+393471234560,1"` was one name. | Quotes allowed any comma in a number. | They allow only thousands and `,0`. |
+| Two numbers with no line break between them were one id. | Any run of digits was a name. | Among numbers, 17 or more digits that split into two mobile numbers need quotes. |
+| 100,000 random ids of 8 characters were refused. | Three were all digits, so others with seven digits seemed to be numbers with remarks. | `DoubtfulLines` takes such a line for an id if most lines of its width and punctuation raise no doubt. |
+| `IMSI_IMEI`, `100234000-01` and `UUID_1` could not be listed. | Quotes did not vouch for them. | They do, unless the name has a date or a dialled number, or is digits with a mobile number at one end. An underscore joins, and never separates. |
+| A title under a remark made all reports `invalid`. | A title was known only on line 1. | It is known on any line. It is still hashed, in case it is a name. |
+| The title `Number` let text names pass a list of numbers. | Any word added its kind. | Words with no digit above all other names add none. |
+
+| Weighed | Why not |
+|---|---|
+| Refuse every number whose first groups are a valid number | That is Austria's usual `0664 123 45 67`. |
+| List both readings of such a line | It leaves out somebody who did not opt out. |
+| Let quotes vouch for any line | Some programs quote every cell. |
+| Refuse every run of digits that splits into two numbers | Some random 64-bit ids do. |
+
+The library's example mobile numbers were varied in digits and length for every region, and printed in three formats. None of those 2,334 lines is refused.
+
+**Cost.** A mobile number that is really written as `0664 1234567 12` must be listed as digits alone.
+
+## What is left
+
+Each has a test in `OptOutCheckTest` that is expected to fail.
+
+- Where numbers vary in length, a value can look like a last group: Indonesia's `0812-342-506 12`.
+- With no `--country`, the library can't judge a national number. So `2 3471234560`, and two such numbers run together, are each one name.
+- A word under the numbers, such as `Total`, reads as a text id. Reports with text names then pass a list that can't match them.
+
+Two numbers of 8 digits that run together are as long as an IMEI with its software version, and are not looked for.

@@ -25,16 +25,22 @@ A network that names every phone `sip:39…` gets all new hashes from the new ru
 A key that is made at version 6 has a 17th byte. An older key keeps the first rules. Lists are local to a process, so they go by the new rules under either key.
 A caller may keep a hash and the phone may opt out later, so a feed with a list remembers both hashes where they differ.
 
+At first a list held only the new hashes. A model tester kept hashes over a reconnect, so the new feed had never seen their names. Four of four listed phones were counted, which 0.5.0 left out.
+A list now also holds the hash that is sent for each name as it is listed, so it matches whatever it did in 0.5.0. These are a second set, so that the number of listed phones stays right.
+`OptOutCheckTest.aHashFromAnotherFeedIsExcludedIfItsNameIsListed` shows it. `OptOutListTest` had run under a new key alone, and now runs under both.
+The tester also found that new clusters got no 17th byte. That part had been taken out for a while, and `TrustTest` holds it again.
+
 A few random bytes may be text by chance. Such an id is checked against the list in both readings.
 
 **Tests.** `SpellingsTest` and `OptOutCheckTest`. Dialling eight numbers from each of the library's regions refuted the first rule for exit codes: Hong Kong has both 00 and 001.
 
-**Cost.** With a list and an older key, each name is hashed twice, and an unusual one takes up to 43 bytes. The library now needs fastutil.
+**Cost.** With a list and an older key, each name is hashed twice, and an unusual one takes up to 43 bytes. An unusual name in a list takes twice the memory of a plain one. The library now needs fastutil.
 
 ## What is left
 
-Each has a test in `SpellingsTest` that is expected to fail.
+Each has a test in `SpellingsTest` or `OptOutCheckTest` that is expected to fail.
 
 - An upgraded cluster counts two such spellings as two phones towards k, until `cert rotate`. So does a feed of 0.5.0.
+- Until then, a hash of such a spelling that a library caller took from another feed misses its opt-out, if the list spells the phone otherwise. So it did in 0.5.0.
 - With no `--country`, a number that the library does not list as mobile is two phones with and without its country's code.
 - `007` and `7` are one phone. The same two rows come from two phones, and from one phone whose second file went through a spreadsheet. Merging can lower a count, and splitting can break k.

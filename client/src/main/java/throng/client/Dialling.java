@@ -6,11 +6,13 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.i18n.phonenumbers.NumberParseException;
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
+import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberType;
 import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The digits that may be dialled before or inside a number, and are no part of it. */
 final class Dialling {
@@ -116,6 +118,15 @@ final class Dialling {
   static boolean isValid(String text, String country) {
     return parse(text, country).filter(NUMBERS::isValidNumber).isPresent()
         || otherForm(text, country).filter(NUMBERS::isValidNumber).isPresent();
+  }
+
+  /** Whether the library lists some digits as a mobile number, at home or after a lost plus. */
+  static boolean isMobile(String digits, String country) {
+    return Stream.of(digits, "+" + CharMatcher.is('0').trimLeadingFrom(digits))
+        .flatMap(text -> parse(text, country).stream())
+        .map(NUMBERS::getNumberType)
+        .anyMatch(
+            type -> type == PhoneNumberType.MOBILE || type == PhoneNumberType.FIXED_LINE_OR_MOBILE);
   }
 
   /** Whether the first and last numbers that differ from it only in their last digits are valid. */

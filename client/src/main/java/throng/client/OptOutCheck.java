@@ -26,7 +26,7 @@ final class OptOutCheck {
     return phone -> {
       OptOutNames names = current.get();
       long alias = aliases.of(phone);
-      return names.excludes(phone) || (alias != phone && names.excludes(alias));
+      return names.excludes(alias) || (alias != phone && names.excludes(phone));
     };
   }
 
@@ -67,6 +67,6 @@ final class OptOutCheck {
   }
 
   private boolean isListed(long phone) {
-    return lists.stream().anyMatch(list -> list.get().phones.contains(phone));
+    return lists.stream().anyMatch(list -> list.get().contains(phone));
   }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.ForkJoinTask;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -17,10 +18,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * One reading of a list of opt-outs. Each line is a remark, or {@linkplain OptOutLine one name}.
  *
- * @param kinds the {@link NameKinds} of all its names
+ * @param aliases the {@linkplain PhoneHash#listedAlias other hashes} of its names
+ * @param kinds the {@link NameKinds} of its names, apart from words that head the others
  * @param whole whether it has the line {@link #END}, and no name after that
  */
-record OptOutFile(PhoneSet phones, long kinds, boolean whole) {
+record OptOutFile(PhoneSet phones, PhoneSet aliases, long kinds, boolean whole) {
   static final String END = "# end";
 
   /** So much text is hashed at a time, and no line may be longer. */
@@ -35,10 +37,10 @@ record OptOutFile(PhoneSet phones, long kinds, boolean whole) {
   /** What is appended to a file with no last line break, unless that is a remark or prose. */
   private static final Pattern JOINED_TO_END = Pattern.compile("(?i)# end(?!\\W*# | of )\\W*\\w.*");
 
-  /** A column's title is no name, or an export that failed after it would pass for a list. */
+  /** A column's title, or a spreadsheet's line that states its separator. */
   private static final Pattern TITLE =
       Pattern.compile(
-          "(?i)(phone|msisdn|imsi|imei|mobile|subscriber|device)s?([ _-]?(number|id)s?)?");
+          "(?i)(phone|msisdn|imsi|imei|mobile|subscriber|device)s?([ _-]?(number|id)s?)?|(number|id|name)s?|sep=\\|?");
 
   /**
    * Throws an {@link IllegalArgumentException} for the first line that is no name.
@@ -62,7 +64,8 @@ record OptOutFile(PhoneSet phones, long kinds, boolean whole) {
         throw new IllegalArgumentException("it has a line of over 256 KiB; give one name a line");
       }
       String text = new String(bytes, 0, end, StandardCharsets.UTF_8);
-      pending.add(ForkJoinTask.adapt(() -> new Block(text, hash)).fork());
+      boolean first = blocks.isEmpty() && pending.isEmpty();
+      pending.add(ForkJoinTask.adapt(() -> new Block(text, hash, first)).fork());
       kept = length - end;
       System.arraycopy(bytes, end, bytes, 0, kept);
       while (pending.size() > (more ? BLOCKS_AT_ONCE : 0)) {
@@ -77,27 +80,31 @@ record OptOutFile(PhoneSet phones, long kinds, boolean whole) {
     }
     long kinds = blocks.stream().mapToLong(block -> block.kinds).reduce(0, (a, b) -> a | b);
     if ((kinds & NameKinds.ANY_NUMBER) != 0) {
-      refuseNumbersInText(blocks);
+      refuseDoubtfulLines(blocks);
     }
     return new OptOutFile(
         new PhoneSet(blocks.stream().map(block -> block.phones).toList()),
-        kinds,
+        new PhoneSet(blocks.stream().map(block -> block.aliases).toList()),
+        kinds == 0 ? blocks.get(0).headingKinds : kinds,
         blocks.stream()
-            .filter(block -> block.ended || block.phones.length > 0)
+            .filter(block -> block.ended || block.phones.length + block.aliases.length > 0)
             .map(block -> block.whole)
             .reduce(false, (earlier, later) -> later));
   }
 
   /** Among numbers, Ada:3471234567 is more likely a number with a remark than an id. */
-  private static void refuseNumbersInText(List<Block> blocks) {
+  private static void refuseDoubtfulLines(List<Block> blocks) {
+    DoubtfulLines all = new DoubtfulLines();
     long before = 0;
     for (Block block : blocks) {
-      if (block.numberInText > 0) {
-        throw new IllegalArgumentException(
-            "line %s has a number and more; give the number alone. If reports have this very name, put it in double quotes"
-                .formatted(before + block.numberInText));
-      }
+      all.addAll(block.doubtful, before);
       before += block.lines;
+    }
+    OptionalLong line = all.first();
+    if (line.isPresent()) {
+      throw new IllegalArgumentException(
+          "line %s has a number and more; give the number alone%s"
+              .formatted(line.getAsLong(), OptOutLine.QUOTE_IT));
     }
   }
 
@@ -121,28 +128,35 @@ record OptOutFile(PhoneSet phones, long kinds, boolean whole) {
     return afterReturn;
   }
 
+  private record Hashes(LongStream.Builder phones, LongStream.Builder aliases) {}
+
   /** Some whole lines, up to the first with a fault. */
   private static final class Block {
     final long[] phones;
+    final long[] aliases;
+    final DoubtfulLines doubtful = new DoubtfulLines();
     int lines;
     long kinds;
 
-    /** The first line that is a text with a number in it, and has no quotes; or 0. */
-    int numberInText;
+    /** Whether the list has had only words with no digit so far. */
+    boolean heading;
 
+    long headingKinds;
     boolean ended;
     boolean whole;
     @Nullable String fault;
 
-    Block(String text, PhoneHash hash) {
-      LongStream.Builder found = LongStream.builder();
+    Block(String text, PhoneHash hash, boolean first) {
+      heading = first;
+      Hashes found = new Hashes(LongStream.builder(), LongStream.builder());
       text.lines()
           .takeWhile(line -> fault == null)
           .forEach(line -> take(BLANK.trimFrom(line), hash, found));
-      phones = found.build().toArray();
+      phones = found.phones.build().toArray();
+      aliases = found.aliases.build().toArray();
     }
 
-    private void take(String line, PhoneHash hash, LongStream.Builder found) {
+    private void take(String line, PhoneHash hash, Hashes found) {
       lines++;
       boolean quoted = isQuoted(line);
       String name = quoted ? line.substring(1, line.length() - 1).replace("\"\"", "\"") : line;
@@ -153,27 +167,36 @@ record OptOutFile(PhoneSet phones, long kinds, boolean whole) {
         if (JOINED_TO_END.matcher(line).matches()) {
           fault = "has more after '# end'; put a line break between them";
         }
-      } else if (!PhoneNames.isPlaceholder(name)
-          && !(lines == 1 && TITLE.matcher(name).matches())) {
+      } else if (!PhoneNames.isPlaceholder(name)) {
         // No report with a placeholder for its phone is ever sent.
         takeName(name, quoted, hash, found);
       }
     }
 
-    private void takeName(String name, boolean quoted, PhoneHash hash, LongStream.Builder found) {
+    private void takeName(String name, boolean quoted, PhoneHash hash, Hashes found) {
       long kind = NameKinds.of(name, hash.country);
-      fault = OptOutLine.fault(name, kind, quoted, hash.country).orElse(null);
+      boolean word = (kind & NameKinds.TEXT) != 0 && Spellings.DIGIT.matchesNoneOf(name);
       whole = false;
-      kinds |= kind;
-      if (numberInText == 0
-          && !quoted
-          && kind == NameKinds.TEXT
-          && !OptOutLine.numbersIn(name).isEmpty()) {
-        numberInText = lines;
+      if (word && TITLE.matcher(name).matches()) {
+        // A phone that really has this name stays out all the same.
+        found.aliases.add(hash.of(name));
+        return;
       }
-      found.add(hash.listed(name));
-      if (!Spellings.decoded(name).equals(name)) {
-        found.add(hash.byFirstRules(name));
+      fault = OptOutLine.fault(name, kind, quoted, hash.country).orElse(null);
+      heading &= word;
+      if (heading) {
+        headingKinds |= kind;
+      } else {
+        kinds |= kind;
+      }
+      if (!quoted) {
+        doubtful.add(lines, name, kind, hash.country);
+      }
+      long listed = hash.listed(name);
+      found.phones.add(listed);
+      long alias = hash.listedAlias(name, listed);
+      if (alias != listed) {
+        found.aliases.add(alias);
       }
     }
 

@@ -18,6 +18,7 @@ final class OptOutLine {
       "seems to hold more than one name; give one a line, with nothing beside it";
   private static final String NO_NUMBER =
       "is not one whole phone number; give one a line, with nothing beside it, or only its digits";
+  static final String QUOTE_IT = ". If reports have this very name, put it in double quotes";
 
   private static final CharMatcher BINARY =
       CharMatcher.javaIsoControl().and(CharMatcher.isNot('\t')).precomputed();
@@ -46,8 +47,15 @@ final class OptOutLine {
   /** An international number, two numbers, or a UUID, with more glued on. */
   private static final Pattern GLUED =
       Pattern.compile(
-          "\\+\\d([().-]?\\d){7}|^\\d{7,}\\P{Alnum}+\\d{7,}$"
+          "\\+\\d([().-]?\\d){7}|^\\d{7,}\\W+\\d{7,}$"
               + "|\\P{Alnum}20\\d\\d-\\d\\d-\\d\\d|-\\p{XDigit}{4}-\\p{XDigit}{12}[^@}]");
+
+  /** Some programs quote every cell, so quotes do not vouch for a dialled number or a date. */
+  private static final Pattern NO_ID =
+      Pattern.compile("\\+\\d([().-]?\\d){7}|\\W20\\d\\d-\\d\\d-\\d\\d");
+
+  /** An item's number before a name, or a count in brackets after it. */
+  private static final Pattern NUMBERED = Pattern.compile("^\\d+[.)] |\\(\\d+\\)$");
 
   private static final Pattern LONG_RUN = Pattern.compile("\\d([().-]?\\d){6,16}");
 
@@ -68,6 +76,37 @@ final class OptOutLine {
       return problem;
     }
     String name = Spellings.bare(text);
+    Optional<String> fault = shapeFault(name, kinds, quoted, country);
+    if (fault.isPresent() && mayBeId(name, kinds, country)) {
+      return quoted ? Optional.empty() : Optional.of(fault.get() + QUOTE_IT);
+    }
+    return fault;
+  }
+
+  /** Whether a name may be an id of several parts, such as an account and one of its lines. */
+  private static boolean mayBeId(String name, long kinds, String country) {
+    if (SEPARATOR.matchesAnyOf(name) || NO_ID.matcher(name).find()) {
+      return false;
+    }
+    if ((kinds & NameKinds.TEXT) != 0
+        && (name.contains("_") || PhoneNames.LETTER.matchesAnyOf(name))) {
+      return true;
+    }
+    String digits = DIGIT.retainFrom(name);
+    int cut = 0;
+    for (String group : GROUPS.split(name)) {
+      cut += DIGIT.countIn(group);
+      if (cut < digits.length()
+          && (Dialling.isMobile(digits.substring(0, cut), country)
+              || Dialling.isMobile(digits.substring(cut), country))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static Optional<String> shapeFault(
+      String name, long kinds, boolean quoted, String country) {
     if ((kinds & NameKinds.TEXT) != 0) {
       return textFault(name, quoted);
     }
@@ -78,7 +117,7 @@ final class OptOutLine {
     // The first rules drop whatever follows a SIP address, and much punctuation.
     boolean whole =
         PhoneNames.LETTER.matchesNoneOf(name)
-            ? PLAIN.matcher(PhoneNames.inAscii(quoted ? name.replace(',', '.') : name)).matches()
+            ? isOneShortNumber(name, quoted, country)
             : SEPARATOR.matchesNoneOf(name);
     return whole ? Optional.empty() : Optional.of(SEVERAL);
   }
@@ -104,9 +143,19 @@ final class OptOutLine {
     if (DIGIT.countIn(PhoneNames.inAscii(name)) >= FEWEST_DIGITS) {
       return Optional.of(SEVERAL);
     }
-    return quoted
-        ? Optional.empty()
-        : Optional.of(SEVERAL + ". If reports have this very name, put it in double quotes");
+    return quoted ? Optional.empty() : Optional.of(SEVERAL + QUOTE_IT);
+  }
+
+  /**
+   * Takes a number that is too short for {@link Spellings#dialled}, or that a spreadsheet wrote.
+   */
+  private static boolean isOneShortNumber(String name, boolean quoted, String country) {
+    String number = PhoneNames.inAscii(name);
+    if (!PLAIN.matcher(number).matches()) {
+      return quoted && PhoneNames.FORMATTED.matcher(number).matches();
+    }
+    return !NUMBERED.matcher(number).find()
+        && !(number.contains(" ") && hasStrayLastGroup(GROUPS.splitToList(number), country));
   }
 
   private static boolean isOneNumber(String number, String country) {
@@ -116,8 +165,14 @@ final class OptOutLine {
     if (groups.size() == 1) {
       return !plus || digits.length() <= MOST_DIGITS;
     }
-    if (isValid(number, country) || GROUPED_ID.matcher(number).matches()) {
+    if (NUMBERED.matcher(number).find()) {
+      return false;
+    }
+    if (GROUPED_ID.matcher(number).matches()) {
       return true;
+    }
+    if (isValid(number, country)) {
+      return !hasStrayLastGroup(groups, country);
     }
     // Operators issue numbers that the library has yet to list, so only their length can be judged.
     boolean possible =
@@ -125,6 +180,17 @@ final class OptOutLine {
             || Dialling.isPossible("+" + digits, "")
             || (!plus && country.isEmpty() && digits.length() <= MOST_NATIONAL_DIGITS);
     return possible && !DATE.matcher(number).find() && !hasWholeNumber(groups, country);
+  }
+
+  /**
+   * Where numbers vary in length, one with a further value is often valid too. People cut a number
+   * into groups of like size, so a far shorter last group after a whole number is such a value.
+   */
+  private static boolean hasStrayLastGroup(List<String> groups, String country) {
+    int last = groups.size() - 1;
+    return last > 0
+        && 2 * groups.get(last).length() <= groups.get(last - 1).length()
+        && Dialling.isMobile(DIGIT.retainFrom(String.join("", groups.subList(0, last))), country);
   }
 
   /** Whether some groups at either end are a number without the others. */

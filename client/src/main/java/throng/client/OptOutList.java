@@ -43,7 +43,10 @@ public final class OptOutList {
   /** The number of matches is told at most once in so many polls, which is a minute. */
   private static final int MATCHES_POLLS = 120;
 
-  /** While it is read anew, a name takes 26 bytes. The list gets about a quarter of the heap. */
+  /**
+   * While it is read anew, a name takes 26 bytes, and its alias as much. So the list gets a quarter
+   * to a half of the heap.
+   */
   private static final long MAX_NAMES = Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 96);
 
   private final Path file;
@@ -203,21 +206,27 @@ public final class OptOutList {
     }
     if (stamp.equals(stamp())) {
       taken = stamp;
-      use(list, new long[0]);
+      use(list, new long[0], new long[0]);
     }
   }
 
   private void readAgain(Stamp stamp, OptOutNames before) throws IOException {
     OptOutFile list = read(stamp, quietPolls == 0);
     boolean atRest = quietPolls > 0 && stamp.equals(stamp());
-    use(list, atRest && list.whole() ? new long[0] : before.phones.without(list.phones()));
+    if (atRest && list.whole()) {
+      use(list, new long[0], new long[0]);
+    } else {
+      use(list, before.phones.without(list.phones()), before.aliases.without(list.aliases()));
+    }
     taken = atRest ? stamp : null;
   }
 
-  private void use(OptOutFile list, long[] dropped) {
+  private void use(OptOutFile list, long[] dropped, long[] droppedAliases) {
     OptOutNames next =
         new OptOutNames(
-            list.phones().with(dropped), list.kinds() | (dropped.length == 0 ? 0 : latest().kinds));
+            list.phones().with(dropped),
+            list.aliases().with(droppedAliases),
+            list.kinds() | (dropped.length == 0 ? 0 : latest().kinds));
     Optional.ofNullable(names).ifPresent(next::keepMatchesOf);
     names = next;
     notes.accept(

@@ -10,20 +10,29 @@ public final class OptOutNames {
 
   final PhoneSet phones;
 
+  /** Other hashes of the same phones. */
+  final PhoneSet aliases;
+
   /** The {@link NameKinds} of all its names. */
   final long kinds;
 
-  /** By its place in the set, whether a phone has reported. A late write only delays a note. */
+  /** By its place in the sets, whether a phone has reported. A late write only delays a note. */
   private final boolean[] matched;
 
-  OptOutNames(PhoneSet phones, long kinds) {
+  OptOutNames(PhoneSet phones, PhoneSet aliases, long kinds) {
     this.phones = phones;
+    this.aliases = aliases;
     this.kinds = kinds;
-    matched = new boolean[phones.places()];
+    matched = new boolean[phones.places() + aliases.places()];
   }
 
+  boolean contains(long phone) {
+    return placeOf(phone) >= 0;
+  }
+
+  /** As {@link #contains}, and notes a match. */
   boolean excludes(long phone) {
-    int place = phones.placeOf(phone);
+    int place = placeOf(phone);
     if (place >= 0) {
       matched[place] = true;
     }
@@ -35,7 +44,20 @@ public final class OptOutNames {
   }
 
   void keepMatchesOf(OptOutNames earlier) {
-    earlier.matchedPlaces().mapToLong(earlier.phones::at).forEach(this::excludes);
+    earlier.matchedPlaces().mapToLong(earlier::at).forEach(this::excludes);
+  }
+
+  private int placeOf(long phone) {
+    int place = phones.placeOf(phone);
+    if (place >= 0) {
+      return place;
+    }
+    int alias = aliases.placeOf(phone);
+    return alias < 0 ? alias : phones.places() + alias;
+  }
+
+  private long at(int place) {
+    return place < phones.places() ? phones.at(place) : aliases.at(place - phones.places());
   }
 
   private IntStream matchedPlaces() {

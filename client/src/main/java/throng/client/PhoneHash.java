@@ -41,7 +41,15 @@ public final class PhoneHash {
     return Spellings.decoded(name).equals(name) ? sent : byFirstRules(name);
   }
 
-  long byFirstRules(String name) {
+  /**
+   * The other hash that a list holds for a name; that of {@link #listed} if there is none. A caller
+   * may bring a hash from another feed, whose {@link #alias} this one does not know.
+   */
+  long listedAlias(String name, long listed) {
+    return firstRules ? byFirstRules(name) : alias(name, listed);
+  }
+
+  private long byFirstRules(String name) {
     return hash(PhoneNames.canonical(name, country));
   }
 

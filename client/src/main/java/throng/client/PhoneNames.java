@@ -76,7 +76,7 @@ public final class PhoneNames {
   private static final int SHORTEST_NIL_ID = 14;
 
   /** A whole number as a data frame or spreadsheet shows it: 15550100.0 or 15,550,100. */
-  private static final Pattern FORMATTED =
+  static final Pattern FORMATTED =
       Pattern.compile("([+-]?\\d{1,3}(?:,\\d{3})+|[+-]?\\d+)(?:[.,]0+)?");
 
   private record Flaw(String cause, Pattern pattern) {

@@ -1,7 +1,9 @@
 package throng.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static throng.client.SpellingsTest.KEY;
 import static throng.client.SpellingsTest.OLD_KEY;
 import static throng.client.SpellingsTest.asBytes;
@@ -19,7 +21,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OptOutCheckTest {
   private static final String NUMBER = "+393471234567";
@@ -89,6 +93,148 @@ class OptOutCheckTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"sip:393471234567@ims", "+5215512345001", "0x4a6b4c6d", NUMBER})
+  void aHashFromAnotherFeedIsExcludedIfItsNameIsListed(String name) throws IOException {
+    for (byte[] key : List.of(OLD_KEY, KEY)) {
+      PhoneHash hash = new PhoneHash(key, "");
+      OptOutNames list = names(name, hash);
+
+      assertThat(new OptOutCheck(hash).add(() -> list, () -> list)).accepts(hash.of(name));
+      assertThat(list.phones.size()).isOne();
+      assertThat(list.matches()).isOne();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("leak-26: under an old key, another feed's hash of an unusual spelling is missed")
+  void aHashFromAnotherFeedIsExcludedIfAnotherSpellingIsListed() throws IOException {
+    PhoneHash hash = new PhoneHash(OLD_KEY, "");
+    OptOutNames list = names(NUMBER, hash);
+
+    assertThat(new OptOutCheck(hash).add(() -> list, () -> list))
+        .accepts(hash.of("sip:393471234567@ims"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "IT | +393471234560 1",
+        "IT | +39 347 123 4560 1",
+        "IT | +393471234560 (2)",
+        "IT | \"3471234560-1\"",
+        "DE | 01712345678 1",
+        "EE | 512 3640 1",
+        "EE | 512 3640 (2)",
+        "DE | 0171 2345678 1",
+        "AT | 0664 1234567 12",
+        "AT | 0664 123 45 67 (12)",
+        "'' | 1. 3471234567",
+        "'' | 2) 347 123 4567",
+        "IT | \"+393471234560,1\"",
+        "IT | \"3471234560,12\"",
+        "IT | \"3471234560/3471234561\"",
+        "IT | 34712345603471234561",
+        "GB | 0740012345607400123457",
+        "US | 20255501422025550143",
+        "'' | 393471234560393471234561"
+      })
+  void aNumberWithMoreIsRefusedWhereNumbersVaryInLength(String country, String line) {
+    assertThatThrownBy(() -> names(NUMBER + "\n" + line, new PhoneHash(KEY, country)))
+        .hasMessageStartingWith("line 2 ");
+  }
+
+  @Test
+  @ExpectedToFail("leak-25: a number and more digits may read as one other number or id")
+  void aNationalNumberWithMoreDigitsIsRefusedWithNoCountry() {
+    assertThat(List.of("2 3471234560", "34712345603471234561"))
+        .allSatisfy(line -> assertThatThrownBy(() -> names(NUMBER + "\n" + line)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      "leak-25: a further value that looks like a last group makes another valid number")
+  void aValueThatLooksLikeALastGroupIsRefused() {
+    assertThatThrownBy(() -> names("0812-342-506 12", new PhoneHash(KEY, "ID")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "AT, 0664 123 45 67",
+    "AT, +43 664 1234 567",
+    "DE, 0171 2345 6789",
+    "FI, 040 123 45 67",
+    "ID, 0812-345-678-90",
+    "US, 1 2025550142",
+    "IT, '\"3,471,234,567\"'",
+    "IT, '\"3471234567,0\"'"
+  })
+  void oneNumberInUsualGroupsIsListed(String country, String line) throws IOException {
+    PhoneHash hash = new PhoneHash(KEY, country);
+
+    assertThat(names(line, hash).excludes(hash.of(line))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "222011234500000_490154203230000",
+        "222011234500000:490154203230000",
+        "393471234560_490154203230000",
+        "100234000-01",
+        "6d92078a-8246-4ba4-ae5b-76104861e7dc_1"
+      })
+  void anIdOfTwoPartsCanBeListedInQuotes(String id) throws IOException {
+    for (String country : List.of("", "IT", "DE")) {
+      PhoneHash hash = new PhoneHash(KEY, country);
+
+      assertThat(names(NUMBER + "\n\"" + id + '"', hash).excludes(hash.of(id))).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "IT", "DE", "DK", "IN", "MX"})
+  void randomIdsThatLookLikeNumbersByChanceRefuseNoList(String country) throws IOException {
+    List<Supplier<String>> schemes =
+        List.of(
+            () -> Long.toString(random.nextLong(1L << 41), 36),
+            () -> Long.toUnsignedString(random.nextLong()));
+    for (Supplier<String> scheme : schemes) {
+      String ids = Stream.generate(scheme).limit(5000).collect(joining("\n"));
+      String list = "20481234\n" + ids + (ids.contains("z") ? "\nz2048123" : "");
+      PhoneHash hash = new PhoneHash(KEY, country);
+
+      assertThat(names(list, hash).phones.size()).isGreaterThan(5000);
+      assertThatThrownBy(() -> names("A:2048123\n" + list, hash)).hasMessageStartingWith("line 1 ");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"# exported 2027-01-09\nMSISDN", "\nphone", "sep=,\nNumber"})
+  void aListWithOnlyATitleStopsNoReport(String list) throws IOException {
+    assertThat(check(list).phone(NUMBER)).isNotEqualTo(Feed.NO_PHONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Number", "# today\nRufnummer", "sep=,\nphone", "Export\n\nNumero"})
+  void aHeadingIsNoKindOfName(String heading) throws IOException {
+    assertThat(check(heading + "\n" + NUMBER).phone("sub-x1")).isEqualTo(Feed.NO_PHONE);
+  }
+
+  @Test
+  @ExpectedToFail("leak-25: a word under a list's numbers lets text names pass unchecked")
+  void aFooterIsNoKindOfName() throws IOException {
+    assertThat(check(NUMBER + "\nTotal").phone("sub-x1")).isEqualTo(Feed.NO_PHONE);
+  }
+
+  @Test
+  void aWordMayStillBeAName() throws IOException {
+    assertThat(names("ann\n" + NUMBER).excludes(new PhoneHash(KEY, "").of("ann"))).isTrue();
+    assertThat(check("ann").phone(NUMBER)).isEqualTo(Feed.NO_PHONE);
+    assertThat(check(NUMBER + "\nnobody").phone("bob")).isNotEqualTo(Feed.NO_PHONE);
+  }
+
   private byte[] bytes(int length) {
     byte[] bytes = new byte[length];
     random.nextBytes(bytes);
@@ -105,13 +251,13 @@ class OptOutCheckTest {
   }
 
   private static OptOutNames names(String text) throws IOException {
+    return names(text, new PhoneHash(KEY, ""));
+  }
+
+  private static OptOutNames names(String text, PhoneHash hash) throws IOException {
     OptOutFile file =
         OptOutFile.read(
-            new ByteArrayInputStream(text.getBytes(UTF_8)),
-            new PhoneHash(KEY, ""),
-            false,
-            10_000,
-            () -> {});
-    return new OptOutNames(file.phones(), file.kinds());
+            new ByteArrayInputStream(text.getBytes(UTF_8)), hash, false, 10_000, () -> {});
+    return new OptOutNames(file.phones(), file.aliases(), file.kinds());
   }
 }

@@ -18,22 +18,29 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class OptOutListTest {
-  private static final PhoneHash HASH = new PhoneHash(SpellingsTest.KEY, "GB");
   private static final String NUMBER = "+447400123456";
 
   private final List<String> notes = new ArrayList<>();
+  private final PhoneHash hash;
   private long now;
   private Path file;
   private OptOutList list;
 
+  OptOutListTest(boolean upgraded) {
+    hash = new PhoneHash(upgraded ? SpellingsTest.OLD_KEY : SpellingsTest.KEY, "GB");
+  }
+
   @BeforeEach
   void create(@TempDir Path folder) {
     file = folder.resolve("opt-outs.txt");
-    list = new OptOutList(file, HASH, notes::add, () -> now);
+    list = new OptOutList(file, hash, notes::add, () -> now);
   }
 
   @ParameterizedTest
@@ -150,6 +157,17 @@ class OptOutListTest {
   }
 
   @Test
+  void aCutListKeepsBothHashesOfAName() throws IOException {
+    String name = "sip:447400123456@ims";
+    write(name + "\n# end\n");
+    write("a\n");
+    assertThat(listed(name)).hasSize(1);
+
+    write("a\n# end\n");
+    assertThat(listed(name)).isEmpty();
+  }
+
+  @Test
   void namesAreTakenFromAListThatNeverRests() throws IOException {
     write("# end\n");
     for (int i = 0; i < 5; i++) {
@@ -186,13 +204,13 @@ class OptOutListTest {
             .collect(Collectors.joining());
     write(names + "# end");
     assertThat(IntStream.range(0, 200_000))
-        .allMatch(i -> list.await().excludes(HASH.of("p" + i)) == (i % 2 == 0));
+        .allMatch(i -> list.await().excludes(hash.of("p" + i)) == (i % 2 == 0));
 
     write(names + "a,b\r\n");
     assertThat(list.problem().orElseThrow()).contains("line 100001 ");
     byte[] bytes = names.getBytes(StandardCharsets.UTF_8);
     assertThatThrownBy(
-            () -> OptOutFile.read(new ByteArrayInputStream(bytes), HASH, false, 99_999, () -> {}))
+            () -> OptOutFile.read(new ByteArrayInputStream(bytes), hash, false, 99_999, () -> {}))
         .hasMessageContaining("over 99999 names");
   }
 
@@ -257,6 +275,6 @@ class OptOutListTest {
   }
 
   private List<String> listed(String... names) {
-    return Stream.of(names).filter(name -> list.await().excludes(HASH.of(name))).toList();
+    return Stream.of(names).filter(name -> list.await().excludes(hash.of(name))).toList();
   }
 }
