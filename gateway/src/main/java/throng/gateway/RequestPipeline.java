@@ -106,6 +106,9 @@ public final class RequestPipeline {
             .classicUpperBounds(0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 5)
             .withoutExemplars()
             .register(context.metrics());
+    // A wrong path may hold a key, so the log and the metrics do not repeat it.
+    routes.onUnrouted(
+        (request, response) -> new Visit("other", request, any -> new byte[0]).record(response));
   }
 
   /** Adds a route that needs an API key, and whose errors are problem details. */
@@ -130,15 +133,16 @@ public final class RequestPipeline {
         path,
         new KeyAdmission(
             authenticate,
-            (head, problem) -> new Visit(path, head, handler).record(refuse.apply(head, problem))));
+            (head, problem) ->
+                new Visit(path, head, handler::audited).record(refuse.apply(head, problem))));
     routes.on(
         method,
         path,
         request -> {
-          Visit visit = new Visit(path, request, handler);
+          Visit visit = new Visit(path, request, handler::audited);
           return completedFuture(request)
               .thenApply(authenticate)
-              .thenCompose(visit::serve)
+              .thenCompose(key -> visit.serve(key, handler))
               .exceptionally(failure -> refuse.apply(request, problem(failure)))
               .thenApply(visit::record);
         });
@@ -157,7 +161,7 @@ public final class RequestPipeline {
     return partners.admitEvent(
         keyOf(request),
         caller -> {
-          Visit visit = new Visit(request.path(), request, handler);
+          Visit visit = new Visit(request.path(), request, handler::audited);
           return follower
               .inOneHistory(() -> completedFuture(caller).thenCompose(work))
               .whenComplete(
@@ -169,7 +173,7 @@ public final class RequestPipeline {
 
   /** Enters an event in the audit log that a stream got from an equal one, at no cost. */
   public void onSharedEvent(PartnerKey key, Request request, Handler handler, Extent extent) {
-    new Visit(request.path(), request, handler).log(Optional.of(key.name()), 200, extent);
+    new Visit(request.path(), request, handler::audited).log(Optional.of(key.name()), 200, extent);
   }
 
   /** Adds a JSON document that needs no key. */
@@ -222,17 +226,17 @@ public final class RequestPipeline {
     private final long startMillis = loop.elapsedMillis();
     private final String path;
     private final Request request;
-    private final Handler handler;
+    private final Function<Request, byte[]> audited;
     private @Nullable PartnerKey known;
     private @Nullable Caller caller;
 
-    Visit(String path, Request request, Handler handler) {
+    Visit(String path, Request request, Function<Request, byte[]> audited) {
       this.path = path;
       this.request = request;
-      this.handler = handler;
+      this.audited = audited;
     }
 
-    CompletableFuture<Response> serve(PartnerKey key) {
+    CompletableFuture<Response> serve(PartnerKey key, Handler handler) {
       known = key;
       Partners.requireOrigin(key, request.header("Origin"));
       return partners.admit(
@@ -278,7 +282,7 @@ public final class RequestPipeline {
 
     void log(Optional<String> key, int status, Extent extent) {
       // A stranger may have put a key in the body.
-      String question = key.isEmpty() ? "" : AuditLog.Entry.excerpt(handler.audited(request));
+      String question = key.isEmpty() ? "" : AuditLog.Entry.excerpt(audited.apply(request));
       audit.add(entry(key, status, extent, question));
     }
 

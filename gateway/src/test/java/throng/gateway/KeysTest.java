@@ -106,6 +106,22 @@ class KeysTest {
         .isEqualTo(200);
   }
 
+  @Test
+  void aWrongPathOrMethodIsAuditedWithoutWhatTheCallerWrote() throws IOException {
+    // The OpenAPI document has neither, so they can't go through the cluster's checked calls.
+    for (String path : List.of("/v1/secret", "/v1/count")) {
+      cluster.world.await(
+          CompletableFuture.completedFuture(
+                  GatewayCluster.request(GatewayCluster.KEY, "PUT", path, "secret"))
+              .thenComposeAsync(cluster.routes()::handle, cluster.gateways.get(0).loop()));
+    }
+
+    List<JsonNode> lines = audit(cluster);
+    assertThat(lines).map(line -> line.path("status").asInt()).containsExactly(404, 405);
+    assertThat(lines).allMatch(line -> line.hasNonNull("key"));
+    assertThat(lines.toString()).doesNotContain("secret");
+  }
+
   /** The first gateway's audit log, once it is written. */
   static List<JsonNode> audit(GatewayCluster cluster) throws IOException {
     cluster.world.runFor(3000);

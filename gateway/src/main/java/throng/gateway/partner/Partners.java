@@ -89,7 +89,7 @@ public final class Partners {
 
   /** For the audit log: the key in an {@code Authorization} header, even one that is refused. */
   public Optional<PartnerKey> shownIn(@Nullable String authorization) {
-    return bearer(authorization).map(secret -> byHash.get(PartnerKey.hashOf(secret)));
+    return bearer(authorization).map(secret -> keysByHash().get(PartnerKey.hashOf(secret)));
   }
 
   /**
@@ -228,6 +228,10 @@ public final class Partners {
     if (!follower.majority().everHeard()) {
       throw Problem.unavailable("this gateway has yet to read the list of keys from storage");
     }
+    return keysByHash();
+  }
+
+  private Map<String, PartnerKey> keysByHash() {
     if (!Equivalence.identity().equivalent(indexed, follower.catalog())) {
       indexed = follower.catalog();
       List<PartnerKey> keys = follower.catalog().keys();

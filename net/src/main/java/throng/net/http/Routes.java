@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +28,8 @@ public final class Routes {
   private final Map<String, Resource> prefixes = new TreeMap<>(Comparator.reverseOrder());
 
   private final Map<String, Admission> admissions = new HashMap<>();
+
+  private BiConsumer<Request, Response> unrouted = (request, response) -> {};
 
   private record Resource(Map<String, Function<Request, CompletableFuture<Response>>> methods) {}
 
@@ -63,6 +67,11 @@ public final class Routes {
     admissions.put(path, admission);
   }
 
+  /** Sets who hears of each request with a wrong path or method, and of its answer. */
+  public void onUnrouted(BiConsumer<Request, Response> listener) {
+    unrouted = listener;
+  }
+
   Admission admission(Request head) {
     return admissions.getOrDefault(head.path(), Admission.BY_CERTIFICATE);
   }
@@ -78,6 +87,16 @@ public final class Routes {
               .findFirst()
               .orElse(null);
     }
+    CompletableFuture<Response> answer = answer(resource, request);
+    if (resource != null && resource.methods.containsKey(request.method())) {
+      return answer;
+    }
+    return answer
+        .whenComplete((response, never) -> unrouted.accept(request, response))
+        .exceptionally(Routes::bug);
+  }
+
+  private static CompletableFuture<Response> answer(@Nullable Resource resource, Request request) {
     if (resource == null) {
       return completedFuture(Response.problem(404, "there is nothing at this path"));
     }
