@@ -54,6 +54,7 @@ A model tester found these on real clusters. Each has a test in `OptOutCheckTest
 | Refuse every run of digits that splits into two numbers | Some random 64-bit ids do. |
 
 The library's example mobile numbers were varied in digits and length for every region, and printed in three formats. None of those 2,334 lines is refused.
+With ` 1` behind them, 13 are still taken, with ` 12` 38, and with ` (2)` none.
 
 **Cost.** A mobile number that is really written as `0664 1234567 12` must be listed as digits alone.
 
