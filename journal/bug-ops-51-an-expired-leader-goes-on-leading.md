@@ -11,3 +11,6 @@
 **Test.** `ExpiredLeaderTest`. Without the fix, no other member led within a minute.
 
 **Cost.** A leader that was renewed, and still has a stream from before, must dial again when the old certificate expires.
+
+A second tester found a larger cost. All certificates of a new cluster end together, and sealing now stops at that moment: a renewal that was 90 s late cost 28,800 reports and 17 epochs of 2 s.
+Release 0.5.0 lost none, since it ran on over its open streams until one broke. `cert renew` alone ends the stop.
