@@ -238,7 +238,8 @@ public final class LoadShedder {
     double part = (double) ageMillis / epochs.lengthMillis();
     double offered = load.offered / part;
     double share = Shedding.ALL * (limit / offered);
-    boolean leap = load.sample.hasLeapt() && offered > Pace.TRUST * load.forecast;
+    boolean leap =
+        load.sample.hasLeapt() && offered > Math.max((double) limit, Pace.TRUST * load.forecast);
     if (part >= TELLING_PART && part < 1 && leap && newPhones.isMeasured()) {
       double unknown = newPhones.unknown(load, before(epoch), 1 / part);
       project(load, Math.min(share, newPhones.share(load, offered, unknown, limit)));
@@ -304,7 +305,10 @@ public final class LoadShedder {
     load.unknownPhones = newPhones.unknown(load, before, 1);
     load.phonesBefore = before.sample.phones();
     load.shareBefore = before.share;
-    lower(load, (int) newPhones.share(load, expected(load), load.unknownPhones, limit));
+    // Early scans have added a whole epoch's new phones already, so shedding them saves nothing.
+    if (Math.min(likelyAdmitted(epoch), before.share) < Shedding.ALL) {
+      lower(load, (int) newPhones.share(load, expected(load), load.unknownPhones, limit));
+    }
   }
 
   private static double expected(EpochLoad load) {

@@ -63,6 +63,13 @@ class NewPhonesTest {
   }
 
   @Test
+  void aRiseThatTheCoreKeepsUpWithIsTakenWhole() {
+    run(4, USUAL, 1);
+    assertThat(run(1, BEST * 8 / 10, 1))
+        .allMatch(each -> each.share == Shedding.ALL && each.guess == Shedding.ALL);
+  }
+
+  @Test
   void aBacklogOfKnownPhonesIsTakenWhole() {
     run(4, USUAL, 1);
     assertThat(run(2, USUAL, 2)).allMatch(each -> each.share == Shedding.ALL);
