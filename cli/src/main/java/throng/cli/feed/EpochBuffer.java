@@ -14,12 +14,16 @@ final class EpochBuffer {
 
   final long epoch;
 
+  /** The clock's epoch when the first of these rows came, or {@link Epochs#NONE}. */
+  final long waitingSince;
+
   private final LongArrayList ids = new LongArrayList(3);
   private final DoubleArrayList values = new DoubleArrayList(VALUES);
   private BitSet placed = new BitSet();
 
-  EpochBuffer(long epoch) {
+  EpochBuffer(long epoch, long waitingSince) {
     this.epoch = epoch;
+    this.waitingSince = waitingSince;
   }
 
   void add(Row row) {

@@ -3,9 +3,11 @@ package throng.cli.feed;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import throng.client.Verdict;
@@ -89,7 +91,7 @@ final class Replay {
       // A late row that the open epoch would take waits too: sending it would close that epoch.
       boolean carried =
           epoch < clock && row.timeMillis() >= epochs.referenceMillis(clock) - rules.carryMillis();
-      waiting.computeIfAbsent(carried ? clock : epoch, EpochBuffer::new).add(row);
+      waiting.computeIfAbsent(carried ? clock : epoch, at -> new EpochBuffer(at, clock)).add(row);
       held++;
     }
     if (++added % (capacity / 2) == 0) {
@@ -135,10 +137,24 @@ final class Replay {
   private void decide(long through) throws TimeInDoubt {
     if (!settled) {
       if (advanced) {
-        survey.forgetBefore(epochs.startMillis(clock) - STREAMS_MEMORY.toMillis());
+        forgetThePast();
       }
       Span found = survey.span(clock, through);
       span = advanced ? found.with(new Span(span.first(), clock)) : found;
+    }
+  }
+
+  /** Fast rows that wait would pass for a crowd without the rows that they came among. */
+  private void forgetThePast() {
+    List<EpochBuffer> oldestFirst =
+        waiting.values().stream()
+            .sorted(Comparator.comparingLong(each -> each.waitingSince))
+            .toList();
+    long crowded = EpochBuffer.crowdedAt(oldestFirst, rules.k());
+    long since =
+        crowded == Epochs.NONE ? clock : Objects.requireNonNull(waiting.get(crowded)).waitingSince;
+    if (since != Epochs.NONE) {
+      survey.forgetBefore(epochs.startMillis(since) - STREAMS_MEMORY.toMillis());
     }
   }
 

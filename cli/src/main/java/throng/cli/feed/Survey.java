@@ -19,6 +19,9 @@ final class Survey {
   private static final int MAX_PHONES = 100_000;
   private static final Duration WINDOW = Duration.ofMinutes(5);
 
+  /** One wrong clock in so many needs no option. */
+  private static final double WRONG_ONE_IN = 50;
+
   /** Time never leaps further unasked. */
   static final Duration LEAP = Duration.ofDays(1);
 
@@ -109,6 +112,7 @@ final class Survey {
     if (!stated.end) {
       checkEnds(tracks, span, clock, through);
     }
+    checkStrays(tracks, span, clock, through);
     return span;
   }
 
@@ -132,7 +136,7 @@ final class Survey {
     long[] every = Timeline.epochsOf(all);
     Attendance inEpoch = new Attendance(all, 1);
     Attendance inDay = new Attendance(all, inEpochs(LEAP));
-    long few = all.stream().mapToLong(each -> each.epochs().length).sum() / Timeline.STRAY_ONE_IN;
+    long few = reports(all) / Timeline.STRAY_ONE_IN;
     Span busy = Span.EMPTY;
     long reports = 0;
     long others = 0;
@@ -200,6 +204,41 @@ final class Survey {
           span,
           both ? narrow : new Span(span.first(), narrow.last()));
     }
+  }
+
+  /**
+   * A thin start or end looks like wrong clocks in each of its epochs, but adds up to more than
+   * they do.
+   */
+  private void checkStrays(List<Track> tracks, Span span, long clock, long through)
+      throws TimeInDoubt {
+    List<Track> before = within(tracks, new Span(clock, span.first() - 1));
+    List<Track> after = within(tracks, new Span(span.last() + 1, through));
+    Span whole = span;
+    for (List<Track> strays : List.of(before, after)) {
+      if (isCrowd(new Attendance(strays, window).peak())
+          && exceedsWrongClocks(strays.size(), tracks.size())
+          && reports(strays) * WRONG_ONE_IN > reports(tracks)) {
+        whole = whole.with(crowdsSpan(strays));
+      }
+    }
+    if (!whole.equals(span)) {
+      throw new TimeInDoubt(
+          "over 2%% of the phones report outside its busy time, %s to %s, and may have wrong clocks"
+              .formatted(epochs.start(span.first()), epochs.start(span.last() + 1)),
+          whole,
+          span);
+    }
+  }
+
+  /** Chance, which picks the sample and the riders, is allowed three deviations. */
+  private static boolean exceedsWrongClocks(int phones, int all) {
+    double wrong = all / WRONG_ONE_IN;
+    return phones > wrong + 3 * Math.sqrt(wrong);
+  }
+
+  private static long reports(List<Track> tracks) {
+    return tracks.stream().mapToLong(each -> each.epochs().length).sum();
   }
 
   private static List<Track> within(List<Track> tracks, Span span) {

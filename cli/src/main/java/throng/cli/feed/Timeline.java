@@ -65,7 +65,8 @@ final class Timeline {
     // window.
     Attendance inWindow = new Attendance(tracks, window);
     int fewInWindow = Math.max(k - 1, inWindow.peak() / STRAY_ONE_IN);
-    int fewInEpoch = inEpoch.peak() / STRAY_ONE_IN;
+    // An epoch in which every phone reports at once says nothing of the crowd's usual rate.
+    long fewInEpoch = Math.min(inEpoch.peak(), inWindow.peak() / usualStep()) / STRAY_ONE_IN;
     int last = epochs.length - 1;
     while (last > 0
         && (inEpoch.from(epochs[last]) <= fewInEpoch

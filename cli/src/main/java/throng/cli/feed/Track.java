@@ -1,5 +1,6 @@
 package throng.cli.feed;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import throng.model.Epochs;
@@ -17,7 +18,7 @@ record Track(long[] epochs, double step, double length) {
   /** Takes times in any order. A phone whose step is over {@code maxStep} has no pace. */
   static Track of(long[] millis, Epochs epochs, long maxStep) {
     Arrays.sort(millis);
-    long[] gaps = longestRun(millis, maxStep * epochs.lengthMillis());
+    long[] gaps = longestRun(withoutRepeats(millis, epochs), maxStep * epochs.lengthMillis());
     double step = gaps.length == 0 ? 0 : (double) gaps[(gaps.length - 1) / 2];
     // The longest gap may be a clock's jump, so it counts as the shortest.
     long unbroken =
@@ -29,6 +30,17 @@ record Track(long[] epochs, double step, double length) {
             .mapToLong(i -> epochs.at(millis[i]))
             .toArray();
     return new Track(distinct, step / epochs.lengthMillis(), length / epochs.lengthMillis());
+  }
+
+  /** A report within half an epoch of another repeats it, and says nothing of the pace. */
+  private static long[] withoutRepeats(long[] millis, Epochs epochs) {
+    LongArrayList kept = new LongArrayList(millis.length);
+    for (long time : millis) {
+      if (kept.isEmpty() || time - kept.topLong() >= epochs.lengthMillis() / 2) {
+        kept.add(time);
+      }
+    }
+    return kept.toLongArray();
   }
 
   /** The gaps, from the shortest, of the longest stretch of times that has none over a limit. */
@@ -44,7 +56,6 @@ record Track(long[] epochs, double step, double length) {
     }
     return IntStream.range(first, last)
         .mapToLong(i -> millis[i + 1] - millis[i])
-        .filter(gap -> gap > 0)
         .sorted()
         .toArray();
   }

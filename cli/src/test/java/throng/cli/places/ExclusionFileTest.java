@@ -44,6 +44,25 @@ class ExclusionFileTest {
         .hasMessageContaining("radius");
   }
 
+  @Test
+  void aUnitThatIsApartFromItsRadiusOrMisnamedIsNotPassedOver() {
+    String circle = feature("{'type':'Point','coordinates':[10.1,45.1],'radius':1.5}");
+    String point = point("10.1,45.1").replace("'name'", "'radius':1.5,'name'");
+
+    assertThatThrownBy(() -> read(circle.replace("'name'", "'radius_units':'km','name'")))
+        .hasMessageContaining("radius_units");
+    assertThatThrownBy(() -> read(point.replace("'name'", "'distance_unit':'km','name'")))
+        .hasMessageContaining("distance_unit");
+  }
+
+  @Test
+  void aUnitMayBeInThePlural() throws IOException {
+    String point = point("10.1,45.1");
+
+    assertThat(read(point.replace("'name'", "'radius':1.5,'units':'kms','name'")))
+        .isEqualTo(read(point.replace("'name'", "'radius':1500,'name'")));
+  }
+
   private static String point(String position) {
     return feature("{'type':'Point','coordinates':[" + position + "]}");
   }

@@ -116,6 +116,10 @@ public final class PlaceFeatures {
                 () ->
                     PlaceSetting.RADIUS.in(feature.path("properties"), path + ".properties", point))
             .or(() -> PlaceSetting.RADIUS.in(feature, path, point));
+    if (point) {
+      PlaceSetting.RADIUS.checkNoUnitIsApart(
+          List.of(feature.path("geometry"), feature.path("properties"), feature), path);
+    }
     Envelope box = shape.getEnvelopeInternal();
     // A circle that was exported as a polygon often keeps its radius, and is twice as tall.
     if (!point

@@ -30,9 +30,9 @@ final class PlaceSetting {
           ".*radius.*|(rad|radii|diam|diameter|buff?(er)?(dist|distance|size)?)(in)?(%1$s)?|r(%1$s)",
           Map.of(
               "m meter meters metre metres", 1.0,
-              "km kilometer kilometers kilometre kilometres", 1000.0,
+              "km kms kilometer kilometers kilometre kilometres", 1000.0,
               "ft foot feet", 0.3048,
-              "yd yard yards", 0.9144,
+              "yd yds yard yards", 0.9144,
               "mi mile miles", 1609.344),
           Doubles::tryParse,
           "a number of metres, such as 80 or 62.5");
@@ -88,14 +88,7 @@ final class PlaceSetting {
    * @param needed whether a default would take its place, so that a look-alike matters
    */
   Optional<Double> in(JsonNode object, String path, boolean needed) {
-    Map<String, String> given = new LinkedHashMap<>();
-    for (Map.Entry<String, JsonNode> each : object.properties()) {
-      JsonNode value = each.getValue();
-      String text = value.isContainerNode() ? value.toString() : value.asText().strip();
-      if (!value.isNull() && !text.isEmpty()) {
-        given.put(each.getKey(), text);
-      }
-    }
+    Map<String, String> given = members(object);
     Double found = null;
     for (Map.Entry<String, String> each : given.entrySet()) {
       Matcher key = named.matcher(letters(each.getKey()));
@@ -122,6 +115,49 @@ final class PlaceSetting {
       }
     }
     return Optional.ofNullable(found);
+  }
+
+  /**
+   * Refuses a bare number in one of a feature's objects if a unit that may be its own stands where
+   * it is not read.
+   */
+  void checkNoUnitIsApart(List<JsonNode> objects, String path) {
+    List<Map<String, String>> all = objects.stream().map(PlaceSetting::members).toList();
+    if (all.stream().noneMatch(given -> hasBareNumber(given, path))) {
+      return;
+    }
+    for (Map<String, String> given : all) {
+      given.forEach(
+          (key, text) -> {
+            Double unit = units.get(letters(text));
+            if (letters(key).matches("(" + stem + "|dist|distance|length|buffer)?" + UNIT)
+                && (unit == null ? letters(key).startsWith(stem) : unit != 1)) {
+              throw AreaException.invalid(
+                  path,
+                  "has '%s', which may be the unit of its %2$s; remove it, or give '%2$s' with its unit"
+                      .formatted(key, name));
+            }
+          });
+    }
+  }
+
+  private boolean hasBareNumber(Map<String, String> given, String path) {
+    return given.entrySet().stream()
+            .anyMatch(
+                each -> letters(each.getKey()).equals(stem) && plain.apply(each.getValue()) != null)
+        && statedUnit(given, path) == null;
+  }
+
+  private static Map<String, String> members(JsonNode object) {
+    Map<String, String> given = new LinkedHashMap<>();
+    for (Map.Entry<String, JsonNode> each : object.properties()) {
+      JsonNode value = each.getValue();
+      String text = value.isContainerNode() ? value.toString() : value.asText().strip();
+      if (!value.isNull() && !text.isEmpty()) {
+        given.put(each.getKey(), text);
+      }
+    }
+    return given;
   }
 
   /** A plain {@code unit} may be a hospital's, so it counts only if it names one of ours. */

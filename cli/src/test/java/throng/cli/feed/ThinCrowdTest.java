@@ -1,0 +1,168 @@
+package throng.cli.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import throng.model.Epochs;
+
+/** True rows that are few beside a recording's busiest time are not taken for wrong clocks. */
+class ThinCrowdTest extends Recordings {
+  private static final int YEAR = 365 * 86_400;
+  private static final int TRIP = 120;
+
+  private record Report(double second, long phone) {}
+
+  private final SplittableRandom random = new SplittableRandom(Integer.getInteger("seed", 1));
+  private final List<Report> reports = new ArrayList<>();
+  private final Cluster cluster = new Cluster(Epochs.NONE, Replay.WINDOW_ROWS);
+  private long names;
+
+  @ParameterizedTest
+  @CsvSource({"240, 600, 0", "240, 600, 3600", "240, 0, 0", "280, 890, -3600"})
+  void anEpochInWhichAllPhonesReportIsNotTheWholeRecording(int step, int snapshot, int error) {
+    steady(3000, 0, 900, step);
+    names = 0;
+    steady(3000, snapshot, snapshot + 10, 10);
+    skew(50, error);
+    send();
+
+    assertCovers(900);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7200, YEAR})
+  void aStreamRemembersARushWhileItsFastRowsWait(int error) {
+    steady(5000, 0, 300, 10);
+    steady(50, 0, 7560, 10);
+    sort();
+    long[] pauses = {rowsBefore(4200), rowsBefore(7230)};
+    skew(50, error);
+    send(pauses);
+
+    assertCovers(7560);
+  }
+
+  @Test
+  void repeatedReportsDoNotShortenAPhonesStay() {
+    steady(100, 0, 799, 30);
+    steady(2500, 300, 500, 30);
+    List.copyOf(reports).forEach(each -> reports.add(new Report(each.second + 1, each.phone)));
+    send();
+
+    assertCovers(800);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 900, 600, 900", "420, 900, 0, 300", "0, 900, 300, 600"})
+  void aThinStartOrEndIsCountedOrAskedAbout(int from, int to, int rushFrom, int rushTo) {
+    trips(100, from, to);
+    trips(2500, rushFrom, rushTo);
+    send();
+
+    if (cluster.fails()) {
+      assertThat(cluster.visited).isEmpty();
+      assertThat(cluster.doubt.whole).isEqualTo(new Span(NOW, NOW + 89));
+    } else {
+      assertCovers(900);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("feed-2: a sorted stream that pauses among its slow clocks starts time there")
+  void aPauseAmongSlowClocksCostsNoGoodRow() {
+    steady(3000, 0, 200, 10);
+    skew(50, -YEAR);
+    sort();
+    send(1000);
+
+    assertCovers(200);
+  }
+
+  @Test
+  @ExpectedToFail("feed-2: a stream with 8% of fast clocks is in doubt, and counts no row")
+  void aStreamInDoubtCountsTheRowsBeforeIt() {
+    steady(900, 0, 200, 10);
+    sort();
+    skew(12, 3600);
+    send();
+
+    assertThat(cluster.replay(List.of()).taken).isEqualTo(16_500);
+  }
+
+  @Test
+  @ExpectedToFail("feed-2: riders' stuck clocks pile up in one epoch, and put a file in doubt")
+  void twoStuckClocksInAHundredRidersNeedNoOption() {
+    trips(500, 0, 1800);
+    reports.replaceAll(each -> each.phone % 50 == 0 ? new Report(-3600, each.phone) : each);
+    send();
+
+    assertCovers(1800);
+  }
+
+  @Test
+  @ExpectedToFail("feed-2: under k phones that outlast the crowd are refused, and the run passes")
+  void aFewPhonesThatWereThereFromTheStartAndGoOnAreCountedOrALoss() {
+    cluster.add(recording(NOW, 10, 100)).add(recording(NOW + 10, 5, 2));
+
+    assertThat(cluster.fails() || cluster.refused.isEmpty()).isTrue();
+  }
+
+  private void assertCovers(int seconds) {
+    assertThat(cluster.fails()).as("fails, with the doubt %s", cluster.doubt).isFalse();
+    assertThat(cluster.visited).startsWith(NOW).endsWith(NOW + seconds / 10 - 1);
+    assertThat(cluster.refused.keySet())
+        .allMatch(row -> reports.get(row.intValue() - 1).phone % 50 == 0);
+  }
+
+  private void steady(int phones, int from, int to, int step) {
+    for (int i = 0; i < phones; i++, names++) {
+      for (double at = from + random.nextDouble(step); at < to; at += step) {
+        reports.add(new Report(at, names));
+      }
+    }
+  }
+
+  private void trips(int atOnce, int from, int to) {
+    for (int i = 0; i < atOnce * (to - from + TRIP) / TRIP; i++, names++) {
+      double start = random.nextDouble(from - TRIP, to);
+      for (double at = start; at < Math.min(to, start + TRIP); at += 10) {
+        if (at >= from) {
+          reports.add(new Report(at, names));
+        }
+      }
+    }
+  }
+
+  private void skew(int oneIn, int seconds) {
+    reports.replaceAll(
+        each -> each.phone % oneIn == 0 ? new Report(each.second + seconds, each.phone) : each);
+  }
+
+  private void sort() {
+    reports.sort(Comparator.comparingDouble(Report::second));
+  }
+
+  private long rowsBefore(int second) {
+    return reports.stream().filter(each -> each.second < second).count();
+  }
+
+  private void send(long... pausesAfterRows) {
+    for (Report each : reports) {
+      long millis = NOW * 10_000 + (long) (1000 * each.second);
+      cluster.add(new Row(++cluster.rows, each.phone, millis, true, 45, 10, 0, 0));
+      for (long pause : pausesAfterRows) {
+        if (pause == cluster.rows) {
+          cluster.replay.pause();
+        }
+      }
+    }
+  }
+}
