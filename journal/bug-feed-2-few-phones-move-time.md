@@ -199,3 +199,14 @@ A large true file of riders is in doubt more often, since a small excess of stop
 `RandomRecordingsTest.norDoMostOfAStreamsPhones` is expected to fail. The old rule held that stream.
 
 A file can still hide them if about nine clocks in ten are fast, which is also a file with one in ten slow. So it can if about half are fast by just the recording's length, and its phones report only once, or minutes apart.
+
+## What the survey still gets wrong
+
+A model tester found these. Each has a test in `ThinCrowdTest` that is expected to fail. No fix has been tried.
+
+| Input | What happens | In 0.5.0 |
+|---|---|---|
+| Under k phones outlast the crowd | Their last rows are refused, with exit 0, though their length shows that their clocks are right. | Exit 1. |
+| 2% of the riders' clocks are stuck at one time | They pile up in one epoch, and the file is in doubt. | All good rows counted. |
+| A pipe with 8% of fast clocks | It is in doubt, and no row counts. | All good rows counted. |
+| A sorted pipe pauses among its 2% of slow clocks | Time starts there, and no good row counts. It exits 1. | The same. |

@@ -35,6 +35,24 @@ Of 350 recordings from seed 1000, on which nothing was tuned, 348 had exactly th
 **Cost.**
 
 - A file is parsed twice. The survey keeps at most 8 million times, of a sample of at most 100,000 phones.
-- A doubt now stops the whole file, where the old rule counted up to it. From a twentieth of wrong clocks on, that takes a second command. So does a hole of over a day inside a file.
-- True rows that look like wrong clocks are refused with a note, and exit 0: a twentieth of the crowd or less, before it or after it.
+- A doubt now stops the whole file, where the old rule counted up to it. With over 2% of wrong clocks, that may take a second command. So may a hole of over a day inside a file.
+- True rows that look like wrong clocks are refused with a note, and exit 0: a twentieth of the crowd or less, before it or after it, up to about 2% of the phones or of the reports.
 - The old rule held time against 95% of fast clocks. That file is also one with 5% of slow clocks, which is this bug.
+
+## The new rule lost true rows
+
+A model tester found four inputs that lost true rows which 0.5.0 had counted. `ThinCrowdTest` has each, and failed on each first.
+
+| Input | What was lost | Cause | Fix |
+|---|---|---|---|
+| Phones report every 4 minutes, and all in one epoch too | 11,095 of 14,234 rows, with exit 0 | That epoch set the twentieth. | The twentieth is at most that of the crowd's usual rate. |
+| A pausing pipe: a rush, a thin night, and 2% of the clocks two hours fast | 1,274 rows | The survey forgot the rush after an hour, but not its fast rows, which then were the crowd. | While k phones' rows wait, it keeps all from an hour before they came. |
+| 100 riders for ten minutes, then 2,500 | 5,746 rows, with exit 0 | Each epoch was judged alone. | If the rows before or after the recording add up to over 2% of both phones and reports, time is in doubt. |
+| A stadium's neighbours, each report repeated a second later | 3,930 rows, with exit 0 | The median step was a second, so no phone seemed to last. | A report within half an epoch of another is no step. |
+
+A doubt for every crowd outside the recording would bring this bug back: 2% of 3,000 phones are a crowd.
+
+**Cost.** A file with between 2% and 5% of its clocks wrong in one direction may now need the printed command. So may a long sorted pipe, whose slow clocks all stand in its first window.
+A stream with k fast phones keeps a longer survey, so after a rush its thin night is judged as a file's would be, and may wait or be in doubt.
+
+The deleted tests of thin endings of under k phones were tried again, and still fail. [What stays open](bug-feed-2-few-phones-move-time.md#what-the-survey-still-gets-wrong).

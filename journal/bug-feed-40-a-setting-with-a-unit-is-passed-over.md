@@ -13,3 +13,9 @@ In a report's header, `radiusft`, `azimuthrad` and `speedkts` now stop the feed,
 **Tests.** `PlaceFileTest.aSettingIsReadInItsUnit` and `whatOnlyLooksLikeASettingIsRefusedByName`, and `ExclusionFileTest.aRadiusIsReadInItsUnitAndNeverPassedOver`. All failed before. `ReportLayoutTest` has the new names.
 
 **Cost.** A file with an unrelated `diameter` or `turning_radius`, and no `radius`, needs that column renamed. Names in other languages are still passed over.
+
+## A unit that stands apart
+
+A model tester still got one cell for 1.5 km: with the radius in the geometry and `radius_units` in the properties, with `distance_unit`, and with `units: "kms"`. A unit was sought only in the radius's own object, and under two names.
+A bare radius is now refused if any of the feature's objects has such a unit, other than metres. `kms` and `yds` are read. Two tests in `ExclusionFileTest` failed first.
+A plain `unit` with an unknown value is still passed over, since it may be a hospital's.
