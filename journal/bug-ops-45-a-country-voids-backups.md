@@ -6,9 +6,14 @@
 
 **Cause.** The step worked only where the record of parameters had no such field, as in 0.4.0. 0.5.0 records an empty one.
 
-**Fix.** No stored byte depends on the country, so a backup is not held to it. A node that has recorded none takes one, and records it once another node agrees.
+**Fix.** A node or a backup that has recorded no country takes one. The node records it once another agrees, and the backup at its next run. After that it can't be lost or changed.
 Links still compare it, so one phone can't get two hashes.
 
-**Test.** `ParameterCheckTest.aClusterWithNoCountryCanBeGivenOneButNotAnother`. The backup's part was checked with the tester's script only.
+**Test.** `ParameterCheckTest.aClusterWithNoCountryCanBeGivenOneButNotAnother`. `BackupCountryTest` holds the backup's part.
 
 **Cost.** None.
+
+**The first fix went too far.** It never compared a backup's country, since no stored byte depends on it. A model tester restored from a copy of the cluster's folder that was older than the country.
+Nothing said so, and 10 excluded, 10 duplicate and 10 counted reports became 30 counted. Nodes and backups now share one rule, `ParameterCheck.forbiddenChange`.
+
+If the backup and the copy are both older than the country, nothing at hand names it, and the operator must give it again.

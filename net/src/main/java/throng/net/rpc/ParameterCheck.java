@@ -76,20 +76,30 @@ public final class ParameterCheck {
       LOG.warn("{} is damaged, so other nodes must confirm the parameters", file);
       return new ParameterCheck(parameters, file, stop);
     }
-    boolean gainsCountry =
-        !parameters.country().isEmpty()
-            && Json.read(recorded, JsonNode.class).path(COUNTRY).asText().isEmpty();
-    Optional<String> difference =
-        difference(parameters, gainsCountry ? withoutCountry(recorded) : recorded, "in " + file);
+    Optional<String> difference = forbiddenChange(parameters, recorded, "in " + file);
     if (difference.isPresent()) {
       throw new IllegalArgumentException(
           "a cluster's parameters are fixed when it is created, but " + difference.get());
     }
-    return new ParameterCheck(parameters, gainsCountry ? file : null, stop);
+    return new ParameterCheck(parameters, gainsCountry(parameters, recorded) ? file : null, stop);
   }
 
-  /** The country only says how phones are named, so no stored byte depends on it. */
-  public static byte[] withoutCountry(byte[] parameters) {
+  /**
+   * As {@link #difference(Parameters, byte[], String)}, from those that data was written under.
+   * Data that had no country may gain one.
+   */
+  public static Optional<String> forbiddenChange(
+      Parameters settings, byte[] recorded, String where) {
+    return difference(
+        settings, gainsCountry(settings, recorded) ? withoutCountry(recorded) : recorded, where);
+  }
+
+  private static boolean gainsCountry(Parameters settings, byte[] recorded) {
+    return !settings.country().isEmpty()
+        && Json.read(recorded, JsonNode.class).path(COUNTRY).asText().isEmpty();
+  }
+
+  private static byte[] withoutCountry(byte[] parameters) {
     return Json.write(Json.read(parameters, ObjectNode.class).without(COUNTRY));
   }
 

@@ -58,6 +58,7 @@ public final class BackupFolder implements Closeable {
               + ")?");
 
   private final Path root;
+  private final Parameters parameters;
   private final ReferenceFrames frames;
   private final @Nullable FileChannel lock;
   private final BackupIndex index;
@@ -66,6 +67,7 @@ public final class BackupFolder implements Closeable {
       Path root, PublisherKeys publisher, Parameters parameters, @Nullable FileChannel lock)
       throws IOException {
     this.root = root;
+    this.parameters = parameters;
     this.lock = lock;
     frames = new ReferenceFrames(parameters);
     index = readIndex(root);
@@ -76,8 +78,7 @@ public final class BackupFolder implements Closeable {
     }
     requireKnownVersion(index.catalog());
     Optional<String> difference =
-        ParameterCheck.difference(
-            parameters, ParameterCheck.withoutCountry(index.parameters()), "in the backup");
+        ParameterCheck.forbiddenChange(parameters, index.parameters(), "in the backup");
     if (difference.isPresent()) {
       throw new IOException("the parameters differ: " + difference.get());
     }
@@ -139,7 +140,8 @@ public final class BackupFolder implements Closeable {
       throws IOException {
     // A run that was killed may have left names that are not synced.
     DurableFiles.sync(root);
-    write(root, new BackupIndex(index.cluster(), index.parameters(), manifest, catalog, spans));
+    // The cluster may have gained a country since the backup was begun.
+    write(root, new BackupIndex(index.cluster(), Json.write(parameters), manifest, catalog, spans));
     Set<Long> kept =
         spans.stream()
             .map(span -> Math.floorDiv(span.last().epoch(), (long) frames.epochsPerSpan()))
