@@ -9,9 +9,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.PublicKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import throng.cluster.admin.KeyAdmin;
@@ -26,6 +28,7 @@ import throng.model.Role;
 import throng.net.DurableFiles;
 import throng.net.Settings;
 import throng.net.tls.CertificateAuthority;
+import throng.net.tls.PublisherFile;
 import throng.proxy.catalog.CatalogValidator;
 
 /**
@@ -215,10 +218,33 @@ public final class ClusterFolder {
   /** The folder of every client and node. */
   public List<Path> members() throws IOException {
     return Stream.concat(
-            MoreFiles.listFiles(path).stream().sorted(),
-            MoreFiles.listFiles(path.resolve(NODES)).stream().sorted())
+            clients(path).stream(), MoreFiles.listFiles(path.resolve(NODES)).stream().sorted())
         .filter(FolderResolver::hasSettings)
         .toList();
+  }
+
+  /** The clients' folders in a cluster's folder, without any that is another cluster's. */
+  static List<Path> clients(Path dir) throws IOException {
+    Optional<PublicKey> own =
+        Stream.concat(
+                Stream.of(dir.resolve(FolderResolver.OPERATOR), dir.resolve(AUTHORITY)),
+                MoreFiles.listFiles(dir.resolve(NODES)).stream().sorted())
+            .flatMap(folder -> clusterOf(folder).stream())
+            .findFirst();
+    return MoreFiles.listFiles(dir).stream()
+        .sorted()
+        .filter(FolderResolver::hasSettings)
+        .filter(folder -> own.flatMap(key -> clusterOf(folder).map(key::equals)).orElse(true))
+        .toList();
+  }
+
+  /** The first publishing key names a cluster, since unlike the authority it outlasts rotations. */
+  private static Optional<PublicKey> clusterOf(Path folder) {
+    try {
+      return Optional.of(PublisherFile.read(folder).first());
+    } catch (IOException | IllegalArgumentException missingOrDamaged) {
+      return Optional.empty();
+    }
   }
 
   /** Moves a removed node's folder aside. Deleting its data is left to the operator. */

@@ -2,7 +2,6 @@ package throng.cluster.folder;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +41,7 @@ public final class FolderResolver {
       throws IOException {
     List<Path> folders = new ArrayList<>(List.of(hasSettings(dir) ? dir : dir.resolve(OPERATOR)));
     if (ClusterFolder.exists(dir)) {
-      MoreFiles.listFiles(dir).stream().sorted().forEach(folders::add);
+      folders.addAll(ClusterFolder.clients(dir));
     }
     for (Path folder : folders) {
       if (hasSettings(folder)) {
@@ -61,7 +60,7 @@ public final class FolderResolver {
   /** The settings of each operator's folder in {@code dir} that can be read, and is not revoked. */
   public static Map<Path, Settings> operators(Path dir) throws IOException {
     Map<Path, Settings> found = new TreeMap<>();
-    for (Path folder : ClusterFolder.exists(dir) ? MoreFiles.listFiles(dir) : List.of(dir)) {
+    for (Path folder : ClusterFolder.exists(dir) ? ClusterFolder.clients(dir) : List.of(dir)) {
       try {
         if (hasSettings(folder) && Credentials.load(folder).role() == Role.OPERATOR) {
           found.put(folder, Settings.read(folder));

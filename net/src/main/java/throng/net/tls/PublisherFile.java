@@ -18,12 +18,12 @@ import throng.model.Signed;
 import throng.net.DurableFiles;
 
 /** A folder's {@link PublisherKeys}: a PEM block for the current key, and one for each retired. */
-final class PublisherFile {
+public final class PublisherFile {
   private static final String RETIRED_KEY = "THRONG RETIRED KEY";
 
   private PublisherFile() {}
 
-  static PublisherKeys read(Path folder) throws IOException {
+  public static PublisherKeys read(Path folder) throws IOException {
     Path file = folder.resolve(Credentials.PUBLISHER_FILE);
     Pem pem = new Pem(file);
     try {
