@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of two catalogs that have grown apart, the list that was chosen later holds. */
 @ParameterizedClass(name = "cluster version {0}")
@@ -48,6 +49,18 @@ class OptOutChoiceTest {
     Catalog one = set(first(), "/old", 10);
     Catalog another = set(one, "/new", 20);
     Catalog handedOn = PrivacyRecords.of(one).applyTo(first(), Place.ALWAYS).withoutTrail();
+
+    assertThat(pathAfter(another, noted(handedOn, "set jsonOptOut to \"/old\"", 30)))
+        .isEqualTo("/new");
+  }
+
+  @Test
+  @ExpectedToFail("leak-27: at version 5, the list that is handed on first beats a later one")
+  void soDoesOneThatWasBroughtBackToABackupOfVersionFive() {
+    Catalog restored = first().with(CatalogPart.CLUSTER_VERSION, 5);
+    Catalog one = set(restored, "/old", 10);
+    Catalog another = set(one.with(CatalogPart.CLUSTER_VERSION, version), "/new", 20);
+    Catalog handedOn = PrivacyRecords.of(one).applyTo(restored, Place.ALWAYS).withoutTrail();
 
     assertThat(pathAfter(another, noted(handedOn, "set jsonOptOut to \"/old\"", 30)))
         .isEqualTo("/new");

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.cluster.NodeAdmin;
 import throng.model.Catalog;
 import throng.model.Node;
@@ -25,6 +26,20 @@ class NodeChangesTest extends StubbedCluster {
         .filteredOn(Node::voter)
         .extracting(Node::name)
         .containsExactly("proxy-1", "proxy-2", "proxy-3");
+  }
+
+  @Test
+  @ExpectedToFail("ops-43: adding a fifth proxy gives a vote to a fourth that is dead")
+  void addingGivesNoVoteToADeadProxy() throws IOException {
+    run("proxy-1", "proxy-2", "proxy-3");
+    Node dead = nodes().add(cluster.folder(), newcomer(Role.PROXY));
+
+    nodes().add(cluster.folder(), newcomer(Role.PROXY));
+
+    assertThat(catalog.nodes())
+        .filteredOn(Node::voter)
+        .extracting(Node::name)
+        .doesNotContain(dead.name());
   }
 
   @Test

@@ -29,6 +29,7 @@ import throng.net.CallException;
 import throng.net.node.NodeServer;
 import throng.net.node.NodeStatus;
 import throng.net.node.Service;
+import throng.net.rpc.Empty;
 import throng.net.tls.Credentials;
 import throng.protocol.AdminProtocol;
 import throng.protocol.AdminProtocol.Current;
@@ -72,7 +73,12 @@ abstract class StubbedCluster {
   @AfterEach
   void close() {
     cluster.close();
+    stop();
+  }
+
+  void stop() {
     servers.forEach(NodeServer::close);
+    servers.clear();
   }
 
   void run(String... names) throws IOException {
@@ -103,6 +109,12 @@ abstract class StubbedCluster {
                                           List.of(
                                               OperatorChange.of(0, caller.name(), note.what()))))));
               context.router().answer(AdminProtocol.REOPEN, fed -> fed);
+              context
+                  .router()
+                  .answer(
+                      BackupProtocol.HOLDING,
+                      any -> new BackupProtocol.Holding(false, true, List.of()));
+              context.router().answer(BackupProtocol.HEAD, this::restore);
               context.router().answer(BackupProtocol.TIP, request -> tipOf(shown.get()));
               context
                   .router()
@@ -117,6 +129,14 @@ abstract class StubbedCluster {
     Signed signed = Signed.sign(shown.encode(), signingKey);
     Signed head = onlyManifest == null ? null : Signed.sign(onlyManifest.encode(), signingKey);
     return new BackupProtocol.Tip(head, signed, shown.version(), true);
+  }
+
+  private Empty restore(BackupProtocol.Head head) {
+    Signed given = head.catalog();
+    if (given != null) {
+      catalog = Catalog.decode(given.content());
+    }
+    return Empty.VALUE;
   }
 
   private Current decide(Catalog proposal) {
