@@ -129,7 +129,7 @@ of the time. [The manual](../README.md#docs) has today's.
 
 ## Bugs
 
-Each file says who found the bug, how it showed, its cause, the fix, the test and the cost. The manual lists [those that are open](../docs/known-issues.md).
+Each file says who found the bug, how it showed, its cause, the fix, the test and the cost. The README lists [those that are open](../README.md#known-issues).
 
 ### The core
 
@@ -353,6 +353,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-48: healthy feeds read incomplete](bug-cover-48-healthy-feeds-read-incomplete.md)
 - [cover-49: phones that switch off lower a sound town's coverage](bug-cover-49-churn-lowers-a-sound-towns-coverage.md)
 - [cover-50: a takeover hides a hole](bug-cover-50-a-takeover-hides-a-hole.md)
+- [cover-51: a dead feed's crowd reads complete, if it had just moved](bug-cover-51-a-moved-crowds-ground-is-forgotten.md)
+- [cover-52: `coverage` forgets a loss that is three minutes old](bug-cover-52-an-old-loss-is-rescaled.md)
 
 ### Leaks and ways in
 
@@ -389,6 +391,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [leak-33: listed phones were taken by a stale list](bug-leak-33-a-stale-opt-out-list.md)
 - [leak-34: a cut-off gateway answered a revoked key, and a resumed watch passed `--history`](bug-leak-34-a-gateway-outlives-a-revocation.md)
 - [leak-35: `/v1/info` did not note a small k or cell](bug-leak-35-no-note-of-a-small-k.md)
+- [leak-36: a stale phone key makes a second phone](bug-leak-36-a-stale-phone-key-makes-a-second-phone.md)
 
 ### Estimates, forecasts and the map
 

@@ -82,17 +82,24 @@ Each row is one run of `checker/record/overload.py`, with the cluster on one cor
 | 0.5.0 | 2, then 12 | 8.0, 8.0, 7.8, 7.1, 6.8, 7.2, 6.7 | 40.8 s | 7 of 7 |
 | **Failed:** bound only the rise in reports, as the deleted `bounded-leap.patch` did | 2, then 12 | 3.2, 3.3, 3.1, 3.2, 3.2, 3.8, 4.5 | 28.1 s | 3 of 7 |
 | New phones count sevenfold, against the old pace | 2, then 12 | 1.2, 2.1, 2.8, 3.2, 3.4, 3.7, 4.0, 4.2, 4.6 | 16.5 s | 1 of 9 |
-| **Chosen:** and in the measured time too | 2, then 12 | 2.0, 3.5, 4.7, 6.8, 7.6, 7.5, 9.2 | 15.0 s | 0 or 1 of 7 |
+| And in the measured time too | 2, then 12 | 2.0, 3.5, 4.7, 6.8, 7.6, 7.5, 9.2 | 15.0 s | 0 or 1 of 7 |
 | The same | 5, then 20 | 2.1, 3.4, 4.2, 6.7, 7.2, 7.1, 6.5 | 21.4 s | 4 of 7 |
+| **Today:** only in an overload | 2, then 12 | 1.5, 2.5, 3.2, 4.4, 6.1, 7.6 | 19.9 s | 2 of 6 |
+| 0.5.0, next on the same cores | 2, then 12 | 7.9, 7.4, 6.6, 5.7, 5.7, 5.7 | 54.2 s | 6 of 6 |
+| Today's, next again | 2, then 12 | 1.6, 2.5, 3.1, 4.3, 5.3, 5.3 | 16.8 s | 1 of 6 |
+
+**The first version shed a rise that fitted.** A second tester went from 2 to 6 million phones, twice. It shed 2.6 and 3.9 million reports and took 22 and 23 s, where 0.5.0 shed none and took 18 and 16 s.
+So the rule now applies only where the pace would shed anyway. In one run since, on a saturated machine, that rise's first epoch was whole and took 21 s, and the next four shed 2 to 9%. On a quieter one, 0.5.0 shed none and took 18 s.
 
 In two more runs the machine was far slower, and lost about a fifth of its time to other guests. A cold start of 3 million took 37 s with the new rule, and one of 5 million 56 s on 0.5.0. Both were still shedding when the leap came, and neither was then much late.
 
 **Test.** `NewPhonesTest`. Before, a leap's first scans took 31 to 48 s in its model; now no epoch's take 10.
 
-**Cost.** A leap's first three epochs count a quarter to three fifths of what they did, and can count fewer phones than before the leap.
+**Cost.** A leap's first three epochs count a fifth to three fifths of what they did, and can count fewer phones than before the leap.
 
 **What is left.**
 
-- A leap from 5 million was still late, in its first epoch and again near the best rate. The cause was not traced.
+- A leap's first epoch is still late, and some near the best rate are. The cause was not traced.
+- A rise that stays within the pace is taken whole, and its first epoch can be late.
 - A cold start, or a leap from under a million reports a proxy, still risks 4 million, since no large epoch has been timed. `norOneOfALeapFromFewPhones` is marked for that. Timing the open epoch's own early scans is the fix to try.
 - Five proxies with a thirtieth of a core each still need more than that when idle. 0.5.0 took 74.5 s there, and nothing here changes it.
