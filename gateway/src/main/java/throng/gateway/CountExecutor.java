@@ -75,12 +75,19 @@ public final class CountExecutor {
    */
   public <T> CompletableFuture<T> count(
       Caller caller, QuestionPlan plan, Function<Answer, T> finish) {
+    return plan.series().usual()
+        ? forecasts
+            .usualCost(plan, zone(plan))
+            .thenCompose(cost -> count(caller, plan, cost, finish))
+        : count(caller, plan, 0, finish);
+  }
+
+  private <T> CompletableFuture<T> count(
+      Caller caller, QuestionPlan plan, double usualCost, Function<Answer, T> finish) {
     KeyClock clock = caller.scope().clock();
     long earliest = clock.earliest(caller.scope().newest());
     return caller.spend(
-        Cost.ofCount(plan)
-            + forecasts.cost(plan)
-            + (plan.series().usual() ? forecasts.usualCost(plan, zone(plan)) : 0),
+        Cost.ofCount(plan) + forecasts.cost(plan) + usualCost,
         Footprint.ofCount(plan),
         worker -> {
           AnswerBuilder builder = new AnswerBuilder(plan);

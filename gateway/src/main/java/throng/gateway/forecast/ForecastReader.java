@@ -112,11 +112,7 @@ public final class ForecastReader {
    */
   public CompletableFuture<List<Answer.Usual>> usual(
       QuestionPlan plan, ZoneId zone, long earliest, QuestionWorker worker) {
-    Window window = plan.window();
-    return estimatorFrom(Math.min(window.end() - 1, window.newest()), 1, window.newest())
-        .thenCompose(
-            estimator ->
-                usualReader(plan, zone, earliest, /* byMarks= */ estimator < 2).read(worker));
+    return usualReader(plan, zone, earliest).thenCompose(reader -> reader.read(worker));
   }
 
   /** That of the first manifest from an epoch on, which is the one that closed the epoch. */
@@ -136,13 +132,17 @@ public final class ForecastReader {
   }
 
   /** What {@link #usual} is charged, for the hours that this gateway has yet to read. */
-  public double usualCost(QuestionPlan plan, ZoneId zone) {
-    return usualReader(plan, zone, Long.MIN_VALUE, /* byMarks= */ false).cost();
+  public CompletableFuture<Double> usualCost(QuestionPlan plan, ZoneId zone) {
+    return usualReader(plan, zone, Long.MIN_VALUE).thenApply(UsualReader::cost);
   }
 
-  private UsualReader usualReader(QuestionPlan plan, ZoneId zone, long earliest, boolean byMarks) {
-    return new UsualReader(
-        slots, readers.follower().history(), plan, new UsualLevel(epochs, zone, byMarks), earliest);
+  private CompletableFuture<UsualReader> usualReader(
+      QuestionPlan plan, ZoneId zone, long earliest) {
+    Window window = plan.window();
+    return estimatorFrom(Math.min(window.end() - 1, window.newest()), 1, window.newest())
+        .thenApply(estimator -> new UsualLevel(epochs, zone, /* byMarks= */ estimator < 2))
+        .thenApply(
+            level -> new UsualReader(slots, readers.follower().history(), plan, level, earliest));
   }
 
   /** The past of an open window whose area has worked out its partitions. */
