@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Completeness;
 import throng.model.VaguePhones;
 
@@ -67,6 +68,17 @@ class TimetableTest {
     publish(3 * DAY, 6, ARRIVES);
 
     assertThat(ask(where, "'to':'+10m'").at("/peak/estimate/high").asInt()).isGreaterThan(1200);
+  }
+
+  @Test
+  @ExpectedToFail("est-71: once a late train's usual minutes are over, the range leaves it out")
+  void anOverdueTrainIsInTheRange() {
+    for (int week = 0; week < 3; week++) {
+      publish(week * WEEK, 5 * SLOT, ARRIVES);
+    }
+    publish(3 * WEEK, LEAVES + 1, ARRIVES + 18);
+
+    StationCrowds.assertHolds(ask(PLACE, "'to':'+10m'").get("peak"), 1200);
   }
 
   /** The train's crowd is stored in a region of 400 m, of which the area has a fifth. */

@@ -81,6 +81,25 @@ final class CrowdTrial {
     return groups.stream().distinct().sorted().toList();
   }
 
+  /** Asks about squares of 1 km that begin 15 m from a motorway, and gives their kind. */
+  String runBesideMotorways() {
+    String group = "Beside a motorway";
+    Census census = pipeline.census(simulation, Population.epoch(TIMES.get(0)));
+    for (int i = 0; i < 2 * LONE_CROWDS; i++) {
+      AffineTransformation site = loneSite();
+      addCrowd(site, 1500, 1500, 13_500, STANDING, false);
+      double turn = random.nextDouble(Math.PI);
+      AffineTransformation road = AffineTransformation.rotationInstance(turn).compose(site);
+      for (int car = 0; car < 1500; car++) {
+        Coordinate at = new Coordinate(random.nextDouble(-1200, 1200), random.nextDouble(-15, 15));
+        guests.add(new Guest(road.transform(at, at), 25, headingAlong(turn, car)));
+      }
+      ask(group, road.transform(square(0, 530, 500)));
+      score(census, false);
+    }
+    return group;
+  }
+
   /** Each lies along some mover's way. */
   private void addCorridors(long epoch) {
     Fix fix = new Fix();
@@ -128,11 +147,7 @@ final class CrowdTrial {
 
   /** It is 100 to 1,200 m long, with 150 to 3,000 people. The others are spread evenly. */
   private void addLoneCrowd(int density, Gait gait) {
-    Bounds city = simulation.city().bounds();
-    AffineTransformation site =
-        metresFrom(
-            city.west() + random.nextDouble(0.3, 0.7) * (city.east() - city.west()),
-            city.south() + random.nextDouble(0.3, 0.7) * (city.north() - city.south()));
+    AffineTransformation site = loneSite();
     double kilometres = 2 * SURROUNDINGS / 1000;
     addCrowd(site, SURROUNDINGS, SURROUNDINGS, density * kilometres * kilometres, STANDING, false);
     double half = logUniform(50, 600);
@@ -164,9 +179,21 @@ final class CrowdTrial {
           new Guest(
               toDegrees.transform(at, at),
               random.nextDouble() < gait.share ? gait.speed : 0,
-              along ? (450 - Math.toDegrees(turn) + 180 * (i % 2)) % 360 : random.nextDouble(359)));
+              along ? headingAlong(turn, i) : random.nextDouble(359)));
     }
     return toDegrees.transform(square(0, 0, 1));
+  }
+
+  private AffineTransformation loneSite() {
+    Bounds city = simulation.city().bounds();
+    return metresFrom(
+        city.west() + random.nextDouble(0.3, 0.7) * (city.east() - city.west()),
+        city.south() + random.nextDouble(0.3, 0.7) * (city.north() - city.south()));
+  }
+
+  /** Every second mover goes the other way. */
+  private static double headingAlong(double turn, int mover) {
+    return (450 - Math.toDegrees(turn) + 180 * (mover % 2)) % 360;
   }
 
   private double logUniform(double least, double most) {

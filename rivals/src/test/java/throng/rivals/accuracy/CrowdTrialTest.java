@@ -48,6 +48,13 @@ class CrowdTrialTest {
     assertNineInTen("Around a venue, riding");
   }
 
+  @Test
+  @ExpectedToFail("est-67: the range of a 1 km square misses beside a motorway")
+  void soItDoesBesideAMotorway() {
+    assertNineInTen(
+        new CrowdTrial(new Population(City.PORT_ANSEL, 20_000, 3), SAMPLES).runBesideMotorways());
+  }
+
   /** It allows for two deviations of a sample of that size. */
   private static void assertNineInTen(String area) {
     double answers = SAMPLES.count(area, AccuracyMeasure.IN_RANGE);
