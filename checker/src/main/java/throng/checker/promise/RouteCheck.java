@@ -21,6 +21,7 @@ import throng.checker.scan.CellCheck;
 import throng.checker.scan.StoredObjects;
 import throng.model.Epochs;
 import throng.model.Json;
+import throng.protocol.EpochSummary;
 
 /**
  * Checks the answers that are not plain counts (P3). Heat maps and densities are held to the scan.
@@ -33,6 +34,7 @@ public final class RouteCheck {
       Map.of("estimate", "estimate/value", "low", "estimate/low", "high", "estimate/high");
   private static final Splitter COMMAS = Splitter.on(',');
 
+  private final StoredObjects history;
   private final CellCheck cells;
   private final int k;
   private final Epochs epochs;
@@ -44,6 +46,7 @@ public final class RouteCheck {
 
   public RouteCheck(StoredObjects history, Findings findings) {
     epochs = history.parameters().epochs();
+    this.history = history;
     this.findings = findings;
     cells = new CellCheck(history);
     k = history.parameters().k();
@@ -149,7 +152,8 @@ public final class RouteCheck {
     } else if (people < k) {
       expected.put("status", "DENSITY_BELOW_PRIVACY_THRESHOLD");
     } else if (said.at("/estimate/high").asDouble() - said.at("/estimate/low").asDouble()
-        > 2 * people) {
+            > 2 * people
+        && hasEstimatorTwo(AnswerWindow.of(count, epochs))) {
       expected.put("status", "TIME_INTERVAL_NO_DATA_FOUND");
     } else {
       boolean clipped = count.path("clipped").asBoolean();
@@ -157,5 +161,15 @@ public final class RouteCheck {
       expected.put("count", Math.toIntExact(Math.round(people)));
     }
     return answer.equals(expected) ? List.of() : List.of(answer + " should be " + expected);
+  }
+
+  /** A window of only earlier estimators keeps its count, however wide its range. */
+  private boolean hasEstimatorTwo(AnswerWindow window) {
+    return LongStream.rangeClosed(window.first(), window.last())
+        .anyMatch(
+            epoch -> {
+              EpochSummary manifest = history.manifest(epoch);
+              return manifest != null && !manifest.gap() && manifest.totals().estimator() >= 2;
+            });
   }
 }

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import throng.gateway.GatewayCluster;
 import throng.gateway.question.When;
 import throng.index.area.Area;
@@ -51,9 +51,12 @@ class CountryReadsTest {
   private final Random random = new Random(1);
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 20_000, 10_000_000})
-  void predictionsAreTheSameWhereverTheyAreWorkedOut(long room) {
-    cluster.publisher.state(VaguePhones.NONE);
+  @CsvSource({"1,false", "20000,false", "10000000,false", "1,true", "20000,true", "10000000,true"})
+  void predictionsAreTheSameWhereverTheyAreWorkedOut(long room, boolean estimatorTwo) {
+    if (estimatorTwo) {
+      cluster.publisher.state(VaguePhones.NONE);
+    }
+    List<OutlineSum> sums = estimatorTwo ? OutlineSum.ALL : OutlineSum.WITHOUT_SPILLS;
     StorageReaders readers = open(0, room);
     for (long epoch = START; epoch < START + 4; epoch++) {
       CloakedObjects objects = publish(epoch);
@@ -79,7 +82,7 @@ class CountryReadsTest {
                     .read(source, area, query, TIMEOUTS, AT_ONCE, Function.identity()));
 
         assertThat(found.passing().max()).isPositive();
-        assertThat(bytes(found)).isEqualTo(bytes(Prediction.of(area, query, whole)));
+        assertThat(bytes(found, sums)).isEqualTo(bytes(Prediction.of(area, query, whole), sums));
         assertThat(readers.snapshots().heapBytes()).isLessThanOrEqualTo(3 * room);
       }
     }
@@ -198,9 +201,9 @@ class CountryReadsTest {
     return sum;
   }
 
-  private static byte[] bytes(Prediction prediction) {
+  private static byte[] bytes(Prediction prediction, List<OutlineSum> sums) {
     Output out = new Output();
-    prediction.write(out, OutlineSum.ALL);
+    prediction.write(out, sums);
     return out.toByteArray();
   }
 }

@@ -7,52 +7,57 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.function.LongToDoubleFunction;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import throng.model.Epochs;
 
 class UsualLevelTest {
   private static final Epochs EPOCHS = new Epochs(10_000);
   private static final ZoneId ROME = ZoneId.of("Europe/Rome");
-  private static final UsualLevel USUAL = new UsualLevel(EPOCHS, ROME, /* byMarks= */ false);
   private static final int HOUR = 360;
   private static final int WEEK = 7 * 24 * HOUR;
   private static final long NOON = epoch("2027-02-02T11:00:00Z");
 
   /** Rome's clocks change on 28 March and 31 October. */
-  @ParameterizedTest
-  @ValueSource(strings = {"2027-02-02T11:02:10Z", "2027-03-30T07:58:00Z", "2027-11-09T17:00:00Z"})
-  void itIsThatOfTheSameLocalWeekdayAndTime(String time) {
+  @CartesianTest
+  void itIsThatOfTheSameLocalWeekdayAndTime(
+      @Values(strings = {"2027-02-02T11:02:10Z", "2027-03-30T07:58:00Z", "2027-11-09T17:00:00Z"})
+          String time,
+      @Values(booleans = {false, true}) boolean byMarks) {
     long epoch = epoch(time);
 
-    assertThat(mean(epoch, epoch + 1, UsualLevelTest::weekly))
+    assertThat(mean(byMarks, epoch, epoch + 1, UsualLevelTest::weekly))
         .isCloseTo(weekly(epoch), within(0.5));
-    assertThat(mean(epoch, epoch + HOUR, UsualLevelTest::weekly))
+    assertThat(mean(byMarks, epoch, epoch + HOUR, UsualLevelTest::weekly))
         .isCloseTo(weekly(epoch + HOUR / 2), within(0.5));
   }
 
-  @Test
-  void oneMatchDoesNotMoveIt() {
-    assertThat(mean(NOON, NOON + HOUR, epoch -> epoch >= NOON - WEEK ? 40_000 : 900))
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneMatchDoesNotMoveIt(boolean byMarks) {
+    assertThat(mean(byMarks, NOON, NOON + HOUR, epoch -> epoch >= NOON - WEEK ? 40_000 : 900))
         .isCloseTo(900, within(0.01));
   }
 
-  @Test
-  void oneWeekIsEnoughButOnlyIfItHasTheWholeStep() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneWeekIsEnoughButOnlyIfItHasTheWholeStep(boolean byMarks) {
     LongToDoubleFunction young = epoch -> epoch >= NOON - WEEK ? 900 : Double.NaN;
 
-    assertThat(mean(NOON, NOON + HOUR, young)).isCloseTo(900, within(0.01));
-    assertThat(mean(NOON - HOUR, NOON + HOUR, young)).isNaN();
+    assertThat(mean(byMarks, NOON, NOON + HOUR, young)).isCloseTo(900, within(0.01));
+    assertThat(mean(byMarks, NOON - HOUR, NOON + HOUR, young)).isNaN();
   }
 
   /** From only the epochs that it says it reads. */
-  private static double mean(long first, long end, LongToDoubleFunction people) {
-    return USUAL.mean(
+  private static double mean(boolean byMarks, long first, long end, LongToDoubleFunction people) {
+    UsualLevel usual = new UsualLevel(EPOCHS, ROME, byMarks);
+    return usual.mean(
         first,
         end,
         epoch ->
-            USUAL.slotsSampled(first, end).stream()
+            usual.slotsSampled(first, end).stream()
                     .anyMatch(slots -> slots.contains(EPOCHS.slot(epoch)))
                 ? people.applyAsDouble(epoch)
                 : Double.NaN);
