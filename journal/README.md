@@ -450,6 +450,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-68: a forecast halves for a minute as its crowd grows](bug-est-68-a-forecast-falls-as-its-crowd-grows.md)
 - [est-69: a week's visits had an absurd range, and a crowd is called too few](bug-est-69-an-absurd-range-and-a-wrong-hint.md)
 - [est-70: on a network's events, a crowd between two wide cells is out of range](bug-est-70-a-crowd-between-two-wide-cells.md)
+- [est-71: a watch says `below` while a known train is overdue](bug-est-71-a-late-train-reads-below.md)
+- [est-72: each repeat of `usual` was charged in full](bug-est-72-usual-was-charged-again.md)
 
 ### Alerts and the board
 

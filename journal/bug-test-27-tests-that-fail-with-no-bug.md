@@ -6,3 +6,5 @@
 [A stopped cluster holds no claim on its ports](bug-test-21-a-stopped-clusters-ports.md). Why [a ledger's segment was once missing](bug-test-20-a-member-stopped-between-two-segments.md) is only reasoned.
 
 **Test.** None is marked, since these fail only now and then.
+
+**Seen again** while 0.6.0 was made, at a load average of about 140 on 32 cores. `PromisesIT`'s larger night counted two epochs 22 s late, with no fault. Each epoch of 2 s took about 4 s to seal.
