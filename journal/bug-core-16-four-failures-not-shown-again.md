@@ -89,7 +89,7 @@ Each row is one run of `checker/record/overload.py`, with the cluster on one cor
 | Today's, next again | 2, then 12 | 1.6, 2.5, 3.1, 4.3, 5.3, 5.3 | 16.8 s | 1 of 6 |
 
 **The first version shed a rise that fitted.** A second tester went from 2 to 6 million phones, twice. It shed 2.6 and 3.9 million reports and took 22 and 23 s, where 0.5.0 shed none and took 18 and 16 s.
-So the rule now applies only where the pace would shed anyway. In one run since, on a saturated machine, that rise's first epoch was whole and took 21 s, and the next four shed 2 to 9%. On a quieter one, 0.5.0 shed none and took 18 s.
+So the rule now applies only where the pace would shed anyway. In one run since, on a saturated machine, that rise's first epoch was whole and took 21 s, and the next four shed 2 to 9%. Side by side on a quiet one, neither this nor 0.5.0 shed any, and both took 16.3 s.
 
 In two more runs the machine was far slower, and lost about a fifth of its time to other guests. A cold start of 3 million took 37 s with the new rule, and one of 5 million 56 s on 0.5.0. Both were still shedding when the leap came, and neither was then much late.
 
