@@ -355,6 +355,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-50: a takeover hides a hole](bug-cover-50-a-takeover-hides-a-hole.md)
 - [cover-51: a dead feed's crowd reads complete, if it had just moved](bug-cover-51-a-moved-crowds-ground-is-forgotten.md)
 - [cover-52: `coverage` forgets a loss that is three minutes old](bug-cover-52-an-old-loss-is-rescaled.md)
+- [cover-53: a quiet partition excuses a dead one](bug-cover-53-a-quiet-partition-excuses-a-dead-one.md)
 
 ### Leaks and ways in
 

@@ -31,3 +31,15 @@ A feed that died again before its phones were back read `true` at 75%, since pho
 
 **Still open.** A source's only feed, followed by one with as many phones of another town, is taken for a restart.
 Under a carry of over five minutes the balance is of phones that report, so a small unnamed feed's death can hide in the others' growth. See [cover-43](bug-cover-43-small-losses-read-complete.md).
+
+## What a second tester found
+
+The fix caused four bugs. One is [cover-53](bug-cover-53-a-quiet-partition-excuses-a-dead-one.md). The others read `false` with every phone counted.
+
+| Case | Cause | State |
+|---|---|---|
+| A single feed's input is held for 15 s, 40 s after a deploy | The balance was struck in an epoch in which the live run was overdue, and never again | Fixed: it is struck only after some run has been sending. `ExpectedFeedsTest.aDeployEndsCompleteThoughTheNewRunIsHeldUp` failed before. |
+| An unnamed feed's phones move to another, and then it returns | `PhoneBalance` owes those phones twice | Open, under cover-48, with a marked test |
+| A Kafka group has members of 0.5.0 after `upgrade finish` | Its partitions are expected both with and without the name of their log | Open, under cover-48, with no test. It clears when the last member is upgraded. |
+
+That tester also found three checks looser than they need be, which are not mended: `assertCompleteUntilFallen` does not say when `fallen` may begin, `AnswerCheck` allows an open range whenever `coverage` is `null`, and the planted bug for deploys is cruder.

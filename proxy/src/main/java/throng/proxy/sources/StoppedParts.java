@@ -64,7 +64,7 @@ final class StoppedParts {
     boolean changing =
         left.stream().anyMatch(part -> part.handover() == null) || someBegan(running);
     // Any other trouble lowers the count too, so the balance is struck after it.
-    boolean blurred = facts.gap() || balance.isBlurred(findings);
+    boolean blurred = facts.gap() || running.isEmpty() || balance.isBlurred(findings);
     double namedRows = rows(left.stream().filter(part -> part.id().named()));
     double runningRows = rows(running.stream());
     running.forEach(part -> parts.put(part.id(), part.running()));

@@ -126,4 +126,21 @@ class ExpectedFeedsTest extends TwoTowns {
 
     assertCompleteThroughout(east);
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30_000, 40_000})
+  void aDeployEndsCompleteThoughTheNewRunIsHeldUp(int afterMillis) {
+    west = town(Town.WEST, PHONES, runOf(CITY));
+    west.periodMillis = 10_000;
+    settle();
+    Town copy = town(Town.WEST, PHONES, runOf(CITY));
+    copy.periodMillis = 10_000;
+    run(13_000);
+    close(west);
+    run(afterMillis);
+    copy.heldUntil = cluster.world.nowMillis() + 15_000;
+    run(90_000);
+
+    assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
+  }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import throng.client.FeedSource;
 import throng.client.Report;
 import throng.model.Bounds;
 import throng.model.Coverage;
@@ -47,5 +48,36 @@ class OldLossesTest {
 
     var all = towns.scenario.everywhere(towns.newest());
     assertThat(all.said().share()).isCloseTo(all.counted(), within(TwoTowns.DOUBT));
+  }
+
+  @Test
+  @ExpectedToFail("cover-48: phones that came back through another feed are owed twice")
+  void aFeedThatFailsOverAndReturnsEndsComplete() {
+    towns.west = towns.town(Town.WEST, TwoTowns.PHONES, towns.runOf("city"));
+    towns.east = towns.town(Town.EAST, TwoTowns.PHONES, towns.runOf("city"));
+    towns.settle();
+    towns.kill(towns.east);
+    towns.run(60_000);
+    towns.east.feed = towns.west.feed;
+    towns.run(30_000);
+    towns.east.feed = towns.runOf("city");
+    towns.run(80_000);
+
+    assertThat(towns.now(towns.east).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  @Test
+  @ExpectedToFail("cover-53: a quiet partition excuses a dead one whose records have no key")
+  void aKeylessPartitionThatDiesBesideAQuietOneIsMissed() {
+    FeedSource topic = FeedSource.named("topic");
+    towns.west = towns.town(Town.WEST, 10 * TwoTowns.PHONES, towns.memberOf(topic, "a", 3));
+    towns.east = towns.town(Town.EAST, TwoTowns.PHONES, towns.memberOf(topic, "a", 3));
+    towns.east.feed.parts().turnTo(1);
+    towns.east.feed.parts().describe(1, false, true);
+    towns.town(Town.WEST, 2, towns.memberOf(topic, "a", 3)).feed.parts().turnTo(2);
+    towns.settle();
+    towns.silence(60_000);
+
+    towns.assertNoShortCountIsWhole();
   }
 }
