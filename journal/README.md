@@ -126,6 +126,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [How `bench` measures](how-bench-measures.md)
 - [The same tally in Flink, behind Kafka](flink.md)
 - [Checking every answer of a benchmark](checking-every-answer.md)
+- [The tests that changed for 0.6.0](review-of-tests-changed-for-0.6.0.md)
 
 ## Bugs
 
@@ -486,6 +487,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [test-21: a fault run's spare server found its port taken](bug-test-21-a-stopped-clusters-ports.md)
 - [test-22: the checker passes when a check had no work](bug-test-22-a-check-with-no-work-passes.md)
 - [test-23: no test can see a missing sync](bug-test-23-no-test-sees-a-missing-sync.md)
+- [test-24: open bugs had no marked test, and the README no list](bug-test-24-open-bugs-had-no-marked-test.md)
 - [test-25: sixteen groups of tests are looser than in 0.4.0](bug-test-25-tests-looser-than-in-0.4.0.md)
 - [test-26: the checker lacks rules and loads](bug-test-26-missing-rules-and-loads.md)
 - [test-27: tests that can fail with no bug](bug-test-27-tests-that-fail-with-no-bug.md)

@@ -7,3 +7,5 @@ The others are in `FaultSimulationTest`, `PromisesIT`, the overload tests, `Loss
 the gateway's `RestoreTest`, and two deleted cases. [One review](review-of-tests-and-quick-forecasts.md), [a second](review-of-the-checkers-rules.md) and [a third](review-of-pace-and-forecast-tests.md) give old and new limits.
 
 **Test.** None yet. Each must be restored, or its replacement checked independently. A restored one that fails is a bug of its own.
+
+[More were loosened for 0.6.0](review-of-tests-changed-for-0.6.0.md).
