@@ -462,6 +462,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [api-3: the page showed short or old numbers as good ones](bug-api-3-short-or-old-numbers-look-good.md)
 - [api-4: the time, window or limit on screen was not the one in use](bug-api-4-the-screen-and-the-question-differ.md)
 - [api-5: five small faults of the page](bug-api-5-small-faults-of-the-page.md)
+- [api-6: a watch of all places misses alarms around a redraw, for an `--area` key](bug-api-6-a-redrawn-place-ends-for-an-area-key.md)
 
 ### Tests and the release
 

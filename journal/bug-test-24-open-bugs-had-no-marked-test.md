@@ -4,7 +4,7 @@
 
 **Cause.** `KnownIssuesTest` checked that each mark had a row, but not that each row had a mark. The README had a second, shorter list.
 
-**Fix.** The README has the one list. Each bug on it has a marked test, but for a last group that says that it has none: one that was never reproduced, and five gaps in the tests and the manual.
+**Fix.** The README has the one list. Each bug on it has a marked test, but for a last group that says that it has none.
 Where a bug has several cases, often only some have a test; its file says which.
 
 **Test.** `KnownIssuesTest.everyKnownIssueHasSuchATestOrSaysThatItHasNone`.
