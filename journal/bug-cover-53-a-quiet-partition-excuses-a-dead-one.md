@@ -7,6 +7,6 @@
 **Cause.** `PartsJudge` lets a keyless partition be idle for 20 times the longest wait of any partition, and the third's is long. The town is under 15% of its source, so no fall shows.
 
 **What failed.** Going by the median partition's wait mends this case. But a healthy topic whose producer fills one of 24 partitions at a time then reads `false`.
-The next thing to try is to excuse a partition only while no phones run out.
+A draft that goes by the partition's own longest wait, once it has five samples, passed both cases. It was not run on a cluster or kept, and may make a very slow topic read `false`.
 
 **Test.** `OldLossesTest.aKeylessPartitionThatDiesBesideAQuietOneIsMissed`, marked.
