@@ -15,6 +15,7 @@ import throng.net.rpc.Greeting;
 import throng.net.rpc.Network;
 import throng.net.rpc.NetworkClient;
 import throng.net.rpc.ParameterCheck;
+import throng.net.rpc.PhoneKeyCheck;
 import throng.net.rpc.VersionCheck;
 import throng.net.tls.Credentials;
 import throng.net.tls.Tls;
@@ -43,7 +44,8 @@ public final class ClientEndpoint implements AutoCloseable {
             new Dispatcher(loop::bug),
             new Greeting(
                 ParameterCheck.ofClient(settings.parameters()),
-                VersionCheck.ofClient(credentials.role(), settings.catalog())));
+                VersionCheck.ofClient(credentials.role(), settings.catalog()),
+                new PhoneKeyCheck(credentials, settings.catalog(), why -> {})));
   }
 
   /** Reads a folder's settings and credentials. Nothing is dialled until it is called. */

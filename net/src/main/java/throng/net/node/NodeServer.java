@@ -40,6 +40,7 @@ import throng.net.rpc.Greeting;
 import throng.net.rpc.Link;
 import throng.net.rpc.NetworkClient;
 import throng.net.rpc.ParameterCheck;
+import throng.net.rpc.PhoneKeyCheck;
 import throng.net.rpc.VersionCheck;
 import throng.net.tls.Credentials;
 import throng.net.tls.Identity;
@@ -94,7 +95,11 @@ public final class NodeServer implements AutoCloseable {
     lock = lock(data);
     loop = new NettyLoop(settings.clockOffsetMillis(), this::broken);
     dispatcher = new Dispatcher(loop::bug);
-    Greeting greeting = new Greeting(parameters, versions);
+    Greeting greeting =
+        new Greeting(
+            parameters,
+            versions,
+            new PhoneKeyCheck(credentials, settings.catalog(), this::refused));
     client = new NetworkClient(loop, credentials, settings.routes(), dispatcher, greeting);
     calls = new CallServer(loop, credentials, dispatcher, greeting);
   }

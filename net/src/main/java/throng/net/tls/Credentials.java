@@ -1,5 +1,8 @@
 package throng.net.tls;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -167,6 +170,12 @@ public final class Credentials {
       throw new IllegalStateException(identity + " has no phone key");
     }
     return phoneKey.clone();
+  }
+
+  /** Tells phone keys apart, if this role has one. It is no secret. */
+  public Optional<String> phoneKeyFingerprint() {
+    return Optional.ofNullable(phoneKey)
+        .map(key -> Hashing.hmacSha256(key).hashString("fingerprint", UTF_8).toString());
   }
 
   X509Certificate authority() {
