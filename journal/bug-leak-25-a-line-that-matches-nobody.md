@@ -1,6 +1,6 @@
 # leak-25: an opt-out line with more than a name matched nobody
 
-Partly fixed.
+Fixed.
 
 **Found by** the `reports` and `privacy` testers, both models.
 
@@ -58,12 +58,19 @@ With ` 1` behind them, 13 are still taken, with ` 12` 38, and with ` (2)` none.
 
 **Cost.** A mobile number that is really written as `0664 1234567 12` must be listed as digits alone.
 
-## What is left
+## Lines that can be read in two ways
 
-Each has a test in `OptOutCheckTest` that is expected to fail.
+Three shapes were left. No grammar can refuse them all: Indonesia's `0812 342 506 12` is one valid number, and also another with a value beside it.
 
-- Where numbers vary in length, a value can look like a last group: Indonesia's `0812-342-506 12`.
-- With no `--country`, the library can't judge a national number. So `2 3471234560`, and two such numbers run together, are each one name.
-- A word under the numbers, such as `Total`, reads as a text id. Reports with text names then pass a list that can't match them.
+| How it showed | Fix |
+|---|---|
+| A value looked like a last or first group. | The list holds each reading (`OptOutLine.shorterReadings`). A value that is set apart, as in `0812-342-506 12`, is refused. |
+| With no `--country`, `2 3471234560` was one name, and so were two national numbers run together. | No number begins with a lone 2. The list's other numbers show what a national one looks like. Both lines are refused. |
+| `Total` under the numbers let all text names pass. | A word with no digit is a kind of its own. Usual footers are no kind at all. |
 
-Two numbers of 8 digits that run together are as long as an IMEI with its software version, and are not looked for.
+Holding both readings had been turned down, since it can leave out somebody who did not opt out. But that takes a subscriber whose whole number begins another's, and its verdict then says `excluded`.
+A number's end is more often another's number, as in Finland's `040 5012345`. So that reading needs nine digits, or a line that is no valid number, and no plus before it.
+
+`OptOutCheckTest.aNumberWithAValueBesideItIsRefusedOrExcludedInEveryCountry` tries each region's example in four formats, with six values. Before, 43 of those lines were taken and missed their phone; now none is.
+
+Digits with nothing between them have no readings to tell apart. Two numbers of 8 digits that run together are as long as an IMEI with its software version, and are taken for one.

@@ -36,11 +36,20 @@ A few random bytes may be text by chance. Such an id is checked against the list
 
 **Cost.** With a list and an older key, each name is hashed twice, and an unusual one takes up to 43 bytes. An unusual name in a list takes twice the memory of a plain one. The library now needs fastutil.
 
+## With no country
+
+Only a listed mobile number loses its country's code there, so `+44 7700 900123` missed the opt-out of `07700 900123`. A list now also holds such a number without its code,
+and a report is also looked up without its own. Two numbers that differ only in their codes still don't match: in Brazil, `31 96123 4567` and `32 96123 4567` look just like that.
+`OptOutCheckTest.aNumberIsExcludedInEachReadingWithNoCountry` shows it.
+
+Taking the code off every possible number, in the hash that is sent, would also mend k. But it merges those Brazilian subscribers.
+It also changes the hash of a plain name, so a feed of 0.5.0 beside a new one would make that phone two.
+
 ## What is left
 
 Each has a test in `SpellingsTest` or `OptOutCheckTest` that is expected to fail.
 
 - An upgraded cluster counts two such spellings as two phones towards k, until `cert rotate`. So does a feed of 0.5.0.
 - Until then, a hash of such a spelling that a library caller took from another feed misses its opt-out, if the list spells the phone otherwise. So it did in 0.5.0.
-- With no `--country`, a number that the library does not list as mobile is two phones with and without its country's code.
+- With no `--country`, a number that the library does not list as mobile is two phones with and without its country's code. Its opt-out holds.
 - `007` and `7` are one phone. The same two rows come from two phones, and from one phone whose second file went through a spreadsheet. Merging can lower a count, and splitting can break k.

@@ -3,10 +3,10 @@ package throng.client;
 import com.google.common.collect.Range;
 import com.google.i18n.phonenumbers.NumberParseException;
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
-import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberType;
 import com.google.i18n.phonenumbers.PhoneNumberUtil.ValidationResult;
 import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -127,20 +127,35 @@ final class CountryCodes {
    * number with one. Ids that are counted up seldom are.
    */
   private static String withoutAnyCode(String digits) {
+    return international(digits)
+        .filter(Dialling::isMobile)
+        .map(number -> withoutAnyCode(Long.toString(number.getNationalNumber())))
+        .orElse(digits);
+  }
+
+  /** What follows a country's code, if a name is such a code and a number of a fitting length. */
+  static Optional<String> national(String name) {
+    return name.length() > MIN_DIGITS && Spellings.DIGIT.matchesAllOf(name)
+        ? international(name)
+            .filter(
+                number ->
+                    NUMBERS.isPossibleNumberWithReason(number) == ValidationResult.IS_POSSIBLE)
+            .map(number -> Long.toString(number.getNationalNumber()))
+            .filter(digits -> digits.length() > Spellings.FEWEST_DIGITS)
+        : Optional.empty();
+  }
+
+  private static Optional<PhoneNumber> international(String digits) {
     if (digits.length() < MIN_DIGITS || digits.length() > MAX_DIGITS) {
-      return digits;
+      return Optional.empty();
     }
     for (int length = 1; length <= MAX_CODE_DIGITS; length++) {
       int code = Integer.parseInt(digits, 0, length, 10);
       if (CODES.contains(code)) {
         long national = Long.parseLong(digits, length, digits.length(), 10);
-        PhoneNumber number = new PhoneNumber().setCountryCode(code).setNationalNumber(national);
-        PhoneNumberType type = NUMBERS.getNumberType(number);
-        return type == PhoneNumberType.MOBILE || type == PhoneNumberType.FIXED_LINE_OR_MOBILE
-            ? withoutAnyCode(Long.toString(national))
-            : digits;
+        return Optional.of(new PhoneNumber().setCountryCode(code).setNationalNumber(national));
       }
     }
-    return digits;
+    return Optional.empty();
   }
 }

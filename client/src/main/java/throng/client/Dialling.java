@@ -124,9 +124,12 @@ final class Dialling {
   static boolean isMobile(String digits, String country) {
     return Stream.of(digits, "+" + CharMatcher.is('0').trimLeadingFrom(digits))
         .flatMap(text -> parse(text, country).stream())
-        .map(NUMBERS::getNumberType)
-        .anyMatch(
-            type -> type == PhoneNumberType.MOBILE || type == PhoneNumberType.FIXED_LINE_OR_MOBILE);
+        .anyMatch(Dialling::isMobile);
+  }
+
+  static boolean isMobile(PhoneNumber number) {
+    PhoneNumberType type = NUMBERS.getNumberType(number);
+    return type == PhoneNumberType.MOBILE || type == PhoneNumberType.FIXED_LINE_OR_MOBILE;
   }
 
   /** Whether the first and last numbers that differ from it only in their last digits are valid. */

@@ -20,11 +20,14 @@ final class NameKinds {
 
   static final long TEXT = 1 << 3;
 
+  /** A text with no digit. In a list it may be a footer, which says nothing of other texts. */
+  static final long WORD = 1 << 4;
+
   /**
    * Each further bit is a width. A hexadecimal id may have no letter by chance, and is then still
    * as wide as its fellows.
    */
-  private static final int FIRST_WIDTH = 4;
+  private static final int FIRST_WIDTH = 5;
 
   /** So many digits are a long international number, or an IMEI without its check digit. */
   private static final int EITHER_NUMBER = 14;
@@ -43,6 +46,12 @@ final class NameKinds {
   private NameKinds() {}
 
   static long of(String text, String country) {
+    long kinds = byAlphabet(text, country);
+    boolean word = (kinds & TEXT) != 0 && Spellings.DIGIT.matchesNoneOf(Spellings.bare(text));
+    return word ? kinds | WORD : kinds;
+  }
+
+  private static long byAlphabet(String text, String country) {
     if (text.length() < EITHER_NUMBER && PhoneNames.plainNumberStart(text) >= 0) {
       return NUMBER | (text.startsWith("+") ? 0 : width(text.length()));
     }

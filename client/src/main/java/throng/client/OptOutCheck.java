@@ -1,6 +1,7 @@
 package throng.client;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -39,11 +40,21 @@ final class OptOutCheck {
     if (lists.isEmpty()) {
       return phone;
     }
-    long alias = hash.alias(name, phone);
+    long alias = alias(name, phone);
     if (alias != phone) {
       aliases.put(phone, alias);
     }
     return canCheck(name) || isListed(phone) || isListed(alias) ? phone : Feed.NO_PHONE;
+  }
+
+  private long alias(String name, long phone) {
+    OptionalLong national = hash.national(name);
+    // Two numbers that differ only in their countries' codes are two phones, so aliases don't
+    // count.
+    return national.isPresent()
+            && lists.stream().anyMatch(list -> list.get().phones.placeOf(national.getAsLong()) >= 0)
+        ? national.getAsLong()
+        : hash.alias(name, phone);
   }
 
   /** Whether a phone that has opted out would be listed under this very name. */

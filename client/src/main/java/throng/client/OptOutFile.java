@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One reading of a list of opt-outs. Each line is a remark, or {@linkplain OptOutLine one name}.
  *
- * @param aliases the {@linkplain PhoneHash#listedAlias other hashes} of its names
+ * @param aliases the {@linkplain PhoneHash#listedAlias other hashes} of its names, and those of the
+ *     other numbers that its lines may mean
  * @param kinds the {@link NameKinds} of its names, apart from words that head the others
  * @param whole whether it has the line {@link #END}, and no name after that
  */
@@ -37,10 +38,11 @@ record OptOutFile(PhoneSet phones, PhoneSet aliases, long kinds, boolean whole) 
   /** What is appended to a file with no last line break, unless that is a remark or prose. */
   private static final Pattern JOINED_TO_END = Pattern.compile("(?i)# end(?!\\W*# | of )\\W*\\w.*");
 
-  /** A column's title, or a spreadsheet's line that states its separator. */
+  /** A column's title or footer, or a spreadsheet's line that states its separator. */
   private static final Pattern TITLE =
       Pattern.compile(
-          "(?i)(phone|msisdn|imsi|imei|mobile|subscriber|device)s?([ _-]?(number|id)s?)?|(number|id|name)s?|sep=\\|?");
+          "(?i)(phone|msisdn|imsi|imei|mobile|subscriber|device)s?([ _-]?(number|id)s?)?|(number|id|name)s?|sep=\\|?"
+              + "|(total|count|rows)([:=]\\d{1,6})?|eof");
 
   /**
    * Throws an {@link IllegalArgumentException} for the first line that is no name.
@@ -85,7 +87,7 @@ record OptOutFile(PhoneSet phones, PhoneSet aliases, long kinds, boolean whole) 
     return new OptOutFile(
         new PhoneSet(blocks.stream().map(block -> block.phones).toList()),
         new PhoneSet(blocks.stream().map(block -> block.aliases).toList()),
-        kinds == 0 ? blocks.get(0).headingKinds : kinds,
+        (kinds & ~NameKinds.WORD) == 0 ? kinds | blocks.get(0).headingKinds : kinds,
         blocks.stream()
             .filter(block -> block.ended || block.phones.length + block.aliases.length > 0)
             .map(block -> block.whole)
@@ -152,6 +154,7 @@ record OptOutFile(PhoneSet phones, PhoneSet aliases, long kinds, boolean whole) 
       text.lines()
           .takeWhile(line -> fault == null)
           .forEach(line -> take(BLANK.trimFrom(line), hash, found));
+      doubtful.judge(hash.country);
       phones = found.phones.build().toArray();
       aliases = found.aliases.build().toArray();
     }
@@ -175,9 +178,9 @@ record OptOutFile(PhoneSet phones, PhoneSet aliases, long kinds, boolean whole) 
 
     private void takeName(String name, boolean quoted, PhoneHash hash, Hashes found) {
       long kind = NameKinds.of(name, hash.country);
-      boolean word = (kind & NameKinds.TEXT) != 0 && Spellings.DIGIT.matchesNoneOf(name);
+      boolean word = (kind & NameKinds.WORD) != 0 && Spellings.DIGIT.matchesNoneOf(name);
       whole = false;
-      if (word && TITLE.matcher(name).matches()) {
+      if ((kind & NameKinds.TEXT) != 0 && TITLE.matcher(name).matches()) {
         // A phone that really has this name stays out all the same.
         found.aliases.add(hash.of(name));
         return;
@@ -187,7 +190,7 @@ record OptOutFile(PhoneSet phones, PhoneSet aliases, long kinds, boolean whole) 
       if (heading) {
         headingKinds |= kind;
       } else {
-        kinds |= kind;
+        kinds |= word ? NameKinds.WORD : kind;
       }
       if (!quoted) {
         doubtful.add(lines, name, kind, hash.country);
@@ -197,6 +200,13 @@ record OptOutFile(PhoneSet phones, PhoneSet aliases, long kinds, boolean whole) 
       long alias = hash.listedAlias(name, listed);
       if (alias != listed) {
         found.aliases.add(alias);
+      }
+      if ((kind & NameKinds.ANY_NUMBER) != 0 && fault == null) {
+        hash.national(name).ifPresent(found.aliases);
+        OptOutLine.shorterReadings(name, hash.country).stream()
+            .mapToLong(hash::listed)
+            .filter(shorter -> shorter != listed)
+            .forEach(found.aliases);
       }
     }
 

@@ -5,8 +5,10 @@ import static throng.client.Spellings.FEWEST_DIGITS;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -32,6 +34,12 @@ final class OptOutLine {
   private static final int MOST_DIGITS = 15;
 
   private static final int MOST_NATIONAL_DIGITS = 11;
+
+  /** Hardly any number has more after its area's or network's code. */
+  private static final int MOST_LOCAL_DIGITS = 8;
+
+  /** Groups that a space sets apart from others which are joined more closely. */
+  private static final Pattern SET_APART = Pattern.compile("(.*\\d[.-]\\d++) [\\d ]++");
 
   /** An IMSI, an IMEI and an ICCID, in the groups in which they are printed. */
   private static final Pattern GROUPED_ID =
@@ -133,6 +141,43 @@ final class OptOutLine {
             .toList();
   }
 
+  /**
+   * The other numbers that a line in groups may mean, if the groups at one end are a further value.
+   * Where numbers vary in length nothing tells the readings apart, so the list holds each.
+   */
+  static List<String> shorterReadings(String text, String country) {
+    String number =
+        PhoneNames.plainNumberStart(text) >= 0 ? "" : PhoneNames.inAscii(Spellings.bare(text));
+    List<String> readings = new ArrayList<>();
+    boolean international = number.contains("+") || number.startsWith("00");
+    for (int cut = number.indexOf(' '); cut >= 0; cut = number.indexOf(' ', cut + 1)) {
+      String head = number.substring(0, cut);
+      if (mayBeWhole(head, country)) {
+        readings.add(head);
+      }
+      String tail = number.substring(cut + 1);
+      // The local part of a valid number may be another subscriber's whole number.
+      if (!international
+          && (mayBeWhole(number, country)
+              ? isLongEnoughAlone(tail) && mayBeWhole(tail, country)
+              : Dialling.isValid(tail, country))) {
+        readings.add(tail);
+      }
+    }
+    return readings;
+  }
+
+  /** With no country, the library can't judge a national number. */
+  private static boolean mayBeWhole(String groups, String country) {
+    return (country.isEmpty() && !groups.contains("+"))
+        ? isLongEnoughAlone(groups)
+        : DIGIT.countIn(groups) >= FEWEST_DIGITS && Dialling.isInValidBlock(groups, country);
+  }
+
+  private static boolean isLongEnoughAlone(String groups) {
+    return ZERO.trimLeadingFrom(DIGIT.retainFrom(groups)).length() > MOST_LOCAL_DIGITS;
+  }
+
   private static Optional<String> textFault(String name, boolean quoted) {
     if (SEPARATOR.matchesNoneOf(name)) {
       return DIGIT.countIn(name) >= FEWEST_DIGITS && GLUED.matcher(name).find()
@@ -172,7 +217,9 @@ final class OptOutLine {
       return true;
     }
     if (isValid(number, country)) {
-      return !hasStrayLastGroup(groups, country);
+      Matcher apart = SET_APART.matcher(number);
+      return !hasStrayLastGroup(groups, country)
+          && !(apart.matches() && Dialling.isMobile(DIGIT.retainFrom(apart.group(1)), country));
     }
     // Operators issue numbers that the library has yet to list, so only their length can be judged.
     boolean possible =
@@ -200,12 +247,21 @@ final class OptOutLine {
       String head = String.join("", groups.subList(0, cut));
       String tail = String.join("", groups.subList(cut, groups.size()));
       if (groups.get(cut - 1).length() > FEWEST_DIGITS
+          || (isLongEnoughAlone(groups.get(cut)) && !mayBeCode(head))
           || Dialling.isValid(head, country)
           || (Dialling.isValid(tail, country) && !Spellings.canonical(tail, country).equals(all))) {
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * Of single digits, only the countries' codes 1 and 7, and the prefixes 0 and 8, begin a number.
+   */
+  private static boolean mayBeCode(String head) {
+    String code = ZERO.trimLeadingFrom(DIGIT.retainFrom(head));
+    return code.length() != 1 || "178".contains(code);
   }
 
   private static boolean isValid(String number, String country) {

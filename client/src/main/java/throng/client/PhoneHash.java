@@ -4,6 +4,7 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.OptionalLong;
 import throng.net.tls.PhoneKey;
 
 /**
@@ -47,6 +48,18 @@ public final class PhoneHash {
    */
   long listedAlias(String name, long listed) {
     return firstRules ? byFirstRules(name) : alias(name, listed);
+  }
+
+  /**
+   * With no country, only a listed mobile number loses its country's code. This is the {@link
+   * #listed} hash of any other number without its code, by which it still meets its opt-out.
+   */
+  OptionalLong national(String name) {
+    return country.isEmpty()
+        ? CountryCodes.national(Spellings.canonical(name, "")).stream()
+            .mapToLong(this::listed)
+            .findAny()
+        : OptionalLong.empty();
   }
 
   private long byFirstRules(String name) {

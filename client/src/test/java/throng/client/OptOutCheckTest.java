@@ -8,8 +8,13 @@ import static throng.client.SpellingsTest.KEY;
 import static throng.client.SpellingsTest.OLD_KEY;
 import static throng.client.SpellingsTest.asBytes;
 
+import com.google.i18n.phonenumbers.PhoneNumberUtil;
+import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberFormat;
+import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberType;
+import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -146,15 +151,12 @@ class OptOutCheckTest {
   }
 
   @Test
-  @ExpectedToFail("leak-25: a number and more digits may read as one other number or id")
   void aNationalNumberWithMoreDigitsIsRefusedWithNoCountry() {
     assertThat(List.of("2 3471234560", "34712345603471234561"))
         .allSatisfy(line -> assertThatThrownBy(() -> names(NUMBER + "\n" + line)));
   }
 
   @Test
-  @ExpectedToFail(
-      "leak-25: a further value that looks like a last group makes another valid number")
   void aValueThatLooksLikeALastGroupIsRefused() {
     assertThatThrownBy(() -> names("0812-342-506 12", new PhoneHash(KEY, "ID")));
   }
@@ -223,9 +225,74 @@ class OptOutCheckTest {
   }
 
   @Test
-  @ExpectedToFail("leak-25: a word under a list's numbers lets text names pass unchecked")
   void aFooterIsNoKindOfName() throws IOException {
     assertThat(check(NUMBER + "\nTotal").phone("sub-x1")).isEqualTo(Feed.NO_PHONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Totale, u17", "-----, u17", "Total:1, u17", "TOTAL, bob", "EOF, bob"})
+  void noFooterVouchesForAnId(String footer, String id) throws IOException {
+    assertThat(check(NUMBER + "\n" + footer).phone(id)).isEqualTo(Feed.NO_PHONE);
+  }
+
+  @Test
+  void aNumberWithAValueBesideItIsRefusedOrExcludedInEveryCountry() throws IOException {
+    PhoneNumberUtil library = PhoneNumberUtil.getInstance();
+    List<String> counted = new ArrayList<>();
+    for (String country : library.getSupportedRegions()) {
+      PhoneNumber example = library.getExampleNumberForType(country, PhoneNumberType.MOBILE);
+      if (example == null || library.getNationalSignificantNumber(example).length() < 7) {
+        continue;
+      }
+      PhoneHash hash = new PhoneHash(KEY, country);
+      for (PhoneNumberFormat format : PhoneNumberFormat.values()) {
+        String number = library.format(example, format);
+        for (String form : List.of("%s 1", "%s 12", "%s 123", "%s 1 2", "2 %s", "41 %s")) {
+          String line = form.formatted(number);
+          if (OptOutLine.fault(line, NameKinds.of(line, country), false, country).isEmpty()
+              && !names(line, hash).excludes(hash.of(number))) {
+            counted.add(country + " " + line);
+          }
+        }
+      }
+    }
+    assertThat(counted).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "347 123 4560 1, +393471234560",
+    "2 347 123 4560, +393471234560",
+    "+44 7700 900123, 07700 900123",
+    "447700900123, 7700900123",
+    "07700 900123, +447700900123",
+    "01 23 45 67 89, sip:33123456789@ims",
+    "+39 02 1234 5678, 0212345678"
+  })
+  void aNumberIsExcludedInEachReadingWithNoCountry(String line, String name) throws IOException {
+    for (byte[] key : List.of(OLD_KEY, KEY)) {
+      OptOutCheck check = new OptOutCheck(new PhoneHash(key, ""));
+      OptOutNames list = names(line, check.hash);
+
+      assertThat(check.add(() -> list, () -> list)).accepts(check.phone(name));
+      assertThat(list.phones.size()).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', 31 96123 4567, 32 96123 4567",
+    "'', +44 7700 900123, +90 770 090 0123",
+    "IT, +1 347 223 4567, 347 223 4567",
+    "IT, 001 347 223 4567, 347 223 4567",
+    "FI, 040 5012345, 050 12345"
+  })
+  void aLineLeavesOutNoOtherSubscriber(String country, String line, String other)
+      throws IOException {
+    OptOutCheck check = new OptOutCheck(new PhoneHash(KEY, country));
+    OptOutNames list = names(line, check.hash);
+
+    assertThat(check.add(() -> list, () -> list)).rejects(check.phone(other));
   }
 
   @Test
