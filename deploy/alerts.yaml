@@ -135,7 +135,7 @@ groups:
         expr: throng_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }}'s certificate expires within 30 days."
+          summary: "{{ $labels.instance }}'s certificate, or a client's, expires within 30 days."
       - alert: ThrongAuditLogIncomplete
         expr: increase(throng_gateway_audit_dropped_total[1h]) > 0
         labels: {severity: ticket}

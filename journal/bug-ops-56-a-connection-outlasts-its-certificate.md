@@ -4,8 +4,12 @@
 
 **How it showed.** A feed posted JSON over an open connection 20 s after its certificate had expired, and its reports were counted. A new connection got 403.
 
-**Cause.** After the handshake, `HttpConnection` and `CallServer.prune` check only for revocation.
+**Cause.** After the handshake, only revocation was checked.
 
-**It is open.** The check alone would cut off a feed that [nothing has warned](bug-ops-50-no-warning-of-a-feeds-certificate.md). An HTTP connection must also be closed, or a client that has renewed would get 403 on it for good.
+**Fix.** Each call and HTTP request is checked for expiry, and its connection then closes. A caller gives up a link within 30 s of the server's expiry.
+So that a timely renewal loses no call, a caller moves to new links within 30 s of it, and lets the old ones finish their calls.
+In a certificate's last 30 days, an HTTP connection is closed after its first minute, with an answer.
 
-**Test.** `ExpiringCertificatesTest.aConnectedFeedIsRefusedOnceItsCertificateHasExpired` is expected to fail. It shows the fault on a feed's binary connection; HTTP has no test.
+**Tests.** `ExpiringCertificatesTest`, for calls, HTTP and a renewal.
+
+**Cost.** A feed or gateway that misses its renewal stops at once, and not at its next reconnection. [`status` warns first](bug-ops-50-no-warning-of-a-feeds-certificate.md).

@@ -76,6 +76,7 @@ public final class StopCheck {
   private static boolean isHarmless(String problem) {
     return problem.startsWith(FeedSilenceDetector.PROBLEM)
         || problem.startsWith(NodeStatus.RENEWAL)
+        || problem.startsWith(NodeStatus.CLIENT_RENEWAL)
         || problem.equals(LedgerReconciler.REOPEN);
   }
 }

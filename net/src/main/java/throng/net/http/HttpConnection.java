@@ -82,13 +82,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final HttpServer server;
   private final Routes routes;
-  private final Credentials credentials;
+  private final HttpCaller caller;
   private final Channel channel;
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
   private State state = State.READING;
   private @Nullable Arriving arriving;
   private CompletableFuture<String> overdue = new CompletableFuture<>();
-  private @Nullable Identity caller;
 
   /** Of the current request, and then of its response. */
   private Reservation memory;
@@ -103,7 +102,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   HttpConnection(HttpServer server, Routes routes, Credentials credentials, Channel channel) {
     this.server = server;
     this.routes = routes;
-    this.credentials = credentials;
+    this.caller = new HttpCaller(credentials);
     this.channel = channel;
     memory = server.open(null);
     backlogMemory = server.open(null);
@@ -158,7 +157,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
       SslHandler tls = context.pipeline().get(SslHandler.class);
-      caller = credentials.identify(tls.engine().getSession()).orElse(null);
+      caller.onHandshake(tls.engine().getSession());
     }
   }
 
@@ -225,7 +224,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void begin(HttpRequest request) {
     Request head;
     try {
-      Identity known = caller != null && !credentials.isRevoked(caller) ? caller : null;
+      Identity known = caller.onRequest();
       head =
           Request.head(request.method().name(), request.uri(), request.headers(), known)
               .from(address());
@@ -264,7 +263,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean room =
         reserve(admission, HttpUtil.isTransferEncodingChunked(request) ? SHORT_BODY_BYTES : length);
     ByteBuf body = room ? Unpooled.buffer(0, length) : null;
-    arriving = new Arriving(head, admission, HttpUtil.isKeepAlive(request), body);
+    boolean keepAlive = HttpUtil.isKeepAlive(request) && !caller.needsHandshake();
+    arriving = new Arriving(head, admission, keepAlive, body);
     overdue = admission.whenOverdue(head);
     overdue.thenAccept(
         why -> refuse(admission.refuse(head, 503, why).withHeader("Retry-After", "1")));

@@ -3,13 +3,13 @@ package throng.net.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Joiner;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +21,7 @@ import throng.net.http.Response;
 import throng.net.http.Routes;
 import throng.net.rpc.VersionCheck;
 import throng.net.tls.Credentials;
+import throng.net.tls.Identity;
 
 /**
  * The {@code /healthz}, {@code /readyz} and {@code /metrics} of every node. A proxy's metrics hold
@@ -28,7 +29,6 @@ import throng.net.tls.Credentials;
  * ready.
  */
 final class MonitoringRoutes {
-  private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
 
   private final NodeContext context;
   private final Credentials credentials;
@@ -65,8 +65,16 @@ final class MonitoringRoutes {
     Instant expiry = Comparators.min(credentials.expiry(), credentials.httpsKeyManager().expiry());
 
     List<String> problems = new ArrayList<>(own.problems());
-    if (expiry.minus(EXPIRY_NOTICE).toEpochMilli() <= context.loop().wallMillis()) {
+    if (expiry.minus(Identity.EXPIRY_NOTICE).toEpochMilli() <= context.loop().wallMillis()) {
       problems.add(NodeStatus.RENEWAL + expiry);
+    }
+    List<Identity> clients = credentials.clientsToRenew();
+    if (!clients.isEmpty()) {
+      problems.add(
+          NodeStatus.CLIENT_RENEWAL
+              + clients.get(0).expiry()
+              + ": "
+              + Joiner.on(", ").join(clients));
     }
     return new NodeStatus(
         own.ready(),
@@ -118,12 +126,17 @@ final class MonitoringRoutes {
     MetricsPage.addProcess(registry);
     GaugeWithCallback.builder()
         .name("throng_certificate_expiry_timestamp_seconds")
-        .help("When the certificate for calls between nodes, or for HTTPS, expires.")
+        .help(
+            "When the certificate for calls between nodes, or for HTTPS, expires; and a client's, within its last 30 days.")
         .labelNames("use")
         .callback(
             gauge -> {
               gauge.call((double) credentials.expiry().getEpochSecond(), "calls");
               gauge.call((double) credentials.httpsKeyManager().expiry().getEpochSecond(), "https");
+              credentials.clientsToRenew().stream()
+                  .findFirst()
+                  .ifPresent(
+                      client -> gauge.call((double) client.expiry().getEpochSecond(), "client"));
             })
         .register(registry);
     return registry;

@@ -35,6 +35,9 @@ public record NodeStatus(
   /** How the problem of a certificate that is about to expire begins. */
   public static final String RENEWAL = "its certificate must be renewed by ";
 
+  /** How it begins if the certificate is a caller's. */
+  public static final String CLIENT_RENEWAL = "a client's certificate must be renewed by ";
+
   /** Every node answers this. */
   public static final RpcMethod<Empty, NodeStatus> METHOD =
       RpcMethod.of(1, "status", Empty.class, NodeStatus.class, Role.OPERATOR);

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.internal.PlatformDependent;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -86,7 +87,15 @@ public final class CallServer {
       return false;
     }
     roles.add(caller.role());
+    credentials.clients().connected(caller);
     return admitted.add(link);
+  }
+
+  /** Notes a call, and says whether its certificate, which was good at the handshake, still is. */
+  boolean takesCallOf(Identity caller) {
+    Instant now = Instant.now();
+    credentials.clients().called(caller, now);
+    return !caller.hasExpiredAt(now);
   }
 
   /** An empty reservation for a call, in its caller's share. */

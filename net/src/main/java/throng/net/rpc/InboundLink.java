@@ -93,6 +93,10 @@ final class InboundLink extends Link {
   }
 
   private void take(Identity from, int method, int id, ByteBuf body) {
+    if (!server.takesCallOf(from)) {
+      close("its certificate has expired");
+      return;
+    }
     Role role = from.role();
     Reservation memory = server.openCall(from);
     int length = body.readableBytes();

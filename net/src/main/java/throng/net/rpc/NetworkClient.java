@@ -10,11 +10,14 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.internal.PlatformDependent;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import throng.model.Node;
 import throng.model.Revocations;
@@ -50,6 +53,10 @@ public final class NetworkClient implements Network {
   private final MemoryBudget unsentControl =
       new MemoryBudget(PlatformDependent.maxDirectMemory() / 4);
 
+  /** These were opened with a certificate that is outdated, and only finish their calls. */
+  private final List<PeerChannel> retired = new ArrayList<>();
+
+  private Instant ownExpiry;
   private boolean closed;
 
   public NetworkClient(
@@ -66,7 +73,13 @@ public final class NetworkClient implements Network {
     this.greeting = greeting;
     names = new NameResolver(loop, InetAddress::getByName);
     tls = Tls.forCalling(credentials);
-    loop.repeat(PeerChannel.IDLE_MILLIS / 2, this::dropIdle);
+    ownExpiry = credentials.expiry();
+    loop.repeat(
+        PeerChannel.IDLE_MILLIS / 2,
+        () -> {
+          dropIdle();
+          retireOutdated();
+        });
   }
 
   @Override
@@ -148,10 +161,30 @@ public final class NetworkClient implements Network {
     idle.forEach(peer -> peer.close("idle"));
   }
 
+  /** A link keeps the certificates of its handshake, so a renewal takes a new link. */
+  private void retireOutdated() {
+    List<PeerChannel> finished = retired.stream().filter(peer -> !peer.hasCalls()).toList();
+    retired.removeAll(finished);
+    finished.forEach(peer -> peer.close("replaced"));
+
+    Instant before = ownExpiry;
+    ownExpiry = credentials.expiry();
+    List<PeerChannel> outdated =
+        peers.values().stream()
+            .filter(peer -> !ownExpiry.equals(before) || peer.hasExpired())
+            .toList();
+    peers.values().removeAll(outdated);
+    retired.addAll(outdated);
+  }
+
+  private List<PeerChannel> channels() {
+    return Stream.concat(peers.values().stream(), retired.stream()).toList();
+  }
+
   /** A link to a name whose old certificates were just revoked may have been made with one. */
   public void dropRevoked(Revocations before) {
     Map<String, Long> superseded = credentials.revocations().superseded();
-    for (PeerChannel peer : List.copyOf(peers.values())) {
+    for (PeerChannel peer : channels()) {
       String name = peer.identity().name();
       if (credentials.isRevoked(peer.identity())
           || !Objects.equals(superseded.get(name), before.superseded().get(name))) {
@@ -163,7 +196,7 @@ public final class NetworkClient implements Network {
   /** Fails every call, now and from now on. */
   public void close() {
     closed = true;
-    List.copyOf(peers.values()).forEach(peer -> peer.close("this process is stopping"));
+    channels().forEach(peer -> peer.close("this process is stopping"));
   }
 
   private static void connect(Channel channel, OutboundLink link, InetSocketAddress address) {

@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import throng.model.Role;
 import throng.net.loop.NettyLoop;
 import throng.net.tls.Identity;
@@ -18,6 +20,7 @@ final class OutboundLink extends Link {
   private final Greeting greeting;
   private Runnable waiter = () -> {};
   private boolean open;
+  private @Nullable Identity server;
 
   OutboundLink(
       NettyLoop loop,
@@ -36,6 +39,10 @@ final class OutboundLink extends Link {
     waiter = task;
   }
 
+  boolean hasExpiredAt(Instant time) {
+    return server != null && server.hasExpiredAt(time);
+  }
+
   void closeUnlessOpen() {
     if (!open) {
       close("no link within " + HANDSHAKE_MILLIS + " ms");
@@ -44,6 +51,7 @@ final class OutboundLink extends Link {
 
   @Override
   int onPeer(Identity found) {
+    server = found;
     if (!found.isSameHolder(peer.identity())) {
       close("its address is held by " + found);
     }

@@ -2,6 +2,7 @@ package throng.net.rpc;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -172,6 +173,15 @@ final class PeerChannel {
       refusedUntilMillis = loop.runningMillis() + REFUSED_MILLIS;
       failAll(reason);
     }
+  }
+
+  /** Whether the certificate that the server showed on this link has run out since. */
+  boolean hasExpired() {
+    return link != null && link.hasExpiredAt(Instant.now());
+  }
+
+  boolean hasCalls() {
+    return !calls.isEmpty();
   }
 
   boolean isIdle() {

@@ -14,6 +14,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import javax.net.ssl.KeyManager;
@@ -54,6 +55,7 @@ public final class Credentials {
   private final PublisherKeys publisherKeys;
   private final @Nullable PrivateKey signingKey;
   private final byte @Nullable [] phoneKey;
+  private final ExpiringClients clients = new ExpiringClients();
   private volatile Revocations revoked = new Revocations(Set.of(), Set.of());
 
   private Credentials(Path folder) throws IOException, CertificateException {
@@ -184,6 +186,16 @@ public final class Credentials {
 
   public PemKeyManager httpsKeyManager() {
     return httpsKeys;
+  }
+
+  /** Where this node's servers note who calls. */
+  public ExpiringClients clients() {
+    return clients;
+  }
+
+  /** The callers whose certificates must be renewed, from the earliest. */
+  public List<Identity> clientsToRenew() {
+    return clients.at(Instant.now()).stream().filter(client -> !isRevoked(client)).toList();
   }
 
   public void setRevoked(Revocations revocations) {

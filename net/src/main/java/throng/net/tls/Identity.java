@@ -2,6 +2,7 @@ package throng.net.tls;
 
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -17,12 +18,24 @@ import throng.model.Role;
  * @param expiry tells a name's certificates apart: each renewal has a later one
  */
 public record Identity(String name, Role role, Instant expiry) {
+  /** How long before its expiry a certificate is warned of. */
+  public static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
+
   private static final String NAME = "[A-Za-z0-9][A-Za-z0-9._-]{0,63}";
   private static final Pattern SUBJECT = Pattern.compile("CN=(" + NAME + "),OU=([a-z]+)");
 
   /** A holder, with whichever of its certificates is the newest. */
   public Identity(String name, Role role) {
     this(name, role, Instant.MAX);
+  }
+
+  public boolean hasExpiredAt(Instant time) {
+    return time.isAfter(expiry);
+  }
+
+  /** Whether it is time to renew the certificate. */
+  public boolean isDueAt(Instant time) {
+    return hasExpiredAt(time.plus(EXPIRY_NOTICE));
   }
 
   public boolean isSameHolder(Identity other) {
