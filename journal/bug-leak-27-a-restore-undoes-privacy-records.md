@@ -17,21 +17,29 @@ even once the folder that had set their list showed it.
 
 **Cost.** The catalog's part `jsonOptOutChosen`. A thief with the old key and a storage server can make the proxies wait for the operator, at the first start after a rotation or a lost ledger.
 
-## Still open
+## What a hand-on still missed
 
-| Part | Test, expected to fail |
+| Part | Fix | Test |
+|---|---|---|
+| An exclusion that came back held only from the next five-minute slot, and its ground was counted until then. | From version 6, the catalog's `countsFromSlot` makes gaps of the epochs before it. It is not set if the same shape is excluded already. | `PrivacyRecordsTest` |
+| At version 5, the opt-out list that was handed on first beat a later one: 100 of 100 listed phones were counted. The line that the hand-on wrote passed for the time of choosing. | The operator's command first notes the true time in the trail. | `OptOutChoiceTest` |
+| A removed node came back. A folder that knew of the removal said nothing, and then forgot it. | Proxies and commands take out a spare gateway, or one spare storage server. `status` removes a proxy by the steps of `node remove`. Any other is a problem in `status`, and the folder keeps its record. | `RevocationTest`, `NodeChangesTest` |
+| A key that a restore gave up could not be revoked, and its revocation was not handed on. A second restore, from [another folder](bug-ops-34-a-folder-keeps-abandoned-changes.md), brought it back. | Such a key is listed as revoked, by its hash. | `ChangesTest` |
+
+| Option that lost | Why |
 |---|---|
-| An exclusion that comes back after counting has begun holds only from the next five-minute slot. | `PrivacyRecordsTest.oneThatComesBackHoldsAfterTheEpochsThatAreOpen` |
-| While the restored catalog is of version 5, the opt-out list that is handed on first beats a later one in another folder. | `OptOutChoiceTest.soDoesOneThatWasBroughtBackToABackupOfVersionFive` |
-| A removed node comes back until it is removed again. Cutting it off at once could stop the cluster; doing so only where it can be spared was not tried. | `RevocationTest.aServerThatCanBeSparedStaysRevoked` |
-| A record that is only in a folder elsewhere is not in force until a command is run from there. Until then the cluster has the same input as if it had never been made. | None |
-| A disk with a retired key's catalog returns after the cluster has gone on. `status` names its records, which may be a thief's, and does not apply them. | None |
-| A restore from a stale folder brings back [abandoned keys and nodes](bug-ops-34-a-folder-keeps-abandoned-changes.md). | None |
+| Begin the exclusion in the present slot | Closed answers of that slot would call ground excluded on which phones were counted. |
+| Drop the ground's phones at once, and mark it from the next slot | For minutes it would read 0 and `complete: true`. |
+| Take nodes out in `Revocations.applyTo` | Gateways use that too, and would no longer see that the list of servers had changed. |
+
+**Cost.** An exclusion that comes back costs the whole service area a gap of up to five minutes and four epochs. A cluster that has not finished its upgrade to version 6 counts meanwhile.
+
+## What no cluster can know
+
+- A record that is only in a folder elsewhere is not in force until a command is run there. Until then the cluster has the same input as if it had never been made. `restore` says to run `status` there before the feeds start.
+- A disk with a retired key's catalog may return after the cluster has gone on. A thief's forgery is the same input, so `status` names its records, and does not apply them.
 
 A folder's own audit lines are not handed on, since proxies take no operator's word for the trail. The trail shows the handing on.
-
-A model tester found the case of version 5, with a backup by 0.5.0 and `status` from two folders: 100 of 100 listed phones were counted, and none in the other order.
-Handing a list on writes a line in the trail, and `OptOutChoice.timeIn` takes that line's time for the time of choosing. Version 5 has no part for the true time. No fix was tried.
 
 ## The fix took in another cluster's records
 

@@ -12,9 +12,10 @@
 
 **Cost.** More removals need `--force`. The refusal takes 5 s, so that one slow answer is not taken for a death.
 
-**Still open.** With the tester's script, under load, the votes now stay, but `drain` had still not returned after 45 s. That was one run, on busy cores.
-A proxy is drained once it neither leads nor holds reports. A second run, on quiet cores, had not returned after 100 s, and another proxy led. By reading, the draining proxy keeps the tables whose next holder is the dead one, since no other copies them. `DrainTest.evenBesideADeadProxy` is marked.
+## Two more causes
 
-`node add` still chooses voters without asking who answers, as a model tester found. A fifth proxy raises the votes to five, so a dead fourth gets one, and the ledger "has yet to move its votes".
-`NodeChangesTest.addingGivesNoVoteToADeadProxy` shows it, and is expected to fail. No fix was tried: an operator may add two proxies before starting either,
-and if the votes stayed at three, nothing would raise them once both ran.
+`drain` still never returned: it was waited for 100 s. A proxy copied only the tables that feeds send it while all are up, so nobody took those whose next holder was dead.
+The next proxy that is up now copies a draining holder's table (`DrainTest.evenBesideADeadProxy`).
+
+A model tester found that a fifth proxy raised the votes to five, and so gave one to a dead fourth. `add`, `drain` and `resume` now share `CatalogDraft.chooseVoters`.
+An operator may add two proxies before starting either, so `status` raises the votes once all are ready (`NodeChangesTest`). Until it is run, three vote.

@@ -1,12 +1,24 @@
 # ops-46: `status --check` passes while the next fault is not safe
 
-**Found by** model testers and developers. It is open.
+**Found by** model testers and developers.
 
-**How it shows.** The check passes beside a damaged copy until the scrubber reads it, which can take nine hours.
-It also passed beside [a starved follower](bug-core-45-a-follower-with-slow-tallies.md) in two runs of three. By reasoning, it misses a newly thin link for a minute.
+**How it showed.** The check passed beside a damaged copy until the scrubber read it, which can take nine hours.
 
-**Cause.** A node reports the faults that it has noticed, and `status` takes no news for good news.
+**Cause.** A node reports the faults that it has noticed, and `status` took no news for good news.
 
-**Not tried.** Having `--check` require a recent scrub, and keeping a follower's warning for longer. `status --scrub` finds the damage today.
+**Fix.** A check that would pass first has every server read its files back, and then asks again.
 
-**Test.** `DamageTest.aServerWithAFlippedBitIsNotCalledWell` is expected to fail. No test shows the other parts.
+**An option that lost, on paper.** Asking only for a recent scrub would pass beside any bit that flipped since.
+
+**Test.** `LostDataIT` flips a bit in each of a server's segments, and finds them mended once the check passes.
+
+**Cost.** A check that passes reads all of storage, at the disks' speed. One that fails costs no more than before.
+
+## Faults that take time to measure
+
+The check once passed 20 s after [a follower was starved](bug-core-45-a-follower-with-slow-tallies.md), and was reasoned to miss a newly thin link for a minute. In virtual time:
+
+- A slow proxy is named at its second late tally, and then in each of 150 s (`SlowTallyTest`). One late tally is what a pause gives too, and with 10 s epochs the second can take over 20 s to come.
+- A link to a distant site that turns thin is named after 10 to 15 s (`SlowNodeTest`).
+
+Nothing was changed for these. A link that only padding can measure keeps its proof for a minute, and one too fast for 32 MiB of padding is not judged. Neither was shown to pass wrongly.

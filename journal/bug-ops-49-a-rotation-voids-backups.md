@@ -27,16 +27,20 @@ and a source's first report is enough to raise it. It took the epoch from `--aft
 
 **Cost.** One more file in an operator's folder, which older releases ignore. `backup` ends with a `status`. A restore with `--trust` needs the authority.
 
-## Still open: a change after the backup, in a folder elsewhere
+## A change after the backup, in a folder elsewhere
 
 **Found by** a model tester, who tried to break the fix.
 
-**How it shows.** After a theft and a rotation, `restore` from the operator's folder that made the last change refuses "a catalog that has changed nothing".
-The command that it prints, run from the cluster's folder, exits with 0 and restores the backup's older catalog. A new key then gets 401, and `set k=50 retention=400d` is lost,
-while that operator's `status` still announces it. With no rotation, all is kept. If the backup needs trust too, the printed fingerprint is refused.
+**How it showed.** After a theft and a rotation, `restore` from the operator's folder that made the last change refused "a catalog that has changed nothing".
+The command that it printed, run from the cluster's folder, exited with 0 and restored the backup's older catalog. A new key then got 401, and `set k=50 retention=400d` was lost,
+while that operator's `status` still announced it.
 
-**Cause.** The signed catalog is only in the operator's folder, and the authority only in the cluster's. `Endorsement.require` passes any fingerprint when nothing is unproven.
+**Cause.** The signed catalog is only in the operator's folder, and the authority only in the cluster's.
 
-**Test.** `RestoreAfterRotationTest`, expected to fail.
+**Fix.** The printed `--trust` names that folder after an `@`, so one restore reads both. `status` shows the proxies' catalog, and not its folder's.
 
-**Not tried.** Refusing a fingerprint that names nothing would end the silence, but not keep the changes. One restore must read both folders.
+**An option that lost, on paper.** Refusing a fingerprint that names nothing would end the silence, but not keep the changes, and a restore could not be run twice.
+
+**Test.** `RestoreAfterRotationTest`.
+
+**Cost.** If the two folders are on different machines, the operator copies one over.

@@ -4,8 +4,10 @@
 
 **How it showed.** One gateway of two was cut off from storage. `key create` failed after 30 s. The key existed, its secret was gone, and its name was taken for good.
 
-**Cause.** `KeyAdmin.create` returns the secret only if the wait for the gateways succeeds.
+**Cause.** `KeyAdmin.create` returned the secret only if the wait for the gateways succeeded. `cert add operator` had the same mistake.
 
-**It is open.** Once the ledger has the key, the command should print the secret, and name the gateways that lack it.
+**Fix.** Once the ledger has the key, `key create` prints it, names the gateways that lack it, and exits with 0. `cert add` writes the folder before it waits.
 
-**Test.** `LostSecretTest` is expected to fail. It passes if the second gateway hears of the key. It waits out the command's 30 s.
+**Test.** `LostSecretTest`. It waits out the command's 30 s.
+
+**Cost.** A new key can get 401 from a gateway that the command has named.

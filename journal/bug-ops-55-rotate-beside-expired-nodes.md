@@ -4,8 +4,10 @@
 
 **How it showed.** With expired certificates, `cert rotate` succeeded while the cluster counted. It should have said "still runs". No closed answer changed.
 
-**Cause.** `CertificateAdmin.rotate` takes any node that gives no status for a stopped one, even if only the handshake failed.
+**Cause.** `CertificateAdmin.rotate` took any node that gave no status for a stopped one, even if only the handshake failed.
 
-**It is open.** A node whose port takes a connection should count as running.
+**Fix.** A node whose port takes a connection counts as running. That holds for a paused one too.
 
-**Test.** `ExpiringCertificatesTest.aRotationIsRefusedBesideARunningNodeWhoseCertificateHasExpired` is expected to fail. It passes if the certificate has a day left.
+**Test.** `ExpiringCertificatesTest.aRotationIsRefusedBesideARunningNodeWhoseCertificateHasExpired`.
+
+**Cost.** Up to 2 s for each host that is gone. Another program on a node's port stops the rotation, which names the address.

@@ -15,8 +15,17 @@ The fall counts an hour after it comes into force: a change can be decided just 
 
 **After an upgrade,** the first decision also takes what the earlier release still owed: each fall, less a minute for every epoch since. One that was made up long ago gives a wrong clock nothing.
 
-**What is left.** The mark does not move back for a longer retention, so if that is
-shortened again before the history has grown into it, while the operator has accepted a wrong clock, the mark can follow that clock by up to the fall.
-`ExpiryMarkTest.norIfTheRetentionThatFallsHadJustBeenLengthened` shows it, and is expected to fail. Bounding the jump by the history that is held was not tried.
+## A fall that the history had not grown into
 
-**Cost.** No format changes.
+**Found by** the developers, who are models, by reasoning.
+
+**How it showed.** In a test, 92 days were lengthened to 200 and shortened to 100, under an accepted clock that was 40 days ahead. The mark followed that clock.
+
+**Cause.** The mark does not move back for a longer retention, yet it was allowed the whole fall.
+
+**Fix.** One rule: the mark is where the retention puts it, less a *lag*. The lag grows by every epoch that is skipped, and shrinks by a minute with each decision.
+The last mark shows the lag, unless the history is shorter than the retention. From version 6, the manifest then states it.
+
+**An option that lost.** Bounding the jump by the history that is held fails if the clock went ahead first, since the skipped days pass for history. Before version 6 that is all there is.
+
+**Cost.** A manifest's part of a few bytes, for a sixth as long as an outage lasted, and only while a longer retention fills.

@@ -49,6 +49,7 @@ final class KeyCommands {
                     cost,
                     scope.read(admin.parameters().epochs(), admin.catalog().places()));
         OutputOption.noteUnreached(key.unreached());
+        key.delay().ifPresent(OutputOption::note);
         output.print(
             Json.MAPPER.createObjectNode().put("name", name).put("key", key.secret()),
             key.secret());

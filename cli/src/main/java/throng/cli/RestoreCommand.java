@@ -32,7 +32,7 @@ final class RestoreCommand extends ClusterCommand {
 
   @Option(
       names = "--trust",
-      paramLabel = "FINGERPRINT",
+      paramLabel = "FINGERPRINT[@FOLDER]",
       description =
           "After 'cert rotate', take what the old key signed and this folder can't vouch for. Without it, restore shows that, and its fingerprint.")
   private String trusted = "";
@@ -71,6 +71,8 @@ final class RestoreCommand extends ClusterCommand {
             admin.parameters().clock() == ClockSource.FEED
                 ? "Start any nodes that are stopped, and run 'throng reopen' before you feed it."
                 : "Start the nodes that are stopped.");
+        OutputOption.note(
+            "Before you start the feeds, run 'throng status' from every operator's folder that is kept elsewhere. It hands on later revocations and exclusions.");
       }
     }
   }

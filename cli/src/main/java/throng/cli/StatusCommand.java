@@ -3,6 +3,7 @@ package throng.cli;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import throng.cluster.LocalCluster;
+import throng.cluster.NodeAdmin;
 import throng.cluster.NodeProcess;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.ClusterStatus;
@@ -32,7 +34,9 @@ import throng.net.node.NodeStatus;
 final class StatusCommand extends ClusterCommand {
   @Mixin private OutputOption output;
 
-  @Option(names = "--check", description = "Exit with 1 unless the cluster is healthy.")
+  @Option(
+      names = "--check",
+      description = "Exit with 1 unless the cluster is healthy, and still so after a scrub.")
   private boolean check;
 
   @Option(
@@ -42,25 +46,35 @@ final class StatusCommand extends ClusterCommand {
 
   @Override
   public void run() throws IOException {
-    if (scrub) {
-      try (AdminClient admin = AdminClient.open(dir())) {
-        StorageScrub.run(admin);
-      }
-    }
+
     View view;
     if (ClusterFolder.exists(dir())) {
       try (LocalCluster cluster = LocalCluster.open(dir())) {
-        view = view(cluster.admin(), cluster.status(), cluster.nodes());
+        view = view(cluster.admin(), examine(cluster.admin(), cluster::status), cluster.nodes());
       }
     } else {
       try (AdminClient admin = AdminClient.open(dir())) {
-        view = view(admin, admin.status(), List.of());
+        view = view(admin, examine(admin, admin::status), List.of());
       }
     }
     output.print(view.json(), view.text());
     if (check && !view.status().healthy()) {
       throw new IOException("the cluster is not healthy");
     }
+  }
+
+  private ClusterStatus examine(AdminClient admin, ClusterFolder.Step<ClusterStatus> ask)
+      throws IOException {
+    ClusterStatus status = ask.run();
+    if (new NodeAdmin(admin).settle(OutputOption::note)) {
+      status = ask.run();
+    }
+    // No server knows of damage to a file until it reads that file.
+    if (scrub || (check && status.healthy())) {
+      StorageScrub.run(admin);
+      status = ask.run();
+    }
+    return status;
   }
 
   private static View view(AdminClient admin, ClusterStatus status, List<NodeProcess> processes) {
@@ -71,7 +85,7 @@ final class StatusCommand extends ClusterCommand {
       // The nodes' own lines say why.
       sources = List.of();
     }
-    Catalog catalog = admin.knownCatalog();
+    Catalog catalog = admin.liveCatalog();
     return new View(
         status, processes, admin.parameters(), catalog, new SourceListing(sources, catalog));
   }
@@ -164,6 +178,12 @@ final class StatusCommand extends ClusterCommand {
                       + ": "
                       + SetCommand.text(change))
           .forEach(notes::add);
+      long countsFrom = catalog.get(CatalogPart.COUNTS_FROM_SLOT);
+      if (countsFrom > parameters.epochs().slot(next)) {
+        notes.add(
+            "reports are refused until %s, when an exclusion that a restore had lost begins again"
+                .formatted(Instant.ofEpochMilli(countsFrom * Epochs.SLOT_MILLIS)));
+      }
       upgradeNote().ifPresent(notes::add);
       return notes;
     }

@@ -3,6 +3,7 @@ package throng.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,14 +22,19 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import throng.cluster.LocalCluster;
 import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.ClusterStatus.Member;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
+import throng.model.Node;
+import throng.model.Role;
 
 /**
- * Changes, backups, lost disks, rotations and restores, in an order that the seed draws. Each
- * command is run from the cluster's folder or from a copy of the operator's, so the other one goes
- * stale. Add {@code -Dseed=N} for another order, and {@code -Drounds=N} for more.
+ * Changes of nodes and of privacy records, backups, lost disks, recoveries, rotations and restores,
+ * in an order that the seed draws. Each command is run from the cluster's folder or from a copy of
+ * the operator's, so the other one goes stale. Add {@code -Dseed=N} for another order, and {@code
+ * -Drounds=N} for more.
  */
 class RandomDisastersIT {
   private static final long SEED = Long.getLong("seed", 23);
@@ -44,6 +50,7 @@ class RandomDisastersIT {
   @TempDir Path home;
 
   private final SplittableRandom random = new SplittableRandom(SEED);
+  private final SplittableRandom nodeRandom = new SplittableRandom(SEED).split();
   private final List<String> done = new ArrayList<>();
   private final Map<String, Predicate<Catalog>> protections = new LinkedHashMap<>();
   private OperatedCluster cluster;
@@ -77,12 +84,23 @@ class RandomDisastersIT {
     OperatedCluster usual = anyFolder();
     protect(usual);
     protect(usual);
+    boolean replaceFirst = nodeRandom.nextBoolean();
+    if (replaceFirst) {
+      replaceNode();
+    }
     String closed = count();
     run(usual, "backup", "backup");
     Map<String, Predicate<Catalog>> backedUp =
         Map.copyOf(Maps.filterKeys(protections, key -> !key.equals("list")));
     if (random.nextBoolean()) {
       protect(anyFolder());
+    }
+    if (!replaceFirst) {
+      replaceNode();
+    }
+    if (nodeRandom.nextBoolean()) {
+      recoverLedger();
+      assertThat(count()).isEqualTo(closed);
     }
 
     loseDisks();
@@ -102,7 +120,52 @@ class RandomDisastersIT {
     assertInForce(backedUp);
     run(desk, "status");
     assertInForce(protections);
-    next++;
+    assertThat(count()).isEqualTo(closed);
+    // Each reopening closes an epoch, and an exclusion that came back may close two slots.
+    next += 60;
+  }
+
+  private void replaceNode() throws Exception {
+    String role = any(List.of("proxy", "proxy", "storage", "gateway"));
+    String old =
+        any(live().nodes().stream().map(Node::name).filter(name -> name.startsWith(role)).toList());
+    run(cluster, "node", "add", role);
+    run(any(List.of(cluster, desk)), "node", "remove", old);
+    protections.put(old, live -> live.revoked().contains(old));
+  }
+
+  /** All proxies but one lose their disks. The ledger must go on from that one's log. */
+  private void recoverLedger() throws Exception {
+    Catalog before = live();
+    List<String> proxies = Lists.transform(before.nodes(Role.PROXY), Node::name);
+    String survivor = any(proxies);
+    done.add("lose the proxies but " + survivor);
+    cluster.kill(proxies);
+    for (String proxy : proxies) {
+      if (!proxy.equals(survivor)) {
+        cluster.empty(proxy);
+      }
+    }
+    try (LocalCluster local = LocalCluster.open(home.resolve("cluster"))) {
+      local.tether();
+      for (String proxy : proxies) {
+        local.node(proxy).start();
+      }
+      run(cluster, "node", "recover", any(proxies));
+      Installed.await(
+          "the proxies are ready",
+          () -> local.status().nodes(Role.PROXY).stream().allMatch(Member::ready));
+      if (!local.status().ready()) {
+        run(cluster, "reopen", "--after", Crowd.epoch(next - 1));
+      }
+    }
+
+    assertThat(cluster.data(survivor).resolve("ledger/set-aside")).doesNotExist();
+    assertThat(live()).isEqualTo(before);
+  }
+
+  private <T> T any(List<T> choices) {
+    return choices.get(nodeRandom.nextInt(choices.size()));
   }
 
   private void protect(OperatedCluster folder) throws Exception {
@@ -136,7 +199,11 @@ class RandomDisastersIT {
   /** One storage server may keep its disk. */
   private void loseDisks() throws Exception {
     List<String> lost = new ArrayList<>(cluster.names(""));
-    cluster.kill(lost);
+    // Asking the nodes would bring the cluster's folder up to date.
+    try (LocalCluster local = LocalCluster.open(home.resolve("cluster"))) {
+      local.nodes().forEach(node -> node.handle().ifPresent(ProcessHandle::destroyForcibly));
+      local.stop();
+    }
     if (random.nextInt(3) == 0) {
       lost.remove("storage-" + random.nextInt(1, 5));
     }
@@ -168,9 +235,13 @@ class RandomDisastersIT {
   }
 
   private void assertInForce(Map<String, Predicate<Catalog>> expected) throws IOException {
+    Catalog live = live();
+    expected.forEach((name, holds) -> assertThat(live).matches(holds, name));
+  }
+
+  private Catalog live() throws IOException {
     try (AdminClient admin = AdminClient.open(home.resolve("cluster"))) {
-      Catalog live = admin.catalog();
-      expected.forEach((name, holds) -> assertThat(live).matches(holds, name));
+      return admin.catalog();
     }
   }
 

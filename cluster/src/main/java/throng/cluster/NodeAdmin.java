@@ -126,7 +126,7 @@ public final class NodeAdmin {
               }
               TopologyRules.refuse(TopologyRules.problems(node, draft.nodes()));
               draft.nodes().add(node);
-              draft.chooseVoters();
+              draft.chooseVoters(silentListeners(current.catalog()));
               Set<String> running = answering(current.catalog().nodes(node.role()));
               TopologyRules.refuse(
                   TopologyRules.whyTooSoon(
@@ -255,22 +255,18 @@ public final class NodeAdmin {
     admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
   }
 
-  /**
-   * The ledger can't give a vote to a proxy that is down, so the votes then stay where they are.
-   */
   private CatalogDraft withDraining(Catalog catalog, String name, boolean draining) {
     Node node = find(catalog, name);
     CatalogDraft draft = CatalogDraft.after(catalog);
     draft
         .nodes()
         .set(draft.nodes().indexOf(node), TopologyRules.with(node, node.voter(), draining));
-    Set<String> unfit =
-        silent(catalog.nodes(Role.PROXY).stream().filter(proxy -> !proxy.voter()).toList());
-    List<Node> chosen = TopologyRules.withVoters(draft.nodes(), unfit);
-    if (chosen.stream().noneMatch(each -> each.voter() && unfit.contains(each.name()))) {
-      Collections.copy(draft.nodes(), chosen);
-    }
+    draft.chooseVoters(silentListeners(catalog));
     return draft;
+  }
+
+  private Set<String> silentListeners(Catalog catalog) {
+    return silent(catalog.nodes(Role.PROXY).stream().filter(proxy -> !proxy.voter()).toList());
   }
 
   /**
@@ -301,6 +297,10 @@ public final class NodeAdmin {
     if (node.role() == Role.STORAGE && !force) {
       requireOthersWhole(name, progress);
     }
+    takeOut(name);
+  }
+
+  private void takeOut(String name) throws IOException {
     Catalog catalog;
     do {
       catalog = admin.change(current -> stepOut(current.catalog(), name));
@@ -391,6 +391,50 @@ public final class NodeAdmin {
   /** Returns once the storage servers that answer hold their shares, or have stopped getting on. */
   public void awaitCopies(Consumer<String> progress) throws IOException {
     RepairWaiter.await(admin, admin.catalog(), progress);
+  }
+
+  /**
+   * Finishes what had to wait for proxies to run: it removes those that a restore brought back, and
+   * gives votes to those that were added while down.
+   *
+   * @return whether it tried a change
+   */
+  public boolean settle(Consumer<String> progress) {
+    List<Node> proxies = admin.liveCatalog().nodes(Role.PROXY);
+    List<Node> returned =
+        proxies.stream().filter(proxy -> admin.returnedNodes().contains(proxy.name())).toList();
+    List<Node> staying = proxies.stream().filter(proxy -> !returned.contains(proxy)).toList();
+    if (TopologyRules.sizeProblem(Role.PROXY, staying.size()).isPresent()
+        || (returned.isEmpty() && !lacksVotes(proxies))
+        || !admin.ask(staying).stream().allMatch(Member::ready)) {
+      return false;
+    }
+    try {
+      for (Node proxy : returned) {
+        progress.accept("removing " + proxy.name() + ", which a restore had brought back");
+        takeOut(proxy.name());
+      }
+      if (lacksVotes(admin.catalog().nodes(Role.PROXY))) {
+        admin.change(
+            current -> {
+              CatalogDraft draft = CatalogDraft.after(current.catalog());
+              draft.chooseVoters(silentListeners(current.catalog()));
+              return draft;
+            });
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      progress.accept("a change of the proxies is unfinished: " + e.getMessage());
+    }
+    return true;
+  }
+
+  private static boolean lacksVotes(List<Node> proxies) {
+    return proxies.stream().noneMatch(Node::draining)
+        && votes(TopologyRules.withVoters(proxies)) > votes(proxies);
+  }
+
+  private static long votes(List<Node> nodes) {
+    return nodes.stream().filter(Node::voter).count();
   }
 
   private static void checkSize(Catalog catalog, Node leaving) {

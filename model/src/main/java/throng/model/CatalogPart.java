@@ -39,6 +39,13 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
   public static final CatalogPart<List<Exclusion>> EXCLUSIONS =
       new CatalogPart<>("exclusions", new TypeReference<>() {}, List.of());
 
+  /**
+   * From cluster version 6, epochs that are sealed before this slot are gaps. An exclusion that a
+   * restore had lost begins there.
+   */
+  public static final CatalogPart<Long> COUNTS_FROM_SLOT =
+      new CatalogPart<>("countsFromSlot", new TypeReference<>() {}, Place.ALWAYS);
+
   /** The operators' changes, from the oldest. Only the proxy that takes a change adds to it. */
   public static final CatalogPart<List<OperatorChange>> AUDIT =
       new CatalogPart<>("audit", new TypeReference<>() {}, List.of());
@@ -68,6 +75,7 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
           BASE_MAP,
           BASE_MAP_CREDIT,
           CLUSTER_VERSION,
+          COUNTS_FROM_SLOT,
           SOURCES,
           SUPERSEDED,
           TIME_ZONE,

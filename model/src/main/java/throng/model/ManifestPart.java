@@ -54,9 +54,19 @@ public record ManifestPart<T>(
       new ManifestPart<>(
           12, "position doubt", PositionDoubt.class, PositionDoubt::write, PositionDoubt::read);
 
+  /**
+   * From cluster version 6, the epochs that the clock has skipped and expiry has yet to make up. It
+   * is there only if the expiry mark can't show them, since the history is shorter than the
+   * retention.
+   */
+  public static final ManifestPart<Integer> EXPIRY_LAG =
+      new ManifestPart<>(
+          13, "expiry lag", Integer.class, (epochs, out) -> out.unsigned(epochs), Input::count);
+
   private static final List<ManifestPart<?>> ALL =
       List.of(
           CATALOG,
+          EXPIRY_LAG,
           ESTIMATOR,
           COMPLETENESS,
           VAGUE_PHONES,

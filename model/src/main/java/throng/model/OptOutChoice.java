@@ -1,8 +1,10 @@
 package throng.model;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -17,6 +19,10 @@ public record OptOutChoice(String path, long timeMillis, OperatorChange lastChan
   /** Before that version, only the audit trail has the time. */
   private static final Pattern IN_TRAIL =
       Pattern.compile("(^|; )set " + CatalogPart.JSON_OPT_OUT.name() + " to ");
+
+  private static final String HANDING_ON = "hands on the opt-out list chosen at Unix millisecond ";
+
+  private static final Pattern NOTE = Pattern.compile(HANDING_ON + "(\\d{1,18})");
 
   static Optional<OptOutChoice> of(Catalog catalog) {
     return Streams.findLast(catalog.get(CatalogPart.AUDIT).stream())
@@ -38,6 +44,12 @@ public record OptOutChoice(String path, long timeMillis, OperatorChange lastChan
         : catalog;
   }
 
+  /** A catalog with no part for the time of choosing is told it by a line in its trail. */
+  Optional<String> noteFor(Catalog catalog) {
+    return Optional.of(HANDING_ON + timeMillis)
+        .filter(note -> catalog.get(CatalogPart.CLUSTER_VERSION) < FIRST_VERSION_WITH_TIME);
+  }
+
   private static Catalog with(Catalog catalog, String path, long timeMillis) {
     Catalog next = catalog.with(CatalogPart.JSON_OPT_OUT, path);
     return catalog.get(CatalogPart.CLUSTER_VERSION) < FIRST_VERSION_WITH_TIME
@@ -51,10 +63,17 @@ public record OptOutChoice(String path, long timeMillis, OperatorChange lastChan
     if (stated != 0) {
       return stated;
     }
-    return Lists.reverse(catalog.get(CatalogPart.AUDIT)).stream()
-        .filter(change -> IN_TRAIL.matcher(change.what()).find())
-        .findFirst()
-        .map(OperatorChange::timeMillis)
-        .orElse(catalog.get(CatalogPart.JSON_OPT_OUT).isEmpty() ? -1L : 0L);
+    long latest = catalog.get(CatalogPart.JSON_OPT_OUT).isEmpty() ? -1 : 0;
+    Map<String, Long> announced = new HashMap<>();
+    for (OperatorChange change : catalog.get(CatalogPart.AUDIT)) {
+      Matcher note = NOTE.matcher(change.what());
+      if (note.matches()) {
+        announced.put(change.operator(), Long.parseLong(note.group(1)));
+      } else if (IN_TRAIL.matcher(change.what()).find()) {
+        Long chosen = announced.remove(change.operator());
+        latest = Math.max(latest, chosen == null ? change.timeMillis() : chosen);
+      }
+    }
+    return latest;
   }
 }

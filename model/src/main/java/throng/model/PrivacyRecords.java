@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  */
 public record PrivacyRecords(
     Map<Long, Exclusion> exclusions, Optional<OptOutChoice> optOut, List<OperatorChange> trail) {
+  private static final int FIRST_VERSION_WITH_PAUSE = 6;
   private static final Comparator<OperatorChange> BY_TIME =
       Comparator.comparingLong(OperatorChange::timeMillis);
 
@@ -40,7 +41,8 @@ public record PrivacyRecords(
 
   /**
    * The catalog with all of these that it lacks, at the same version. Closed epochs were made
-   * without such an exclusion, so it begins anew, no sooner than {@code freeSlot}.
+   * without such an exclusion, so it begins anew, no sooner than {@code freeSlot}. Nobody is
+   * counted until then.
    */
   public Catalog applyTo(Catalog catalog, long freeSlot) {
     Stream<Exclusion> renewed =
@@ -50,7 +52,30 @@ public record PrivacyRecords(
         .with(
             CatalogPart.EXCLUSIONS,
             Stream.concat(catalog.get(CatalogPart.EXCLUSIONS).stream(), renewed).toList())
+        .with(CatalogPart.COUNTS_FROM_SLOT, countsFrom(catalog, freeSlot))
         .with(CatalogPart.AUDIT, trailWith(catalog));
+  }
+
+  private long countsFrom(Catalog catalog, long freeSlot) {
+    Set<String> excluded =
+        catalog.get(CatalogPart.EXCLUSIONS).stream()
+            .filter(each -> each.holdsIn(freeSlot - 1))
+            .map(Exclusion::shape)
+            .collect(toSet());
+    boolean overdue =
+        lackedBy(catalog).stream()
+            .anyMatch(each -> each.fromSlot() < freeSlot && !excluded.contains(each.shape()));
+    long stated = catalog.get(CatalogPart.COUNTS_FROM_SLOT);
+    return overdue && catalog.get(CatalogPart.CLUSTER_VERSION) >= FIRST_VERSION_WITH_PAUSE
+        ? Math.max(stated, freeSlot)
+        : stated;
+  }
+
+  /** What the audit trail must say before these are proposed to a catalog, if anything. */
+  public Optional<String> noteFor(Catalog catalog) {
+    return optOut
+        .filter(choice -> !withOptOut(catalog).equals(catalog))
+        .flatMap(choice -> choice.noteFor(catalog));
   }
 
   /** Whether {@link #applyTo} changes a catalog. */

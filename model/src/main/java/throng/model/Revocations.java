@@ -58,10 +58,7 @@ public record Revocations(
         || expiry.getEpochSecond() < superseded.getOrDefault(name, Long.MIN_VALUE);
   }
 
-  /**
-   * The catalog with these in force, at the same version. Its {@link #nodesIn nodes} stay, since
-   * only {@code node remove} can take one out without stopping the cluster.
-   */
+  /** The catalog with these in force, at the same version. Its {@link #nodesIn nodes} stay. */
   public Catalog applyTo(Catalog catalog) {
     Stream<String> others = names.stream().filter(name -> catalog.node(name).isEmpty());
     return new Catalog(
@@ -80,6 +77,38 @@ public record Revocations(
             .with(CatalogPart.CLUSTER_VERSION, clusterVersionWith(catalog)));
   }
 
+  /** As {@link #applyTo}, but revoked nodes go too, if cutting them off at once is safe. */
+  public Catalog applyWithNodesTo(Catalog catalog) {
+    List<Node> staying =
+        catalog.nodes().stream()
+            .filter(node -> !names.contains(node.name()) || !isSpare(node, catalog))
+            .toList();
+    return applyTo(
+        new Catalog(
+            catalog.version(),
+            staying,
+            catalog.places(),
+            catalog.keys(),
+            catalog.revoked(),
+            catalog.gaps(),
+            catalog.changes(),
+            catalog.parts()));
+  }
+
+  /**
+   * The ledger must first let a proxy go, and majorities of storage overlap only if one server goes
+   * at a time.
+   */
+  private boolean isSpare(Node node, Catalog catalog) {
+    List<Node> peers = catalog.nodes(node.role());
+    long left = peers.stream().filter(peer -> !names.contains(peer.name())).count();
+    return switch (node.role()) {
+      case GATEWAY -> left > 0;
+      case STORAGE -> left > Placement.COPIES && left == peers.size() - 1;
+      default -> false;
+    };
+  }
+
   /** Whether {@link #applyTo} changes a catalog. */
   public boolean addTo(Catalog catalog) {
     return !applyTo(catalog).equals(catalog);
@@ -88,6 +117,11 @@ public record Revocations(
   /** The revoked names that a catalog has as nodes. */
   public List<String> nodesIn(Catalog catalog) {
     return catalog.nodes().stream().map(Node::name).filter(names::contains).toList();
+  }
+
+  /** What to tell the operator of one of {@link #nodesIn}. */
+  public static String adviceFor(String node) {
+    return "%1$s was revoked before a restore; run 'throng node remove %1$s' again".formatted(node);
   }
 
   /** Whether a catalog lets in none of these. */

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of two catalogs that have grown apart, the list that was chosen later holds. */
 @ParameterizedClass(name = "cluster version {0}")
@@ -55,12 +54,16 @@ class OptOutChoiceTest {
   }
 
   @Test
-  @ExpectedToFail("leak-27: at version 5, the list that is handed on first beats a later one")
   void soDoesOneThatWasBroughtBackToABackupOfVersionFive() {
     Catalog restored = first().with(CatalogPart.CLUSTER_VERSION, 5);
     Catalog one = set(restored, "/old", 10);
     Catalog another = set(one.with(CatalogPart.CLUSTER_VERSION, version), "/new", 20);
-    Catalog handedOn = PrivacyRecords.of(one).applyTo(restored, Place.ALWAYS).withoutTrail();
+    PrivacyRecords records = PrivacyRecords.of(one);
+    Catalog handedOn =
+        noted(
+            records.applyTo(restored, Place.ALWAYS).withoutTrail(),
+            records.noteFor(restored).orElseThrow(),
+            29);
 
     assertThat(pathAfter(another, noted(handedOn, "set jsonOptOut to \"/old\"", 30)))
         .isEqualTo("/new");

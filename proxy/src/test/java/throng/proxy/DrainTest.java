@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.model.Catalog;
 import throng.model.ClockSource;
@@ -27,7 +26,6 @@ class DrainTest {
   }
 
   @Test
-  @ExpectedToFail("ops-43: a draining proxy keeps the shards whose next holder is dead")
   void evenBesideADeadProxy() {
     report(5);
     cluster.proxies.get(3).crash();

@@ -253,6 +253,21 @@ class SlowNodeTest {
     assertThat(looks).containsExactly(false);
   }
 
+  @Test
+  void oneThatTurnsThinAfterItWasMeasuredIsNamedWithinFifteenSeconds() {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "abc", Long.MAX_VALUE);
+    World world = cluster.world;
+    spreadSites(world);
+    world.schedule(25_000, () -> world.throttle(follower(cluster, ""), LOAD_BYTES_PER_SECOND));
+    List<Boolean> looks = new ArrayList<>();
+    for (int second = 40; second < 50; second++) {
+      world.schedule(1000L * second, () -> looks.add(cluster.healthy()));
+    }
+    load(cluster, cluster.feed("feed"));
+
+    assertThat(looks).containsOnly(false);
+  }
+
   /** The other proxies' batches then wait for copies, and take all of the feed's usual room. */
   @ParameterizedTest
   @CsvSource({"8, 10000", "2, 20000", "3, 20000", "8, 20000", "10, 20000", "9, 40000"})

@@ -82,6 +82,23 @@ class SlowTallyTest {
     assertThat(problems()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10_000, 100_000})
+  void statusIsNeverWellWhileItStaysSlow(int scanMillis) {
+    startOnCores("abc", false);
+    run(2);
+    slowScanMillis = scanMillis;
+    run(3);
+
+    for (int second = 0; second < 150; second++) {
+      if (second % 10 == 0) {
+        cluster.sendCrowd(feed, PHONES, world.nowMillis());
+      }
+      assertThat(problems()).as("after %d s", second).isNotEmpty();
+      world.runFor(1000);
+    }
+  }
+
   /** It loses every race, but still makes the tables after each decision. */
   @Test
   void itStaysAHolderSoThatAnotherMayBeLost() {

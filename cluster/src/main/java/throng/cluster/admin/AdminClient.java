@@ -1,5 +1,7 @@
 package throng.cluster.admin;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -8,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -15,6 +18,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.FolderResolver;
@@ -56,6 +60,8 @@ public final class AdminClient implements Closeable {
   private final SignedCatalogFile signedCatalog;
   private final StatusCollector statusCollector;
   private final AtomicReference<Catalog> known;
+  private volatile @Nullable Catalog live;
+  private volatile List<String> returnedNodes = List.of();
 
   private AdminClient(Path dir, Path folder, ClientEndpoint endpoint, List<Catalog> inFolders) {
     this.folder = folder;
@@ -118,19 +124,36 @@ public final class AdminClient implements Closeable {
 
   /** After a restore, this folder may be all that still knows of a revocation. It hands that on. */
   private Current current(List<Member> proxies) throws IOException {
-    Revocations revocations = Revocations.of(knownCatalog());
-    PrivacyRecords records = PrivacyRecords.of(knownCatalog());
-    for (Catalog other : inFolders) {
-      revocations = revocations.plus(other);
-      records = records.plus(other);
-    }
+    FolderRecords records = records();
     Current current = CatalogReader.of(this, proxies);
-    while (revocations.addTo(current.catalog())) {
+    while (!records.revokeIn(current.catalog()).equals(current.catalog())) {
       Catalog next =
-          revocations.applyTo(current.catalog()).withVersion(current.catalog().version() + 1);
+          records.revokeIn(current.catalog()).withVersion(current.catalog().version() + 1);
       current = insist(Member::ready, AdminProtocol.PROPOSE, next);
     }
-    return learn(withPrivacyRecords(records, current));
+    return learn(withPrivacyRecords(records.privacy(), current));
+  }
+
+  private FolderRecords records() {
+    FolderRecords records = FolderRecords.of(knownCatalog());
+    for (Catalog other : inFolders) {
+      records = records.plus(other);
+    }
+    return records;
+  }
+
+  /**
+   * The nodes that were removed before a restore, and that the cluster had when it was last asked.
+   */
+  public List<String> returnedNodes() {
+    return returnedNodes;
+  }
+
+  /**
+   * The catalog that the proxies last gave, or else the known one. It lacks what a restore gave up.
+   */
+  public Catalog liveCatalog() {
+    return Objects.requireNonNullElseGet(live, this::knownCatalog);
   }
 
   /**
@@ -144,8 +167,19 @@ public final class AdminClient implements Closeable {
       if (next.withoutTrail().equals(current.catalog().withoutTrail())) {
         return current;
       }
-      current = insist(Member::ready, AdminProtocol.PROPOSE, next.withVersion(next.version() + 1));
+      long version = next.version() + 1;
+      Optional<String> note = records.noteFor(current.catalog());
+      current =
+          note.isPresent() && !note.equals(lastActIn(current.catalog()))
+              ? insist(Member::ready, AdminProtocol.NOTE, new Note(version, note.get()))
+              : insist(Member::ready, AdminProtocol.PROPOSE, next.withVersion(version));
     }
+  }
+
+  private Optional<String> lastActIn(Catalog catalog) {
+    return Streams.findLast(
+            catalog.get(CatalogPart.AUDIT).stream().filter(line -> line.operator().equals(name())))
+        .map(OperatorChange::what);
   }
 
   static long version(Member member) {
@@ -154,6 +188,8 @@ public final class AdminClient implements Closeable {
 
   private Current learn(Current current) throws IOException {
     Catalog catalog = current.catalog();
+    live = catalog;
+    returnedNodes = records().revocations().nodesIn(catalog);
     Catalog before = known.getAndUpdate(old -> old.version() < catalog.version() ? catalog : old);
     if (before.version() < catalog.version()) {
       ClusterFolder.remember(dir, catalog);
@@ -172,9 +208,11 @@ public final class AdminClient implements Closeable {
     if (newest > known
         || (known > Catalog.FIRST_VERSION && proxies.stream().anyMatch(Member::ready))) {
       try {
-        Catalog live = current(proxies).catalog();
-        if (newest != known || live.version() != known) {
-          members = ask(live.nodes());
+        Catalog now = current(proxies).catalog();
+        if (newest != known
+            || now.version() != known
+            || !now.nodes().equals(Lists.transform(members, Member::node))) {
+          members = ask(now.nodes());
         }
       } catch (IOException | IllegalArgumentException ledgerNotUp) {
         // A proxy gives the catalog only once its ledger is up. Its status says what it waits for.
@@ -190,6 +228,11 @@ public final class AdminClient implements Closeable {
                 at ->
                     TopologyRules.whyItShouldVote(at.node(), nodes)
                         .or(() -> TopologyRules.whySiteIsCrowded(at.node(), nodes))
+                        .or(
+                            () ->
+                                Optional.of(at.name())
+                                    .filter(returnedNodes::contains)
+                                    .map(Revocations::adviceFor))
                         .map(at::withProblem)
                         .orElse(at))
             .toList());

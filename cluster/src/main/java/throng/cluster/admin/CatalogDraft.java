@@ -2,9 +2,12 @@ package throng.cluster.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import throng.cluster.folder.TopologyRules;
@@ -47,8 +50,33 @@ public record CatalogDraft(
     parts.updateAndGet(all -> all.with(part, value));
   }
 
-  public void chooseVoters() {
-    Collections.copy(nodes, TopologyRules.withVoters(nodes));
+  /**
+   * The ledger can't give a vote to a proxy that is down, so the votes then stay where they are.
+   */
+  public void chooseVoters(Set<String> silentListeners) {
+    List<Node> chosen = TopologyRules.withVoters(nodes, silentListeners);
+    if (chosen.stream().noneMatch(each -> each.voter() && silentListeners.contains(each.name()))) {
+      Collections.copy(nodes, chosen);
+    }
+  }
+
+  /**
+   * Lists as revoked those of some keys that a restore gave up, since a later one may bring them
+   * back. Their names stay free.
+   */
+  void revokeGivenUp(List<PartnerKey> some) {
+    Set<String> listed = new HashSet<>(Lists.transform(keys, PartnerKey::hash));
+    for (PartnerKey key : some) {
+      if (listed.add(key.hash())) {
+        keys.add(
+            new PartnerKey(
+                key.name() + " (before a restore)",
+                key.hash(),
+                key.requestsPerSecond(),
+                key.costPerSecond(),
+                true));
+      }
+    }
   }
 
   void revokeKeys(Predicate<PartnerKey> which) {

@@ -2,6 +2,8 @@ package throng.cluster.admin;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import throng.cluster.folder.Addresses;
 import throng.cluster.folder.ClusterDefinition;
 import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.FolderResolver;
@@ -20,6 +23,7 @@ import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.ClockSource;
+import throng.model.Node;
 import throng.model.PartnerKey;
 import throng.model.Revocations;
 import throng.model.Role;
@@ -38,6 +42,8 @@ public final class CertificateAdmin {
    */
   private static final Duration UNTIL_CLOSED =
       Duration.ofMillis(AdminProtocol.REVOCATION_LEASE_MILLIS).plusSeconds(5);
+
+  private static final int CONNECT_MILLIS = 2000;
 
   /** A certificate, and the folder that holds it. */
   public record Issued(String name, Role role, Instant expiry, boolean revoked, Path folder) {}
@@ -90,6 +96,10 @@ public final class CertificateAdmin {
       FolderResolver.writePartnerKey(DurableFiles.createFolders(folder.client(name)), secret);
     }
     folder.writeClient(authority, name, role, admin.parameters(), admin.knownCatalog());
+    if (role == Role.OPERATOR) {
+      // The wait may fail, so the secret is saved first.
+      admin.awaitSpread(admin.liveCatalog(), List.of(Role.GATEWAY));
+    }
     return folder.client(name);
   }
 
@@ -148,6 +158,11 @@ public final class CertificateAdmin {
         if (node.answer() != null) {
           throw new IllegalArgumentException(node.name() + " still runs; stop every node first");
         }
+        if (takesConnections(node.node())) {
+          throw new IllegalArgumentException(
+              "%s gives no status, but something still listens at %s; stop every node first"
+                  .formatted(node.name(), Addresses.of(node.node())));
+        }
         if (live.stream().noneMatch(each -> each.name().equals(node.name()))) {
           throw new IllegalArgumentException(
               "this needs every node's folder; put one back at " + folder.node(node.name()));
@@ -164,6 +179,16 @@ public final class CertificateAdmin {
     AuditAdmin.recordLater(
         folder.path(), "replaced the authority, the phone key and the signing key");
     return list().stream().filter(each -> folders.contains(each.folder())).toList();
+  }
+
+  /** A node that is paused, or whose certificate has expired, gives no other sign of life. */
+  private static boolean takesConnections(Node node) {
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(node.host(), node.port()), CONNECT_MILLIS);
+      return true;
+    } catch (IOException stopped) {
+      return false;
+    }
   }
 
   /** Cuts a client off for good, with the partner key that its folder holds. */

@@ -6,6 +6,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import throng.model.Catalog;
 import throng.model.KeyScope;
 import throng.model.PartnerKey;
@@ -30,12 +31,13 @@ public final class KeyAdmin {
   private static final int SECRET_BYTES = 24;
 
   /**
-   * A key that gateways now accept.
+   * A key that the ledger has.
    *
    * @param secret what the partner sends; it can't be recovered later
    * @param unreached the gateways that did not answer
+   * @param delay why some gateway that answers may not accept it yet
    */
-  public record Created(String secret, List<String> unreached) {}
+  public record Created(String secret, List<String> unreached, Optional<String> delay) {}
 
   private final AdminClient admin;
 
@@ -58,7 +60,10 @@ public final class KeyAdmin {
     return new PartnerKey(name, PartnerKey.hashOf(secret), OWN_KEY_LIMIT, OWN_KEY_LIMIT, false);
   }
 
-  /** Returns once every gateway that answers accepts the key. */
+  /**
+   * Waits for every gateway that answers to accept the key. Once it is made, its secret is returned
+   * whatever they do.
+   */
   public Created create(String name, double requestsPerSecond, double costPerSecond, KeyScope scope)
       throws IOException {
     if (!(requestsPerSecond > 0 && costPerSecond > 0)
@@ -79,24 +84,28 @@ public final class KeyAdmin {
     PartnerKey key =
         new PartnerKey(
             name, PartnerKey.hashOf(secret), requestsPerSecond, costPerSecond, false, scope);
-    return new Created(secret, add(key));
+    Catalog catalog = add(key);
+    try {
+      return new Created(
+          secret, admin.awaitSpread(catalog, List.of(Role.GATEWAY)), Optional.empty());
+    } catch (IOException e) {
+      return new Created(secret, List.of(), Optional.ofNullable(e.getMessage()));
+    }
   }
 
-  /** Returns the gateways that did not answer, once all others accept the key. */
-  List<String> add(PartnerKey key) throws IOException {
-    Catalog catalog =
-        admin.change(
-            current -> {
-              CatalogDraft draft = CatalogDraft.after(current.catalog());
-              if (draft.keys().stream().anyMatch(other -> other.name().equals(key.name()))) {
-                throw new IllegalArgumentException(
-                    "there is already a key named '%s'; even a revoked key keeps its name"
-                        .formatted(key.name()));
-              }
-              draft.keys().add(key);
-              return draft;
-            });
-    return admin.awaitSpread(catalog, List.of(Role.GATEWAY));
+  /** Returns once the ledger has the key. */
+  Catalog add(PartnerKey key) throws IOException {
+    return admin.change(
+        current -> {
+          CatalogDraft draft = CatalogDraft.after(current.catalog());
+          if (draft.keys().stream().anyMatch(other -> other.name().equals(key.name()))) {
+            throw new IllegalArgumentException(
+                "there is already a key named '%s'; even a revoked key keeps its name"
+                    .formatted(key.name()));
+          }
+          draft.keys().add(key);
+          return draft;
+        });
   }
 
   /**
@@ -105,14 +114,18 @@ public final class KeyAdmin {
    * @return the gateways that did not answer
    */
   public List<String> revoke(String name) throws IOException {
+    List<PartnerKey> known =
+        admin.knownCatalog().keys().stream().filter(key -> key.name().equals(name)).toList();
     Catalog catalog =
         admin.change(
             current -> {
               CatalogDraft draft = CatalogDraft.after(current.catalog());
-              if (draft.keys().stream().noneMatch(key -> key.name().equals(name))) {
+              if (known.isEmpty()
+                  && draft.keys().stream().noneMatch(key -> key.name().equals(name))) {
                 throw new IllegalArgumentException("there is no key named '" + name + "'");
               }
               draft.revokeKeys(key -> key.name().equals(name));
+              draft.revokeGivenUp(known);
               return draft;
             });
     List<String> silent = admin.awaitSpread(catalog, List.of(Role.GATEWAY));

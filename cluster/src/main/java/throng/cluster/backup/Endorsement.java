@@ -4,8 +4,10 @@ import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.cluster.admin.AdminClient;
@@ -57,12 +59,18 @@ final class Endorsement {
     // A forged name must not be able to rewrite the terminal.
     unproven.put(
         signed,
-        "in %s, a catalog that has %s"
-            .formatted(holder, CharMatcher.javaIsoControl().replaceFrom(changes, '?')));
+        admin.knownCatalog().equals(StorageHeads.catalogIn(signed))
+            ? "in %s, the catalog that this folder's settings have".formatted(holder)
+            : "in %s, a catalog that has %s"
+                .formatted(holder, CharMatcher.javaIsoControl().replaceFrom(changes, '?')));
   }
 
-  /** Throws unless there is nothing to endorse, or the operator has named exactly this. */
-  void require(String trusted) throws IOException {
+  /**
+   * Throws unless there is nothing to endorse, or the operator has named exactly this.
+   *
+   * @param distant the operator's folder whose catalog the cluster's folder has to be shown, if any
+   */
+  void require(String trusted, Optional<Path> distant) throws IOException {
     Hasher hasher = Hashing.sha256().newHasher();
     unproven
         .keySet()
@@ -73,9 +81,12 @@ final class Endorsement {
           "a key that 'cert rotate' replaced has signed more than this folder knows of:\n  "
               + String.join("\n  ", unproven.values())
               + "\nNothing was changed. A thief with that key could have written this: if you don't recognize it, use"
-              + " another backup, or empty the servers named. If it is yours, restore again from the"
-              + " cluster's folder, with --trust "
-              + fingerprint);
+              + " another backup, or empty the servers named."
+              + (distant.isEmpty()
+                  ? ""
+                  : " After the @ below comes the path of the operator's folder, or of a copy of it.")
+              + " If it is yours, restore again from the cluster's folder, with --trust "
+              + new Trust(fingerprint, distant));
     }
   }
 

@@ -176,8 +176,11 @@ public final class Restore implements Closeable {
     return run("");
   }
 
-  /** As {@link #run()}, with the fingerprint by which the operator gives an {@link Endorsement}. */
+  /**
+   * As {@link #run()}, with the {@link Trust} by which the operator gives an {@link Endorsement}.
+   */
   public Result run(String trusted) throws IOException {
+    Trust trust = Trust.parse(trusted);
     Catalog known = admin.knownCatalog();
     StorageHeads tips =
         StorageHeads.ask(
@@ -211,7 +214,8 @@ public final class Restore implements Closeable {
             Stream.of(
                     Optional.ofNullable(folder.index().catalog()),
                     tips.signedCatalog(),
-                    admin.signedCatalog().read())
+                    admin.signedCatalog().read(),
+                    trust.catalog(keys))
                 .flatMap(Optional::stream)
                 .sorted(Comparator.comparing(keys::isRetired))
                 .toList());
@@ -227,7 +231,15 @@ public final class Restore implements Closeable {
     }
 
     Endorsement endorsement = endorsementFor(tips, target, catalog, choice.wasGivenUp(known));
-    endorsement.require(trusted);
+    endorsement.require(
+        trust.fingerprint(),
+        trust
+            .folder()
+            .or(
+                () ->
+                    catalog
+                        .filter(each -> isOnlyInOperatorsFolder(each, tips))
+                        .map(each -> admin.dir().toAbsolutePath())));
     begin(tips, target, catalog, endorsement);
     for (Node proxy : proxies) {
       if (!Polling.until(TIMEOUT, () -> reconciles(proxy))) {
@@ -269,6 +281,11 @@ public final class Restore implements Closeable {
     return keys.accepts(retired)
         && known.mayFollow(catalog, admin.parameters())
         && !catalog.recordsMoreThan(known);
+  }
+
+  private boolean isOnlyInOperatorsFolder(Signed catalog, StorageHeads tips) {
+    return !ClusterFolder.exists(admin.dir())
+        && holderOf(catalog, tips).equals(admin.dir().toString());
   }
 
   private String holderOf(Signed unproven, StorageHeads tips) {

@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.Node;
+import throng.model.Revocations;
 import throng.model.Role;
 import throng.net.DurableFiles;
 import throng.net.Settings;
@@ -154,7 +155,9 @@ public final class FolderResolver {
       return;
     }
     boolean hasMore =
-        held.catalog().protectsMoreThan(catalog) && !catalog.revoked().contains(held.name());
+        (held.catalog().protectsMoreThan(catalog)
+                || !Revocations.of(held.catalog()).nodesIn(catalog).isEmpty())
+            && !catalog.revoked().contains(held.name());
     if (!hasMore || operators(folder).isEmpty()) {
       // A node's certificate is not read, since it may be damaged.
       boolean node = held.catalog().node(held.name()).isPresent() || revoked(held);

@@ -20,7 +20,9 @@ import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.FolderResolver;
 import throng.cluster.folder.SignedCatalogFile;
 import throng.model.Catalog;
+import throng.model.KeyScope;
 import throng.model.Node;
+import throng.model.PartnerKey;
 import throng.model.Revocations;
 import throng.model.Role;
 import throng.model.RuleChange;
@@ -155,6 +157,33 @@ class ChangesTest extends StubbedCluster {
     }
 
     assertThat(catalog.revoked()).containsExactly("feed");
+  }
+
+  @Test
+  void aKeyThatARestoreGaveUpCanStillBeRevoked() throws IOException {
+    Catalog restored = catalog;
+    run("proxy-1", "proxy-2", "gateway-1", "gateway-2");
+    KeyAdmin keys = new KeyAdmin(cluster.admin());
+    String hash = PartnerKey.hashOf(keys.create("tram", 1, 1, KeyScope.UNLIMITED).secret());
+    catalog = restored;
+
+    keys.revoke("tram");
+
+    assertThat(Revocations.of(catalog).keys()).containsExactly(hash);
+  }
+
+  @Test
+  void theRevocationOfAKeyThatARestoreGaveUpIsHandedOn() throws IOException {
+    Catalog restored = catalog;
+    run("proxy-1", "proxy-2", "gateway-1", "gateway-2");
+    KeyAdmin keys = new KeyAdmin(cluster.admin());
+    String hash = PartnerKey.hashOf(keys.create("tram", 1, 1, KeyScope.UNLIMITED).secret());
+    keys.revoke("tram");
+    catalog = restored.withVersion(9);
+
+    cluster.admin().status();
+
+    assertThat(Revocations.of(catalog).keys()).containsExactly(hash);
   }
 
   private Catalog foldersCatalog() throws IOException {

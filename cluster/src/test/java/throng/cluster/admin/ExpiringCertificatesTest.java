@@ -1,10 +1,16 @@
 package throng.cluster.admin;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -12,16 +18,18 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Epochs;
+import throng.model.Node;
 import throng.model.Role;
 import throng.net.CallException;
+import throng.net.http.Response;
 import throng.net.node.ClientEndpoint;
 import throng.net.node.NodeServer;
 import throng.net.node.NodeStatus;
 import throng.net.node.Service;
 import throng.net.rpc.Empty;
 import throng.net.rpc.RpcMethod;
+import throng.net.tls.Credentials;
 import throng.testkit.Certificates;
 
 @Execution(ExecutionMode.CONCURRENT)
@@ -30,9 +38,6 @@ class ExpiringCertificatesTest extends StubbedCluster {
       RpcMethod.of(200, "ping", Empty.class, Empty.class, Role.FEED);
 
   @Test
-  @ExpectedToFail(
-      value = "ops-50: nothing warns of a feed's certificate",
-      withExceptions = AssertionError.class)
   void statusWarnsOfAConnectedFeedWhoseCertificateEndsTomorrow() throws Exception {
     expireIn(cluster.feedFolder(), Duration.ofDays(1));
     try (NodeServer proxy = startProxy();
@@ -44,9 +49,6 @@ class ExpiringCertificatesTest extends StubbedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ops-56: an open connection outlasts its certificate",
-      withExceptions = AssertionError.class)
   void aConnectedFeedIsRefusedOnceItsCertificateHasExpired() throws Exception {
     Duration life = Duration.ofSeconds(20);
     try (NodeServer proxy = startProxy()) {
@@ -67,9 +69,6 @@ class ExpiringCertificatesTest extends StubbedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ops-55: a node with an expired certificate passes for stopped",
-      withExceptions = AssertionError.class)
   void aRotationIsRefusedBesideARunningNodeWhoseCertificateHasExpired() throws Exception {
     run("proxy-1");
     expireIn(cluster.folder().node("proxy-1"), Duration.ofDays(-1));
@@ -77,6 +76,53 @@ class ExpiringCertificatesTest extends StubbedCluster {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new CertificateAdmin(cluster.folder()).rotate(Instant.now()))
         .withMessageContaining("proxy-1");
+  }
+
+  @Test
+  void aRenewalEndsTheWarningWithNoRestartAndNoFailedCall() throws Exception {
+    expireIn(cluster.feedFolder(), Duration.ofDays(1));
+    try (NodeServer proxy = startProxy();
+        ClientEndpoint feed = ClientEndpoint.open(cluster.feedFolder())) {
+      ping(feed);
+      Node node = cluster.node("proxy-1").node();
+      assertThat(cluster.admin().ask(node).problems())
+          .singleElement()
+          .asString()
+          .endsWith("feed feed");
+
+      new CertificateAdmin(cluster.folder()).renew(List.of("feed"));
+
+      assertThat(
+              Polling.until(
+                  Duration.ofMinutes(2),
+                  () -> {
+                    ping(feed);
+                    return cluster.admin().ask(node).well();
+                  }))
+          .isTrue();
+    }
+  }
+
+  @Test
+  void anHttpConnectionLosesItsRoleAndClosesOnceItsCertificateHasExpired() throws Exception {
+    try (NodeServer proxy = startProxy()) {
+      expireIn(cluster.feedFolder(), Duration.ofSeconds(20));
+      Credentials feed = Credentials.load(cluster.feedFolder());
+      HttpClient client = HttpClient.newBuilder().sslContext(feed.sslContext()).build();
+      HttpRequest who =
+          HttpRequest.newBuilder(
+                  URI.create(
+                      "https://127.0.0.1:%d/who"
+                          .formatted(cluster.node("proxy-1").node().httpPort())))
+              .build();
+      assertThat(client.send(who, BodyHandlers.ofString()).body()).contains("feed");
+
+      Polling.until(Duration.ofMinutes(1), () -> Instant.now().isAfter(feed.expiry()));
+
+      HttpResponse<String> late = client.send(who, BodyHandlers.ofString());
+      assertThat(late.body()).doesNotContain("feed");
+      assertThat(late.headers().firstValue("connection")).contains("close");
+    }
   }
 
   private void expireIn(Path folder, Duration life) throws Exception {
@@ -88,6 +134,11 @@ class ExpiringCertificatesTest extends StubbedCluster {
         cluster.folder().node("proxy-1"),
         (context, credentials, http) -> {
           context.router().answer(PING, empty -> empty);
+          http.on(
+              "GET",
+              "/who",
+              request ->
+                  completedFuture(Response.json(200, List.of(String.valueOf(request.caller())))));
           return new Service() {
             @Override
             public NodeStatus status() {

@@ -6,7 +6,6 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Catalog;
 import throng.model.KeyScope;
 import throng.model.PartnerKey;
@@ -14,9 +13,6 @@ import throng.model.PartnerKey;
 @Execution(ExecutionMode.CONCURRENT)
 class LostSecretTest extends StubbedCluster {
   @Test
-  @ExpectedToFail(
-      value = "ops-54: a key is made, and its secret is never given",
-      withExceptions = AssertionError.class)
   void aKeyThatOneGatewayDoesNotHearOfIsGivenOrNotMade() throws IOException {
     Catalog old = catalog;
     run("proxy-1", "proxy-2", "gateway-1");

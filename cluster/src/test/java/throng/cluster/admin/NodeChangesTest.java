@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.cluster.NodeAdmin;
 import throng.model.Catalog;
 import throng.model.Node;
@@ -29,7 +28,6 @@ class NodeChangesTest extends StubbedCluster {
   }
 
   @Test
-  @ExpectedToFail("ops-43: adding a fifth proxy gives a vote to a fourth that is dead")
   void addingGivesNoVoteToADeadProxy() throws IOException {
     run("proxy-1", "proxy-2", "proxy-3");
     Node dead = nodes().add(cluster.folder(), newcomer(Role.PROXY));
@@ -83,6 +81,41 @@ class NodeChangesTest extends StubbedCluster {
 
     assertThat(nodes().add(cluster.folder(), gateway).name()).isEqualTo("gateway-3");
     assertThat(nodes().add(cluster.folder(), gateway).name()).isEqualTo("gateway-4");
+  }
+
+  @Test
+  void twoProxiesThatWereAddedBeforeEitherRanGetTheirVotesOnceBothDo() throws IOException {
+    run("proxy-1", "proxy-2", "proxy-3");
+    nodes().add(cluster.folder(), newcomer(Role.PROXY));
+    nodes().add(cluster.folder(), newcomer(Role.PROXY));
+    run("proxy-4");
+    nodes().settle(line -> {});
+    assertThat(catalog.nodes()).filteredOn(Node::voter).hasSize(3);
+
+    run("proxy-5");
+    nodes().settle(line -> {});
+
+    assertThat(catalog.nodes()).filteredOn(Node::voter).hasSize(5);
+  }
+
+  @Test
+  void aVoterThatARestoreBroughtBackIsRemovedAgain() throws IOException {
+    run("proxy-1", "proxy-2", "proxy-3");
+    nodes().add(cluster.folder(), newcomer(Role.PROXY));
+    run("proxy-4");
+    Catalog restored = catalog;
+    nodes().remove("proxy-2", false, line -> {});
+    catalog = restored.withVersion(20);
+
+    assertThat(cluster.admin().status().troubles())
+        .anyMatch(line -> line.contains("throng node remove proxy-2"));
+    try (AdminClient later = AdminClient.open(dir)) {
+      later.status();
+      new NodeAdmin(later).settle(line -> {});
+    }
+
+    assertThat(catalog.revoked()).containsExactly("proxy-2");
+    assertThat(catalog.nodes(Role.PROXY)).hasSize(3).allMatch(Node::voter);
   }
 
   private NodeAdmin nodes() {

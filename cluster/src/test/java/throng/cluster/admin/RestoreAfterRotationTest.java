@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.cluster.backup.Backup;
 import throng.cluster.backup.Restore;
 import throng.model.Catalog;
@@ -29,7 +28,6 @@ class RestoreAfterRotationTest extends StubbedCluster {
   @TempDir Path desk;
 
   @Test
-  @ExpectedToFail("ops-49: after a rotation, a restore loses the changes in a distant folder")
   void theLastChangeIsKeptByAnOperatorWhoDoesAsTheRefusalSays() throws IOException {
     EpochTotals.V2 totals = EpochTotals.V2.ofGap(cluster.parameters().initialRules());
     onlyManifest = Manifest.of(EPOCH, ManifestId.NONE, Map.of(), totals, Epochs.NONE);

@@ -193,7 +193,24 @@ final class TableFetcher {
     return decided.table() != Decision.NONE
         && decided.table() != lost[shard]
         && tables.find(shard, decided.table()).isEmpty()
-        && (decided.holders().contains(self) || isSentTo(self, peers.shards(), shard));
+        && (decided.holders().contains(self)
+            || isSentTo(self, peers.shards(), shard)
+            || inherits(decided, shard));
+  }
+
+  /**
+   * A draining holder's table goes to the next proxy that is up, since one that is down may never
+   * take it.
+   */
+  private boolean inherits(Decision.Shard decided, int shard) {
+    List<Node> order = peers.shards().preference(shard);
+    return order.stream()
+            .anyMatch(node -> node.draining() && decided.holders().contains(node.name()))
+        && order.stream()
+            .map(Node::name)
+            .filter(name -> name.equals(self) || peers.up(name))
+            .limit(COPIES)
+            .anyMatch(self::equals);
   }
 
   /** Whether a proxy holds a shard's reports while all are up. */

@@ -124,11 +124,7 @@ final class CatalogArbiter {
 
   /** Names the nodes of a catalog that another has revoked, and unproven records that it lacks. */
   List<String> warnings(Catalog catalog) {
-    Stream<String> nodes =
-        revocations.nodesIn(catalog).stream()
-            .map(
-                "%1$s was revoked before a restore; run 'throng node remove %1$s' again"
-                    ::formatted);
+    Stream<String> nodes = revocations.nodesIn(catalog).stream().map(Revocations::adviceFor);
     return Stream.concat(nodes, unproven.warnings(catalog).stream()).toList();
   }
 
@@ -169,7 +165,8 @@ final class CatalogArbiter {
     }
     long freeSlot =
         question.head == null ? Place.ALWAYS : epochs.slot(question.head.epoch() + OPEN_EPOCHS) + 1;
-    Catalog next = above(records.applyTo(revocations.applyTo(live.get()), freeSlot), rivals);
+    Catalog next =
+        above(records.applyTo(revocations.applyWithNodesTo(live.get()), freeSlot), rivals);
     Optional<String> doubt = doubtAbout(next, question);
     hasUnproven = doubt.isPresent();
     if (hasUnproven && !settingsConfirmed) {

@@ -63,9 +63,9 @@ final class EpochChoice {
     return !nothingHeld() && survey.tooEarly();
   }
 
-  /** Whether the epoch has neither reports of its own, nor earlier ones that stand in it. */
+  /** Whether no report stands in the epoch, or none may be counted in it. */
   boolean isGap() {
-    return !plan.hasReports() && !carried();
+    return (!plan.hasReports() && !carried()) || draft.awaitsExclusion();
   }
 
   /** Whether parcels or phone tables may be lost if the silent proxies are not waited for. */

@@ -132,6 +132,10 @@ record EpochDraft(
     return new Release(Decision.gap(manifest, before, memory), List.of());
   }
 
+  boolean awaitsExclusion() {
+    return parameters.epochs().slot(epoch) < catalog.get(CatalogPart.COUNTS_FROM_SLOT);
+  }
+
   boolean excludesGround() {
     long slot = parameters.epochs().slot(epoch);
     return catalog.get(CatalogPart.EXCLUSIONS).stream().anyMatch(ground -> ground.holdsIn(slot));
@@ -140,13 +144,14 @@ record EpochDraft(
   Manifest manifest(Map<Integer, Digest> blocks, EpochTotals.V2 totals) {
     Manifest last = before.last();
     ManifestId parent = last == null ? new ManifestId(Epochs.NONE, Digest.NONE) : last.id();
+    ExpiryMark mark = new ExpiryMark(parameters, catalog);
     return Manifest.of(
         epoch,
         parent,
         blocks,
-        totals
+        mark.statedIn(totals, epoch, last)
             .with(ManifestPart.CATALOG, CatalogStamp.of(catalog, parameters.epochs(), epoch))
             .with(ManifestPart.ESTIMATOR, EpochTotals.estimatorUnder(catalog)),
-        new ExpiryMark(parameters, catalog).at(epoch, last));
+        mark.at(epoch, last));
   }
 }

@@ -1,9 +1,13 @@
 package throng.proxy.sealing;
 
+import com.google.common.primitives.Ints;
 import org.jspecify.annotations.Nullable;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
+import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Manifest;
+import throng.model.ManifestPart;
 import throng.model.Parameters;
 import throng.model.RuleChange;
 
@@ -18,18 +22,36 @@ record ExpiryMark(Parameters parameters, Catalog catalog) {
   /** Releases that wrote earlier rules made up a shorter retention by the minute too. */
   private static final int FIRST_PROMPT_RULES = 3;
 
+  private static final int FIRST_VERSION_WITH_LAG = 6;
+
   long at(long epoch, @Nullable Manifest last) {
+    return last == null
+        ? due(epoch)
+        : Math.max(last.expiredBefore(), due(epoch) - lag(epoch, last));
+  }
+
+  /** An epoch's totals, with its lag if the next decision could not tell that from the mark. */
+  EpochTotals.V2 statedIn(EpochTotals.V2 totals, long epoch, @Nullable Manifest last) {
+    long lag = last == null ? 0 : lag(epoch, last);
+    return lag > Math.max(0, due(epoch) - at(epoch, last))
+            && catalog.get(CatalogPart.CLUSTER_VERSION) >= FIRST_VERSION_WITH_LAG
+        ? totals.with(ManifestPart.EXPIRY_LAG, Ints.saturatedCast(lag))
+        : totals;
+  }
+
+  private long due(long epoch) {
     Epochs epochs = parameters.epochs();
-    long due = epochs.at(epochs.endMillis(epoch) - retentionMillis(epoch));
-    if (last == null) {
-      return due;
-    }
-    long shortened = Math.max(0, fall(retentionMillis(last.epoch()), retentionMillis(epoch)));
+    return epochs.at(epochs.endMillis(epoch) - retentionMillis(epoch));
+  }
+
+  /** The epochs that were skipped, as by a wrong clock, less those that decisions have made up. */
+  private long lag(long epoch, Manifest last) {
+    long shown = due(last.epoch()) - last.expiredBefore();
     if (last.rules(parameters).version() < FIRST_PROMPT_RULES) {
-      shortened += owedAfter(last.epoch());
+      shown -= owedAfter(last.epoch());
     }
-    long furthest = last.expiredBefore() + 1 + gain() + shortened;
-    return Math.max(last.expiredBefore(), Math.min(due, furthest));
+    long before = Math.max(shown, last.totals().parts().get(ManifestPart.EXPIRY_LAG).orElse(0));
+    return Math.max(0, before + (epoch - last.epoch() - 1) - gain());
   }
 
   /** The least that such a release still had to make up, of the falls that have counted by then. */

@@ -8,7 +8,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import throng.client.Feed;
+import throng.client.Verdict;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.ClockSource;
@@ -24,6 +25,7 @@ import throng.net.rpc.Network;
 import throng.protocol.AdminProtocol;
 import throng.protocol.PublishProtocol.Tip;
 import throng.proxy.ProxyCluster;
+import throng.proxy.ProxyCluster.Sent;
 import throng.testkit.SimMachine;
 
 /**
@@ -99,17 +101,32 @@ class PrivacyRecordsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "leak-27: an exclusion that comes back holds only from the next five-minute slot",
-      withExceptions = AssertionError.class)
   void oneThatComesBackHoldsAfterTheEpochsThatAreOpen() {
     long closed = epochs.slot(LATER) * epochs.perSlot();
     assertCounts(cluster, closed * 10_000);
 
-    bringBack(excluding(3, clinic), true);
+    bringBack(excluding(3, clinic).with(CatalogPart.CLUSTER_VERSION, 6), true);
 
-    assertThat(live().get(CatalogPart.EXCLUSIONS).get(0).fromSlot() * epochs.perSlot())
-        .isLessThanOrEqualTo(closed + 5);
+    long begins = live().get(CatalogPart.EXCLUSIONS).get(0).fromSlot() * epochs.perSlot();
+    for (long epoch : List.of(closed + 1, closed + 5, begins - 1)) {
+      Feed feed = cluster.feed("feed-" + epoch);
+      List<Sent> sent = cluster.sendCrowd(feed, 10, epoch * 10_000);
+      cluster.finish(feed);
+      assertThat(sent).map(each -> each.verdict).containsOnly(Verdict.UNAVAILABLE);
+    }
+    assertCounts(cluster, begins * 10_000);
+  }
+
+  @Test
+  void oneWhoseGroundHasBeenExcludedAgainCostsNoEpoch() {
+    assertCounts(cluster, EPOCH * 10_000);
+    propose(excluding(2, new Exclusion(8, "Again", clinic.shape(), slot, Place.FOREVER)));
+    assertCounts(cluster, LATER * 10_000);
+
+    bringBack(excluding(2, clinic).with(CatalogPart.CLUSTER_VERSION, 6), true);
+
+    assertThat(live().get(CatalogPart.EXCLUSIONS)).hasSize(2);
+    assertCounts(cluster, (LATER + 1) * 10_000);
   }
 
   private Catalog excluding(long version, Exclusion exclusion) {

@@ -10,7 +10,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Verdict;
 import throng.client.wire.FeedProtocol;
@@ -138,9 +137,6 @@ class RevocationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "leak-27: a restore brings a removed node back until it is removed again",
-      withExceptions = AssertionError.class)
   void aServerThatCanBeSparedStaysRevoked() {
     String removed = cluster.storage.get(0).name();
 

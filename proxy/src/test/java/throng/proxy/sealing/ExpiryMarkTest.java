@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.wire.Shedding;
 import throng.model.Bounds;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.EpochTotals;
 import throng.model.Manifest;
@@ -27,6 +27,7 @@ class ExpiryMarkTest {
       Parameters.defaults(new Bounds(10, 45, 10.02, 45.01), ClockSource.WALL);
   private List<RuleChange> changes = List.of();
   private LedgerState state = LedgerState.NOTHING;
+  private int version = 5;
 
   @Test
   void aShorterRetentionIsInFullEffectAnHourAfterItComesIntoForce() {
@@ -70,9 +71,6 @@ class ExpiryMarkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ops-8: the mark may jump by the whole fall, though the history never grew into it",
-      withExceptions = AssertionError.class)
   void norIfTheRetentionThatFallsHadJustBeenLengthened() {
     keep(200 * DAY, START + HOUR);
     List<RuleChange> longer = changes;
@@ -81,6 +79,30 @@ class ExpiryMarkTest {
     long mark = seal(START, START + 2 * HOUR);
 
     assertThat(seal(START + 40 * DAY, START + 40 * DAY + 1)).isLessThanOrEqualTo(mark + 7);
+  }
+
+  @Test
+  void norIfTheClockWentAheadBeforeItFell() {
+    version = 6;
+    keep(200 * DAY, START + HOUR);
+    List<RuleChange> longer = changes;
+    keep(100 * DAY, START + 40 * DAY + HOUR);
+    changes = List.of(longer.get(0), changes.get(0));
+    long mark = seal(START, START + 2 * HOUR);
+
+    assertThat(seal(START + 40 * DAY, START + 40 * DAY + 3 * HOUR)).isEqualTo(mark);
+  }
+
+  @Test
+  void anOutageUnderALongerRetentionIsMadeUpAndThenCostsNothing() {
+    version = 6;
+    keep(200 * DAY, START + HOUR);
+    List<RuleChange> longer = changes;
+    keep(2 * HOUR, START + 10 * HOUR);
+    changes = List.of(longer.get(0), changes.get(0));
+    seal(START, START + 2 * HOUR);
+
+    assertThat(seal(START + 8 * HOUR, START + 11 * HOUR + 1)).isEqualTo(START + 9 * HOUR + 1);
   }
 
   private void sealedByAnEarlierRelease(long epoch, long mark) {
@@ -99,7 +121,8 @@ class ExpiryMarkTest {
   /** Gives the last mark. */
   private long seal(long first, long end) {
     Catalog catalog =
-        new Catalog(1, List.of(), List.of(), List.of(), List.of(), List.of(), changes);
+        new Catalog(1, List.of(), List.of(), List.of(), List.of(), List.of(), changes)
+            .with(CatalogPart.CLUSTER_VERSION, version);
     for (long epoch = first; epoch < end; epoch++) {
       EpochDraft draft = new EpochDraft(epoch, Shedding.ALL, parameters, catalog, state);
       Manifest manifest = draft.manifest(Map.of(), EpochTotals.V2.ofGap(draft.rules()));

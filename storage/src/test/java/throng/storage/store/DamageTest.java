@@ -20,7 +20,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Format;
 import throng.model.Output;
 import throng.model.Role;
@@ -96,16 +95,6 @@ class DamageTest {
     cluster.world.runFor(30_000);
 
     assertThat(file).hasBinaryContent(sound);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "ops-46: status is well beside a damaged copy that nothing has read",
-      withExceptions = AssertionError.class)
-  void aServerWithAFlippedBitIsNotCalledWell() throws IOException {
-    flipABitUnseen(StorageCluster.files(server, ".segment").get(0));
-
-    assertThat(server.service().status().problems()).isNotEmpty();
   }
 
   private static void flipABitUnseen(Path file) throws IOException {
