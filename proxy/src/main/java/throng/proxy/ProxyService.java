@@ -3,7 +3,6 @@ package throng.proxy;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,7 +122,7 @@ public final class ProxyService implements Service {
             new Capacity(
                 Runtime.getRuntime().maxMemory() * 2 / 5,
                 Long.getLong(MAX_REPORTS, Long.MAX_VALUE)),
-            RollbackGuard.noteOf(context.self().name(), credentials.phoneKey()),
+            RollbackGuard.Notes.of(credentials),
             replica -> {
               try {
                 return RatisLedger.start(
@@ -156,7 +155,7 @@ public final class ProxyService implements Service {
       NodeContext node,
       PrivateKey signingKey,
       Capacity capacity,
-      Path note,
+      RollbackGuard.Notes notes,
       Function<Ledger.Replica, Ledger> ledger) {
     admission = new CallAdmission(node);
     context = admission.inside();
@@ -187,7 +186,7 @@ public final class ProxyService implements Service {
             new LikelyTerms(context.settings().parameters(), ledgerClient, shedder)::of);
     intake = new ReportIntake(context, clock, peers, holder, metrics);
     reconciler =
-        new LedgerReconciler(context, clock, ledgerClient, storage, new RollbackGuard(node, note));
+        new LedgerReconciler(context, clock, ledgerClient, storage, new RollbackGuard(node, notes));
     leaderCheck = new LeaderCheck(loop, ledgerClient, reconciler);
     HoldbackSecret secret = new HoldbackSecret(signingKey);
     context

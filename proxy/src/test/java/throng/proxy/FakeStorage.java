@@ -161,6 +161,11 @@ public final class FakeStorage {
     return new PublishProtocol.Tip(tips.get(server), catalogs.get(server), notices.get(server));
   }
 
+  /** Lets another history follow an epoch. A second cloak of any block still fails. */
+  public void cutChainAfter(long epoch) {
+    manifests.tailMap(epoch, false).clear();
+  }
+
   public int serversWithCatalog() {
     return catalogs.size();
   }

@@ -33,6 +33,7 @@ import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
 import throng.protocol.AdminProtocol;
 import throng.protocol.AdminProtocol.Closed;
+import throng.proxy.publishing.RollbackGuard;
 import throng.proxy.shedding.Capacity;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
@@ -238,7 +239,7 @@ public final class ProxyCluster {
                         context,
                         world.signingKey(),
                         new Capacity(maxHeldBytes, maxReports, fewReports, UNPROVED_REPORTS),
-                        noteOf(context.data()),
+                        notesOf(context.data()),
                         replica -> ledger.join(node.name(), replica))));
       }
     }
@@ -386,5 +387,10 @@ public final class ProxyCluster {
   /** Outside the data folder, so that it stays when a disk is wiped or put back. */
   public static Path noteOf(Path data) {
     return data.resolveSibling("note");
+  }
+
+  public static RollbackGuard.Notes notesOf(Path data) {
+    return new RollbackGuard.Notes(
+        noteOf(data), data.resolveSibling("later"), List.of(data.resolveSibling("earlier")));
   }
 }

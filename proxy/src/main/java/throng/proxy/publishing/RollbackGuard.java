@@ -9,6 +9,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,10 +19,12 @@ import throng.model.Epochs;
 import throng.model.FormatException;
 import throng.model.Manifest;
 import throng.model.Node;
+import throng.model.PublisherKeys;
 import throng.model.Role;
 import throng.net.DurableFiles;
 import throng.net.node.NodeContext;
 import throng.net.rpc.Empty;
+import throng.net.tls.Credentials;
 import throng.protocol.Notice;
 import throng.protocol.PublishProtocol;
 import throng.proxy.wire.ProxyProtocol;
@@ -40,34 +43,61 @@ public final class RollbackGuard {
   private static final Logger LOG = LoggerFactory.getLogger(RollbackGuard.class);
 
   private final NodeContext context;
-  private final Path note;
+  private final Notes notes;
   private final Set<String> asked = new HashSet<>();
 
   /** How far the cluster had got when this proxy started. */
-  private Remembered remembered = new Remembered(false, Epochs.NONE);
+  private Remembered remembered;
 
   private long noted;
 
-  public RollbackGuard(NodeContext context, Path note) {
+  /**
+   * Where a proxy's notes are. A rotation takes away the secret that names its own, so it leaves a
+   * copy that later keys can find. That vouches for no disk, but its epoch is not cloaked again.
+   */
+  public record Notes(Path own, Path forLaterKeys, List<Path> ofEarlierKeys) {
+    public static Notes of(Credentials proxy) {
+      PublisherKeys keys = proxy.publisherKeys();
+      return new Notes(
+          noteOf(proxy.name(), proxy.phoneKey()),
+          noteOf(proxy.name(), keys.current().getEncoded()),
+          keys.retired().stream()
+              .map(old -> noteOf(proxy.name(), old.key().getEncoded()))
+              .toList());
+    }
+  }
+
+  public RollbackGuard(NodeContext context, Notes notes) {
     this.context = context;
-    this.note = note;
+    this.notes = notes;
+    Remembered own = read(notes.own, context.data());
+    noted = own.epoch();
+    remembered =
+        new Remembered(
+            own.known(),
+            notes.ofEarlierKeys.stream()
+                .mapToLong(note -> read(note, context.data()).epoch())
+                .reduce(noted, Math::max));
+    context.router().answer(ProxyProtocol.REMEMBERED, any -> remembered);
+  }
+
+  private static Remembered read(Path note, Path data) {
     try {
       // Any user of the machine can make files in that folder.
-      if (Files.getOwner(note, LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(context.data()))) {
-        remembered = new Remembered(true, Notice.decode(Files.readAllBytes(note)).epoch());
+      if (Files.getOwner(note, LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(data))) {
+        return new Remembered(true, Notice.decode(Files.readAllBytes(note)).epoch());
       }
     } catch (NoSuchFileException e) {
       // The cluster is new or on the wall clock, or the machine has restarted.
     } catch (IOException | FormatException e) {
       LOG.warn("can't read {}: {}", note, e.toString());
     }
-    noted = remembered.epoch();
-    context.router().answer(ProxyProtocol.REMEMBERED, any -> remembered);
+    return new Remembered(false, Epochs.NONE);
   }
 
-  /** Where a proxy keeps its note. Only its cluster has that secret. */
-  public static Path noteOf(String proxy, byte[] secret) {
-    byte[] hashed = Hashing.sha256().hashBytes(secret).asBytes();
+  /** Where a proxy keeps its note under one of its cluster's keys. */
+  public static Path noteOf(String proxy, byte[] key) {
+    byte[] hashed = Hashing.sha256().hashBytes(key).asBytes();
     return MEMORY.resolve("throng-" + Hashing.hmacSha256(hashed).hashString(proxy, UTF_8));
   }
 
@@ -79,9 +109,8 @@ public final class RollbackGuard {
    * @param onDisks the newest epoch that the ledger or storage knows of
    */
   boolean doubts(@Nullable Manifest last, long onDisks) {
-    return remembered.known()
-        ? remembered.epoch() > onDisks
-        : last != null && last.stamp().isPresent();
+    return remembered.epoch() > onDisks
+        || (!remembered.known() && last != null && last.stamp().isPresent());
   }
 
   long remembered() {
@@ -106,9 +135,10 @@ public final class RollbackGuard {
   }
 
   private void take(Node proxy, Remembered theirs) {
-    if (theirs.known()) {
-      remembered = new Remembered(true, Math.max(remembered.epoch(), theirs.epoch()));
-    } else if (!remembered.known()) {
+    remembered =
+        new Remembered(
+            remembered.known() || theirs.known(), Math.max(remembered.epoch(), theirs.epoch()));
+    if (!remembered.known()) {
       askAgain(proxy);
     }
   }
@@ -122,17 +152,19 @@ public final class RollbackGuard {
     remembered = new Remembered(true, remembered.epoch());
     if (published > noted) {
       noted = published;
-      try {
-        DurableFiles.writeSecret(note, new Notice(published).encode());
-      } catch (IOException e) {
-        LOG.warn("can't write {}: {}", note, e.toString());
-        forgetNote();
+      for (Path note : List.of(notes.own, notes.forLaterKeys)) {
+        try {
+          DurableFiles.writeSecret(note, new Notice(published).encode());
+        } catch (IOException e) {
+          LOG.warn("can't write {}: {}", note, e.toString());
+          forget(note);
+        }
       }
     }
   }
 
   /** A note that has fallen behind would vouch for old disks. */
-  private void forgetNote() {
+  private static void forget(Path note) {
     try {
       Files.deleteIfExists(note);
     } catch (IOException e) {

@@ -30,6 +30,7 @@ import throng.proxy.ProxyCluster;
 import throng.proxy.ProxyCluster.Sent;
 import throng.proxy.ProxyService;
 import throng.proxy.publishing.LedgerReconciler;
+import throng.proxy.publishing.RollbackGuard;
 import throng.testkit.SimDisk;
 import throng.testkit.SimMachine;
 
@@ -181,6 +182,19 @@ class LostHistoryTest {
     cluster.finish(again);
 
     assertThat(sent).noneMatch(each -> each.verdict == Verdict.COUNTED);
+  }
+
+  @Test
+  void aRotationDoesNotHideWhatTheMachinesRememberFromTooEarlyAReopen() throws IOException {
+    ProxyCluster cluster = withEveryDiskPutBack(3);
+    cluster.proxies.forEach(SimMachine::crash);
+    RollbackGuard.Notes notes = ProxyCluster.notesOf(cluster.proxies.get(2).disk().folder());
+    Files.move(notes.forLaterKeys(), notes.ofEarlierKeys().get(0));
+    cluster.archive.cutChainAfter(EPOCH);
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.world.runFor(10_000);
+
+    assertThat(cluster.reopen(EPOCH)).isEqualTo(EPOCH + 10);
   }
 
   /** Its disks are from before it published the tenth epoch after {@code EPOCH}. */
