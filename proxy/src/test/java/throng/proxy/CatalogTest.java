@@ -6,9 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.util.AffineTransformation;
+import org.locationtech.jts.io.ParseException;
+import org.locationtech.jts.io.WKTReader;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -24,6 +30,7 @@ import throng.model.Node;
 import throng.model.Place;
 import throng.model.PlaceBlock;
 import throng.model.Role;
+import throng.model.Wgs84;
 import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
 import throng.net.rpc.Router;
@@ -113,9 +120,6 @@ class CatalogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "leak-32: a thread gives one room the minimum area",
-      withExceptions = AssertionError.class)
   void aRoomOnAThreadIsRefused() {
     // A room of 16 by 22 m, and a thread 5.6 m wide and 2 km long.
     String shape =
@@ -124,6 +128,36 @@ class CatalogTest {
 
     assertThatThrownBy(() -> CatalogValidator.checkNew(cluster.parameters, List.of(shaped(shape))))
         .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void aRoomThatAThreadTiesToADistantFieldIsRefused() throws ParseException {
+    assertThat(sizeProblem("0 0, 900 0, 900 120, 780 120, 780 1, 20 1, 20 20, 0 20, 0 0"))
+        .hasValueSatisfying(problem -> assertThat(problem).contains("thread"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a platform           | 0 0, 1050 0, 1050 10, 0 10, 0 0
+          a bent street        | 0 0, 600 0, 600 500, 590 500, 590 10, 0 10, 0 0
+          a wedge              | 0 0, 700 0, 0 30, 0 0
+          a park and its drive | 0 0, 900 0, 900 120, 780 120, 780 4, 0 4, 0 0
+          a hall and its annex | 0 0, 200 0, 200 120, 80 120, 80 3, 20 3, 20 20, 0 20, 0 0
+          """)
+  void narrowGroundOfRealPlacesIsNoThread(String what, String ring) throws ParseException {
+    assertThat(sizeProblem(ring)).as(what).isEmpty();
+  }
+
+  private Optional<String> sizeProblem(String ringInMetres) throws ParseException {
+    Geometry outline =
+        AffineTransformation.scaleInstance(
+                1 / Wgs84.metresPerDegreeOfLongitude(45), 1 / Wgs84.metresPerDegreeOfLatitude(45))
+            .translate(10, 45)
+            .transform(new WKTReader().read("POLYGON ((" + ringInMetres + "))"));
+    return CatalogValidator.sizeProblem(cluster.parameters, "it", outline);
   }
 
   @Test

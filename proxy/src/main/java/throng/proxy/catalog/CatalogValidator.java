@@ -220,6 +220,14 @@ public final class CatalogValidator {
                 width,
                 leastWidth));
       }
+      if (ThinGround.isNeededBy(part, parameters.minCell())) {
+        return Optional.of(
+            String.format(
+                Locale.ROOT,
+                "%s is mostly a thread under %.1f m wide, or has a small piece on a long one",
+                name,
+                parameters.minCell() * ThinGround.WIDTH_IN_CELLS));
+      }
     }
     return Optional.empty();
   }
