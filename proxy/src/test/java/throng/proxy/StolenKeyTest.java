@@ -85,17 +85,18 @@ class StolenKeyTest {
     assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
   }
 
-  @Test
-  void twoThievesDoNotWinATieWithTwoHonestProxies() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void twoThievesDoNotWinWhileAnyHonestProxyAnswers(int answering) {
     Catalog settings = withTwoThieves();
-    cluster.proxies.get(2).crash();
+    cluster.proxies.subList(answering, 3).forEach(SimMachine::crash);
     cluster.world.setCatalog(settings);
     Feed feed = cluster.feed("a");
     cluster.world.runFor(10_000);
     assertThat(feed.connected()).isNotDone();
 
     cluster.world.setCatalog(current);
-    cluster.proxies.get(2).start();
+    cluster.proxies.subList(answering, 3).forEach(SimMachine::start);
     cluster.awaitReady();
     assertCounts(feed);
   }
