@@ -55,6 +55,9 @@ final class PartAccounts {
   /** The times of the first rows of a part that was taken over, in order; null for any other. */
   private @Nullable List<Long> firstTimes;
 
+  /** The part was taken over, and has had no fresh row since. */
+  private boolean catchingUp;
+
   private boolean awaited;
   private boolean scattered;
   private long maxDelayMillis = Source.DEFAULT_MAX_DELAY_MILLIS;
@@ -166,6 +169,7 @@ final class PartAccounts {
     newestTime = NEVER;
     timedRows = 0;
     firstTimes = new ArrayList<>();
+    catchingUp = true;
   }
 
   /** Declares that the feed holds the part in an epoch, whether or not a row comes. */
@@ -198,6 +202,13 @@ final class PartAccounts {
     Entry entry = arrived(arrivalMillis, timeMillis);
     entry.received++;
     entry.delayed += arrivalMillis != NEVER && arrivalMillis - timeMillis > maxDelayMillis ? 1 : 0;
+    // A new reader starts at the last commit. If it is back in the present by the epoch's end, its
+    // old rows have kept nobody out. Half leaves room for rows that are out of order.
+    if (catchingUp && arrivalMillis != NEVER && arrivalMillis - timeMillis <= maxDelayMillis / 2) {
+      catchingUp = false;
+      entry.delayed = 0;
+      entry.tiles.values().forEach(tile -> tile.backlog = 0);
+    }
   }
 
   /** A row that is outside or excluded is no loss of the part's, but shows that it is alive. */

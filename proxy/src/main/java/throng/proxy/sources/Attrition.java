@@ -51,4 +51,10 @@ public record Attrition(
     int all = Math.min(epochs + 1, facts.carryEpochs());
     return new Attrition(mean + (ranOut - mean) / all, all, expected, beyond, loss);
   }
+
+  /** Whether so many more than usual have run out lately that it matters to some phones. */
+  boolean isUnusual(Subject subject, long phones) {
+    long beyond = Math.round(excess + (double) subject.count().ranOut() - mean);
+    return subject.over(Counted.RAN_OUT, beyond, Subject.SLACK, phones);
+  }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import throng.model.Completeness;
 import throng.model.Completeness.Patch;
@@ -22,9 +23,6 @@ import throng.proxy.wire.PlotCounts;
 
 /** Sums a {@link Shortfall} over its sources, and lists the patches that it touches. */
 final class CompletenessBuilder {
-  /** A patch that has kept less of its phones says too little about how many it would have. */
-  private static final double LEAST_LEFT = 0.1;
-
   private final Shortfall shortfall;
   private final Patches patches;
   private final Completeness plain;
@@ -94,38 +92,23 @@ final class CompletenessBuilder {
         list(PatchLevel.TILE));
   }
 
-  /**
-   * A loss was measured when the crowds were elsewhere. So where enough phones are left, the same
-   * share of those that are there now is taken to be missing.
-   */
   private void addLosses() {
     double admitted = (double) plain.admitted() * reached / Completeness.WHOLE / Completeness.WHOLE;
     if (shortfall.unlocated > 0) {
       add(Patches.WHOLE, admitted * shortfall.unlocated);
     }
-    Map<PatchId, Double> lost = new HashMap<>();
-    Map<PatchId, Double> then = new HashMap<>();
-    for (Loss loss : shortfall.losses) {
-      patches
-          .spread(loss.own(), present)
-          .forEach((key, phones) -> lost.merge(key, loss.share() * phones, Double::sum));
-      patches.spread(loss.found(), present).forEach((key, phones) -> add(key, admitted * phones));
-      loss.everybody().forEach((key, phones) -> then.merge(key, phones, Math::max));
-    }
-    lost.forEach(
-        (key, phones) -> {
-          add(key, admitted * phones);
-          double left = then.getOrDefault(key, 0.0) - phones;
-          if (key.level() == PatchLevel.TILE
-              && left > Math.max(LEAST_LEFT * (left + phones), 2 * patches.noise().floor())) {
-            double now =
-                present.getOrDefault(key, 0.0)
-                    + shortfall.unplaced.of(key)
-                    + unreached.getOrDefault(key, 0.0);
-            double change = phones * (now / left - admitted);
-            patches.upFrom(key).forEach(each -> add(each, change));
+    ToDoubleFunction<PatchId> now =
+        key -> {
+          // The stored total also has the phones on excluded ground, which no baseline has.
+          if (key.equals(Patches.WHOLE)) {
+            return shortfall.phones;
           }
-        });
+          double unplaced = shortfall.unplaced.of(key);
+          return (present.getOrDefault(key, 0.0) + unplaced + unreached.getOrDefault(key, 0.0))
+              / Math.max(admitted, 1.0 / Completeness.WHOLE);
+        };
+    MissingPhones.of(shortfall.losses, patches, present, now)
+        .forEach((key, phones) -> add(key, admitted * phones));
   }
 
   private void addRefusedAndUnplaced() {

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import throng.client.wire.Account;
 import throng.client.wire.FeedProtocol.Due;
 import throng.client.wire.FeedProtocol.Progress;
+import throng.client.wire.Origin;
 import throng.model.SourceNames;
 import throng.proxy.wire.SourceCount;
 import throng.proxy.wire.SourceNews;
@@ -71,7 +72,19 @@ final class Declarations {
         .forEach(
             origin ->
                 IntStream.range(0, origin.parts())
-                    .forEach(index -> namedParts.add(PartId.of(source, origin, index))));
+                    .mapToObj(index -> PartId.of(source, origin, index))
+                    .filter(part -> !heldByAnotherRelease(part, origin))
+                    .forEach(namedParts::add));
+  }
+
+  /** A feed of release 0.5.0 names no log, so a group of two releases has two names for a part. */
+  private boolean heldByAnotherRelease(PartId part, Origin origin) {
+    return !entries.containsKey(part)
+        && runs.stream()
+            .map(Progress::origin)
+            .filter(other -> other.parts() == origin.parts())
+            .filter(other -> (other.log() == 0) != (origin.log() == 0))
+            .anyMatch(other -> entries.containsKey(PartId.of(source, other, (int) part.id())));
   }
 
   /** The parts that the source has, by the word of the runs that have declared anything. */

@@ -42,6 +42,8 @@ public record EpochFacts(
   /** What has sent rows for so long is no stray, however long the carry is. */
   static final long ESTABLISHED_MILLIS = 300_000;
 
+  private static final int TRENDS_SINCE = 6;
+
   /** How much of the epoch the proxies could tally. */
   public enum Tally {
     WHOLE,
@@ -111,6 +113,13 @@ public record EpochFacts(
   /** Whether every node can read what a cluster version added. */
   boolean inVersion(int version) {
     return catalog.get(CatalogPart.CLUSTER_VERSION) >= version;
+  }
+
+  /**
+   * Whether the ledger can keep a {@link Trend}, an {@link Opening} and all of a {@link Baseline}.
+   */
+  boolean keepsTrends() {
+    return inVersion(TRENDS_SINCE);
   }
 
   boolean gap() {

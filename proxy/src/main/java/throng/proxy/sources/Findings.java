@@ -15,6 +15,7 @@ final class Findings {
   private final EpochFacts facts;
   private final List<Failure> failures = new ArrayList<>();
   private long settlingThrough;
+  private boolean held;
   private double missedMillis;
   private @Nullable Interruption interruption;
   private @Nullable Interruption suspect;
@@ -40,6 +41,15 @@ final class Findings {
   void hold(Failure failure) {
     fail(failure);
     settle();
+    held = true;
+  }
+
+  boolean held() {
+    return held;
+  }
+
+  void settleAtMostThrough(long epoch) {
+    settlingThrough = Math.min(settlingThrough, epoch);
   }
 
   /** Keeps the source incomplete for a carry. */

@@ -101,7 +101,7 @@ public final class Judgement {
     Optional<Source> listed = facts.catalog().source(subject.before().name());
     boolean room = facts.catalog().sources().size() + entering.size() < Source.MAX_SOURCES;
     NextState next = new NextState(subject, new SourceJudge(subject));
-    next.state(listed.isPresent(), room, () -> Shares.take(subject, patches))
+    next.state(listed.isPresent(), room, patches)
         .ifPresent(
             state -> {
               judged.add(new Judged(subject, state));

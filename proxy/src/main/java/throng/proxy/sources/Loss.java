@@ -6,8 +6,10 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import throng.client.wire.Account;
 import throng.client.wire.Shedding;
 import throng.model.SourceRule;
+import throng.proxy.sources.Declarations.Declared;
 import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.Shares.Share;
@@ -22,6 +24,8 @@ import throng.proxy.wire.PlotCounts;
  * @param found missing phones that the tables know the last places of
  * @param spreads how unevenly its own lay within each tile, then
  * @param plots where within their tiles the found ones were, exactly
+ * @param switchedOff how many of the found ones are not missing, since others have switched on
+ * @param moved its phones that other sources have taken since
  */
 record Loss(
     double share,
@@ -29,7 +33,9 @@ record Loss(
     Map<PatchId, Double> everybody,
     Layer found,
     Map<PatchId, Double> spreads,
-    PlotCounts plots) {
+    PlotCounts plots,
+    double switchedOff,
+    double moved) {
   /** Until then, missing phones are still about where they last were. */
   private static final long FRESH_MILLIS = 180_000;
 
@@ -45,7 +51,7 @@ record Loss(
   private static final double DEVIATIONS = 2.5;
 
   private static final Loss NONE =
-      new Loss(0, Layer.NONE, Map.of(), Layer.NONE, Map.of(), PlotCounts.NONE);
+      new Loss(0, Layer.NONE, Map.of(), Layer.NONE, Map.of(), PlotCounts.NONE, 0, 0);
 
   /**
    * Nothing if the loss can't be told.
@@ -95,10 +101,20 @@ record Loss(
             everybody,
             Layer.NONE,
             then.shares().on(patches, facts, Share::spread),
-            PlotCounts.NONE);
+            PlotCounts.NONE,
+            0,
+            lost > slack ? (double) Math.max(0, then.moved()) : 0);
     boolean fresh = facts.millisSince(then.epoch()) <= FRESH_MILLIS;
     if (!then.traced()) {
-      return Optional.of(even);
+      if (then.lastSeen() == null || !canBeLocated(state)) {
+        return Optional.of(even);
+      }
+      Layer seen = new Layer(then.lastSeen().on(patches, facts, Share::own), null);
+      boolean all = state.phones() == 0 && lost - seen.of(Patches.WHOLE) <= slack;
+      return Optional.of(
+          all
+              ? even.locate(seen, PlotCounts.NONE, patches, false)
+              : state.phones() == 0 ? even.withStrayed(seen) : even);
     }
     // Under shedding the tables have a fair sample of them, of a size between these two.
     Layer sample = subject.absent(patches);
@@ -153,9 +169,12 @@ record Loss(
     // A surge's phones may have left as fast as they came, and the fault hides whether they did.
     Fall.Usual usual = state.marks().usual();
     if (usual != null
-        && then.leastAdmitted() < Shedding.ALL
+        && (then.leastAdmitted() < Shedding.ALL || then.wasEbbing())
         && then.mostLost() == Long.MAX_VALUE
         && (1 - Fall.LARGE) * (double) then.phones() > usual.counted()) {
+      return false;
+    }
+    if (hasExtraBadRows(subject, then)) {
       return false;
     }
     double left = (double) (state.phones() + then.moved()) / Math.max(1, then.phones());
@@ -170,6 +189,22 @@ record Loss(
     return !grown && !unexplained && !neverFixed;
   }
 
+  /** Bad rows that come on top of the usual ones are copies, or of phones that were not counted. */
+  private static boolean hasExtraBadRows(Subject subject, Baseline then) {
+    Baseline.Flow flow = then.flow();
+    // After a pause they may be its backlog.
+    if (flow == null || then.mostLost() == Long.MAX_VALUE) {
+      return false;
+    }
+    double rows = (double) subject.received();
+    double bad =
+        subject.declared().refusedShare() * rows
+            + (double) Declared.sum(subject.declared().all(), Account::delayed);
+    double more = rows - (double) flow.mostRows();
+    return bad > TOLERANCE * rows
+        && more > Math.max(bad / 2, DEVIATIONS * Math.sqrt(rows) - bad / 2);
+  }
+
   /**
    * Goes by where the phones ran out, if that was lately, or if their loss is clearly uneven. An
    * even one is otherwise better told by shares, which stay right as crowds move.
@@ -177,7 +212,8 @@ record Loss(
   private Loss locate(Layer absent, PlotCounts exact, Patches patches, boolean fresh) {
     double lost = share * own.of(Patches.WHOLE);
     // Those beyond the loss have switched off, as they do everywhere.
-    double off = Math.max(0, absent.of(Patches.WHOLE) - lost) / Math.max(1, own.of(Patches.WHOLE));
+    double beyond = Math.max(0, absent.of(Patches.WHOLE) - lost);
+    double off = beyond / Math.max(1, own.of(Patches.WHOLE));
     Layer where = absent.less(key -> off * own.of(key));
     Map<PatchLevel, Double> excess = new EnumMap<>(PatchLevel.class);
     double noise = DEVIATIONS * patches.noise().patchSd();
@@ -190,12 +226,23 @@ record Loss(
     double contrast = lost * (1 - share);
     if (fresh
         || (contrast > 0 && excess.values().stream().anyMatch(each -> each > UNEVEN * contrast))) {
-      return new Loss(0, Layer.NONE, Map.of(), where, Map.of(), exact);
+      return new Loss(0, own, everybody, absent, Map.of(), exact, beyond, moved);
     }
-    // Its shares lack the ground that its phones had come to since they were taken.
+    return withStrayed(where);
+  }
+
+  /** Its shares lack the ground that its phones had come to since they were taken. */
+  private Loss withStrayed(Layer where) {
     Map<PatchId, Double> strayed =
         Maps.filterKeys(where.shown(), key -> !own.shown().containsKey(key));
     return new Loss(
-        share, own, everybody, new Layer(Map.copyOf(strayed), null), spreads, PlotCounts.NONE);
+        share,
+        own,
+        everybody,
+        new Layer(Map.copyOf(strayed), null),
+        spreads,
+        PlotCounts.NONE,
+        0,
+        moved);
   }
 }

@@ -3,7 +3,6 @@ package throng.proxy.sources;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.model.SourceRule;
@@ -60,16 +59,15 @@ final class NextState {
    *
    * @param listed whether the catalog has it
    * @param room whether the catalog can take another
-   * @param shares takes them, if the epoch has a census
    */
-  Optional<SourceState> state(boolean listed, boolean room, Supplier<Shares> shares) {
+  Optional<SourceState> state(boolean listed, boolean room, Patches patches) {
     Marks marks = marks();
     // Under a long carry, a stray's phones stand for longer than it takes to be established.
     boolean lasting =
         marks.largeSince() <= facts.epoch()
             && facts.millisSince(marks.largeSince()) >= EpochFacts.ESTABLISHED_MILLIS
             && !subject.declared().withRows().isEmpty();
-    Baseline baseline = baseline(shares);
+    Baseline baseline = baseline(patches, marks.trend());
     long heard = judge.rhythm == null ? Long.MAX_VALUE : judge.rhythm.arrivalMillis();
     boolean stray = !listed && before.baseline() == null && marks.awaitedThrough() < facts.epoch();
     boolean over = facts.replay() && before.parts().stream().allMatch(Part::ended);
@@ -153,7 +151,15 @@ final class NextState {
                 (2.0 * count.seldom() + count.newcomers())
                     / facts.admittedShare()
                     / subject.received()),
-        judge.usual);
+        judge.usual,
+        trend(),
+        judge.opening);
+  }
+
+  private @Nullable Trend trend() {
+    return facts.gap() || !facts.keepsTrends()
+        ? before.marks().trend()
+        : subject.trend().plus(subject);
   }
 
   private double mean(double mean, double now) {
@@ -173,7 +179,7 @@ final class NextState {
     return used.isEmpty() || same ? before.certificate() : used.get(0);
   }
 
-  private @Nullable Baseline baseline(Supplier<Shares> shares) {
+  private @Nullable Baseline baseline(Patches patches, @Nullable Trend trend) {
     Baseline last = before.baseline();
     boolean calm = judge.interruption == null && !handingOver();
     if (sound && (calm || last == null || last.shares() == null)) {
@@ -187,7 +193,11 @@ final class NextState {
           true,
           facts.leastAdmitted(),
           subject.spoiledRows(),
-          counted ? shares.get() : kept);
+          counted ? Shares.take(subject, patches) : kept,
+          trend == null || judge.rhythm == null
+              ? null
+              : new Baseline.Flow(judge.rhythm.mostRows(), trend.leaving(facts)),
+          null);
     }
     if (last == null) {
       return null;
@@ -210,7 +220,11 @@ final class NextState {
         failures.stream().anyMatch(this::hidesRows)
             ? Long.MAX_VALUE
             : Math.max(last.mostLost(), subject.spoiledRows()),
-        last.shares());
+        last.shares(),
+        last.flow(),
+        traced && facts.keepsTrends() && !facts.gap() && !facts.shed()
+            ? Shares.ofAbsent(subject, patches)
+            : last.lastSeen());
   }
 
   /** Whether it may cost rows that nobody has counted. */

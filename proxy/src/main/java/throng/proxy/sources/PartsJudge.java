@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import throng.client.wire.Account;
 import throng.model.SourceRule;
@@ -50,7 +51,7 @@ final class PartsJudge {
     if (!facts.gap()) {
       stopped.joinRestarts();
     }
-    forgetStrays();
+    forgetStrays(stopped);
     Set<PartId> covered = stopped.handOver();
     parts.values().stream().filter(part -> !covered.contains(part.id())).forEach(this::judgePart);
     return List.copyOf(parts.values());
@@ -82,7 +83,7 @@ final class PartsJudge {
     Optional<Arrivals> came = Arrivals.of(entries, part.rhythm(), true, subject.count(), facts);
     if (came.isPresent() && part.rhythm() != null) {
       Rhythm.Sample rows = came.get().rhythm().last();
-      if (!waitsItsTurn(entries, rows.holeMillis())) {
+      if (!waitsItsTurn(part, part.rhythm(), rows.holeMillis())) {
         flow.judgeHole(part.rhythm(), rows.holeMillis(), rows.silenceMillis(), part.index(), false);
       }
     }
@@ -109,17 +110,25 @@ final class PartsJudge {
   }
 
   /** Whether chance explains a gap, in a part whose feed says that rows go to any part. */
-  private boolean waitsItsTurn(List<Declared> entries, long gapMillis) {
-    return entries.stream().anyMatch(each -> each.account().scattered())
-        && gapMillis <= Rhythm.TELLING_ROWS * longestWaitMillis;
+  private boolean waitsItsTurn(Part part, Rhythm rhythm, long gapMillis) {
+    if (subject.declared().of(part.id()).stream().noneMatch(each -> each.account().scattered())) {
+      return false;
+    }
+    if (!rhythm.regular()) {
+      return gapMillis <= Rhythm.TELLING_ROWS * longestWaitMillis;
+    }
+    // It seems to have a producer of its own. Rows that went to other parts would keep nobody out.
+    return gapMillis <= Rhythm.TELLING_ROWS * rhythm.usualWaitMillis()
+        && !subject.before().attrition().isUnusual(subject, subject.phonesOf(rhythm));
   }
 
   /** Named parts come as a set, so they go as one. */
-  private void forgetStrays() {
-    if (parts.values().stream().filter(part -> part.id().named()).allMatch(this::forgettable)) {
+  private void forgetStrays(StoppedParts stopped) {
+    Predicate<Part> stray = part -> forgettable(part) && !stopped.leavesACrowdOut(part);
+    if (parts.values().stream().filter(part -> part.id().named()).allMatch(stray)) {
       parts.keySet().removeIf(PartId::named);
     }
-    parts.values().removeIf(part -> !part.id().named() && forgettable(part));
+    parts.values().removeIf(part -> !part.id().named() && stray.test(part));
   }
 
   private boolean forgettable(Part part) {
@@ -146,7 +155,7 @@ final class PartsJudge {
         findings.settleThrough(facts.heldThrough() + 1);
       }
     } else if (awaited
-        || !waitsItsTurn(entries, facts.endMillis() - part.rhythm().arrivalMillis())) {
+        || !waitsItsTurn(part, part.rhythm(), facts.endMillis() - part.rhythm().arrivalMillis())) {
       flow.judgeSilence(part.rhythm(), part.index(), false);
     }
     if (part.delayed() > 0) {

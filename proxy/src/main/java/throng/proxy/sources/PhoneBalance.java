@@ -4,7 +4,9 @@ import com.google.common.base.Suppliers;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import throng.client.wire.Shedding;
 import throng.model.SourceRule;
+import throng.proxy.sources.EpochFacts.Tally;
 import throng.proxy.sources.Part.Handover;
 import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Patches.PatchLevel;
@@ -19,12 +21,14 @@ final class PhoneBalance {
   private final Subject subject;
   private final EpochFacts facts;
   private final SourceState before;
+  private final Trend trend;
   private final Supplier<Double> inEmptiedTiles = Suppliers.memoize(this::phonesOfEmptiedTiles);
 
   PhoneBalance(Subject subject) {
     this.subject = subject;
     facts = subject.facts();
     before = subject.before();
+    trend = subject.trend();
   }
 
   /**
@@ -47,16 +51,35 @@ final class PhoneBalance {
   /** How many phones the source would have, if others had all those of a stopped part. */
   long expected(@Nullable Handover last) {
     if (last != null && last.isOpenIn(facts)) {
-      return last.phones();
+      return last.phones() - (phonesLinger() ? 0 : trend.steadyFall());
     }
-    long owed = last == null ? 0 : last.phones();
+    long owed = last == null ? 0 : owed(last);
     if (phonesLinger()) {
       return Math.round(before.marks().reporting()) + owed;
     }
     Baseline then = before.baseline();
     return then == null || !before.fails(SourceRule.SILENT)
-        ? before.phones() + owed
+        ? before.phones() + owed - (before.troubled() ? 0 : trend.leaving(facts))
         : Math.max(before.phones() + owed, then.phones() - then.moved());
+  }
+
+  /** What a closed balance still lacks. Its phones may have come back through any other part. */
+  long owed(Handover closed) {
+    Baseline then = before.baseline();
+    if (phonesLinger()
+        || then == null
+        || !then.traced()
+        || !before.failing()
+        || facts.tally() != Tally.WHOLE
+        || Math.min(then.leastAdmitted(), facts.leastAdmitted()) < Shedding.ALL) {
+      return closed.phones();
+    }
+    long absent = subject.count().absent().byTile().total();
+    long shown = subject.noise().shown(Counted.ABSENT, subject.number(), absent);
+    // The least of many noisy counts would be too low.
+    return (double) shown + subject.noise().floor() < (double) closed.phones()
+        ? shown
+        : closed.phones();
   }
 
   long lacking(long expected) {
@@ -95,6 +118,12 @@ final class PhoneBalance {
     return (double) shown - subject.noise().floor()
             <= (spare || atLast ? Fall.LARGE : Subject.SLACK) * own
         && inEmptiedTiles.get() <= (spare ? ROUGHLY : Subject.SLACK) * own;
+  }
+
+  /** Whether the source lacks no more than a complete one may. */
+  boolean holdsClosely(long expected) {
+    return phonesLinger()
+        || !subject.over(Counted.FEWER, lacking(expected), Subject.SLACK, expected);
   }
 
   /** A town can vanish while the source grows elsewhere, or be small beside its share of rows. */

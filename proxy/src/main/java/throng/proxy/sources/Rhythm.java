@@ -2,6 +2,7 @@ package throng.proxy.sources;
 
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -46,6 +47,33 @@ public record Rhythm(long arrivalMillis, long newestMillis, List<Sample> samples
   /** Whether the medians can tell a stream from batches yet. */
   boolean known() {
     return samples.size() > SAMPLES / 2;
+  }
+
+  /** Whether rows come as a stream or by a timer, but for one hiccup. Chance is not so even. */
+  boolean regular() {
+    long alike =
+        samples.stream()
+            .filter(each -> Math.abs(each.silenceMillis - usualWaitMillis()) <= JITTER_MILLIS)
+            .count();
+    return alike > SAMPLES / 2 && alike >= samples.size() - 1;
+  }
+
+  /** Whether it has all its samples, and none is of rows that were further behind. */
+  boolean keepsUp(long lagMillis) {
+    return samples.size() == SAMPLES
+        && samples.stream().allMatch(each -> each.lagMillis <= lagMillis);
+  }
+
+  long usualWaitMillis() {
+    return usual(Sample::silenceMillis);
+  }
+
+  /** The most rows that the same phones should bring in an epoch. Batches make some fuller. */
+  long mostRows() {
+    return last().rows
+        + IntStream.range(1, samples.size())
+            .mapToLong(at -> samples.get(at).rows - samples.get(at - 1).rows)
+            .reduce(0, Math::max);
   }
 
   /** The rows that usually come in a length of time. */

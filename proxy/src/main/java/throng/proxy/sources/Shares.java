@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shedding;
 import throng.model.Completeness;
 import throng.model.Epochs;
@@ -17,8 +18,8 @@ import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.SourceCount;
 
 /**
- * Where a source's phones were in one epoch in which it was complete. They are held back before
- * they enter the ledger, and are as if none had been shed.
+ * Where a source's phones were in one epoch. They are held back before they enter the ledger, and
+ * are as if none had been shed.
  *
  * @param rules those of the grid that the patches are numbered in
  * @param patches the largest first
@@ -57,6 +58,17 @@ public record Shares(long epoch, Rules rules, List<Share> patches) {
                     patches.plots(Counted.PHONES, source, census, key),
                     patches.plots(Counted.OTHERS, source, beside, key),
                     patches.noise());
+    return largest(facts, own, others, spread);
+  }
+
+  /** Where its phones were that have run out; null if too few have. */
+  static @Nullable Shares ofAbsent(Subject subject, Patches patches) {
+    Layer absent = subject.absent(patches);
+    return absent.isEmpty() ? null : largest(subject.facts(), absent, Layer.NONE, key -> 0);
+  }
+
+  private static Shares largest(
+      EpochFacts facts, Layer own, Layer others, ToDoubleFunction<PatchId> spread) {
     double scale = (double) Shedding.ALL / Math.max(1, facts.admitted());
     // A patch that is cut off here is still in its parent's count.
     List<Share> largest =

@@ -58,6 +58,9 @@ public final class Shortfall {
    */
   double unlocated;
 
+  /** Those that all sources have, as if none were shed. */
+  final double phones;
+
   final Refill refill;
   private final Lapses lapses;
 
@@ -71,7 +74,7 @@ public final class Shortfall {
     patches = judgement.patches();
     memory = judgement.memory();
     List<Judged> all = judgement.judged();
-    double phones = all.stream().mapToLong(each -> each.state().phones()).sum();
+    phones = all.stream().mapToLong(each -> each.state().phones()).sum();
     refill = new Refill(facts, patches);
     lapses = new Lapses(patches, all);
     boolean onlySlight = all.stream().allMatch(Shortfall::slight);
@@ -224,6 +227,9 @@ public final class Shortfall {
       return EVERYWHERE;
     }
     // Its phones may have gone elsewhere before they ran out.
+    if (!baseline.traced() && baseline.lastSeen() != null) {
+      ground.addAll(patches.footprint(baseline.lastSeen().on(patches, facts, Share::own)));
+    }
     TileCounts strayed =
         source
             .subject()

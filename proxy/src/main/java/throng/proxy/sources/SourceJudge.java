@@ -38,6 +38,7 @@ final class SourceJudge {
   final LostRows lost;
   final Attrition attrition;
   final long undeclaredThrough;
+  final @Nullable Opening opening;
   final Fall.@Nullable Usual usual;
 
   SourceJudge(Subject subject) {
@@ -50,6 +51,7 @@ final class SourceJudge {
     lost = judgeLostRows();
     parts = new PartsJudge(subject, findings).judge();
     rhythm = judgeFlow();
+    opening = Opening.judge(subject, findings, parts, rhythm);
     judgeRows();
     attrition = before.attrition().judge(subject, findings, lost.suspect(facts, before.phones()));
     interruption = judgeInterruption();
@@ -239,7 +241,8 @@ final class SourceJudge {
           .filter(each -> each.rule() == SourceRule.NOT_STANDING)
           .forEach(findings::fail);
     } else if (subject.over(
-        Counted.NEWCOMERS, count.newcomers(), MOST_NOT_STANDING, count.reporting())) {
+            Counted.NEWCOMERS, count.newcomers(), MOST_NOT_STANDING, count.reporting())
+        && !subject.wereLeftOut(count.newcomers())) {
       findings.fail(whole(SourceRule.NOT_STANDING, (double) count.newcomers() / count.reporting()));
     } else if (!facts.shed()
         && subject.over(Counted.LATE, count.lateEpochs(), MOST_LATE, count.phones())) {
@@ -251,7 +254,11 @@ final class SourceJudge {
   /** Phones that come back from a fault say nothing of how often they report. */
   private Absences judgeAbsences() {
     Absences all = before.absences().at(facts);
-    if (!facts.gap() && !findings.faulty() && interruption == null && !before.troubled()) {
+    if (!facts.gap()
+        && !findings.faulty()
+        && interruption == null
+        && !before.troubled()
+        && !subject.wereLeftOut(count.returned())) {
       all = all.plus(facts, count);
     }
     all.windows()

@@ -48,6 +48,8 @@ public record SourceState(
    * @param reporting how many phones have had a new report in its last epochs, as held back
    * @param vitalShare at most so many of its last rows would, if lost, have left a phone out
    * @param usual what a {@link Fall} is measured from; null before cluster version 6
+   * @param trend null before that version, too
+   * @param opening null unless it is new
    */
   public record Marks(
       long largeSince,
@@ -59,7 +61,9 @@ public record SourceState(
       double missedMillis,
       double reporting,
       double vitalShare,
-      @JsonInclude(JsonInclude.Include.NON_NULL) Fall.@Nullable Usual usual) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) Fall.@Nullable Usual usual,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Trend trend,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Opening opening) {
     static final Marks NONE =
         new Marks(
             Long.MAX_VALUE,
@@ -71,6 +75,8 @@ public record SourceState(
             0,
             0,
             0,
+            null,
+            null,
             null);
   }
 

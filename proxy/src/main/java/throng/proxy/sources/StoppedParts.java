@@ -72,7 +72,13 @@ final class StoppedParts {
     for (Part part : left) {
       Handover last = part.handover();
       if (last != null && !last.isOpenIn(facts) && !changing) {
-        findings.fail(silent(part));
+        long owed = balance.owed(last);
+        if (owed == 0 && last.phones() > 0 && !running.isEmpty()) {
+          drop(part, running);
+        } else {
+          parts.put(part.id(), part.handingOver(part.spare(), owed, last.through()));
+          findings.fail(silent(part));
+        }
         continue;
       }
       double rows = part.id().named() ? namedRows : rows(Stream.of(part));
@@ -81,7 +87,13 @@ final class StoppedParts {
       long through = last == null || changing || blurred ? balance.through() : last.through();
       boolean spare = (last == null || part.spare()) && balance.rowsHoldUp(rows);
       boolean due = through <= facts.epoch();
-      boolean back = !running.isEmpty() && balance.holds(expected, share, spare, due);
+      // A feed that was away comes back to other phones than it left. One that overlapped does not.
+      boolean returned =
+          running.stream().anyMatch(each -> began(each) >= rhythm(part).arrivalMillis());
+      boolean back =
+          !running.isEmpty()
+              && balance.holds(expected, share, spare, due)
+              && (returned || balance.holdsClosely(expected));
       if (due && back) {
         drop(part, running);
         continue;
@@ -96,6 +108,19 @@ final class StoppedParts {
       }
     }
     return covered;
+  }
+
+  /** Whether a young part was no stray: it sent for over an epoch, and many phones went with it. */
+  boolean leavesACrowdOut(Part part) {
+    Handover last = part.handover();
+    if (last == null
+        || part.ended()
+        || rhythm(part).arrivalMillis() - began(part) < facts.epochMillis()) {
+      return false;
+    }
+    long lacking = last.isOpenIn(facts) ? balance.lacking(last.phones()) : last.phones();
+    long rows = rhythm(part).samples().stream().mapToLong(Sample::rows).sum();
+    return Math.min(lacking, rows) >= NextState.MANY_PHONES;
   }
 
   private boolean someBegan(List<Part> running) {

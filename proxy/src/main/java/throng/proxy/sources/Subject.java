@@ -1,5 +1,7 @@
 package throng.proxy.sources;
 
+import static java.util.Objects.requireNonNullElse;
+
 import throng.client.wire.Account;
 import throng.client.wire.Shedding;
 import throng.model.Source;
@@ -125,5 +127,26 @@ record Subject(
         Counted.REPORTING,
         number(),
         (double) count.reporting() * Shedding.ALL / Math.max(1, facts.admitted()));
+  }
+
+  Trend trend() {
+    return requireNonNullElse(before.marks().trend(), Trend.NONE);
+  }
+
+  /** The share of its rows that are of phones that have opted out, or are outside. */
+  double leftOutShare() {
+    return leftOut() / Math.max(1, leftOut() + (double) received());
+  }
+
+  /** Whether so many fewer rows are left out than a carry ago that some new phones are theirs. */
+  boolean wereLeftOut(long phones) {
+    double usual = trend().leastLeftOut(facts) * (leftOut() + (double) received());
+    double fewer = usual - leftOut();
+    double chance = 3 * Math.sqrt(usual);
+    return fewer > chance && fewer + chance >= (double) phones;
+  }
+
+  private double leftOut() {
+    return (double) Declared.sum(declared.all(), Account::leftOut);
   }
 }

@@ -143,4 +143,41 @@ class ExpectedFeedsTest extends TwoTowns {
 
     assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 10})
+  void aNewRunThatLacksSomePercentOfThePhonesReplacesNone(int percent) {
+    west = town(Town.WEST, 4 * PHONES, runOf(CITY));
+    settle();
+    Town copy = town(Town.WEST, west.phones, runOf(CITY));
+    copy.dropped = west.phones * percent / 100;
+    run(25_000);
+    close(west);
+    run(120_000);
+    assertThat(failed("city")).containsExactly(SourceRule.SILENT);
+
+    copy.dropped = 0;
+    run(60_000);
+
+    assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  @Test
+  void aDeployIsCompleteWhilePhonesSwitchOffSteadily() {
+    west = town(Town.WEST, 10 * PHONES, runOf(CITY));
+    settle();
+
+    for (int second = 0; second < 200; second++) {
+      west.phones -= 2;
+      if (second == 103) {
+        east = town(Town.WEST, PHONES, west.feed);
+        west.feed = runOf(CITY);
+      } else if (second == 108) {
+        close(east);
+      }
+      run(1000);
+    }
+
+    assertCompleteThroughout(west);
+  }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.FeedSource;
 import throng.client.Report;
 import throng.model.Bounds;
@@ -16,7 +15,6 @@ class OldLossesTest {
   private final TwoTowns towns = new TwoTowns() {};
 
   @Test
-  @ExpectedToFail("cover-51: ground that a source reached in its last minutes is forgotten")
   void aCrowdThatMovedBeforeItsFeedDiedIsMissedAfterARestart() {
     double reached = 10.15;
     towns.use(ProxyCluster.within(1, new Bounds(10, 45, 10.2, 45.05)));
@@ -31,11 +29,10 @@ class OldLossesTest {
     towns.run(90_000);
 
     assertThat(towns.scenario.inTile(towns.newest(), reached).said())
-        .isNotEqualTo(Coverage.COMPLETE);
+        .isEqualTo(Coverage.incomplete(0));
   }
 
   @Test
-  @ExpectedToFail("cover-52: an old loss is scaled by the phones that are left beside it")
   void aSecondDeadFeedAddsToTheFirstOnesLoss() {
     towns.build(towns.cluster.feed("east"));
     towns.east.phones = 3 * TwoTowns.PHONES;
@@ -51,7 +48,6 @@ class OldLossesTest {
   }
 
   @Test
-  @ExpectedToFail("cover-48: phones that came back through another feed are owed twice")
   void aFeedThatFailsOverAndReturnsEndsComplete() {
     towns.west = towns.town(Town.WEST, TwoTowns.PHONES, towns.runOf("city"));
     towns.east = towns.town(Town.EAST, TwoTowns.PHONES, towns.runOf("city"));
@@ -67,7 +63,6 @@ class OldLossesTest {
   }
 
   @Test
-  @ExpectedToFail("cover-53: a quiet partition excuses a dead one whose records have no key")
   void aKeylessPartitionThatDiesBesideAQuietOneIsMissed() {
     FeedSource topic = FeedSource.named("topic");
     towns.west = towns.town(Town.WEST, 10 * TwoTowns.PHONES, towns.memberOf(topic, "a", 3));
@@ -79,5 +74,27 @@ class OldLossesTest {
     towns.silence(60_000);
 
     towns.assertNoShortCountIsWhole();
+  }
+
+  /** Two sources serve a town each, and as many phones go one way as the other. */
+  @Test
+  void phonesThatEnterADeadFeedsGroundAreMissingToo() {
+    int phones = 4 * TwoTowns.PHONES;
+    towns.west = towns.town(Town.WEST, phones, towns.cluster.feed("west"));
+    towns.east = towns.town(Town.EAST, phones, towns.cluster.feed("east"));
+    towns.settle();
+
+    towns.kill(towns.east);
+    Town left = towns.town(Town.EAST, 0, towns.west.feed);
+    left.spoiledPercent = 101;
+    left.spoil = each -> new Report(each.phone(), each.timeMillis(), each.lat(), Town.WEST, 0, 0);
+    for (int epoch = 0; epoch < 30; epoch++) {
+      left.phones += phones / 100;
+      towns.west.dropped = left.phones;
+      towns.run(10_000);
+    }
+
+    towns.assertShortAndNumbered();
+    towns.keepsBothPromises();
   }
 }

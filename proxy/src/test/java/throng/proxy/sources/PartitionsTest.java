@@ -6,6 +6,7 @@ import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -121,5 +122,44 @@ class PartitionsTest extends TwoTowns {
     silence(60_000);
 
     assertShortAndNumbered();
+  }
+
+  @Test
+  void asIsOneThatHadThemInBatches() {
+    west = town(Town.WEST, 10 * PHONES, memberOf(TOPIC, "a", 2));
+    east = town(Town.EAST, PHONES, memberOf(TOPIC, "a", 2));
+    east.feed.parts().turnTo(1);
+    east.feed.parts().describe(1, false, true);
+    east.batchMillis = 5000;
+    settle();
+
+    silence(90_000);
+    run(40_000);
+
+    assertShortAndNumbered();
+  }
+
+  /** A member of release 0.5.0 names no log. */
+  @Test
+  void aGroupMayHaveMembersOfTwoReleases() {
+    west = town(Town.WEST, PHONES, holding(0, runOf(TOPIC.shared())));
+    east = town(Town.EAST, PHONES, holding(1, runOf(TOPIC.shared())));
+    settle();
+
+    for (Town town : List.of(west, east)) {
+      close(town);
+      town.feed = runOf(TOPIC.shared());
+      town.feed.parts().nameLog("a");
+      holding(town == west ? 0 : 1, town.feed);
+      run(90_000);
+    }
+
+    assertCompleteThroughout(east);
+  }
+
+  private static Feed holding(int partition, Feed member) {
+    member.parts().hold(Set.of(partition), 2);
+    member.parts().turnTo(partition);
+    return member;
   }
 }

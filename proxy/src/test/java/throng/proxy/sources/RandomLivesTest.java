@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,13 +72,6 @@ class RandomLivesTest extends TwoTowns {
     run(80_000);
 
     assertThat(scenario.everywhere(newest()).said()).as(description).isEqualTo(Coverage.COMPLETE);
-  }
-
-  /** Towns that differ in churn get coverages that are off, which is the open bug cover-49. */
-  @Override
-  @AfterEach
-  void keepsBothPromises() {
-    assertNoShortCountIsWhole();
   }
 
   private void happen(int index) {

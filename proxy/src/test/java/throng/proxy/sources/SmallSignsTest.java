@@ -2,14 +2,18 @@ package throng.proxy.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.Report;
 import throng.model.Coverage;
+import throng.model.SourceRule;
 import throng.proxy.ProxyCluster;
 
 /** Losses and healthy runs that differ from each other in little. */
@@ -25,14 +29,11 @@ class SmallSignsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "cover-35: coverage is far too low after a surge that was not shed, and a restart")
   void norIsOneThatWasNotShed() {
     restartAfterASurge(Long.MAX_VALUE);
   }
 
   @Test
-  @ExpectedToFail("cover-45: under long epochs, rows that a deploy reads again count as delayed")
   void rowsThatADeployReadsAgainAreNotDelayed() {
     towns.use(ProxyCluster.withCarry(90_000, 3, Long.MAX_VALUE));
     towns.build(towns.memberOf(FeedSource.named("east"), "log", 1));
@@ -84,7 +85,6 @@ class SmallSignsTest {
   }
 
   @Test
-  @ExpectedToFail("cover-42: epochs that are under 15% short become the baseline")
   void phonesThatBeginToLagStayInTheBaseline() {
     towns.start(towns.cluster.feed("east"));
     Town lagging = towns.town(Town.EAST + 1e-5, PHONES / 8, towns.east.feed);
@@ -102,7 +102,6 @@ class SmallSignsTest {
   }
 
   @Test
-  @ExpectedToFail("cover-43: a feed that dies within a carry of its start is forgotten")
   void aYoungFeedThatDiesIsMissed() {
     towns.west = towns.town(Town.WEST, PHONES, towns.runOf("both"));
     towns.settle();
@@ -129,7 +128,6 @@ class SmallSignsTest {
   }
 
   @Test
-  @ExpectedToFail("cover-44: coverage is 0.9999 while a new town has swapped coordinates")
   void soDoThoseOfATownThatIsNew() {
     towns.start(towns.cluster.feed("east"));
     Town swapped = towns.town(Town.EAST + 1e-5, PHONES, towns.east.feed);
@@ -145,7 +143,6 @@ class SmallSignsTest {
   }
 
   @Test
-  @ExpectedToFail("cover-46: a new source settles for a carry though every phone is counted")
   void aNewSourceThatSendsACarrysBacklogIsComplete() {
     towns.use(ProxyCluster.withLongCarry(30, Long.MAX_VALUE));
     Feed feed = towns.cluster.feed("east");
@@ -158,6 +155,30 @@ class SmallSignsTest {
     }
 
     assertThat(towns.failed("east")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"one row", "half the phones", "a hole", "two minutes"})
+  void butNotIfThatHasOnly(String flaw) {
+    towns.use(ProxyCluster.withLongCarry(30, Long.MAX_VALUE));
+    Feed feed = towns.cluster.feed("east");
+    for (long age = 300_000; age > 0; age -= 10_000) {
+      int phones =
+          switch (flaw) {
+            case "one row" -> age == 300_000 ? 1 : 0;
+            case "half the phones" -> PHONES / 2;
+            case "a hole" -> age == 150_000 ? 0 : PHONES;
+            default -> age > 120_000 ? 0 : PHONES;
+          };
+      towns.cluster.sendCrowd(feed, phones, towns.cluster.world.nowMillis() - age);
+    }
+
+    for (int epoch = 0; epoch < 12; epoch++) {
+      towns.cluster.sendCrowd(feed, PHONES, towns.cluster.world.nowMillis());
+      towns.run(10_000);
+    }
+
+    assertThat(towns.failed("east")).containsExactly(SourceRule.SETTLING);
   }
 
   @Test
@@ -187,8 +208,6 @@ class SmallSignsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "cover-49: phones that switch off lower a sound town's coverage during another's outage")
   void aSoundTownKeepsItsCoverageWhileAnotherPartIsDown() {
     towns.west = towns.town(Town.WEST, PHONES, towns.runOf(FeedSource.named("both").part(0, 2)));
     towns.east = towns.town(Town.EAST, PHONES, towns.runOf(FeedSource.named("both").part(1, 2)));
@@ -216,12 +235,14 @@ class SmallSignsTest {
   @Test
   void phonesThatEndTheirOptOutsDoNotMakeTheCarryTooShort() {
     towns.start(towns.cluster.feed("east"));
-    towns.east.feed.optOut(phone -> phone % 4 == 0);
+    AtomicBoolean listed = new AtomicBoolean(true);
+    towns.east.feed.optOut(phone -> listed.get() && phone % 4 == 0);
     towns.run(120_000);
-    towns.east.feed.optOut(phone -> false);
+    listed.set(false);
     towns.run(50_000);
 
     assertThat(towns.failed("east")).isEmpty();
+    assertThat(towns.since(towns.east)).allMatch(each -> each.said().equals(Coverage.COMPLETE));
   }
 
   @Test
