@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import throng.model.Completeness;
 import throng.model.Completeness.Patch;
@@ -37,6 +36,8 @@ final class CompletenessBuilder {
   private final Map<PatchId, Double> unreached;
 
   private final int reached;
+  private final double admitted;
+  private final List<Loss> losses;
   private final Map<PatchId, Double> lapsed = new HashMap<>();
   private final Map<PatchId, Double> missing = new HashMap<>();
   private final Map<PatchId, State> states = new HashMap<>();
@@ -53,11 +54,13 @@ final class CompletenessBuilder {
     this.patches = patches;
     this.plain = plain;
     this.counted = Suppliers.memoize(() -> PlotCounts.sum(counted));
-    found = PlotCounts.sum(shortfall.losses.stream().map(Loss::plots).toList());
     present = patches.hold(Counted.PRESENT, Shortfall.ALL_SOURCES, byPatch).shown();
     present.put(Patches.WHOLE, (double) stored);
     unreached = shortfall.refill.ifUneven(present);
     reached = unreached.isEmpty() ? plain.reached() : Completeness.WHOLE;
+    admitted = (double) plain.admitted() * reached / Completeness.WHOLE / Completeness.WHOLE;
+    losses = shortfall.losses.stream().map(loss -> loss.placed(patches, this::unshed)).toList();
+    found = PlotCounts.sum(losses.stream().map(Loss::plots).toList());
   }
 
   Completeness build(Layer lapses) {
@@ -93,22 +96,23 @@ final class CompletenessBuilder {
   }
 
   private void addLosses() {
-    double admitted = (double) plain.admitted() * reached / Completeness.WHOLE / Completeness.WHOLE;
     if (shortfall.unlocated > 0) {
       add(Patches.WHOLE, admitted * shortfall.unlocated);
     }
-    ToDoubleFunction<PatchId> now =
-        key -> {
-          // The stored total also has the phones on excluded ground, which no baseline has.
-          if (key.equals(Patches.WHOLE)) {
-            return shortfall.phones;
-          }
-          double unplaced = shortfall.unplaced.of(key);
-          return (present.getOrDefault(key, 0.0) + unplaced + unreached.getOrDefault(key, 0.0))
-              / Math.max(admitted, 1.0 / Completeness.WHOLE);
-        };
-    MissingPhones.of(shortfall.losses, patches, present, now)
+    MissingPhones.of(losses, patches, present, this::unshed)
         .forEach((key, phones) -> add(key, admitted * phones));
+  }
+
+  /** The sources' phones in a patch, as if none were shed. */
+  private double unshed(PatchId key) {
+    // The stored total also has the phones on excluded ground, which no baseline has.
+    if (key.equals(Patches.WHOLE)) {
+      return shortfall.phones;
+    }
+    return (present.getOrDefault(key, 0.0)
+            + shortfall.unplaced.of(key)
+            + unreached.getOrDefault(key, 0.0))
+        / Math.max(admitted, 1.0 / Completeness.WHOLE);
   }
 
   private void addRefusedAndUnplaced() {
@@ -206,7 +210,7 @@ final class CompletenessBuilder {
     double[] absent = patches.plots(Counted.ABSENT, Shortfall.ALL_SOURCES, found, key);
     return Spread.of(absent, here, patches.noise())
         + (unreached.isEmpty() ? 0 : shortfall.refill.spread(key, here))
-        + shortfall.losses.stream()
+        + losses.stream()
             .mapToDouble(loss -> loss.share() * loss.spreads().getOrDefault(key, 0.0))
             .sum();
   }

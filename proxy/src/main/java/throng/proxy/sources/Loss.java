@@ -2,16 +2,16 @@ package throng.proxy.sources;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Doubles;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
 import throng.client.wire.Shedding;
 import throng.model.SourceRule;
 import throng.proxy.sources.Declarations.Declared;
 import throng.proxy.sources.Patches.PatchId;
-import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.Shares.Share;
 import throng.proxy.wire.PlotCounts;
 
@@ -24,7 +24,7 @@ import throng.proxy.wire.PlotCounts;
  * @param found missing phones that the tables know the last places of
  * @param spreads how unevenly its own lay within each tile, then
  * @param plots where within their tiles the found ones were, exactly
- * @param switchedOff how many of the found ones are not missing, since others have switched on
+ * @param trace what the tables know of it, until it is {@link #placed}
  * @param moved its phones that other sources have taken since
  */
 record Loss(
@@ -34,7 +34,7 @@ record Loss(
     Layer found,
     Map<PatchId, Double> spreads,
     PlotCounts plots,
-    double switchedOff,
+    @Nullable Trace trace,
     double moved) {
   /** Until then, missing phones are still about where they last were. */
   private static final long FRESH_MILLIS = 180_000;
@@ -45,13 +45,10 @@ record Loss(
   /** Within this share, two counts of a source agree. */
   private static final double TOLERANCE = 0.02;
 
-  /** A loss is uneven from this share of the contrast that it would have if it took whole towns. */
-  private static final double UNEVEN = 0.25;
-
   private static final double DEVIATIONS = 2.5;
 
   private static final Loss NONE =
-      new Loss(0, Layer.NONE, Map.of(), Layer.NONE, Map.of(), PlotCounts.NONE, 0, 0);
+      new Loss(0, Layer.NONE, Map.of(), Layer.NONE, Map.of(), PlotCounts.NONE, null, 0);
 
   /**
    * Nothing if the loss can't be told.
@@ -102,7 +99,7 @@ record Loss(
             Layer.NONE,
             then.shares().on(patches, facts, Share::spread),
             PlotCounts.NONE,
-            0,
+            null,
             lost > slack ? (double) Math.max(0, then.moved()) : 0);
     boolean fresh = facts.millisSince(then.epoch()) <= FRESH_MILLIS;
     if (!then.traced()) {
@@ -113,7 +110,7 @@ record Loss(
       boolean all = state.phones() == 0 && lost - seen.of(Patches.WHOLE) <= slack;
       return Optional.of(
           all
-              ? even.locate(seen, PlotCounts.NONE, patches, false)
+              ? even.with(new Trace(seen, PlotCounts.NONE, false))
               : state.phones() == 0 ? even.withStrayed(seen) : even);
     }
     // Under shedding the tables have a fair sample of them, of a size between these two.
@@ -129,7 +126,7 @@ record Loss(
     double unaccounted = lost - absent.of(Patches.WHOLE);
     return unaccounted > slack
         ? Optional.empty()
-        : Optional.of(even.locate(absent, subject.count().absent(), patches, fresh));
+        : Optional.of(even.with(new Trace(absent, subject.count().absent(), fresh)));
   }
 
   /** Whether the tables still have a source's missing phones, or its shares say where they are. */
@@ -208,27 +205,21 @@ record Loss(
   /**
    * Goes by where the phones ran out, if that was lately, or if their loss is clearly uneven. An
    * even one is otherwise better told by shares, which stay right as crowds move.
+   *
+   * @param now all that a patch has of the sources' phones
    */
-  private Loss locate(Layer absent, PlotCounts exact, Patches patches, boolean fresh) {
-    double lost = share * own.of(Patches.WHOLE);
-    // Those beyond the loss have switched off, as they do everywhere.
-    double beyond = Math.max(0, absent.of(Patches.WHOLE) - lost);
-    double off = beyond / Math.max(1, own.of(Patches.WHOLE));
-    Layer where = absent.less(key -> off * own.of(key));
-    Map<PatchLevel, Double> excess = new EnumMap<>(PatchLevel.class);
-    double noise = DEVIATIONS * patches.noise().patchSd();
-    where
-        .shown()
-        .forEach(
-            (key, phones) ->
-                excess.merge(
-                    key.level(), Math.max(0, phones - share * own.of(key) - noise), Double::sum));
-    double contrast = lost * (1 - share);
-    if (fresh
-        || (contrast > 0 && excess.values().stream().anyMatch(each -> each > UNEVEN * contrast))) {
-      return new Loss(0, own, everybody, absent, Map.of(), exact, beyond, moved);
+  Loss placed(Patches patches, ToDoubleFunction<PatchId> now) {
+    if (trace == null) {
+      return this;
     }
-    return withStrayed(where);
+    Layer where = trace.missing(this, patches, now);
+    return trace.fresh() || Trace.isUneven(where, this, patches)
+        ? new Loss(0, own, everybody, where, Map.of(), trace.plots(), null, moved)
+        : withStrayed(where);
+  }
+
+  private Loss with(Trace known) {
+    return new Loss(share, own, everybody, found, spreads, plots, known, moved);
   }
 
   /** Its shares lack the ground that its phones had come to since they were taken. */
@@ -242,7 +233,7 @@ record Loss(
         new Layer(Map.copyOf(strayed), null),
         spreads,
         PlotCounts.NONE,
-        0,
+        null,
         moved);
   }
 }

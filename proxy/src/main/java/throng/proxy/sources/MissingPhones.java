@@ -1,7 +1,6 @@
 package throng.proxy.sources;
 
 import com.google.common.primitives.Doubles;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +57,7 @@ final class MissingPhones {
   }
 
   private void add(Loss loss, Map<PatchId, Double> present) {
-    patches.spread(withoutSwitchedOff(loss), present).forEach(this::add);
+    patches.spread(loss.found(), present).forEach(this::add);
     if (loss.share() == 0) {
       return;
     }
@@ -76,32 +75,6 @@ final class MissingPhones {
 
   private void add(PatchId key, double phones) {
     missing.merge(key, phones, Double::sum);
-  }
-
-  /** Phones switch off evenly, but for patches that clearly have had more or fewer replaced. */
-  private Layer withoutSwitchedOff(Loss loss) {
-    double rate = loss.switchedOff() / Math.max(1, loss.own().of(Patches.WHOLE));
-    Map<PatchId, Double> off = new HashMap<>();
-    Map<PatchLevel, Double> sums = new EnumMap<>(PatchLevel.class);
-    loss.found()
-        .shown()
-        .forEach(
-            (key, absent) -> {
-              double even = rate * loss.own().of(key);
-              double replaced =
-                  now.applyAsDouble(key) == 0
-                      ? 0
-                      : Doubles.constrainToRange(absent - fall(loss, key), 0, absent);
-              boolean differs = !key.equals(Patches.WHOLE) && Math.abs(replaced - even) > noise;
-              off.put(key, differs ? replaced : even);
-              sums.merge(key.level(), differs ? replaced : even, Double::sum);
-            });
-    off.replaceAll(
-        (key, phones) ->
-            phones
-                * Math.min(
-                    1, loss.switchedOff() / Math.max(1, sums.getOrDefault(key.level(), 0.0))));
-    return loss.found().less(key -> off.getOrDefault(key, rate * loss.own().of(key)));
   }
 
   /**
@@ -178,11 +151,9 @@ final class MissingPhones {
         - byShares.getOrDefault(key, 0.0);
   }
 
-  private double fall(Loss loss, PatchId key) {
-    return loss.everybody().getOrDefault(key, 0.0) - now.applyAsDouble(key);
-  }
-
   private double unexplained(Loss loss, PatchId key) {
-    return fall(loss, key) - missing.getOrDefault(key, 0.0);
+    return loss.everybody().getOrDefault(key, 0.0)
+        - now.applyAsDouble(key)
+        - missing.getOrDefault(key, 0.0);
   }
 }

@@ -49,7 +49,7 @@ final class PhoneBalance {
   }
 
   /** How many phones the source would have, if others had all those of a stopped part. */
-  long expected(@Nullable Handover last) {
+  long expected(@Nullable Handover last, long stoppedMillis) {
     if (last != null && last.isOpenIn(facts)) {
       return last.phones() - (phonesLinger() ? 0 : trend.steadyFall());
     }
@@ -59,8 +59,26 @@ final class PhoneBalance {
     }
     Baseline then = before.baseline();
     return then == null || !before.fails(SourceRule.SILENT)
-        ? before.phones() + owed - (before.troubled() ? 0 : trend.leaving(facts))
+        ? before.phones() + owed - leavingAt(stoppedMillis)
         : Math.max(before.phones() + owed, then.phones() - then.moved());
+  }
+
+  /** The counted phones that had stopped reporting by the end of the epoch nearest to a moment. */
+  private long leavingAt(long millis) {
+    if (before.troubled()) {
+      return 0;
+    }
+    double after = (double) (facts.endMillis() - millis) / (double) facts.epochMillis();
+    if (after > 0.5
+        || facts.gap()
+        || facts.shed()
+        || subject.declared().lost(subject.count()) > 0) {
+      return trend.leaving(facts);
+    }
+    // That share of a loss is among them, and so is taken from the slack.
+    long slack = Math.round(after * Subject.SLACK * (double) before.phones());
+    long ranOut = Math.max(0, before.phones() - subject.heldPhones());
+    return Math.max(trend.leaving(facts), ranOut + trend.plus(subject).leaving(facts) - slack);
   }
 
   /** What a closed balance still lacks. Its phones may have come back through any other part. */

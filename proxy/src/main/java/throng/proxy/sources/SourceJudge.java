@@ -194,7 +194,7 @@ final class SourceJudge {
       } else if (!earlier.over() || earlier.through() >= facts.epoch()) {
         now = now.and(earlier);
       }
-    } else if (now != null && before.marks().settlingThrough() >= facts.epoch()) {
+    } else if (now != null && before.marks().settlingThrough() >= facts.previous()) {
       // Phones that an earlier fault kept out are not back, and can't run out again.
       now = now.plus(stillOut());
     }

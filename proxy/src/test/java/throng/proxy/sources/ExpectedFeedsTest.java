@@ -180,4 +180,26 @@ class ExpectedFeedsTest extends TwoTowns {
 
     assertCompleteThroughout(west);
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2000, 4000, 6000, 8000})
+  void soIsOneJustAfterSomeDid(int intoEpoch) {
+    start(null);
+    Feed old = west.feed;
+    west.phones = 10 * PHONES;
+    west.periodMillis = 10_000;
+    run(30_000);
+    settle();
+
+    run(intoEpoch);
+    west.phones -= 300;
+    run(13_000);
+    west.feed = runOf("west");
+    run(1000);
+    east.feed = west.feed;
+    assertThat(old.finish()).isNotNull();
+    run(80_000);
+
+    assertCompleteThroughout(east);
+  }
 }

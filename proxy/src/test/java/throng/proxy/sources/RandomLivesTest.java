@@ -38,7 +38,11 @@ class RandomLivesTest extends TwoTowns {
 
   static LongStream seeds() {
     Long seed = Long.getLong("seed");
-    return seed == null ? LongStream.range(0, Long.getLong("seeds", 40)) : LongStream.of(seed);
+    // These once showed a loss that spared a town, or a feed that died as its phones came back.
+    LongStream known = LongStream.of(109, 142, 199, 323, 341, 355);
+    return seed == null
+        ? LongStream.concat(LongStream.range(0, Long.getLong("seeds", 40)), known)
+        : LongStream.of(seed);
   }
 
   @ParameterizedTest
