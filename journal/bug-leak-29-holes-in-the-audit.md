@@ -1,6 +1,6 @@
 # leak-29: holes in the audit
 
-Fixed for partners' requests. Open for the operators' trail.
+Fixed.
 
 **Found by** the `privacy` tester, a model, and from the journal.
 
@@ -15,5 +15,13 @@ Fixed for partners' requests. Open for the operators' trail.
 
 **Cost.** Equal watches fill the log faster. A count is in memory until the disk takes it, so a gateway that stops with a full disk loses it.
 
-**What is left.** About 5,000 changes by one operator push everybody else's out of the catalog's trail. A share for each operator would mend that, but restores compare catalogs by their trails, so it is a rule that all proxies must change together. It was not tried.
-`AuditTrailTest.oneOperatorsManyChangesDoNotEraseAnothers` is expected to fail.
+## The operators' trail
+
+About 5,000 changes by one operator pushed everybody else's out of the catalog's trail, since the oldest line went first. Now the operator with the most bytes loses its oldest line, in a catalog that is full of places too.
+Restores merge trails, so two rules could undo each other's work. The new one therefore waits for version 6.
+
+A fixed share for each operator was weighed. It wastes the room of a cluster with one operator.
+
+**Tests.** `AuditTrailTest.oneOperatorsManyChangesDoNotEraseAnothers`, and `operatorsShareTheTrailOnlyOnceAllProxiesKnowThatRule`, which also checks that a merge comes to rest.
+
+**Cost.** A full trail reaches back further for a quiet operator than for a busy one. An operator can still push out its own oldest changes, as in any trail of bounded size.

@@ -96,19 +96,25 @@ public record PrivacyRecords(
   private Catalog withOptOut(Catalog catalog) {
     return optOut
         .filter(choice -> !choice.applyTo(catalog).equals(catalog))
-        .filter(choice -> trailWith(catalog).contains(choice.lastChange()))
+        .filter(choice -> OperatorChange.newest(mergedWith(catalog)).contains(choice.lastChange()))
         .map(choice -> choice.applyTo(catalog))
         .orElse(catalog);
   }
 
+  private List<OperatorChange> mergedWith(Catalog catalog) {
+    return Stream.concat(catalog.get(CatalogPart.AUDIT).stream(), trail.stream())
+        .distinct()
+        .sorted(BY_TIME)
+        .toList();
+  }
+
   private List<OperatorChange> trailWith(Catalog catalog) {
     List<OperatorChange> own = catalog.get(CatalogPart.AUDIT);
-    List<OperatorChange> merged =
-        Stream.concat(own.stream(), trail.stream()).distinct().sorted(BY_TIME).toList();
+    List<OperatorChange> merged = mergedWith(catalog);
     Set<OperatorChange> had = Set.copyOf(own);
     // Proxies' clocks differ, so sorting alone could reorder a trail that lacks nothing.
-    return had.containsAll(merged) || had.containsAll(OperatorChange.kept(merged))
+    return had.containsAll(merged) || had.containsAll(OperatorChange.keptIn(catalog, merged))
         ? own
-        : OperatorChange.kept(merged);
+        : OperatorChange.keptIn(catalog, merged);
   }
 }

@@ -8,15 +8,18 @@ import static throng.model.CatalogPart.AUDIT;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.KeyScope;
 import throng.model.OperatorChange;
 import throng.model.PartnerKey;
+import throng.model.PrivacyRecords;
 import throng.model.Role;
 import throng.net.rpc.RpcMethod;
 import throng.protocol.AdminProtocol;
@@ -80,15 +83,30 @@ class AuditTrailTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "leak-29: one operator can flush the trail",
-      withExceptions = AssertionError.class)
   void oneOperatorsManyChangesDoNotEraseAnothers() {
     List<OperatorChange> trail =
         new ArrayList<>(List.of(OperatorChange.of(1, "quiet", "added key bus")));
     trail.addAll(Collections.nCopies(10_000, OperatorChange.of(2, "busy", "x".repeat(80))));
 
     assertThat(OperatorChange.kept(trail).get(0)).isEqualTo(trail.get(0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, busy", "6, quiet"})
+  void operatorsShareTheTrailOnlyOnceAllProxiesKnowThatRule(int version, String oldest) {
+    List<OperatorChange> trail =
+        new ArrayList<>(List.of(OperatorChange.of(1, "quiet", "added key bus")));
+    IntStream.range(2, 1000)
+        .forEach(time -> trail.add(OperatorChange.of(time, "busy", "x".repeat(1000))));
+    Catalog early =
+        first.with(CatalogPart.CLUSTER_VERSION, version).with(AUDIT, trail.subList(0, 600));
+    PrivacyRecords records = PrivacyRecords.of(early);
+
+    Catalog merged = records.applyTo(early.with(AUDIT, trail.subList(400, 999)), 0);
+
+    assertThat(merged.get(AUDIT).get(0).operator()).isEqualTo(oldest);
+    assertThat(merged.get(AUDIT)).hasSizeLessThan(800).containsAll(trail.subList(400, 999));
+    assertThat(records.addTo(merged)).isFalse();
   }
 
   private Catalog withKey(long version, KeyScope scope) {

@@ -21,11 +21,11 @@ final class AuditTrail {
     Catalog next = proposed.with(AUDIT, current.get(AUDIT));
     boolean grows = next.withVersion(current.version()).encode().length > current.encode().length;
     trail.add(change);
-    next = next.with(AUDIT, OperatorChange.kept(trail));
+    next = next.with(AUDIT, OperatorChange.keptIn(current, trail));
     while (!grows
         && next.get(AUDIT).size() > 1
         && next.encode().length >= CatalogValidator.MAX_BYTES) {
-      next = next.with(AUDIT, next.get(AUDIT).stream().skip(1).toList());
+      next = next.with(AUDIT, OperatorChange.oneFewer(next));
     }
     CatalogValidator.checkSize(next);
     return next;
