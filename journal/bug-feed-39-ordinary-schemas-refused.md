@@ -11,5 +11,13 @@ A message that only a `map` held defeated the default `message`, and a `.proto` 
 
 **Cost.** An Avro array in sized blocks is now skipped item by item.
 
-**Still open.** Wire, which parses `.proto` files, knows neither editions nor groups, so `feed` refuses such a file at its start. `SchemaTypesTest.anEditionIsRead` is expected to fail.
-A copy of the file in proto3, with `optional` fields, describes the same bytes. Taking `protoc`'s descriptor sets would read every edition; that was not tried.
+## Editions and groups
+
+Wire, which parses `.proto` files, knows neither. `ProtoText` restates such a file in proto3, keeping the order of its messages, and each field's name, number, type and presence. Other files reach Wire untouched.
+The decoder takes a message in either encoding, by the record's own tag, so `message_encoding` need not be read.
+
+Taking `protoc`'s descriptor sets would need no such code, but users would need `protoc` and a second file.
+
+**Tests.** In `SchemaTypesTest`: `anEditionIsRead`, `aGroupIsRead` and `anEditionLeavesOutZerosOnlyWhereItSaysSo`.
+
+**Cost.** An edition after 2024 is refused by name, since its defaults may differ.

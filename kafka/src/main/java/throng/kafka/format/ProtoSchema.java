@@ -13,6 +13,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import okio.Buffer;
+import okio.BufferedSource;
+import okio.FileSystem;
+import okio.ForwardingFileSystem;
+import okio.Okio;
+import okio.Source;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +36,7 @@ record ProtoSchema(Schema types, MessageType message, Map<List<Integer>, Message
   static ProtoSchema load(Path file, @Nullable String name) throws IOException {
     Path real = file.toAbsolutePath().normalize();
     String folder = String.valueOf(real.getParent());
-    SchemaLoader loader = new SchemaLoader(real.getFileSystem());
+    SchemaLoader loader = new SchemaLoader(new Restating());
     loader.setLoadExhaustively(true);
     loader.setPermitPackageCycles(true);
     Schema types;
@@ -60,6 +66,20 @@ record ProtoSchema(Schema types, MessageType message, Map<List<Integer>, Message
               .formatted(file, all.stream().map(MessageType::getType).toList()));
     }
     return new ProtoSchema(types, found.get(0), indexed);
+  }
+
+  /** Gives Wire each file, imported ones too, in a form that it parses. */
+  private static final class Restating extends ForwardingFileSystem {
+    Restating() {
+      super(FileSystem.SYSTEM);
+    }
+
+    @Override
+    public Source source(okio.Path file) throws IOException {
+      try (BufferedSource in = Okio.buffer(super.source(file))) {
+        return new Buffer().writeUtf8(ProtoText.forWire(in.readUtf8()));
+      }
+    }
   }
 
   private static void index(

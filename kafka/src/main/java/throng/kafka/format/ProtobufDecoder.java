@@ -40,13 +40,36 @@ final class ProtobufDecoder implements Decoder {
   private final Values values;
   private final Mapping mapping;
   private final List<String> wanted = new ArrayList<>();
-  private final Step root;
+  private final Fields root;
 
   private interface Step {
     void read(CodedInputStream in) throws IOException;
   }
 
-  private record Reader(int wireType, Step step) {}
+  /** Reads a message's fields up to a tag: the end of its group, or 0 if its length was given. */
+  private interface Fields {
+    void read(CodedInputStream in, int endTag) throws IOException;
+  }
+
+  /**
+   * @param fields null unless the value is a message, which may also come as a group
+   */
+  private record Reader(int wireType, Step step, @Nullable Fields fields) {
+    Reader(int wireType, Step step) {
+      this(wireType, step, null);
+    }
+
+    void read(CodedInputStream in, int tag) throws IOException {
+      int given = WireFormat.getTagWireType(tag);
+      if (given == wireType) {
+        step.read(in);
+      } else if (given == WireFormat.WIRETYPE_START_GROUP && fields != null) {
+        fields.read(in, tag - given + WireFormat.WIRETYPE_END_GROUP);
+      } else {
+        throw new InvalidProtocolBufferException("a field has another type");
+      }
+    }
+  }
 
   /** A repeated field, of which some items are wanted. Numbers may come packed, or one by one. */
   private static final class Items {
@@ -56,12 +79,12 @@ final class ProtobufDecoder implements Decoder {
 
     void read(CodedInputStream in, int tag) throws IOException {
       int given = WireFormat.getTagWireType(tag);
-      if (given == wireType) {
-        readOne(in);
+      if (given == wireType || given == WireFormat.WIRETYPE_START_GROUP) {
+        readOne(in, tag);
       } else if (given == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
         int outer = in.pushLimit(in.readRawVarint32());
         while (!in.isAtEnd()) {
-          readOne(in);
+          readOne(in, FIRST_TAG | wireType);
         }
         in.popLimit(outer);
       } else {
@@ -69,12 +92,12 @@ final class ProtobufDecoder implements Decoder {
       }
     }
 
-    private void readOne(CodedInputStream in) throws IOException {
+    private void readOne(CodedInputStream in, int tag) throws IOException {
       Reader reader = wanted.get(next++);
       if (reader == null) {
-        in.skipField(FIRST_TAG | wireType);
+        in.skipField(tag);
       } else {
-        reader.step.read(in);
+        reader.read(in, tag);
       }
     }
   }
@@ -100,7 +123,7 @@ final class ProtobufDecoder implements Decoder {
       return;
     }
     try {
-      root.read(CodedInputStream.newInstance(bytes, start, bytes.length - start));
+      root.read(CodedInputStream.newInstance(bytes, start, bytes.length - start), 0);
     } catch (IOException | ArithmeticException | DateTimeException e) {
       values.fail("it is not a Protocol Buffers message of the type " + schema.message().getType());
     }
@@ -154,7 +177,7 @@ final class ProtobufDecoder implements Decoder {
         : null;
   }
 
-  private Step compile(MessageType message, String parent) {
+  private Fields compile(MessageType message, String parent) {
     Map<Integer, Reader> readers = new HashMap<>();
     List<Slot> zeroed = new ArrayList<>();
     Map<Integer, Items> repeated = new HashMap<>();
@@ -184,18 +207,18 @@ final class ProtobufDecoder implements Decoder {
         }
       }
     }
-    return in -> {
+    return (in, endTag) -> {
       zeroed.forEach(Slot::zeroIfUnset);
       repeated.values().forEach(items -> items.next = 0);
-      for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+      for (int tag = in.readTag(); tag != endTag; tag = in.readTag()) {
         Reader reader = readers.get(WireFormat.getTagFieldNumber(tag));
         Items items = repeated.get(WireFormat.getTagFieldNumber(tag));
         if (items != null) {
           items.read(in, tag);
-        } else if (reader != null && reader.wireType == WireFormat.getTagWireType(tag)) {
-          reader.step.read(in);
-        } else if (reader != null || !in.skipField(tag)) {
-          throw new InvalidProtocolBufferException("a field has another type");
+        } else if (reader != null) {
+          reader.read(in, tag);
+        } else if (tag == 0 || !in.skipField(tag)) {
+          throw new InvalidProtocolBufferException("a group does not end as it began");
         }
       }
     };
@@ -212,14 +235,15 @@ final class ProtobufDecoder implements Decoder {
     return slot == null ? null : value(type(field), slot);
   }
 
-  private static Reader delimited(Step content) {
+  private static Reader delimited(Fields content) {
     return new Reader(
         WireFormat.WIRETYPE_LENGTH_DELIMITED,
         in -> {
           int outer = in.pushLimit(in.readRawVarint32());
-          content.read(in);
+          content.read(in, 0);
           in.popLimit(outer);
-        });
+        },
+        content);
   }
 
   private static Reader value(ProtoType type, Slot slot) {
@@ -240,7 +264,7 @@ final class ProtobufDecoder implements Decoder {
       case "sfixed64" -> new Reader(eight, in -> slot.set(in.readSFixed64()));
       case "string" -> new Reader(sized, in -> slot.set(in.readString()));
       case "bytes" -> new Reader(sized, in -> slot.setBytes(in.readByteArray()));
-      case TIMESTAMP -> delimited(in -> slot.set(timestampMillis(in)));
+      case TIMESTAMP -> delimited((in, endTag) -> slot.set(timestampMillis(in, endTag)));
       default ->
           throw new IllegalArgumentException(
               "the enum %s can't hold a report's value; read none with --column FIELD="
@@ -248,10 +272,10 @@ final class ProtobufDecoder implements Decoder {
     };
   }
 
-  private static long timestampMillis(CodedInputStream in) throws IOException {
+  private static long timestampMillis(CodedInputStream in, int endTag) throws IOException {
     long seconds = 0;
     int nanos = 0;
-    for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+    for (int tag = in.readTag(); tag != endTag; tag = in.readTag()) {
       switch (tag) {
         case FIRST_TAG -> seconds = in.readInt64();
         case SECOND_TAG -> nanos = in.readInt32();

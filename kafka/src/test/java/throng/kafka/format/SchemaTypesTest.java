@@ -3,11 +3,13 @@ package throng.kafka.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Map;
 import org.apache.avro.Conversions;
 import org.apache.avro.io.BinaryEncoder;
@@ -15,8 +17,8 @@ import org.apache.avro.io.EncoderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Report;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout.Choices;
@@ -78,10 +80,60 @@ class SchemaTypesTest {
   }
 
   @Test
-  @ExpectedToFail("feed-39: a .proto file that names an edition is refused")
   void anEditionIsRead() throws IOException {
     protobuf(true);
     assertReads(Kind.PROTOBUF, "edition = '2023'; " + MESSAGE, INDEXED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "syntax = 'proto2'; message R { required string phone = 1; optional int64 time = 2 [default = 7]; optional group At = 3 { required double lat = 4; optional double lon = 5; } extensions 9 to max; enum E { A = 1; } optional E e = 6; } extend R { optional int32 x = 9; }",
+        "message R { required string phone = 1; optional int64 time = 2; oneof where { group At = 3 { optional double lat = 4; optional double lon = 5; } string cell = 7; } }",
+        "/* } */ edition = '2024'; package a.b; import option 'gone.proto'; option (x) = { y: '}' }; export message R { string phone = 1; int64 time = 2; reserved old; At at = 3 [features.message_encoding = DELIMITED]; } local message At { double lat = 4; double lon = 5; } service S { rpc Get(R) returns (R) {} rpc Put(R) returns (R); }"
+      })
+  void aGroupIsRead(String schema) throws IOException {
+    CodedOutputStream out = CodedOutputStream.newInstance(value);
+    out.writeString(1, REPORT.phone());
+    out.writeTag(3, WireFormat.WIRETYPE_START_GROUP);
+    out.writeDouble(4, REPORT.lat());
+    out.writeDouble(5, REPORT.lon());
+    out.writeTag(3, WireFormat.WIRETYPE_END_GROUP);
+    out.writeInt64(2, REPORT.timeMillis());
+    out.flush();
+    Choices nested =
+        new Choices(Map.of(ReportField.LON, "at.lon", ReportField.LAT, "at.lat"), null);
+
+    assertReads(Kind.PROTOBUF, schema, nested);
+    RecordParser parser = parser(Kind.PROTOBUF, schema, nested);
+    for (int length = 1; length < value.size(); length++) {
+      assertThat(parser.parse(0, Arrays.copyOf(value.toByteArray(), length), name -> 1))
+          .isInstanceOf(RowParser.Invalid.class);
+    }
+  }
+
+  /** The record has a speed and no heading. */
+  @ParameterizedTest
+  @CsvSource({
+    "'', '', NaN",
+    "'', [features.field_presence = IMPLICIT], 0",
+    "option features.field_presence = IMPLICIT;, '', 0",
+    "option features = { field_presence: IMPLICIT };, '', 0",
+    "option features.field_presence = IMPLICIT;, [features.field_presence = EXPLICIT], NaN"
+  })
+  void anEditionLeavesOutZerosOnlyWhereItSaysSo(String ofFile, String ofField, double heading)
+      throws IOException {
+    protobuf(true);
+    String schema =
+        "edition = '2023'; %s message R { string phone = 1; int64 time = 2; repeated double at = 3; float speed = 4; float heading = 5 %s; }"
+            .formatted(ofFile, ofField);
+    CodedOutputStream out = CodedOutputStream.newInstance(value);
+    out.writeFloat(4, 2);
+    out.flush();
+
+    assertThat(parser(Kind.PROTOBUF, schema, INDEXED).parse(0, value.toByteArray(), name -> 1))
+        .isEqualTo(
+            new RowParser.Valid(new Report("p1", REPORT.timeMillis(), 45.5, 10.25, 2, heading), 1));
   }
 
   private BinaryEncoder avro(boolean sizedBlocks) throws IOException {
@@ -117,13 +169,14 @@ class SchemaTypesTest {
         .formatted(position);
   }
 
-  private void assertReads(Kind kind, String schema, Choices choices) throws IOException {
+  private RecordParser parser(Kind kind, String schema, Choices choices) throws IOException {
     Path file = Files.writeString(folder.resolve("r.proto"), schema.replace('\'', '"'));
-    RecordParser parser =
-        new RecordParser(
-            new Format(kind, file, Map.of(), null, null, null), choices, null, note -> {});
+    return new RecordParser(
+        new Format(kind, file, Map.of(), null, null, null), choices, null, note -> {});
+  }
 
-    assertThat(parser.parse(0, value.toByteArray(), name -> 1))
+  private void assertReads(Kind kind, String schema, Choices choices) throws IOException {
+    assertThat(parser(kind, schema, choices).parse(0, value.toByteArray(), name -> 1))
         .isEqualTo(new RowParser.Valid(REPORT, 1));
   }
 }
