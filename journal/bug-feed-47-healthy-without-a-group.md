@@ -6,6 +6,8 @@
 
 **Cause.** A member measures lag only on partitions that it holds. So one that has never joined looks like a spare one, which was given none.
 
-**It is open.** A member should say so once it has waited some time for an assignment.
+**Fix.** A member's status says for how long it has waited to hear what it holds. After 15 s, `/healthz` gives 503 and the log names the cause. A spare member has heard that it holds nothing, and stays healthy.
 
-**Test.** `GroupFaultsTest.aMemberThatCannotJoinIsToldFromOneThatWasGivenNoPartition` is expected to fail. It compares the two statuses that `/healthz` goes by.
+**Test.** `GroupFaultsTest.aMemberThatCannotJoinIsToldFromOneThatWasGivenNoPartition`.
+
+**Cost.** None.

@@ -10,6 +10,9 @@ import java.util.Set;
  * FeedSource#shared}, and one thread sends all its reports.
  */
 public final class FeedParts {
+  /** Phones fall unevenly on the proxies, and a reader looks only between its batches. */
+  private static final double USED_OF_ROOM = 0.95;
+
   private final FeedSession session;
 
   FeedParts(FeedSession session) {
@@ -43,6 +46,15 @@ public final class FeedParts {
   /** Says which part the next reports and notes belong to. It must follow each {@link #hold}. */
   public void turnTo(int part) {
     session.accumulator.changeParts(held -> held.turnTo(part));
+  }
+
+  /**
+   * Whether the feed has sent its parts' share of what the proxies take of the open epoch. More may
+   * be shed, so a backlog should wait in the log for the next.
+   */
+  public boolean hasFilledEpoch() {
+    double share = session.accumulator.readParts(HeldParts::shareHeld);
+    return session.accumulator.rowsOfFirstOpen() > USED_OF_ROOM * share * session.room;
   }
 
   /** The time of the oldest report that could still count; empty while no proxy answers. */

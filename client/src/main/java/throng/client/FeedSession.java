@@ -51,6 +51,9 @@ final class FeedSession {
   /** See {@link FeedParts#oldestUsefulMillis}. */
   volatile OptionalLong oldestUseful = OptionalLong.empty();
 
+  /** See {@link ProxyMetadata#room}. */
+  volatile double room = Double.POSITIVE_INFINITY;
+
   final ReportAccumulator accumulator;
   final Refusals refusals;
   final ProxyMetadata proxies;
@@ -65,6 +68,7 @@ final class FeedSession {
   private final ProgressReporter progressReporter;
   private final SentCounts sentCounts = new SentCounts();
   private final boolean feedClock;
+  private final boolean shared;
   private final CompletableFuture<Void> finished = new CompletableFuture<>();
   private final CompletableFuture<Void> connected = new CompletableFuture<>();
   private ReportAccumulator.Contents taken =
@@ -104,6 +108,7 @@ final class FeedSession {
   FeedSession(Run run, Settings settings, Loop loop, Network network, GuardedListener listener) {
     this.loop = loop;
     long feed = run.id();
+    shared = run.part() == FeedSource.NO_PART;
     parameters = settings.parameters();
     epochs = parameters.epochs();
     feedClock = parameters.clock() == ClockSource.FEED;
@@ -192,6 +197,9 @@ final class FeedSession {
   }
 
   private void tick() {
+    if (shared) {
+      room = proxies.room();
+    }
     long now = proxies.nowMillis();
     boolean linger =
         !feedClock

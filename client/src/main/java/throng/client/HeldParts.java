@@ -41,6 +41,11 @@ final class HeldParts {
     }
   }
 
+  /** Of all the source's parts. */
+  double shareHeld() {
+    return (double) held.size() / Math.max(1, origin.parts());
+  }
+
   /** See {@link FeedParts#hold}. */
   void assign(Set<Integer> parts, int count) {
     Preconditions.checkArgument(

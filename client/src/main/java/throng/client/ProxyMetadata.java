@@ -214,6 +214,10 @@ final class ProxyMetadata {
     return admitted;
   }
 
+  double room() {
+    return ProxyRoom.of(shards, proxy -> Optional.ofNullable(link(proxy).view));
+  }
+
   long silentMillis() {
     return loop.runningMillis() - heardAt;
   }

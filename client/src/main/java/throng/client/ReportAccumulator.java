@@ -42,8 +42,6 @@ final class ReportAccumulator {
 
   private static final int MAX_LARGE_EPOCHS_BEHIND = 2;
 
-  private static final int MINORITY = 10;
-
   private final Loop loop;
   private final Epochs epochs;
   private final boolean feedClock;
@@ -64,9 +62,7 @@ final class ReportAccumulator {
   private long unreceipted;
   private long unanswered;
   private long position = Epochs.NONE;
-  private long newest = Epochs.NONE;
-  private long rowsAtNewest;
-  private long rowsBeforeNewest;
+  private final NewestEpochs newest = new NewestEpochs();
   private boolean ended;
   private boolean abandoned;
 
@@ -198,8 +194,7 @@ final class ReportAccumulator {
             heading,
             (int) (timeMillis - epochs.startMillis(epoch)));
     moved += epoch > own ? 1 : 0;
-    rowsAtNewest += epoch == newest ? 1 : 0;
-    rowsBeforeNewest += epoch == newest - 1 ? 1 : 0;
+    newest.addRow(epoch);
     added();
     return null;
   }
@@ -320,11 +315,7 @@ final class ReportAccumulator {
   private void enter(PendingParcel parcel) {
     parcels.add(parcel);
     unansweredParcels.merge(parcel.epoch, 1, Integer::sum);
-    if (parcel.epoch > newest) {
-      rowsBeforeNewest = parcel.epoch == newest + 1 ? rowsAtNewest : 0;
-      rowsAtNewest = 0;
-      newest = parcel.epoch;
-    }
+    newest.open(parcel.epoch);
   }
 
   private void added() {
@@ -355,11 +346,7 @@ final class ReportAccumulator {
   synchronized void end(int k) {
     if (!ended) {
       ended = true;
-      boolean few =
-          newest > position
-              && rowsAtNewest < rowsBeforeNewest
-              && (rowsAtNewest < k || rowsAtNewest * MINORITY < rowsBeforeNewest);
-      advanceTo(newest + (newest == Epochs.NONE || few ? 0 : 1));
+      advanceTo(newest.firstLeftOpen(position, k));
       loop.execute(flush);
     }
   }
@@ -404,6 +391,11 @@ final class ReportAccumulator {
     // Waiting for an epoch that only this feed's own progress can close would never end.
     int most = maxEpochsBehind();
     return unansweredParcels.size() > most && unansweredParcels.headMap(position).size() > most;
+  }
+
+  /** How many rows the epoch has that late ones go into. */
+  synchronized long rowsOfFirstOpen() {
+    return newest.rowsOf(firstOpen());
   }
 
   private int maxEpochsBehind() {

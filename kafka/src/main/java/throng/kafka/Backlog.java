@@ -1,5 +1,13 @@
 package throng.kafka;
 
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+
 /**
  * Tells when the reader of one partition is too far behind, and how far it may skip. The reports'
  * own times decide the first. Kafka can only search by its records' timestamps, which come from
@@ -51,5 +59,17 @@ final class Backlog {
 
   void skipped(long oldestUsefulMillis) {
     firstSkipMillis = Math.min(firstSkipMillis, oldestUsefulMillis);
+  }
+
+  /**
+   * A broker that meets a damaged batch fails the whole search, which is then left to the probe.
+   */
+  static Map<TopicPartition, OffsetAndTimestamp> firstStamped(
+      Consumer<?, ?> consumer, Map<TopicPartition, Long> targets, Duration timeout) {
+    try {
+      return consumer.offsetsForTimes(targets, timeout);
+    } catch (RetriableException e) {
+      return Maps.transformValues(targets, time -> new OffsetAndTimestamp(0, time));
+    }
   }
 }

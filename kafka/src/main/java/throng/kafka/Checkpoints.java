@@ -1,6 +1,7 @@
 package throng.kafka;
 
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
@@ -62,6 +63,15 @@ final class Checkpoints {
   /** Stops giving a partition's offset, unless a newer one is or becomes safe. */
   void drop(TopicPartition partition, OffsetAndMetadata offset) {
     safe.remove(partition, offset);
+  }
+
+  /** Drops some partitions' offsets, safe or not yet. */
+  void forget(Collection<TopicPartition> partitions) {
+    for (TopicPartition partition : partitions) {
+      safe.remove(partition);
+      moved.remove(partition);
+      waiting.forEach(checkpoint -> checkpoint.offsets.remove(partition));
+    }
   }
 
   /** Drops every offset, since other members may have committed far later ones. */

@@ -54,6 +54,16 @@ final class FeedSink implements Sink {
   }
 
   @Override
+  public boolean hasFilledEpoch() {
+    return parts.hasFilledEpoch();
+  }
+
+  @Override
+  public long epochMillis() {
+    return feed.parameters().epochMillis();
+  }
+
+  @Override
   public void hold(Set<Integer> partitions, int count) {
     parts.hold(partitions, count);
   }

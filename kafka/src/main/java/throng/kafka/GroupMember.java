@@ -2,7 +2,6 @@ package throng.kafka;
 
 import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
-import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -40,10 +39,6 @@ final class GroupMember implements ConsumerRebalanceListener {
   private static final Duration LAST_COMMIT = Duration.ofSeconds(10);
   private static final Duration PAUSE = Duration.ofMillis(10);
   private static final Duration TICK = Duration.ofMillis(100);
-  private static final long COMMIT_MILLIS = 500;
-
-  /** A partition's last member may have committed an older offset since. */
-  private static final long RECOMMIT_MILLIS = 5000;
 
   /** No partition is read during a search, and it can be made again. */
   private static final Duration SEARCH = Duration.ofSeconds(1);
@@ -65,6 +60,8 @@ final class GroupMember implements ConsumerRebalanceListener {
   private final Checkpoints checkpoints;
   private final Supplier<TopicWatch.Ends> ends;
   private final LongSupplier clock;
+  private final Committer committer;
+  private final CatchUp catchUp = new CatchUp();
   private final Map<TopicPartition, Partition> held = new HashMap<>();
 
   /** What it held when it left the group. Its lag is then of these. */
@@ -75,6 +72,11 @@ final class GroupMember implements ConsumerRebalanceListener {
 
   private long quietSince;
   private boolean member;
+
+  /** Whether the group has said what this member holds, be that nothing. */
+  private boolean assigned;
+
+  private long joiningSince;
   private boolean retired;
   private boolean paused;
   private int partitionCount;
@@ -85,18 +87,22 @@ final class GroupMember implements ConsumerRebalanceListener {
   private long outOfTouchSince = Long.MAX_VALUE;
   private long polledAt;
   private long tickedAt;
-  private long committedAt;
-  private boolean committing;
-  private Map<TopicPartition, OffsetAndMetadata> committed = Map.of();
   private long skipped;
-  private volatile Status status = new Status(0, 0, 0, false, 0);
+  private volatile Status status = new Status(0, 0, 0, false, 0, 0);
 
   /**
    * How many partitions are held, how far behind they are, and how many records were skipped.
    *
    * @param blocked whether the one that is furthest behind waits for a transaction to end
+   * @param joiningMillis for how long it has waited to hear from the group what it holds
    */
-  record Status(int partitions, long lagRecords, long lagMillis, boolean blocked, long skipped) {}
+  record Status(
+      int partitions,
+      long lagRecords,
+      long lagMillis,
+      boolean blocked,
+      long skipped,
+      long joiningMillis) {}
 
   /** The clock gives elapsed milliseconds. */
   GroupMember(
@@ -112,6 +118,7 @@ final class GroupMember implements ConsumerRebalanceListener {
     this.topic = topic;
     this.sink = sink;
     this.checkpoints = checkpoints;
+    committer = new Committer(consumer, checkpoints);
     this.ends = ends;
     this.clock = clock;
   }
@@ -132,8 +139,9 @@ final class GroupMember implements ConsumerRebalanceListener {
       leave();
     }
     if (member) {
+      boolean waits = catchUp.waits(sink.hasFilledEpoch(), status, sink.epochMillis(), now);
       poll(
-          oldest.isPresent() && sink.hasRoom() && checkpoints.hasRoom(),
+          oldest.isPresent() && !waits && sink.hasRoom() && checkpoints.hasRoom(),
           oldest.orElse(Long.MIN_VALUE));
     }
     if (now - tickedAt >= TICK.toMillis()) {
@@ -148,7 +156,9 @@ final class GroupMember implements ConsumerRebalanceListener {
     left = List.of();
     consumer.subscribe(List.of(topic), this);
     member = true;
-    committing = false;
+    assigned = false;
+    joiningSince = now;
+    committer.onJoin();
     polledAt = now;
   }
 
@@ -206,7 +216,7 @@ final class GroupMember implements ConsumerRebalanceListener {
     for (TopicPartition id : records.partitions()) {
       read(partition(id), records.records(id), oldestMillis);
     }
-    records.nextOffsets().forEach((id, next) -> advance(partition(id), next));
+    records.nextOffsets().forEach((id, next) -> advance(partition(id), next.offset()));
   }
 
   /**
@@ -285,10 +295,14 @@ final class GroupMember implements ConsumerRebalanceListener {
     }
   }
 
-  private void advance(Partition partition, OffsetAndMetadata next) {
-    partition.position = next.offset();
+  /**
+   * Offsets are committed with no leader epoch. One of a topic that was then made again would have
+   * every later member ignore the new topic's leaders, whose epochs start from 0.
+   */
+  private void advance(Partition partition, long offset) {
+    partition.position = offset;
     quiet.remove(partition.id);
-    checkpoints.reached(partition.id, next);
+    checkpoints.reached(partition.id, new OffsetAndMetadata(offset));
   }
 
   private void tick(long now) {
@@ -298,7 +312,7 @@ final class GroupMember implements ConsumerRebalanceListener {
     }
     findPositions();
     sink.oldestUsefulMillis().ifPresent(oldest -> skipBacklogs(oldest, known));
-    commit(now);
+    committer.commit(now, member, held.keySet());
     long lagRecords = 0;
     long lagMillis = 0;
     boolean blocked = false;
@@ -313,7 +327,14 @@ final class GroupMember implements ConsumerRebalanceListener {
       boolean scattered = !Objects.requireNonNullElse(partition.keyed, keyed);
       sink.describe(partition.id.partition(), partition.behind(now), scattered);
     }
-    status = new Status(held.size(), lagRecords, lagMillis, blocked, skipped);
+    status =
+        new Status(
+            held.size(),
+            lagRecords,
+            lagMillis,
+            blocked,
+            skipped,
+            member && !assigned ? now - joiningSince : 0);
   }
 
   /** Since {@code known} is from before the search, no record before those ends escapes it. */
@@ -329,7 +350,7 @@ final class GroupMember implements ConsumerRebalanceListener {
       return;
     }
     consumer.resume(targets.keySet());
-    Map<TopicPartition, OffsetAndTimestamp> found = firstStamped(targets);
+    Map<TopicPartition, OffsetAndTimestamp> found = Backlog.firstStamped(consumer, targets, SEARCH);
     long began = clock.getAsLong();
     try {
       for (Map.Entry<TopicPartition, Long> target : targets.entrySet()) {
@@ -347,17 +368,6 @@ final class GroupMember implements ConsumerRebalanceListener {
       }
     } catch (RetriableException e) {
       // The backlog's next records will bring another search.
-    }
-  }
-
-  /**
-   * A broker that meets a damaged batch fails the whole search, which is then left to the probe.
-   */
-  private Map<TopicPartition, OffsetAndTimestamp> firstStamped(Map<TopicPartition, Long> targets) {
-    try {
-      return consumer.offsetsForTimes(targets, SEARCH);
-    } catch (RetriableException e) {
-      return Maps.transformValues(targets, time -> new OffsetAndTimestamp(0, time));
     }
   }
 
@@ -385,33 +395,18 @@ final class GroupMember implements ConsumerRebalanceListener {
     sink.turnTo(partition.id.partition());
     sink.skipped(offset - partition.position);
     skipped += offset - partition.position;
-    advance(partition, new OffsetAndMetadata(offset));
-  }
-
-  /**
-   * A commit that fails, as during a rebalance, is made good by the next. Partitions that were
-   * handed over are committed too, as their verdicts come. In a rolling deploy no member keeps a
-   * partition for long, and its offset would otherwise fall behind the carry.
-   */
-  private void commit(long now) {
-    Map<TopicPartition, OffsetAndMetadata> safe = checkpoints.safe();
-    long interval = safe.equals(committed) ? RECOMMIT_MILLIS : COMMIT_MILLIS;
-    if (member && !committing && !safe.isEmpty() && now - committedAt >= interval) {
-      committing = true;
-      committedAt = now;
-      consumer.commitAsync(
-          safe,
-          (offsets, failure) -> {
-            committing = false;
-            committed = failure == null ? safe : Map.of();
-            Maps.filterKeys(committed, id -> !held.containsKey(id)).forEach(checkpoints::drop);
-          });
-    }
+    advance(partition, offset);
   }
 
   @Override
   public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
     partitions.forEach(id -> held.put(id, new Partition(id)));
+    // They are read from the group's offsets now, and may be of a new topic with the same name.
+    checkpoints.forget(partitions);
+    assigned = true;
+    if (!partitions.isEmpty()) {
+      catchUp.onAssigned(clock.getAsLong());
+    }
     if (paused) {
       consumer.pause(partitions);
     }
@@ -421,6 +416,10 @@ final class GroupMember implements ConsumerRebalanceListener {
   @Override
   public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
     partitions.forEach(held::remove);
+    if (assigned && held.isEmpty()) {
+      assigned = false;
+      joiningSince = clock.getAsLong();
+    }
     declare();
   }
 

@@ -200,6 +200,9 @@ public final class KafkaFeed implements AutoCloseable {
       problems.add("the proxies don't answer, so nothing is read; see 'throng status'");
     } else if (toldAt - awaitedSince > overdueMillis()) {
       problems.add("reports get no verdicts; see 'throng status'");
+    } else if (problems.isEmpty() && member.status().joiningMillis() > MAX_LAG_MILLIS) {
+      problems.add(
+          "this member can't join its group, so nothing is read; check the brokers that keep '__consumer_offsets'");
     } else if (member.status().blocked() && member.status().lagMillis() > MAX_LAG_MILLIS) {
       problems.add(
           "a producer's open transaction holds records back; have it commit, or lower its 'transaction.timeout.ms'");

@@ -41,6 +41,8 @@ final class Partition {
     long end = ends.written().getOrDefault(id, 0L);
     leaderless = ends.offsets().containsKey(id) && !ends.written().containsKey(id);
     blocked = end > position && position >= ends.offsets().getOrDefault(id, 0L);
+    // A log gets shorter if its topic is made again.
+    ahead.removeIf(each -> ends.written().containsKey(id) && each.offset > end);
     if (position != UNKNOWN && (ahead.isEmpty() || end > ahead.getLast().offset)) {
       if (ahead.size() == MAX_ENDS) {
         ahead.removeLast();

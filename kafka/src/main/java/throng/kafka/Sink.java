@@ -17,7 +17,12 @@ interface Sink {
   /** For how long after it is made a report is sure to be of use. */
   long usefulForMillis();
 
+  long epochMillis();
+
   boolean hasRoom();
+
+  /** As {@link throng.client.FeedParts#hasFilledEpoch}. */
+  boolean hasFilledEpoch();
 
   /** Says which partitions are held from now on, and how many the topic has. */
   void hold(Set<Integer> partitions, int count);

@@ -6,14 +6,16 @@ import com.google.common.reflect.Reflection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetCommitCallback;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member in virtual time, whose group or topic goes away. */
 class GroupFaultsTest {
@@ -42,9 +44,6 @@ class GroupFaultsTest {
           () -> now);
 
   @Test
-  @ExpectedToFail(
-      value = "feed-44: a deleted topic's offsets are committed to its successor",
-      withExceptions = AssertionError.class)
   void aRecreatedTopicGetsNoOffsetOfTheOldOne() {
     run(100);
     assign();
@@ -61,11 +60,33 @@ class GroupFaultsTest {
     assertThat(groupOffsets.values()).noneMatch(committed -> committed.offset() > 0);
   }
 
+  @Test
+  void noLeaderEpochIsCommitted() {
+    run(100);
+    assign();
+    consumer.addRecord(
+        new ConsumerRecord<>(
+            "t",
+            0,
+            50,
+            0,
+            TimestampType.CREATE_TIME,
+            0,
+            1,
+            null,
+            new byte[1],
+            new RecordHeaders(),
+            Optional.of(2)));
+    run(100);
+    checkpoints.answered(1);
+    run(1000);
+
+    assertThat(groupOffsets.get(ONLY).offset()).isEqualTo(51);
+    assertThat(groupOffsets.get(ONLY).leaderEpoch()).isEmpty();
+  }
+
   /** While the topic's brokers and the proxies answer, /healthz goes by this status alone. */
   @Test
-  @ExpectedToFail(
-      value = "feed-47: a member that can't join its group passes for a spare one",
-      withExceptions = AssertionError.class)
   void aMemberThatCannotJoinIsToldFromOneThatWasGivenNoPartition() {
     run(60_000);
     GroupMember.Status outside = member.status();
@@ -74,6 +95,8 @@ class GroupFaultsTest {
     run(1000);
 
     assertThat(outside).isNotEqualTo(member.status());
+    assertThat(outside.joiningMillis()).isGreaterThan(59_000);
+    assertThat(member.status().joiningMillis()).isZero();
   }
 
   private void assign() {
@@ -95,6 +118,8 @@ class GroupFaultsTest {
               case "oldestUsefulMillis" -> OptionalLong.of(now - 25_000);
               case "usefulForMillis" -> 25_000L;
               case "hasRoom" -> true;
+              case "hasFilledEpoch" -> false;
+              case "epochMillis" -> 10_000L;
               case "send" -> now;
               default -> null;
             });

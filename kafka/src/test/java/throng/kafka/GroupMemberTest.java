@@ -4,75 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatRuntimeException;
 
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Random;
-import java.util.Set;
-import java.util.function.LongPredicate;
-import java.util.function.LongUnaryOperator;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.MockConsumer;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
-import org.apache.kafka.clients.consumer.OffsetCommitCallback;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.internals.RecordHeaders;
-import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One member in virtual time. Each of two partitions gets a record every 10 ms, from time 0. */
-class GroupMemberTest {
-  private static final long USEFUL_MILLIS = 25_000;
-  private static final List<TopicPartition> BOTH =
-      List.of(new TopicPartition("t", 0), new TopicPartition("t", 1));
-
-  private long now;
-  private int topicPartitions = 2;
-  private int mostInAPoll = 200;
-  private boolean inTouch = true;
-  private boolean room = true;
-  private LongUnaryOperator timeOf = offset -> offset * 10;
-  private long stampError;
-  private boolean damageThrows = true;
-  private long stampedAhead = Long.MAX_VALUE;
-  private LongPredicate damagedInSecond = offset -> false;
-  private final List<String> damage = new ArrayList<>();
-  private long openTransaction = Long.MAX_VALUE;
-  private Set<Integer> held = Set.of();
-  private int declaredCount;
-  private final Map<Integer, Boolean> behinds = new HashMap<>();
-  private final long[] skipped = new long[2];
-  private final List<Sent> sent = new ArrayList<>();
-  private final Map<Integer, Long> committed = new HashMap<>();
-  private final Checkpoints checkpoints = new Checkpoints();
-  private final Topic topic = new Topic();
-  private final GroupMember member =
-      new GroupMember(
-          topic,
-          new LogProbe(new Topic()),
-          "t",
-          new Recorder(),
-          checkpoints,
-          this::ends,
-          () -> now);
-
-  private record Sent(long row, int partition, long offset, long ageMillis) {}
-
+class GroupMemberTest extends MemberOnATopic {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void noOffsetIsCommittedBeforeEveryEarlierVerdict(long seed) {
@@ -80,8 +20,8 @@ class GroupMemberTest {
     for (int step = 0; step < 300; step++) {
       run(100);
       for (Sent waiting : sent) {
-        assertThat(committed.getOrDefault(waiting.partition, 0L))
-            .isLessThanOrEqualTo(waiting.offset);
+        assertThat(committed.getOrDefault(waiting.partition(), 0L))
+            .isLessThanOrEqualTo(waiting.offset());
       }
       answer(row -> random.nextInt(8) == 0);
     }
@@ -99,24 +39,25 @@ class GroupMemberTest {
     now = 600_000;
     run(3000);
 
-    List<Sent> first = sent.stream().filter(row -> row.partition == 0).toList();
-    assertThat(first.stream().filter(row -> row.ageMillis > USEFUL_MILLIS).count()).isLessThan(250);
-    assertThat(first.stream().filter(row -> row.offset >= 57_510).count())
+    List<Sent> first = sent.stream().filter(row -> row.partition() == 0).toList();
+    assertThat(first.stream().filter(row -> row.ageMillis() > USEFUL_MILLIS).count())
+        .isLessThan(250);
+    assertThat(first.stream().filter(row -> row.offset() >= 57_510).count())
         .isEqualTo(now / 10 - 57_510);
     assertThat(skipped[0] + first.size()).isEqualTo(now / 10);
     assertThat(member.status())
-        .isEqualTo(new GroupMember.Status(2, 0, 0, false, skipped[0] + skipped[1]));
+        .isEqualTo(new GroupMember.Status(2, 0, 0, false, skipped[0] + skipped[1], 0));
   }
 
   @Test
   void recordsBehindAnOpenTransactionAreLag() {
     openTransaction = 100;
     run(20_000);
-    assertThat(member.status()).isEqualTo(new GroupMember.Status(2, 3800, 18_900, true, 0));
+    assertThat(member.status()).isEqualTo(new GroupMember.Status(2, 3800, 18_900, true, 0, 0));
 
     openTransaction = Long.MAX_VALUE;
     run(2000);
-    assertThat(member.status()).isEqualTo(new GroupMember.Status(2, 0, 0, false, 0));
+    assertThat(member.status()).isEqualTo(new GroupMember.Status(2, 0, 0, false, 0, 0));
   }
 
   @Test
@@ -147,8 +88,9 @@ class GroupMemberTest {
     now = 600_000;
     run(3000);
 
-    assertThat(sent.stream().filter(row -> row.ageMillis > USEFUL_MILLIS).count()).isLessThan(1500);
-    assertThat(sent.stream().filter(row -> row.offset >= 57_550).count())
+    assertThat(sent.stream().filter(row -> row.ageMillis() > USEFUL_MILLIS).count())
+        .isLessThan(1500);
+    assertThat(sent.stream().filter(row -> row.offset() >= 57_550).count())
         .isEqualTo(2 * (now / 10 - 57_550));
   }
 
@@ -201,7 +143,7 @@ class GroupMemberTest {
     mostInAPoll = 5;
     run(60_000);
 
-    assertThat(sent).anyMatch(row -> row.ageMillis < 1000);
+    assertThat(sent).anyMatch(row -> row.ageMillis() < 1000);
   }
 
   @Test
@@ -211,7 +153,7 @@ class GroupMemberTest {
     run(10_000);
 
     assertThat(sent).hasSize(200);
-    assertThat(member.status()).isEqualTo(new GroupMember.Status(2, 2000, 9900, false, 0));
+    assertThat(member.status()).isEqualTo(new GroupMember.Status(2, 2000, 9900, false, 0, 0));
     room = true;
     run(1000);
     assertThat(sent).hasSize(2400);
@@ -242,7 +184,7 @@ class GroupMemberTest {
     run(2000);
 
     assertThat(skipped).containsOnly(0);
-    assertThat(sent).isNotEmpty().allMatch(row -> row.offset >= 5000);
+    assertThat(sent).isNotEmpty().allMatch(row -> row.offset() >= 5000);
     assertThat(committed.values()).containsOnly(5000L);
   }
 
@@ -273,153 +215,26 @@ class GroupMemberTest {
         .withMessageContaining("1025 partitions");
   }
 
-  private void run(long millis) {
-    for (long end = now + millis; now < end; ) {
-      now += 100;
-      member.step();
-    }
+  /** The topic brings 2,000 records an epoch, and a poll up to 100. */
+  @ParameterizedTest
+  @ValueSource(longs = {10_000, 20_000})
+  void aBacklogWaitsForRoomInLaterEpochs(long behind) {
+    roomInEpoch = 2600;
+    mostInAPoll = 50;
+    now = behind;
+    run(100_000);
+
+    assertThat(sentIn.entrySet()).allMatch(epoch -> epoch.getCount() < 2700);
+    assertThat(sent).hasSize((int) (now / 5));
   }
 
-  private void answer(Predicate<Sent> which) {
-    List<Sent> answered = sent.stream().filter(which).toList();
-    answered.forEach(row -> checkpoints.answered(row.row));
-    sent.removeAll(Set.copyOf(answered));
-  }
+  @Test
+  void anOverloadIsLeftToBeShedSinceWaitingGainsNothing() {
+    roomInEpoch = 1500;
+    run(45_000);
+    sent.clear();
+    run(60_000);
 
-  private TopicWatch.Ends ends() {
-    return new TopicWatch.Ends(allAt(stable()), allAt(now / 10), now);
-  }
-
-  private long stable() {
-    return Math.min(now / 10, openTransaction);
-  }
-
-  private Map<TopicPartition, Long> allAt(long offset) {
-    return IntStream.range(0, topicPartitions)
-        .boxed()
-        .collect(Collectors.toMap(index -> new TopicPartition("t", index), index -> offset));
-  }
-
-  private final class Topic extends MockConsumer<byte[], byte[]> {
-    boolean evicted;
-
-    Topic() {
-      super("earliest");
-    }
-
-    @Override
-    public synchronized ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
-      if (assignment().isEmpty()) {
-        evicted = false;
-        rebalance(BOTH);
-        BOTH.forEach(id -> seek(id, committed.getOrDefault(id.partition(), 0L)));
-      }
-      TopicPartition second = BOTH.get(1);
-      if (damageThrows
-          && assignment().contains(second)
-          && position(second) < stable()
-          && damagedInSecond.test(position(second))) {
-        throw new KafkaException("a failure that names no partition");
-      }
-      for (TopicPartition id : Sets.difference(assignment(), paused())) {
-        long end = Math.min(stable(), position(id) + mostInAPoll);
-        for (long offset = position(id); offset < end; offset++) {
-          if (id.equals(second) && damagedInSecond.test(offset)) {
-            break;
-          }
-          addRecord(
-              new ConsumerRecord<>(
-                  "t",
-                  id.partition(),
-                  offset,
-                  offset == stampedAhead ? Long.MAX_VALUE : offset * 10 + stampError,
-                  TimestampType.CREATE_TIME,
-                  0,
-                  0,
-                  null,
-                  null,
-                  new RecordHeaders(),
-                  Optional.empty()));
-        }
-      }
-      return super.poll(timeout);
-    }
-
-    @Override
-    public synchronized Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
-        Map<TopicPartition, Long> times) {
-      return Maps.transformValues(
-          times,
-          time ->
-              new OffsetAndTimestamp(
-                  Math.min(stampedAhead, Math.min(now, time - stampError) / 10), time));
-    }
-
-    @Override
-    public synchronized Map<TopicPartition, Long> endOffsets(Collection<TopicPartition> ids) {
-      return allAt(stable());
-    }
-
-    @Override
-    public synchronized void commitAsync(
-        Map<TopicPartition, OffsetAndMetadata> offsets, OffsetCommitCallback callback) {
-      if (!evicted) {
-        offsets.forEach((id, offset) -> committed.put(id.partition(), offset.offset()));
-      }
-      super.commitAsync(offsets, callback);
-    }
-  }
-
-  private final class Recorder implements Sink {
-    private int current;
-
-    @Override
-    public OptionalLong oldestUsefulMillis() {
-      return inTouch ? OptionalLong.of(now - USEFUL_MILLIS) : OptionalLong.empty();
-    }
-
-    @Override
-    public long usefulForMillis() {
-      return USEFUL_MILLIS;
-    }
-
-    @Override
-    public boolean hasRoom() {
-      return room;
-    }
-
-    @Override
-    public void hold(Set<Integer> partitions, int count) {
-      held = partitions;
-      declaredCount = count;
-    }
-
-    @Override
-    public void describe(int partition, boolean behind, boolean scattered) {
-      behinds.put(partition, behind);
-    }
-
-    @Override
-    public void turnTo(int partition) {
-      assertThat(held).contains(partition);
-      current = partition;
-    }
-
-    @Override
-    public long send(long row, ConsumerRecord<byte[], byte[]> record) {
-      long time = timeOf.applyAsLong(record.offset());
-      sent.add(new Sent(row, current, record.offset(), now - time));
-      return time;
-    }
-
-    @Override
-    public void damaged(int partition, long from, long to) {
-      damage.add(partition + ": " + from + " to " + to);
-    }
-
-    @Override
-    public void skipped(long records) {
-      skipped[current] += records;
-    }
+    assertThat(sent).hasSize(12_000).allMatch(row -> row.ageMillis() <= 100);
   }
 }

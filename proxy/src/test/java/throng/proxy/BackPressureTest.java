@@ -2,35 +2,64 @@ package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import throng.client.Feed;
+import throng.client.FeedSource;
 import throng.client.Report;
 import throng.client.Verdict;
 
-/** A Kafka member reads for as long as its feed has room, and so does this sender. */
+/** These senders wait for room as Kafka members do while they have a backlog. */
 class BackPressureTest {
   private static final int PHONES = 900;
   private static final int ROWS = 6 * PHONES;
   private static final long BACKLOG_MILLIS = 30 * 60_000;
 
-  @Test
-  @ExpectedToFail("feed-45: a feed has room while the proxies shed its backlog")
-  void aSenderThatWaitsForRoomLosesNoneOfItsBacklog() {
+  @ParameterizedTest
+  @CsvSource({"1, 0", "3, 0", "1, 600"})
+  void aSenderThatWaitsForRoomLosesNoneOfItsBacklog(int members, int otherPhones) {
     ProxyCluster cluster = ProxyCluster.withAnHoursCarry("abc", 10_000, 1000, 1 << 26);
-    Feed feed = cluster.feed("member");
+    List<Feed> feeds = new ArrayList<>();
+    for (int part = 0; part < members; part++) {
+      Feed feed = cluster.feed("member" + part, FeedSource.named("topic").shared());
+      feed.parts().hold(Set.of(part), members);
+      feed.parts().turnTo(part);
+      feeds.add(feed);
+    }
+    Feed other = cluster.feed("other");
+    live(cluster, other, otherPhones, 30_000);
     long oldest = cluster.world.nowMillis() - BACKLOG_MILLIS;
 
     for (int row = 0; row < ROWS; row++) {
-      cluster.world.runUntil(feed::hasRoom, 60_000);
+      Feed feed = feeds.get(row % members);
+      for (int waited = 0; !feed.hasRoom() || feed.parts().hasFilledEpoch(); waited += 2) {
+        assertThat(waited).isLessThan(11_000);
+        live(cluster, other, otherPhones, 2);
+      }
       cluster.send(
           feed,
           new Report(
               "p" + row % PHONES, oldest + row * BACKLOG_MILLIS / ROWS, 45.0005, 10.0005, 0, 0));
-      cluster.world.runFor(2);
+      live(cluster, other, otherPhones, 2);
     }
-    cluster.finish(feed);
+    feeds.forEach(cluster::finish);
+    cluster.finish(other);
 
     assertThat(cluster.totals()).doesNotContainKey(Verdict.OVERLOADED);
+  }
+
+  /** Lets time pass, while each of another source's phones reports once an epoch. */
+  private static void live(ProxyCluster cluster, Feed feed, int phones, long millis) {
+    for (long left = millis; left > 0; left -= 2) {
+      long now = cluster.world.nowMillis();
+      long turn = now * phones / 10_000;
+      if (turn < (now + 2) * phones / 10_000) {
+        cluster.send(feed, new Report("o" + turn % phones, now, 45.0005, 10.0005, 0, 0));
+      }
+      cluster.world.runFor(2);
+    }
   }
 }

@@ -65,6 +65,8 @@ public final class FeedProtocol {
    *     An epoch's share only ever falls, so the least that any proxy has given holds.
    * @param source how the feed's stands
    * @param excluded the version of the {@link Excluded} ground; 0 if there is none
+   * @param room how many of the source's reports of an epoch this proxy can hold beside those of
+   *     other sources, before it sheds. Proxies of 0.5.0 don't say.
    */
   public record View(
       long boot,
@@ -76,12 +78,13 @@ public final class FeedProtocol {
       @Nullable List<RuleChange> changes,
       @Nullable Map<Long, Integer> admitted,
       @Nullable SourceStatus source,
-      long excluded) {
+      long excluded,
+      @Nullable Long room) {
     public static final long NO_TIME = Long.MIN_VALUE;
 
     /** A view that leaves the rules as a feed has them. */
     public View(long boot, long nowMillis, long published, long catalog, List<Node> proxies) {
-      this(boot, nowMillis, published, catalog, proxies, null, null, null, null, 0);
+      this(boot, nowMillis, published, catalog, proxies, null, null, null, null, 0, null);
     }
   }
 

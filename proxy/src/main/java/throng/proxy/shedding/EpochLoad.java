@@ -1,5 +1,6 @@
 package throng.proxy.shedding;
 
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import java.util.OptionalInt;
 import throng.client.wire.Shedding;
 
@@ -13,7 +14,10 @@ final class EpochLoad {
   /** The reports that would have come here, had no feed shed any. */
   double offered;
 
-  /** The same, when the next epoch's share was set. */
+  /** The same, by the number of their source. */
+  final Int2DoubleOpenHashMap offeredBy = new Int2DoubleOpenHashMap();
+
+  /** All those, when the next epoch's share was set. */
   double offeredAtNotice;
 
   /** What it was expected to be offered, shortly before it began. */

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
@@ -167,6 +168,19 @@ public final class LoadShedder {
     return limit;
   }
 
+  /** What other sources have lately left of the {@link #limit} for the one with this number. */
+  public long roomFor(int source) {
+    double others =
+        Stream.concat(Stream.of(lastDecided), loads.values().stream())
+            .mapToDouble(load -> load.offered - load.offeredBy.get(source))
+            .max()
+            .orElseThrow();
+    // In an overload, each source keeps the share that it has.
+    double share =
+        lastDecided.offeredBy.get(source) / Math.max((double) limit, lastDecided.offered);
+    return Math.max((long) (share * limit), limit - (long) others);
+  }
+
   /** Whether phones are being shed because the proxies of two sites can't tally them in time. */
   public boolean outpaced() {
     return limit < capacity.reports()
@@ -199,7 +213,9 @@ public final class LoadShedder {
         load.sample.add(rows.phone(row), before);
       }
     }
-    load.offered += (double) admitted * Shedding.ALL / load.share;
+    double offered = (double) admitted * Shedding.ALL / load.share;
+    load.offered += offered;
+    load.offeredBy.addTo(Parcel.source(parcel.feed()), offered);
     fit(load);
   }
 

@@ -17,6 +17,7 @@ import throng.client.wire.Shards;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.Parameters;
+import throng.model.SourceNames;
 import throng.model.SourceStatus;
 import throng.net.CallException;
 import throng.net.node.NodeContext;
@@ -116,7 +117,8 @@ public final class VerdictHandler {
             .toList(),
         shedder.sharesForFeeds(),
         source,
-        exclusions.version(catalog, epoch));
+        exclusions.version(catalog, epoch),
+        shedder.roomFor(SourceNames.number(source.name())));
   }
 
   private CompletableFuture<Rulings> ask(Ask ask) {

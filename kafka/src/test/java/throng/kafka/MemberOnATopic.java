@@ -1,0 +1,234 @@
+package throng.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.clients.consumer.OffsetCommitCallback;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+
+/** One member in virtual time. Each of two partitions gets a record every 10 ms, from time 0. */
+abstract class MemberOnATopic {
+  static final long USEFUL_MILLIS = 25_000;
+  static final List<TopicPartition> BOTH =
+      List.of(new TopicPartition("t", 0), new TopicPartition("t", 1));
+
+  long now;
+  int topicPartitions = 2;
+  int mostInAPoll = 200;
+  boolean inTouch = true;
+  boolean room = true;
+  int roomInEpoch = Integer.MAX_VALUE;
+  final Multiset<Long> sentIn = HashMultiset.create();
+  LongUnaryOperator timeOf = offset -> offset * 10;
+  long stampError;
+  boolean damageThrows = true;
+  long stampedAhead = Long.MAX_VALUE;
+  LongPredicate damagedInSecond = offset -> false;
+  final List<String> damage = new ArrayList<>();
+  long openTransaction = Long.MAX_VALUE;
+  Set<Integer> held = Set.of();
+  int declaredCount;
+  final Map<Integer, Boolean> behinds = new HashMap<>();
+  final long[] skipped = new long[2];
+  final List<Sent> sent = new ArrayList<>();
+  final Map<Integer, Long> committed = new HashMap<>();
+  final Checkpoints checkpoints = new Checkpoints();
+  final Topic topic = new Topic();
+  final GroupMember member =
+      new GroupMember(
+          topic,
+          new LogProbe(new Topic()),
+          "t",
+          new Recorder(),
+          checkpoints,
+          this::ends,
+          () -> now);
+
+  record Sent(long row, int partition, long offset, long ageMillis) {}
+
+  void run(long millis) {
+    for (long end = now + millis; now < end; ) {
+      now += 100;
+      member.step();
+    }
+  }
+
+  void answer(Predicate<Sent> which) {
+    List<Sent> answered = sent.stream().filter(which).toList();
+    answered.forEach(row -> checkpoints.answered(row.row));
+    sent.removeAll(Set.copyOf(answered));
+  }
+
+  TopicWatch.Ends ends() {
+    return new TopicWatch.Ends(allAt(stable()), allAt(now / 10), now);
+  }
+
+  long stable() {
+    return Math.min(now / 10, openTransaction);
+  }
+
+  Map<TopicPartition, Long> allAt(long offset) {
+    return IntStream.range(0, topicPartitions)
+        .boxed()
+        .collect(Collectors.toMap(index -> new TopicPartition("t", index), index -> offset));
+  }
+
+  final class Topic extends MockConsumer<byte[], byte[]> {
+    boolean evicted;
+
+    Topic() {
+      super("earliest");
+    }
+
+    @Override
+    public synchronized ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
+      if (assignment().isEmpty()) {
+        evicted = false;
+        rebalance(BOTH);
+        BOTH.forEach(id -> seek(id, committed.getOrDefault(id.partition(), 0L)));
+      }
+      TopicPartition second = BOTH.get(1);
+      if (damageThrows
+          && assignment().contains(second)
+          && position(second) < stable()
+          && damagedInSecond.test(position(second))) {
+        throw new KafkaException("a failure that names no partition");
+      }
+      for (TopicPartition id : Sets.difference(assignment(), paused())) {
+        long end = Math.min(stable(), position(id) + mostInAPoll);
+        for (long offset = position(id); offset < end; offset++) {
+          if (id.equals(second) && damagedInSecond.test(offset)) {
+            break;
+          }
+          addRecord(
+              new ConsumerRecord<>(
+                  "t",
+                  id.partition(),
+                  offset,
+                  offset == stampedAhead ? Long.MAX_VALUE : offset * 10 + stampError,
+                  TimestampType.CREATE_TIME,
+                  0,
+                  0,
+                  null,
+                  null,
+                  new RecordHeaders(),
+                  Optional.empty()));
+        }
+      }
+      return super.poll(timeout);
+    }
+
+    @Override
+    public synchronized Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
+        Map<TopicPartition, Long> times) {
+      return Maps.transformValues(
+          times,
+          time ->
+              new OffsetAndTimestamp(
+                  Math.min(stampedAhead, Math.min(now, time - stampError) / 10), time));
+    }
+
+    @Override
+    public synchronized Map<TopicPartition, Long> endOffsets(Collection<TopicPartition> ids) {
+      return allAt(stable());
+    }
+
+    @Override
+    public synchronized void commitAsync(
+        Map<TopicPartition, OffsetAndMetadata> offsets, OffsetCommitCallback callback) {
+      if (!evicted) {
+        offsets.forEach((id, offset) -> committed.put(id.partition(), offset.offset()));
+      }
+      super.commitAsync(offsets, callback);
+    }
+  }
+
+  final class Recorder implements Sink {
+    private int current;
+
+    @Override
+    public OptionalLong oldestUsefulMillis() {
+      return inTouch ? OptionalLong.of(now - USEFUL_MILLIS) : OptionalLong.empty();
+    }
+
+    @Override
+    public long usefulForMillis() {
+      return USEFUL_MILLIS;
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return room;
+    }
+
+    @Override
+    public long epochMillis() {
+      return 10_000;
+    }
+
+    @Override
+    public boolean hasFilledEpoch() {
+      return sentIn.count(now / 10_000) >= roomInEpoch;
+    }
+
+    @Override
+    public void hold(Set<Integer> partitions, int count) {
+      held = partitions;
+      declaredCount = count;
+    }
+
+    @Override
+    public void describe(int partition, boolean behind, boolean scattered) {
+      behinds.put(partition, behind);
+    }
+
+    @Override
+    public void turnTo(int partition) {
+      assertThat(held).contains(partition);
+      current = partition;
+    }
+
+    @Override
+    public long send(long row, ConsumerRecord<byte[], byte[]> record) {
+      long time = timeOf.applyAsLong(record.offset());
+      sentIn.add(now / 10_000);
+      sent.add(new Sent(row, current, record.offset(), now - time));
+      return time;
+    }
+
+    @Override
+    public void damaged(int partition, long from, long to) {
+      damage.add(partition + ": " + from + " to " + to);
+    }
+
+    @Override
+    public void skipped(long records) {
+      skipped[current] += records;
+    }
+  }
+}
