@@ -8,17 +8,18 @@ A clean deploy at 75% of the proxies' limit did the same with the records that i
 **Cause.** A member pauses by `Feed.hasRoom`, which sees the feed's own buffers, and not what the proxies can take.
 
 **Fix.** Each proxy tells a feed how many reports of an epoch it can hold for its source, beside what other sources lately sent. A member's share of that is its share of the partitions.
-While it has a backlog, it stops at its share, and reads on in the next epoch. If it has gained nothing after three such waits, the load itself is too large, and it leaves that to be shed as before.
+While it has a backlog, it reads no faster than spreads that share over the epoch. If it has gained nothing after about two epochs, the load itself is too large, and it leaves that to be shed as before.
 
 | Option | Why not |
 |---|---|
 | Pause once the proxies shed | A share falls for the whole epoch, so the rows that were sent already are lost. |
 | Read shed records again | Proxies may have forgotten a shed phone, and then refuse its older reports. |
 | Always wait | In a lasting overload every count would be a carry old, where a shed one is fresh and scaled up. |
+| Send a whole share at once, and then wait for the next epoch | The first fix. A member that took partitions over inside an epoch spent their share again, and the deploy still read 59,409. |
 | Share the room by what each member last sent | A member that takes over has sent nothing. |
 
-**Tests.** `BackPressureTest`, with one member, three, and a second source. It had 3,865 of 5,400 rows shed, and has none.
+**Tests.** `BackPressureTest`, with one member, three, a second source, and hand-overs. It had 3,865 of 5,400 rows shed, and has none.
 `GroupMemberTest.aBacklogWaitsForRoomInLaterEpochs` and `anOverloadIsLeftToBeShedSinceWaitingGainsNothing`.
 
-**Cost.** Fresh records wait behind a backlog that is spread over several epochs. A member that starts in a lasting overload is up to three epochs late before it gives way to shedding.
+**Cost.** Fresh records wait behind a backlog that is spread over several epochs. A member that starts in a lasting overload falls behind for 24 s before it gives way to shedding.
 Two topics whose backlogs begin in the same second, or that share a source, can still overfill an epoch. Proxies of 0.5.0 state no room, so nothing waits for them.

@@ -10,9 +10,6 @@ import java.util.Set;
  * FeedSource#shared}, and one thread sends all its reports.
  */
 public final class FeedParts {
-  /** Phones fall unevenly on the proxies, and a reader looks only between its batches. */
-  private static final double USED_OF_ROOM = 0.95;
-
   private final FeedSession session;
 
   FeedParts(FeedSession session) {
@@ -49,12 +46,11 @@ public final class FeedParts {
   }
 
   /**
-   * Whether the feed has sent its parts' share of what the proxies take of the open epoch. More may
-   * be shed, so a backlog should wait in the log for the next.
+   * Whether the feed is ahead of the pace at which its parts' share of the proxies' room lasts for
+   * the open epoch. More rows may be shed, so a backlog should wait in the log.
    */
-  public boolean hasFilledEpoch() {
-    double share = session.accumulator.readParts(HeldParts::shareHeld);
-    return session.accumulator.rowsOfFirstOpen() > USED_OF_ROOM * share * session.room;
+  public boolean isTooFast() {
+    return session.accumulator.rowsOfFirstOpen() > session.room.rows();
   }
 
   /** The time of the oldest report that could still count; empty while no proxy answers. */

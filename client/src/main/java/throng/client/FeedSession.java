@@ -51,9 +51,7 @@ final class FeedSession {
   /** See {@link FeedParts#oldestUsefulMillis}. */
   volatile OptionalLong oldestUseful = OptionalLong.empty();
 
-  /** See {@link ProxyMetadata#room}. */
-  volatile double room = Double.POSITIVE_INFINITY;
-
+  final ProxyRoom room = new ProxyRoom();
   final ReportAccumulator accumulator;
   final Refusals refusals;
   final ProxyMetadata proxies;
@@ -74,6 +72,8 @@ final class FeedSession {
   private ReportAccumulator.Contents taken =
       new ReportAccumulator.Contents(List.of(), 0, Epochs.NONE, false);
   private long takenAt;
+  private long earnedAt;
+  private long firstOpen = Epochs.NONE;
 
   /** The newest epoch that is known to take no more reports. */
   private volatile long closedThrough = Epochs.NONE;
@@ -198,7 +198,11 @@ final class FeedSession {
 
   private void tick() {
     if (shared) {
-      room = proxies.room();
+      double share = accumulator.readParts(HeldParts::shareHeld);
+      // A stall earns nothing, since it may have begun in another epoch.
+      long millis = Math.min(loop.elapsedMillis() - earnedAt, LINGER_MILLIS);
+      earnedAt = loop.elapsedMillis();
+      room.earn(firstOpen, share * millis / parameters.epochMillis(), proxies.room());
     }
     long now = proxies.nowMillis();
     boolean linger =
@@ -235,6 +239,7 @@ final class FeedSession {
     }
     closedThrough = closed;
     first = closed == Epochs.NONE ? first : Math.max(first, closed + 1);
+    firstOpen = first;
     OpenEpochs open =
         new OpenEpochs(
             now, closed, first, closing, proxies.rules().carryMillis(), proxies.admitted());

@@ -7,11 +7,36 @@ import java.util.Optional;
 import java.util.function.Function;
 import throng.client.wire.FeedProtocol.View;
 import throng.client.wire.Shards;
+import throng.model.Epochs;
 import throng.model.Node;
 
-/** Adds up the room of the proxies that answer. Each report takes some on both of its holders. */
+/**
+ * How many rows a reader of a partitioned log may have put into the open epoch by now. It earns
+ * them evenly for as long as it holds each part, so the readers' rows fit the proxies however the
+ * parts change hands.
+ */
 final class ProxyRoom {
-  private ProxyRoom() {}
+  /** Phones fall unevenly on the proxies, and a reader looks only between its batches. */
+  private static final double USED = 0.95;
+
+  private long epoch = Epochs.NONE;
+  private double earned;
+  private volatile double rows = Double.POSITIVE_INFINITY;
+
+  /** Any thread may ask. */
+  double rows() {
+    return rows;
+  }
+
+  /**
+   * @param part of the epoch's room: the share of the parts that is held, times that of the epoch
+   *     for which it is
+   */
+  void earn(long open, double part, double room) {
+    earned = part + (open == epoch ? earned : 0);
+    epoch = open;
+    rows = Double.isInfinite(room) ? room : USED * earned * room;
+  }
 
   /** How many reports of an epoch the feed's source can send before the fullest proxy sheds. */
   static double of(Shards shards, Function<Node, Optional<View>> views) {

@@ -1,8 +1,5 @@
 package throng.kafka;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-
 /**
  * Decides when a member waits for the proxies to have room. A backlog ends, so it can wait in
  * Kafka. An overload does not, and waiting would only make every count stale, so it is left to be
@@ -12,41 +9,43 @@ final class CatchUp {
   /** A member that is further behind has a backlog. */
   private static final long BEHIND_MILLIS = 1000;
 
-  /** Lag is known only to a second's records, so a gain must show over this many waits. */
-  private static final int WAITS_COMPARED = 2;
-
-  /** The records that were left when each of the last waits ended, oldest first. */
-  private final Deque<Long> lags = new ArrayDeque<>();
+  /** Lag is known only to a second's records, so a gain must show over this many epochs. */
+  private static final int EPOCHS_COMPARED = 2;
 
   private long behindAt;
-  private boolean waiting;
+  private long comparedAt;
+
+  /** The most records that were left in the first moments after the last comparison. */
+  private long lagRecords;
+
   private boolean overloaded;
 
   /** A partition's last member had read past its committed offset. */
   void onAssigned(long nowMillis) {
     behindAt = nowMillis;
-    lags.clear();
-    overloaded = false;
+    startOver(false, nowMillis);
   }
 
-  /**
-   * @param full whether this member has sent its share of what the open epoch takes
-   */
-  boolean waits(boolean full, GroupMember.Status status, long epochMillis, long nowMillis) {
-    if (waiting && !full) {
-      lags.add(status.lagRecords());
-      overloaded = lags.size() > WAITS_COMPARED && lags.remove() <= status.lagRecords();
-    }
+  boolean waits(boolean tooFast, GroupMember.Status status, long epochMillis, long nowMillis) {
     if (status.lagMillis() > BEHIND_MILLIS) {
       behindAt = nowMillis;
     }
     // A backlog takes up its epoch's room even after it has been read.
     boolean behind = nowMillis - behindAt <= epochMillis + BEHIND_MILLIS;
     if (!behind) {
-      lags.clear();
-      overloaded = false;
+      startOver(false, nowMillis);
+    } else if (nowMillis - comparedAt > EPOCHS_COMPARED * (epochMillis + 2 * BEHIND_MILLIS)) {
+      startOver(status.lagRecords() >= lagRecords, nowMillis);
     }
-    waiting = full && behind && !overloaded;
-    return waiting;
+    if (nowMillis - comparedAt <= 2 * BEHIND_MILLIS) {
+      lagRecords = Math.max(lagRecords, status.lagRecords());
+    }
+    return tooFast && behind && !overloaded;
+  }
+
+  private void startOver(boolean gainedNothing, long nowMillis) {
+    overloaded = gainedNothing;
+    comparedAt = nowMillis;
+    lagRecords = 0;
   }
 }

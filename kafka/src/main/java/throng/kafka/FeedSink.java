@@ -54,8 +54,8 @@ final class FeedSink implements Sink {
   }
 
   @Override
-  public boolean hasFilledEpoch() {
-    return parts.hasFilledEpoch();
+  public boolean isTooFast() {
+    return parts.isTooFast();
   }
 
   @Override

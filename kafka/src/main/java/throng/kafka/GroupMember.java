@@ -139,7 +139,7 @@ final class GroupMember implements ConsumerRebalanceListener {
       leave();
     }
     if (member) {
-      boolean waits = catchUp.waits(sink.hasFilledEpoch(), status, sink.epochMillis(), now);
+      boolean waits = catchUp.waits(sink.isTooFast(), status, sink.epochMillis(), now);
       poll(
           oldest.isPresent() && !waits && sink.hasRoom() && checkpoints.hasRoom(),
           oldest.orElse(Long.MIN_VALUE));

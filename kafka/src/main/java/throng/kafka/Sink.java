@@ -21,8 +21,8 @@ interface Sink {
 
   boolean hasRoom();
 
-  /** As {@link throng.client.FeedParts#hasFilledEpoch}. */
-  boolean hasFilledEpoch();
+  /** As {@link throng.client.FeedParts#isTooFast}. */
+  boolean isTooFast();
 
   /** Says which partitions are held from now on, and how many the topic has. */
   void hold(Set<Integer> partitions, int count);

@@ -118,7 +118,7 @@ class GroupFaultsTest {
               case "oldestUsefulMillis" -> OptionalLong.of(now - 25_000);
               case "usefulForMillis" -> 25_000L;
               case "hasRoom" -> true;
-              case "hasFilledEpoch" -> false;
+              case "isTooFast" -> false;
               case "epochMillis" -> 10_000L;
               case "send" -> now;
               default -> null;

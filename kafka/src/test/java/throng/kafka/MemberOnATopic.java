@@ -192,8 +192,8 @@ abstract class MemberOnATopic {
     }
 
     @Override
-    public boolean hasFilledEpoch() {
-      return sentIn.count(now / 10_000) >= roomInEpoch;
+    public boolean isTooFast() {
+      return sentIn.count(now / 10_000) >= roomInEpoch * (now % 10_000 + 100) / 10_000;
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.Report;
@@ -35,7 +36,7 @@ class BackPressureTest {
 
     for (int row = 0; row < ROWS; row++) {
       Feed feed = feeds.get(row % members);
-      for (int waited = 0; !feed.hasRoom() || feed.parts().hasFilledEpoch(); waited += 2) {
+      for (int waited = 0; !feed.hasRoom() || feed.parts().isTooFast(); waited += 2) {
         assertThat(waited).isLessThan(11_000);
         live(cluster, other, otherPhones, 2);
       }
@@ -47,6 +48,32 @@ class BackPressureTest {
     }
     feeds.forEach(cluster::finish);
     cluster.finish(other);
+
+    assertThat(cluster.totals()).doesNotContainKey(Verdict.OVERLOADED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1500, 4000, 8500})
+  void norDoSendersThatHandItToEachOtherInsideAnEpoch(int everyMillis) {
+    ProxyCluster cluster = ProxyCluster.withAnHoursCarry("abc", 10_000, 1000, 1 << 26);
+    FeedSource topic = FeedSource.named("topic").shared();
+    List<Feed> feeds = List.of(cluster.feed("old", topic), cluster.feed("new", topic));
+
+    for (int turn = 0, row = 0; row < ROWS; turn++) {
+      assertThat(turn * everyMillis).isLessThan(60_000);
+      Feed feed = feeds.get(turn % 2);
+      feed.parts().hold(Set.of(0), 1);
+      feed.parts().turnTo(0);
+      for (int millis = 0; millis < everyMillis; millis += 2) {
+        if (!feed.parts().isTooFast()) {
+          long time = cluster.world.nowMillis() - 13_000;
+          cluster.send(feed, new Report("p" + row++ % PHONES, time, 45.0005, 10.0005, 0, 0));
+        }
+        cluster.world.runFor(2);
+      }
+      feed.parts().hold(Set.of(), 1);
+    }
+    feeds.forEach(cluster::finish);
 
     assertThat(cluster.totals()).doesNotContainKey(Verdict.OVERLOADED);
   }
