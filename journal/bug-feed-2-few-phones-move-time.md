@@ -195,18 +195,50 @@ A large true file of riders is in doubt more often, since a small excess of stop
 
 `Watermark` took a few slow clocks for the first crowd, and [a survey of the whole file replaced it](bug-feed-33-slow-clocks-refuse-a-recording.md). A file with many fast clocks now closes nothing, and prints the command to run.
 
-**Still open.** A stream that pauses, or is longer than the window, has closed its start before the rest is known. If most of its clocks are fast, the rise that gives them away comes too late, and time follows them.
-`RandomRecordingsTest.norDoMostOfAStreamsPhones` is expected to fail. The old rule held that stream.
+That rule lost cases that 0.5.0 had handled. Eight tests were deleted with it and nine loosened, which [a review](review-of-tests-changed-for-0.6.0.md) by a model found.
 
-A file can still hide them if about nine clocks in ten are fast, which is also a file with one in ten slow. So it can if about half are fast by just the recording's length, and its phones report only once, or minutes apart.
-
-## What the survey still gets wrong
-
-A model tester found these. Each has a test in `ThinCrowdTest` that is expected to fail. No fix has been tried.
-
-| Input | What happens | In 0.5.0 |
+| Input | What happened | In 0.5.0 |
 |---|---|---|
-| Under k phones outlast the crowd | Their last rows are refused, with exit 0, though their length shows that their clocks are right. | Exit 1. |
-| 2% of the riders' clocks are stuck at one time | They pile up in one epoch, and the file is in doubt. | All good rows counted. |
-| A pipe with 8% of fast clocks | It is in doubt, and no row counts. | All good rows counted. |
-| A sorted pipe pauses among its 2% of slow clocks | Time starts there, and no good row counts. It exits 1. | The same. |
+| A long or pausing pipe in which most clocks are fast | Time followed them. | Time stayed. |
+| A pipe with 8% of fast clocks | No row counted. | All good rows counted. |
+| Under k phones outlast the crowd | Their last rows were refused, with exit 0. | Exit 1. |
+| 2% of the riders' clocks are stuck | The file was in doubt. | All good rows counted. |
+| A sorted pipe pauses among its 2% of slow clocks | Time started there, and no good row counted. | The same. |
+
+## Where the last reports pile up
+
+**Cause.** A doubt had one outcome, to send nothing, which suits a file and throws a pipe away. And it was found from the sizes of epochs, in which a large fast crowd hides a small right one.
+
+**Fix.** `Stops` looks only at each phone's last report. At a recording's end those pile up over one of the phones' steps, and then cease, whether phones are steady, riders or nameless.
+Time is in doubt where a quarter of the phones stop like that, or start like that, unless k of the first phones last longer. A file then sends nothing. A pipe goes to the earlier of the two possible ends, which loses no row by either reading.
+
+| Smaller change | Why |
+|---|---|
+| An epoch is busy from a 25th of the peak, not a 20th | One right phone beside 19 fast ones must still be seen. |
+| A few phones that give one time again and again have no say | Stuck clocks pile up, where shifted ones spread out. |
+| Rows that end within five minutes of the recording, with under k phones at once, fail the run | They may be its own last few. |
+| A stream measures a leap from where the cluster stood before it | Its first rows may turn out to be slow clocks. |
+| A stream with no lasting names stops after a minute, as in 0.5.0 | Only the whole recording's rates could give fast ones away. |
+
+| Option | Why not |
+|---|---|
+| 0.5.0's `Watermark` for pipes, and the survey for files | It is two rules and 855 more lines, and it is what refused slow clocks. |
+| Stop a pipe wherever k phones stop | 2% of slow riders stop early too. Reasoned, not run. |
+| Don't start a new cluster's time at a pause | A paced replay would show nothing until it ended. Up to the pause, the slow clocks' rows are a true small town's. |
+
+**Wrong guesses.**
+
+- That a late start's safe end is the last epoch less the delay. A small crowd days before the bulk then lost the bulk. The early phones' own last reports count too.
+- Weighing a crowd by its names in five minutes. Riders have several names in that time, so 100 right ones beside 1,900 were strays. It is now one step.
+- That a small town's first epoch has half of the next one's rows. By chance it had a third, and was dropped with exit 0.
+
+**Tests.** All seventeen are back with 0.5.0's inputs and assertions, but for three that named deleted code.
+`morePhonesThanCanBeFollowed` now demands the true end, where it had demanded a question. `norDoTenThousandTimesAsMany` lost one assertion on that code, and `aLastEpochThatWasCutOff` is set up in another way.
+
+**Cost.**
+
+- If a recording's only fast clocks are under k phones and under five minutes fast, the good rows count, but `feed` exits with 1, as 0.5.0 did. That file is, byte for byte, one with a thin ending.
+- A pipe with over 2% of slow clocks counts those first, and then asks for `--from` and `--to`.
+- A sorted pipe that pauses among slow clocks publishes their epochs too.
+
+**What no rule can see.** Over 98% of the clocks fast by one amount are also under 2% that are slow. And in a file with a new name in each row, as many fast phones as right ones, ahead by just its length, are a recording of twice that length.

@@ -55,4 +55,4 @@ A doubt for every crowd outside the recording would bring this bug back: 2% of 3
 **Cost.** A file with between 2% and 5% of its clocks wrong in one direction may now need the printed command. So may a long sorted pipe, whose slow clocks all stand in its first window.
 A stream with k fast phones keeps a longer survey, so after a rush its thin night is judged as a file's would be, and may wait or be in doubt.
 
-The deleted tests of thin endings of under k phones were tried again, and still fail. [What stays open](bug-feed-2-few-phones-move-time.md#what-the-survey-still-gets-wrong).
+[What else it lost, and how that was mended](bug-feed-2-few-phones-move-time.md#deciding-before-sending).

@@ -109,17 +109,22 @@ final class Feeder {
     Survey survey = new Survey(feed.parameters(), feed.rules(), stated, System.currentTimeMillis());
     Epochs epochs = feed.parameters().epochs();
     Replay replay =
-        new Replay(epochs, feed.rules(), feed.clockEpoch(), survey, Replay.WINDOW_ROWS, target);
+        new Replay(epochs, feed::rules, feed.clockEpoch(), survey, Replay.WINDOW_ROWS, target);
     try {
       if (file == null) {
         // A stream of a stated length is not known to be whole at a pause.
         Runnable onPause = options.rows == null ? replay::pause : () -> {};
         read(input, new Numbering(feed, target, Span.EMPTY, replay::add), onPause);
-        settle(replay, survey, target);
+        replay.settleStream();
+        spreadStrays(replay.span(), survey, target);
       } else {
         long rows = survey(feed, survey);
-        Numbering numbering =
-            new Numbering(feed, target, settle(replay, survey, target), replay::add);
+        replay.settle();
+        spreadStrays(replay.span(), survey, target);
+        Span span = replay.span();
+        // A thin ending's rows wait, since their verdicts depend on each other.
+        Span kept = survey.endsThinly(span) ? new Span(span.first(), Long.MAX_VALUE) : span;
+        Numbering numbering = new Numbering(feed, target, kept, replay::add);
         try (InputStream again = Inputs.open(file)) {
           if (read(new RowReader(again, options), numbering, () -> {}) != rows) {
             throw new IOException(
@@ -133,7 +138,7 @@ final class Feeder {
       throw e;
     }
     if (target.strays > 0) {
-      Span span = replay.settle();
+      Span span = replay.span();
       notes.accept(
           ("the recording runs from %s to %s. %s rows lie outside it, and are refused, since so few"
                   + " are taken for wrong clocks; --from and --to state other ends")
@@ -141,15 +146,12 @@ final class Feeder {
     }
   }
 
-  private static Span settle(Replay replay, Survey survey, Sending target) throws TimeInDoubt {
-    Span span = replay.settle();
+  private static void spreadStrays(Span span, Survey survey, Sending target) {
     target.unsent.spread(survey.rowsOutside(span), span);
-    return span;
   }
 
   /** Reads the whole file and sends nothing, so that any fault in it closes no epoch. */
-  private long survey(Feed feed, Survey survey)
-      throws IOException, InterruptedException, TimeInDoubt {
+  private long survey(Feed feed, Survey survey) throws IOException, InterruptedException {
     Consumer<String> progress = ProgressThrottle.throttled(notes);
     return input.read(
         feed::phone,
@@ -168,7 +170,7 @@ final class Feeder {
   }
 
   private long read(RowReader reader, Numbering numbering, Runnable onPause)
-      throws IOException, InterruptedException, TimeInDoubt {
+      throws IOException, InterruptedException {
     Consumer<String> progress = ProgressThrottle.throttled(notes);
     long count =
         reader.read(
@@ -203,10 +205,6 @@ final class Feeder {
     answered(row, epoch, verdict, now, now);
   }
 
-  private interface RowSink {
-    void add(Row row) throws TimeInDoubt;
-  }
-
   /**
    * Numbers the rows, and refuses those that can't be sent before their times can move anything.
    */
@@ -216,13 +214,13 @@ final class Feeder {
     private final UnsentRows unsent;
     private final Sending target;
     private final Span span;
-    private final RowSink next;
+    private final Consumer<Row> next;
     private final Epochs epochs;
     private long rows;
     private boolean outside;
 
     /** The span is empty unless it is known already. */
-    Numbering(Feed feed, Sending target, Span span, RowSink next) {
+    Numbering(Feed feed, Sending target, Span span, Consumer<Row> next) {
       this.target = target;
       this.span = span;
       losses = target.losses;
@@ -232,7 +230,7 @@ final class Feeder {
       epochs = feed.parameters().epochs();
     }
 
-    void add(Parsed row) throws TimeInDoubt {
+    void add(Parsed row) {
       losses.noteRead(row);
       if (row instanceof RowParser.Valid valid) {
         valid(valid);
@@ -241,7 +239,7 @@ final class Feeder {
       }
     }
 
-    private void valid(RowParser.Valid valid) throws TimeInDoubt {
+    private void valid(RowParser.Valid valid) {
       long number = announce(valid.phone());
       long time = valid.report().timeMillis();
       long epoch = epochs.at(time);
@@ -267,7 +265,7 @@ final class Feeder {
       } else if (row.hasPosition()) {
         noteOutside(row);
       }
-      next.add(row);
+      next.accept(row);
     }
 
     private void noteOutside(Row row) {
@@ -344,6 +342,13 @@ final class Feeder {
         feed.sendWithoutPosition(
             row.number(), row.phone(), row.timeMillis(), (int) row.longitude(), (int) row.speed());
       }
+    }
+
+    @Override
+    public void stopped(TimeInDoubt doubt) {
+      notes.accept(
+          "time is in doubt, so the rest of the input is refused; feed it again with --to: "
+              + doubt.getMessage());
     }
 
     @Override

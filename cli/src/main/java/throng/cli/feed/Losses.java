@@ -126,7 +126,8 @@ final class Losses {
         totals.sum(Verdict.COUNTED, Verdict.DUPLICATE, Verdict.SPARSE, Verdict.EXCLUDED) == 0;
     if (futurePhones.size() == crowd || (future > 0 && noneTaken)) {
       throw new IOException(
-          "%s of %s rows were too far ahead of the cluster's time".formatted(future, rows));
+          "%s of %s rows were too far ahead of the cluster's time. If they end a recording, --to says where it does"
+              .formatted(future, rows));
     }
   }
 }

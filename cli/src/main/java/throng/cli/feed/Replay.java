@@ -8,8 +8,12 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import throng.client.Verdict;
 import throng.model.Epochs;
 import throng.model.Rules;
@@ -37,10 +41,13 @@ final class Replay {
 
     /** Refuses a row that lies outside the recording, and so has a wrong clock. */
     void refuseStray(Row row, Verdict verdict);
+
+    /** Says, once, that time will go no further, so that the rest of a stream is refused. */
+    void stopped(TimeInDoubt doubt);
   }
 
   private final Epochs epochs;
-  private final Rules rules;
+  private final Supplier<Rules> rules;
   private final Survey survey;
   private final int capacity;
   private final Target target;
@@ -54,6 +61,13 @@ final class Replay {
   /** Whether the span is that of the whole input. */
   private boolean settled;
 
+  /** Why a stream's span falls short of its rows so far. */
+  private @Nullable TimeInDoubt doubt;
+
+  /** The cluster's epoch before the rows that the survey remembers, or {@link Epochs#NONE}. */
+  private long surveyedFrom;
+
+  private long lastRowSent;
   private long clock;
   private boolean advanced;
   private int held;
@@ -61,26 +75,42 @@ final class Replay {
   private long addedAtPause;
 
   /** Takes the cluster's epoch or {@link Epochs#NONE}, and the most rows that may wait. */
-  Replay(Epochs epochs, Rules rules, long clock, Survey survey, int capacity, Target target) {
+  Replay(
+      Epochs epochs,
+      Supplier<Rules> rules,
+      long clock,
+      Survey survey,
+      int capacity,
+      Target target) {
     this.epochs = epochs;
     this.rules = rules;
     this.clock = clock;
+    surveyedFrom = clock;
     this.survey = survey;
     this.capacity = capacity;
     this.target = target;
   }
 
   /**
-   * Says that the survey has seen every row. Until then, as in a stream, each step of time is
-   * decided from the rows so far.
+   * Says that the survey has seen every row of a file, before any is added. In a stream, each step
+   * of time is decided from the rows so far, and goes as far as is safe.
    */
-  Span settle() throws TimeInDoubt {
-    decide(Long.MAX_VALUE);
+  void settle() throws TimeInDoubt {
+    span = survey.span(clock);
     settled = true;
+  }
+
+  /** Says that all rows have been added, if a stream's span is wanted before {@link #finish}. */
+  void settleStream() {
+    decide();
+    settled = true;
+  }
+
+  Span span() {
     return span;
   }
 
-  void add(Row row) throws TimeInDoubt {
+  void add(Row row) {
     if (!settled) {
       survey.add(row);
     }
@@ -90,7 +120,8 @@ final class Replay {
     } else {
       // A late row that the open epoch would take waits too: sending it would close that epoch.
       boolean carried =
-          epoch < clock && row.timeMillis() >= epochs.referenceMillis(clock) - rules.carryMillis();
+          epoch < clock
+              && row.timeMillis() >= epochs.referenceMillis(clock) - rules.get().carryMillis();
       waiting.computeIfAbsent(carried ? clock : epoch, at -> new EpochBuffer(at, clock)).add(row);
       held++;
     }
@@ -102,7 +133,7 @@ final class Replay {
       }
     }
     if (held >= capacity) {
-      makeRoom();
+      makeRoom(row.number());
     }
   }
 
@@ -110,20 +141,49 @@ final class Replay {
   void pause() {
     if (added > addedAtPause) {
       addedAtPause = added;
-      try {
-        decide(Long.MAX_VALUE);
-        releaseThrough(EpochBuffer.crowdedAt(waiting.descendingMap().values(), rules.k()));
-      } catch (TimeInDoubt e) {
-        // Later rows may settle it.
+      decide();
+      // Rows before the crowd may be the first of many phones that seldom report.
+      if (advanced || !survey.mayYetStartEarlier(span, clock)) {
+        releaseThrough(EpochBuffer.crowdedAt(waiting.descendingMap().values(), rules.get().k()));
       }
     }
   }
 
-  /** Ends an input that was read to its end. */
+  /** Ends an input that was read to its end. It throws once every row has gone to the target. */
   void finish() throws TimeInDoubt {
-    settle();
+    settleStream();
     releaseThrough(Long.MAX_VALUE);
+    if (advanced
+        && !waiting.tailMap(span.last(), false).isEmpty()
+        && doubt == null
+        && survey.endsThinly(span)) {
+      refuseThinEnding();
+    }
     take(waiting.values(), Long.MAX_VALUE, this::refuse);
+    if (doubt != null && !span.equals(doubt.whole)) {
+      throw doubt;
+    }
+  }
+
+  /** Its rows may be true, so each is a loss if it could have counted beside others. */
+  private void refuseThinEnding() {
+    long carry = rules.get().carryMillis() / epochs.lengthMillis();
+    Set<Long> crowded =
+        waiting.keySet().stream()
+            .filter(
+                epoch ->
+                    waiting.firstKey() <= clock + carry + 1
+                        || hasCrowd(epoch - carry, epoch + carry))
+            .collect(Collectors.toSet());
+    for (EpochBuffer buffer : List.copyOf(waiting.values())) {
+      Verdict verdict = crowded.contains(buffer.epoch) ? Verdict.FUTURE : Verdict.SPARSE;
+      take(List.of(buffer), Long.MAX_VALUE, row -> target.refuse(row, reason(row, verdict)));
+    }
+  }
+
+  private boolean hasCrowd(long first, long last) {
+    return EpochBuffer.crowdedAt(waiting.subMap(first, true, last, true).values(), rules.get().k())
+        != Epochs.NONE;
   }
 
   /** Ends an input that broke off. Any epoch that waits may lack rows, so none goes out. */
@@ -134,14 +194,22 @@ final class Replay {
         row -> target.refuse(row, reason(row, Verdict.UNAVAILABLE)));
   }
 
-  private void decide(long through) throws TimeInDoubt {
-    if (!settled) {
-      if (advanced) {
-        forgetThePast();
-      }
-      Span found = survey.span(clock, through);
-      span = advanced ? found.with(new Span(span.first(), clock)) : found;
+  private void decide() {
+    if (settled) {
+      return;
     }
+    if (advanced) {
+      forgetThePast();
+    }
+    Span found;
+    try {
+      found = survey.spanOfStream(surveyedFrom);
+      doubt = null;
+    } catch (TimeInDoubt e) {
+      found = e.safe;
+      doubt = e;
+    }
+    span = advanced ? found.with(new Span(span.first(), clock)) : found;
   }
 
   /** Fast rows that wait would pass for a crowd without the rows that they came among. */
@@ -150,18 +218,29 @@ final class Replay {
         waiting.values().stream()
             .sorted(Comparator.comparingLong(each -> each.waitingSince))
             .toList();
-    long crowded = EpochBuffer.crowdedAt(oldestFirst, rules.k());
+    long crowded = EpochBuffer.crowdedAt(oldestFirst, rules.get().k());
     long since =
         crowded == Epochs.NONE ? clock : Objects.requireNonNull(waiting.get(crowded)).waitingSince;
-    if (since != Epochs.NONE) {
-      survey.forgetBefore(epochs.startMillis(since) - STREAMS_MEMORY.toMillis());
+    long memory = STREAMS_MEMORY.toMillis() / epochs.lengthMillis();
+    if (since > span.first() + memory) {
+      surveyedFrom = since - memory;
+      survey.forgetBefore(epochs.startMillis(surveyedFrom));
     }
   }
 
-  private void makeRoom() throws TimeInDoubt {
-    long median = medianEpoch();
-    decide(median);
-    releaseThrough(median);
+  private void makeRoom(long newest) {
+    decide();
+    releaseThrough(medianEpoch());
+    if (doubt != null
+        && !settled
+        && clock >= span.last()
+        && newest - lastRowSent >= capacity / 2
+        && held > capacity - capacity / 4) {
+      // The recording itself is about to be refused. All its rest must be, so that it can be fed
+      // again.
+      settled = true;
+      target.stopped(doubt);
+    }
     for (long number : halves) {
       if (held > capacity - capacity / 4) {
         evictThrough(number);
@@ -188,10 +267,9 @@ final class Replay {
 
   /** Gives up on the rows that are numbered up to {@code last}, and on no other. */
   private void evictThrough(long last) {
-    EpochBuffer next = advanced ? waiting.get(clock + 1) : null;
-    if (next != null && EpochBuffer.crowdedAt(List.of(next), rules.k()) != Epochs.NONE) {
+    if (advanced && hasCrowd(clock + 1, clock + 1)) {
       // The cluster takes the next epoch's rows without time moving.
-      take(List.of(next), last, this::send);
+      take(waiting.subMap(clock + 1, clock + 2).values(), last, this::send);
     }
     take(waiting.values(), last, this::refuse);
   }
@@ -220,6 +298,7 @@ final class Replay {
     if (row.placed() && epochs.at(row.timeMillis()) < span.first()) {
       refuse(row);
     } else {
+      lastRowSent = Math.max(lastRowSent, row.number());
       target.send(row);
     }
   }
@@ -229,7 +308,9 @@ final class Replay {
     long epoch = epochs.at(row.timeMillis());
     // A stream may yet get to a row that could wait no longer.
     long mayGrowBy = settled ? 0 : Survey.LEAP.toMillis() / epochs.lengthMillis();
-    if (row.placed()
+    if (doubt != null && epoch > Math.max(clock, span.last())) {
+      target.refuse(row, reason(row, Verdict.FUTURE));
+    } else if (row.placed()
         && !span.isEmpty()
         && (epoch < span.first() || epoch - mayGrowBy > span.last())) {
       target.refuseStray(row, epoch < span.first() ? Verdict.LATE : Verdict.FUTURE);
@@ -237,7 +318,8 @@ final class Replay {
       target.refuse(row, reason(row, Verdict.LATE));
     } else {
       // Beside the last recording's crowd, even one phone could have counted.
-      boolean alone = span.isEmpty() && epoch - rules.carryMillis() / epochs.lengthMillis() > clock;
+      boolean alone =
+          span.isEmpty() && epoch - rules.get().carryMillis() / epochs.lengthMillis() > clock;
       target.refuse(row, reason(row, alone ? Verdict.SPARSE : Verdict.FUTURE));
     }
   }

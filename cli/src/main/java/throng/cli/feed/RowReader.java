@@ -38,8 +38,7 @@ final class RowReader {
 
   /** Takes the next rows, which may be none, and hears whether the input has paused after them. */
   interface Handler {
-    void take(List<Parsed> rows, boolean paused)
-        throws IOException, InterruptedException, TimeInDoubt;
+    void take(List<Parsed> rows, boolean paused) throws IOException, InterruptedException;
   }
 
   final ReportCsv csv;
@@ -62,7 +61,7 @@ final class RowReader {
   /** Reads to the end, and gives the number of rows. Throws if the input is not whole. */
   @SuppressWarnings("ReferenceEquality") // END is a marker.
   long read(ToLongFunction<String> phoneId, Handler handler)
-      throws IOException, InterruptedException, TimeInDoubt {
+      throws IOException, InterruptedException {
     phoneIds.complete(phoneId);
     Future<?> splitting = Feeder.inBackground("split-rows", this::split);
     Stopwatch waited = Stopwatch.createUnstarted();

@@ -4,9 +4,11 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.List;
-import throng.cli.feed.Timeline.Fall;
+import throng.cli.feed.Stops.Stop;
 import throng.model.Epochs;
 import throng.model.Parameters;
 import throng.model.Rules;
@@ -27,6 +29,8 @@ final class Survey {
 
   /** Simulated recordings are often dated ahead, but misread dates are further off than this. */
   private static final Duration FIRST_LEAP = Duration.ofDays(5 * 366);
+
+  private static final Duration NAMELESS_STREAM = Duration.ofMinutes(1);
 
   /** Which ends of the recording the operator has named. Every row towards such an end is true. */
   record Stated(boolean start, boolean end) {}
@@ -90,14 +94,12 @@ final class Survey {
    * It is empty if the recording has no crowd.
    *
    * @param clock the cluster's epoch, or {@link Epochs#NONE}
-   * @param through time will go no further for now, so that a later doubt does not matter yet
    */
-  Span span(long clock, long through) throws TimeInDoubt {
+  Span span(long clock) throws TimeInDoubt {
     if (stated.start && stated.end) {
       return new Span(Long.MIN_VALUE, Long.MAX_VALUE);
     }
-    List<Track> all =
-        times.values().stream().map(each -> Track.of(each.toLongArray(), epochs, window)).toList();
+    List<Track> all = tracks();
     if (all.isEmpty() || !(stated.end || isCrowd(new Attendance(all, window).peak()))) {
       return Span.EMPTY;
     }
@@ -108,12 +110,85 @@ final class Survey {
       long named = stated.start ? every[0] : every[every.length - 1];
       span = span.with(new Span(named, named));
     }
-    checkLeaps(within(tracks, span), span, clock);
+    Span whole = withThinEnds(tracks, span, clock);
+    List<Track> inside = within(tracks, whole);
+    checkLeaps(inside, whole, clock);
     if (!stated.end) {
-      checkEnds(tracks, span, clock, through);
+      checkEnds(inside, whole);
     }
-    checkStrays(tracks, span, clock, through);
+    if (!whole.equals(span)) {
+      throw new TimeInDoubt(
+          "over 2%% of the phones report outside its busy time, %s to %s, and may have wrong clocks"
+              .formatted(epochs.start(span.first()), epochs.start(span.last() + 1)),
+          whole,
+          span,
+          new Span(whole.first(), span.last()));
+    }
     return span;
+  }
+
+  /**
+   * A stream closes epochs before its rest is known, so it needs names that last. Without them,
+   * fast clocks show only in the rates of the whole recording.
+   */
+  Span spanOfStream(long clock) throws TimeInDoubt {
+    Span span = span(clock);
+    if (stated.end || span.isEmpty()) {
+      return span;
+    }
+    long safe = span.first() + inEpochs(NAMELESS_STREAM);
+    long named = times.values().stream().filter(each -> !standsStill(each)).count();
+    if (span.last() > safe && !isCrowd(named)) {
+      throw new TimeInDoubt(
+          "hardly any phone reports twice, so nothing shows that its clocks are right",
+          span,
+          Span.EMPTY,
+          new Span(span.first(), safe));
+    }
+    return span;
+  }
+
+  /** Whether a stream has rows before its span, and not all its phones have been heard yet. */
+  boolean mayYetStartEarlier(Span span, long clock) {
+    return !span.isEmpty()
+        && !stated.end
+        && span.length() < window
+        && !within(tracks(), new Span(clock, span.first() - 2)).isEmpty();
+  }
+
+  /**
+   * Whether all rows after the recording may be its own last few: they end within a window, and
+   * never have k phones at once, so that nothing can bear them out or give them away.
+   */
+  boolean endsThinly(Span span) {
+    if (stated.end || span.isEmpty()) {
+      return false;
+    }
+    List<Track> after = within(tracks(), new Span(span.last() + 1, Long.MAX_VALUE));
+    long step = (long) Math.ceil(after.stream().mapToDouble(Track::step).max().orElse(0));
+    return after.stream()
+            .allMatch(each -> each.last() - span.last() <= window || each.length() > span.length())
+        && !isCrowd(new Attendance(after, Math.max(1, step)).peak());
+  }
+
+  /** A few clocks that are stuck have no say, since all their phones pile up in one epoch. */
+  private List<Track> tracks() {
+    LongSet stuckAt =
+        LongOpenHashSet.toSet(
+            times.values().stream()
+                .filter(each -> each.size() > 1 && standsStill(each))
+                .mapToLong(LongArrayList::topLong));
+    List<LongArrayList> running =
+        times.values().stream()
+            .filter(each -> !(stuckAt.contains(each.topLong()) && standsStill(each)))
+            .toList();
+    boolean few = times.size() - running.size() <= times.size() / Timeline.STRAY_ONE_IN;
+    return (few ? running : times.values())
+        .stream().map(each -> Track.of(each.toLongArray(), epochs, window)).toList();
+  }
+
+  private static boolean standsStill(LongArrayList times) {
+    return times.longStream().allMatch(time -> time == times.topLong());
   }
 
   /**
@@ -142,7 +217,7 @@ final class Survey {
     long others = 0;
     for (int first = 0, last = 0; last < every.length; last++) {
       reports += inEpoch.from(every[last]);
-      if (last + 1 == every.length || every[last + 1] - every[last] > inEpochs(LEAP)) {
+      if (last + 1 == every.length || every[last + 1] - every[last] > longestHole()) {
         boolean crowd = stated.end || isCrowd(inDay.from(every[first]));
         if (crowd && reports > few) {
           busy = busy.with(new Span(every[first], every[last]));
@@ -160,75 +235,111 @@ final class Survey {
     if (clock == Epochs.NONE
         && !stated.end
         && span.first() - epochs.at(nowMillis) > inEpochs(FIRST_LEAP)) {
-      throw new TimeInDoubt("it starts over five years from now", span, Span.EMPTY);
+      throw new TimeInDoubt("it starts over five years from now", span, Span.EMPTY, Span.EMPTY);
     }
-    long most = stated.end ? parameters.retentionMillis() / epochs.lengthMillis() : 0;
     long before = stated.end ? Epochs.NONE : clock;
+    long most = inEpochs(LEAP);
     for (long epoch : Timeline.epochsOf(tracks)) {
-      if (before != Epochs.NONE && epoch - before > Math.max(most, inEpochs(LEAP))) {
+      if (before != Epochs.NONE && epoch - before > most) {
         throw new TimeInDoubt(
             "time would leap from %s to %s".formatted(epochs.start(before), epochs.start(epoch)),
             span,
-            Span.EMPTY);
+            Span.EMPTY,
+            safeBeforeLeap(tracks, new Span(span.first(), before)));
       }
       before = Math.max(before, epoch);
+      most = longestHole();
     }
   }
 
-  private void checkEnds(List<Track> tracks, Span span, long clock, long through)
-      throws TimeInDoubt {
-    double[] lengths = tracks.stream().mapToDouble(Track::length).sorted().toArray();
-    long proved = Math.max(0, (long) lengths[Math.max(0, lengths.length - sampledK())] - 1);
-    Timeline timeline = new Timeline(tracks, window, sampledK());
-    Fall end = timeline.greatestFall(new Span(span.first() + proved, span.last()));
-    Span backwards = new Span(proved - span.last(), -Math.max(clock, span.first()));
-    Fall start = stated.start ? Fall.NONE : timeline.reversed().greatestFall(backwards);
-    Span narrow =
-        new Span(
-            start.phones() > 0 ? -start.epoch() : span.first(),
-            end.phones() > 0 ? end.epoch() : span.last());
-    // One group of wrong clocks makes a rise and a fall too, but closer than its phones last.
-    boolean both = narrow.length() > proved;
-    boolean endInDoubt = end.phones() > 0 && end.epoch() < through;
-    if (start.phones() > (endInDoubt ? end.phones() : 0)) {
+  /** A hole inside a recording may be longer than a leap, if crossing it expires nothing. */
+  private long longestHole() {
+    return Math.max(inEpochs(LEAP), parameters.retentionMillis() / epochs.lengthMillis());
+  }
+
+  /** A cluster's history must not begin in 1970 for the sake of a few rows. */
+  private Span safeBeforeLeap(List<Track> tracks, Span before) {
+    List<Track> early = within(tracks, before);
+    if (2 * reports(early) < reports(tracks)) {
+      return Span.EMPTY;
+    }
+    try {
+      checkEnds(early, before);
+      return before;
+    } catch (TimeInDoubt e) {
+      return e.safe;
+    }
+  }
+
+  /** Slow clocks are the mirror of fast ones: many phones start at once, after others. */
+  private void checkEnds(List<Track> tracks, Span span) throws TimeInDoubt {
+    Stops stops = new Stops(tracks, window, sampledK());
+    Stop end = stops.first();
+    Stop start =
+        stated.start
+            ? null
+            : new Stops(tracks.stream().map(Track::reversed).toList(), window, sampledK()).first();
+    long first = start == null ? span.first() : -start.epoch();
+    long last = end == null ? span.last() : end.epoch();
+    // One group of wrong clocks makes a start and a stop too, but closer than its phones last.
+    boolean both = last - first + 1 >= stops.proved() - span.first() && first <= last;
+    // If the phones that start late are the fast ones, they are so by as much as they are late.
+    long safeEnd =
+        end != null
+            ? last
+            : Math.max(
+                lastOfEarly(tracks, span.first() + (first - span.first()) / 2),
+                last - (first - span.first()));
+    Span safe = new Span(span.first(), Math.min(safeEnd, span.last()));
+    if (start != null && (end == null || start.phones() > end.phones())) {
       throw new TimeInDoubt(
           "many phones start at %s, so those before them may have slow clocks"
-              .formatted(epochs.start(-start.epoch())),
+              .formatted(epochs.start(first)),
           span,
-          both ? narrow : new Span(narrow.first(), span.last()));
+          new Span(first, both ? last : span.last()),
+          safe);
     }
-    if (endInDoubt) {
+    if (end != null) {
       throw new TimeInDoubt(
           "many phones stop at %s, so those that go on may have fast clocks"
-              .formatted(epochs.start(end.epoch() + 1)),
+              .formatted(epochs.start(last + 1)),
           span,
-          both ? narrow : new Span(span.first(), narrow.last()));
+          new Span(both ? first : span.first(), last),
+          safe);
     }
+  }
+
+  /** How far k of the phones that began by an epoch go. A sample may hold fewer by chance. */
+  private long lastOfEarly(List<Track> tracks, long epoch) {
+    long[] lasts =
+        tracks.stream()
+            .filter(each -> each.first() <= epoch)
+            .mapToLong(Track::last)
+            .sorted()
+            .toArray();
+    int phones = thinning == 0 ? k : Math.max(1, sampledK() / 3);
+    return lasts.length < phones ? Epochs.NONE : lasts[lasts.length - phones];
   }
 
   /**
    * A thin start or end looks like wrong clocks in each of its epochs, but adds up to more than
    * they do.
    */
-  private void checkStrays(List<Track> tracks, Span span, long clock, long through)
-      throws TimeInDoubt {
-    List<Track> before = within(tracks, new Span(clock, span.first() - 1));
-    List<Track> after = within(tracks, new Span(span.last() + 1, through));
+  private Span withThinEnds(List<Track> tracks, Span span, long clock) {
     Span whole = span;
-    for (List<Track> strays : List.of(before, after)) {
+    for (Span side :
+        List.of(new Span(clock, span.first() - 1), new Span(span.last() + 1, Long.MAX_VALUE))) {
+      List<Track> strays =
+          within(tracks, side).stream()
+              .filter(
+                  each -> side.contains(each.core().first()) || side.contains(each.core().last()))
+              .toList();
       if (isCrowd(new Attendance(strays, window).peak())
-          && exceedsWrongClocks(strays.size(), tracks.size())
-          && reports(strays) * WRONG_ONE_IN > reports(tracks)) {
+          && exceedsWrongClocks(strays.size(), tracks.size())) {
         whole = whole.with(crowdsSpan(strays));
       }
     }
-    if (!whole.equals(span)) {
-      throw new TimeInDoubt(
-          "over 2%% of the phones report outside its busy time, %s to %s, and may have wrong clocks"
-              .formatted(epochs.start(span.first()), epochs.start(span.last() + 1)),
-          whole,
-          span);
-    }
+    return whole;
   }
 
   /** Chance, which picks the sample and the riders, is allowed three deviations. */

@@ -15,8 +15,12 @@ final class TimeInDoubt extends Exception {
   /** What it covers if they are wrong; empty if that is not known. */
   final transient Span narrow;
 
-  TimeInDoubt(String cause, Span whole, Span narrow) {
+  /** Time can pass through this, and lose no row by either reading. It may be empty. */
+  final transient Span safe;
+
+  TimeInDoubt(String cause, Span whole, Span narrow, Span safe) {
     super(cause);
+    this.safe = safe;
     this.whole = whole;
     this.narrow = narrow;
   }

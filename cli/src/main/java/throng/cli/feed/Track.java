@@ -12,13 +12,18 @@ import throng.model.Epochs;
  * @param step the median time between its reports, in epochs; 0 if it has no pace
  * @param length for how many epochs it kept that pace. A wrong clock does not add to this, even if
  *     it jumps.
+ * @param core the epochs of that run but for its outer two reports, which may be single bad times
  */
 @SuppressWarnings("ArrayRecordComponent") // Tracks are never compared.
-record Track(long[] epochs, double step, double length) {
+record Track(long[] epochs, double step, double length, Span core) {
   /** Takes times in any order. A phone whose step is over {@code maxStep} has no pace. */
   static Track of(long[] millis, Epochs epochs, long maxStep) {
     Arrays.sort(millis);
-    long[] gaps = longestRun(withoutRepeats(millis, epochs), maxStep * epochs.lengthMillis());
+    long[] run = longestRun(withoutRepeats(millis, epochs), maxStep * epochs.lengthMillis());
+    long[] gaps =
+        IntStream.range(1, run.length).mapToLong(i -> run[i] - run[i - 1]).sorted().toArray();
+    int outer = run.length > 2 ? 1 : 0;
+    Span core = new Span(epochs.at(run[outer]), epochs.at(run[run.length - 1 - outer]));
     double step = gaps.length == 0 ? 0 : (double) gaps[(gaps.length - 1) / 2];
     // The longest gap may be a clock's jump, so it counts as the shortest.
     long unbroken =
@@ -29,7 +34,7 @@ record Track(long[] epochs, double step, double length) {
             .filter(i -> i == 0 || epochs.at(millis[i]) != epochs.at(millis[i - 1]))
             .mapToLong(i -> epochs.at(millis[i]))
             .toArray();
-    return new Track(distinct, step / epochs.lengthMillis(), length / epochs.lengthMillis());
+    return new Track(distinct, step / epochs.lengthMillis(), length / epochs.lengthMillis(), core);
   }
 
   /** A report within half an epoch of another repeats it, and says nothing of the pace. */
@@ -43,7 +48,7 @@ record Track(long[] epochs, double step, double length) {
     return kept.toLongArray();
   }
 
-  /** The gaps, from the shortest, of the longest stretch of times that has none over a limit. */
+  /** The longest stretch of times that has no gap over a limit. */
   private static long[] longestRun(long[] millis, long maxGap) {
     int first = 0;
     int last = 0;
@@ -54,10 +59,11 @@ record Track(long[] epochs, double step, double length) {
         last = to;
       }
     }
-    return IntStream.range(first, last)
-        .mapToLong(i -> millis[i + 1] - millis[i])
-        .sorted()
-        .toArray();
+    return Arrays.copyOfRange(millis, first, last + 1);
+  }
+
+  long first() {
+    return epochs[0];
   }
 
   long last() {
@@ -68,13 +74,13 @@ record Track(long[] epochs, double step, double length) {
   Track reversed() {
     long[] back = new long[epochs.length];
     Arrays.setAll(back, i -> -epochs[epochs.length - 1 - i]);
-    return new Track(back, step, length);
+    return new Track(back, step, length, new Span(-core.last(), -core.first()));
   }
 
   /** It may be left with no epoch. */
   Track within(Span span) {
     return span.contains(epochs[0]) && span.contains(last())
         ? this
-        : new Track(Arrays.stream(epochs).filter(span::contains).toArray(), step, length);
+        : new Track(Arrays.stream(epochs).filter(span::contains).toArray(), step, length, core);
   }
 }

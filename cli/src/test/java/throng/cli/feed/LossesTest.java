@@ -141,6 +141,14 @@ class LossesTest {
     assertThatNoException().isThrownBy(() -> losses.check(totals));
   }
 
+  @Test
+  void aLastEpochThatWasCutOffFailsTheRun() {
+    Losses ofReplay = new Losses(1);
+    totals.add(Verdict.FUTURE);
+    ofReplay.noteRefused(new Row(1, 1, 0, true, 45, 10, 0, 0), Verdict.FUTURE);
+    assertThatIOException().isThrownBy(() -> ofReplay.check(totals)).withMessageContaining("--to");
+  }
+
   private void read(String rows) throws IOException {
     byte[] csv = ("phone,time,lat,lon\n" + rows).getBytes(UTF_8);
     List<ReportCsv.Fields> records = new ArrayList<>();

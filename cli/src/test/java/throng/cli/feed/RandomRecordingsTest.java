@@ -9,14 +9,10 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replays random recordings, as files, long files and streams. {@code -Dseeds=N} tries more. */
 class RandomRecordingsTest extends Recordings {
   private static final int SEEDS = Integer.getInteger("seeds", 6);
-
-  /** The way to {@link #replay} in which time is decided from all rows, as for any file. */
-  private static final int WHOLE = 2;
 
   /** The mean seconds between a phone's reports, and for which it keeps its name. */
   enum Habit {
@@ -51,8 +47,7 @@ class RandomRecordingsTest extends Recordings {
       reports.addAll(
           reports(random, random.nextBoolean() ? habit : Habit.STEADY, fast, seconds, skew));
 
-      if (replay(reports, habit == Habit.NAMELESS ? WHOLE : seed).clock
-          > NOW + (long) (seconds / 10) + 3) {
+      if (replay(reports, seed).clock > NOW + (long) (seconds / 10) + 3) {
         moved.add(seed);
       }
     }
@@ -60,7 +55,15 @@ class RandomRecordingsTest extends Recordings {
   }
 
   @Test
-  @ExpectedToFail("feed-2: in a long stream, a majority of fast clocks moves time")
+  void norDoFourFastPhonesBesideEveryFiveRightOnes() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Report> reports = reports(random, Habit.NAMELESS, 400, 900, 0);
+    reports.addAll(reports(random, Habit.NAMELESS, 320, 900, 900));
+
+    assertThat(replay(reports, 2).clock - NOW).isLessThanOrEqualTo(93);
+  }
+
+  @Test
   void norDoMostOfAStreamsPhones() {
     SplittableRandom random = new SplittableRandom(1);
     List<Report> reports = reports(random, Habit.STEADY, 100, 900, 0);
@@ -72,13 +75,13 @@ class RandomRecordingsTest extends Recordings {
 
   /** A skew of the recording's own length joins the two clocks' rows with no seam. */
   @ParameterizedTest
-  @EnumSource(names = {"STEADY", "MINUTELY", "TRIPS"})
-  void noShareOfAFilesFastClocksMovesTimeOrPassesInSilence(Habit habit) {
+  @EnumSource
+  void noShareOfFastClocksMovesTimeOrPassesInSilence(Habit habit) {
     List<String> wrong = new ArrayList<>();
     for (int seed = 0; seed < 2 * SEEDS; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       int crowd = pick(random, 100, 300);
-      int fast = crowd * pick(random, 67, 100, 150, 400) / 100;
+      int fast = crowd * pick(random, 67, 100, 150, 400, 1900) / 100;
       int seconds = random.nextInt(600, 1200);
       int skew = pick(random, (int) (2 * habit.step) + 40, 600, seconds, 3600);
       List<Report> reports = reports(random, habit, crowd, seconds, 0);
@@ -89,9 +92,10 @@ class RandomRecordingsTest extends Recordings {
         reports.replaceAll(each -> new Report(each.second + each.skew, each.phone, 0));
       }
 
-      Cluster cluster = replay(reports, WHOLE);
+      Cluster cluster = replay(reports, seed);
       long over = cluster.clock - NOW - seconds / 10;
-      if (over > 0 || !cluster.fails()) {
+      // A stream or a long file has moved on before its phones are overdue.
+      if (over > Math.max(3, seed % 3 == 2 ? 0 : habit.step / 10) || !cluster.fails()) {
         wrong.add(
             "seed %d: %d beside %d, %d s fast, sorted %b: %d epochs"
                 .formatted(seed, fast, crowd, skew, sorted, over));

@@ -2,6 +2,7 @@ package throng.cli.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchIOException;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,10 +31,12 @@ abstract class Recordings {
     final Map<Long, Verdict> refused = new HashMap<>();
     final List<Long> visited = new ArrayList<>();
     final Map<Long, Integer> phones = new HashMap<>();
+    final Survey survey;
     final Replay replay;
     final Losses losses = new Losses(1);
     final Totals totals = new Totals();
     TimeInDoubt doubt;
+    long longerCarryFrom = Long.MAX_VALUE;
     long clock;
     long rows;
     long taken;
@@ -44,9 +47,12 @@ abstract class Recordings {
 
     Cluster(long clock, int capacity, Survey.Stated stated) {
       this.clock = clock;
-      Rules rules = PARAMETERS.initialRules();
-      Survey survey = new Survey(PARAMETERS, rules, stated, NOW * 10_000);
-      replay = new Replay(PARAMETERS.epochs(), rules, clock, survey, capacity, this);
+      survey = new Survey(PARAMETERS, rules(), stated, NOW * 10_000);
+      replay = new Replay(PARAMETERS.epochs(), this::rules, clock, survey, capacity, this);
+    }
+
+    private Rules rules() {
+      return (clock < longerCarryFrom ? PARAMETERS : PARAMETERS.withCarry(120_000)).initialRules();
     }
 
     /** An epoch's first row is of phone 1, its second of phone 2, and so on. */
@@ -56,47 +62,17 @@ abstract class Recordings {
     }
 
     void add(long phone, long epoch) {
-      add(new Row(++rows, phone, epoch * 10_000, true, 45, 10, 0, 0));
+      replay.add(new Row(++rows, phone, epoch * 10_000, true, 45, 10, 0, 0));
     }
 
     void addUnplaced(long phone, long epoch, double latitude) {
-      add(new Row(++rows, phone, epoch * 10_000, false, latitude, 45, 0, 0));
-    }
-
-    /** A doubt stops the run, so that later rows are never read. */
-    void add(Row row) {
-      if (doubt != null) {
-        refuse(row, Verdict.UNAVAILABLE);
-        return;
-      }
-      try {
-        replay.add(row);
-      } catch (TimeInDoubt e) {
-        stop(e);
-      }
-    }
-
-    private void stop(TimeInDoubt e) {
-      doubt = e;
-      replay.abandon();
+      replay.add(new Row(++rows, phone, epoch * 10_000, false, latitude, 45, 0, 0));
     }
 
     Cluster replay(List<Long> epochs) {
-      try {
-        if (add(epochs).doubt == null) {
-          replay.finish();
-        }
-      } catch (TimeInDoubt e) {
-        stop(e);
-      }
+      doubt = catchThrowableOfType(TimeInDoubt.class, add(epochs).replay::finish);
       assertThat(taken + refused.size()).as("rows accounted for").isEqualTo(rows);
       return this;
-    }
-
-    /** Time has got to an epoch, or has stopped short of it to ask. */
-    void assertEndsAtOrAsks(long epoch, String run) {
-      assertThat(replay(List.of()).clock).as(run).isLessThanOrEqualTo(epoch);
-      assertThat(clock == epoch || doubt != null).as(run).isTrue();
     }
 
     /** Ends the input, and tells whether {@code feed} would exit with 1. */
@@ -123,6 +99,9 @@ abstract class Recordings {
         totals.add(Verdict.COUNTED);
       }
     }
+
+    @Override
+    public void stopped(TimeInDoubt why) {}
 
     @Override
     public void refuseStray(Row row, Verdict verdict) {

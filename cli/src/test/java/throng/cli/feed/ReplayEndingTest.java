@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -15,6 +17,25 @@ import throng.model.Epochs;
 
 /** Tells the last epochs of a recording from those of its fast clocks. */
 class ReplayEndingTest extends Recordings {
+  /** Two phones an epoch are under k in 30 s, but not in 2 minutes. */
+  @Test
+  void rowsThatAreLeftAreJudgedByTheCarryThatTheRecordingHasReached() {
+    for (long from : List.of(Long.MAX_VALUE, NOW + 10)) {
+      Cluster cluster = new Cluster(NOW, ROOMY);
+      cluster.longerCarryFrom = from;
+      cluster.add(recording(NOW, 30, 1000));
+      for (int row = 0; row < 24; row++) {
+        cluster.add(5000 + row, NOW + 40 + row / 2);
+      }
+      boolean raised = from < Long.MAX_VALUE;
+
+      assertThat(cluster.fails()).isEqualTo(raised);
+      assertThat(cluster.refused.values())
+          .hasSize(24)
+          .containsOnly(raised ? Verdict.FUTURE : Verdict.SPARSE);
+    }
+  }
+
   /**
    * The right crowd thins from 1,000 to 200, and then stops. The fast one goes on for 15 minutes.
    */
@@ -78,14 +99,15 @@ class ReplayEndingTest extends Recordings {
         cluster.add(phone, NOW + 3 * DAY + epoch);
       }
     }
-    assertThat(cluster.replay(List.of()).doubt).hasMessageContaining("would leap");
+    assertThat(cluster.replay(List.of()).refused.values())
+        .hasSize(1080)
+        .containsOnly(Verdict.FUTURE);
   }
 
   @Test
-  void aFewPhonesThatGoOnAfterTheCrowdAreStrays() {
+  void aFewPhonesThatWereThereFromTheStartAndGoOnAreALoss() {
     Cluster cluster = new Cluster(NOW, ROOMY).add(recording(NOW, 10, 100));
-    assertThat(cluster.add(recording(NOW + 10, 5, 2)).fails()).isFalse();
-    assertThat(cluster.refused.values()).hasSize(10).containsOnly(Verdict.FUTURE);
+    assertThat(cluster.add(recording(NOW + 10, 5, 2)).fails()).isTrue();
     assertThat(cluster.clock).isEqualTo(NOW + 9);
   }
 
@@ -117,8 +139,33 @@ class ReplayEndingTest extends Recordings {
           cluster.add(-1 - phone, NOW + epoch);
         }
       }
-      cluster.assertEndsAtOrAsks(NOW + 59, Arrays.toString(mix));
+      assertThat(cluster.replay(List.of()).clock).as(Arrays.toString(mix)).isEqualTo(NOW + 59);
     }
+  }
+
+  @Test
+  void aThinEndingOfPhonesThatJoinedLaterIsALoss() {
+    for (int more : List.of(1, 5)) {
+      Cluster cluster = new Cluster(NOW, ROOMY).add(recording(NOW, 10, 100));
+      for (int epoch = 10; epoch < 10 + more; epoch++) {
+        cluster.add(-1, NOW + epoch);
+        cluster.add(-2, NOW + epoch);
+      }
+      assertThat(cluster.fails()).as("%d more", more).isTrue();
+      assertThat(cluster.clock).isEqualTo(NOW + 9);
+    }
+  }
+
+  @Test
+  void aLastEpochThatIsTooThinToFollowIsALossInAnyOrder() {
+    Cluster cluster = new Cluster(NOW, ROOMY);
+    for (int phone = 0; phone < 100; phone++) {
+      for (int epoch = 0; epoch < (phone < 2 ? 11 : 10); epoch++) {
+        cluster.add(phone, NOW + epoch);
+      }
+    }
+
+    assertThat(cluster.fails()).isTrue();
   }
 
   @Test
@@ -147,17 +194,48 @@ class ReplayEndingTest extends Recordings {
     assertThat(cluster.refused).hasSize(1);
   }
 
+  /** Phones come and go, and report at irregular times. The file is in one of three orders. */
+  @Test
+  void aRunFailsExactlyIfItRefusedARowThatACrowdWasNear() {
+    int failures = 0;
+    for (int seed = 0; seed < 600; seed++) {
+      Random random = new Random(seed);
+      List<long[]> rows = new ArrayList<>();
+      for (int phone = 25 + random.nextInt(100); phone > 0; phone--) {
+        int end = 30 + (random.nextInt(100) == 0 ? random.nextInt(12) : 0);
+        int start = random.nextInt(3) == 0 ? random.nextInt(end) : random.nextInt(3);
+        for (int epoch = start; epoch < end; epoch += 1 + random.nextInt(3)) {
+          rows.add(new long[] {phone, NOW + epoch});
+        }
+      }
+      if (seed % 3 == 0) {
+        rows.sort(Comparator.comparingLong(row -> row[1]));
+      } else if (seed % 3 == 1) {
+        Collections.shuffle(rows, random);
+      }
+      Cluster cluster = new Cluster(NOW, ROOMY);
+      rows.forEach(row -> cluster.add(row[0], row[1]));
+      boolean fails = cluster.fails();
+      boolean lost =
+          cluster.refused.keySet().stream()
+              .anyMatch(number -> rows.get(number.intValue() - 1)[1] <= cluster.clock + 4);
+      assertThat(fails).as("seed %d", seed).isEqualTo(lost);
+      failures += fails ? 1 : 0;
+    }
+    assertThat(failures).isBetween(100, 500);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {60, 150, 210, 400, 500})
   void halfOfThePhonesNeverMoveTimeWithOneFastClock(int fast) {
     for (long skew : List.of(3L, 12L, 40L, HOUR)) {
-      // In a stream, over a third can pass for new names.
+      // In a file that is longer than the window, over a third can pass for new names.
       for (int capacity : fast < 250 ? List.of(8000, ROOMY) : List.of(ROOMY)) {
-        for (boolean stream : fast < 250 ? List.of(false, true) : List.of(false)) {
+        for (boolean stream : List.of(false, true)) {
           Cluster cluster = withFastGroup(fast, skew, capacity, stream);
           String run = "skew %d, capacity %d, stream %b".formatted(skew, capacity, stream);
           assertThat(cluster.fails()).as(run).isTrue();
-          cluster.assertEndsAtOrAsks(NOW + 59, run);
+          assertThat(cluster.clock).as(run).isEqualTo(NOW + 59);
         }
       }
     }
@@ -178,7 +256,7 @@ class ReplayEndingTest extends Recordings {
         }
       }
       assertThat(cluster.fails()).isTrue();
-      cluster.assertEndsAtOrAsks(NOW + 89, "stream " + stream);
+      assertThat(cluster.clock).isBetween(stay == 1 ? NOW : NOW + 89, NOW + 89);
     }
   }
 
@@ -193,27 +271,27 @@ class ReplayEndingTest extends Recordings {
         cluster.add(-1 - phone, NOW + epoch + 60);
       }
     }
-    cluster.assertEndsAtOrAsks(NOW + 119, "a file");
+    assertThat(cluster.replay(List.of()).clock).isEqualTo(NOW + 119);
   }
 
   /** It is also, byte for byte, a shorter recording of several groups with fast clocks. */
   @ParameterizedTest
-  @ValueSource(ints = {4000, ROOMY})
-  void aFileThatRenamesAllItsPhonesNeedsTheEndNamed(int capacity) {
+  @CsvSource({"1, 4000", "30, 4000", "1, 100000", "30, 100000"})
+  void aFileThatRenamesAllItsPhonesNeedsTheEndNamed(int every, int capacity) {
     Cluster doubted = new Cluster(NOW, capacity);
     Cluster told = new Cluster(NOW, capacity, END_NAMED);
     for (int epoch = 0; epoch < 180; epoch++) {
       for (int phone = 0; phone < 200; phone++) {
-        doubted.add(epoch / 30 * 1000 + phone, NOW + epoch);
-        told.add(epoch / 30 * 1000 + phone, NOW + epoch);
+        doubted.add(epoch / every * 1000 + phone, NOW + epoch);
+        told.add(epoch / every * 1000 + phone, NOW + epoch);
       }
     }
     assertThat(doubted.fails()).isTrue();
-    doubted.assertEndsAtOrAsks(NOW + 29, "unnamed");
+    assertThat(doubted.clock).isEqualTo(NOW + Math.max(every - 1, MINUTE));
     assertThat(told.replay(List.of()).refused).isEmpty();
   }
 
-  /** There are more phones than a {@link Survey} keeps, and they report at irregular times. */
+  /** There are more phones than {@link Survey} keeps, and they report at irregular times. */
   @ParameterizedTest
   @ValueSource(ints = {0, 40_000})
   void aLargeRecordingIsJudgedLikeASmallOne(int fast) {
@@ -227,7 +305,7 @@ class ReplayEndingTest extends Recordings {
       }
     }
     assertThat(cluster.fails()).isEqualTo(fast > 0);
-    cluster.assertEndsAtOrAsks(NOW + 11, "a file");
+    assertThat(cluster.clock).isEqualTo(NOW + 11);
   }
 
   private static Cluster withFastGroup(int fast, long skew, int capacity, boolean stream) {
@@ -280,7 +358,7 @@ class ReplayEndingTest extends Recordings {
       }
     }
     assertThat(doubted.fails()).isTrue();
-    assertThat(doubted.visited).isEmpty();
+    assertThat(doubted.clock).isEqualTo(NOW + 149);
     assertThat(told.replay(List.of()).refused).isEmpty();
   }
 
@@ -292,7 +370,7 @@ class ReplayEndingTest extends Recordings {
     }
 
     assertThat(cluster.add(recording(NOW + 360, 30, 500)).fails()).isTrue();
-    cluster.assertEndsAtOrAsks(NOW + 59, "a long stream");
+    assertThat(cluster.clock).isEqualTo(NOW + 59);
   }
 
   @Test
@@ -305,11 +383,11 @@ class ReplayEndingTest extends Recordings {
     }
 
     assertThat(cluster.fails()).isTrue();
-    cluster.assertEndsAtOrAsks(NOW + 179, "a file");
+    assertThat(cluster.clock).isEqualTo(NOW + 179);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {100, 200})
+  @ValueSource(ints = {25, 100})
   void aFewNewPhonesThatGoOnAfterTheCrowdNeedTheEndNamedHoweverLong(int left) {
     for (int length = 8000 / left; length < 16_000 / left; length += 7) {
       Cluster doubted = new Cluster(NOW, 4000);
@@ -321,7 +399,7 @@ class ReplayEndingTest extends Recordings {
         }
       }
       assertThat(doubted.fails()).as("%d epochs", length).isTrue();
-      doubted.assertEndsAtOrAsks(NOW + 59, length + " epochs");
+      assertThat(doubted.clock).isEqualTo(NOW + 59);
       assertThat(told.replay(List.of()).refused).as("%d epochs", length).isEmpty();
     }
   }

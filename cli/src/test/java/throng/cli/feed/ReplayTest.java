@@ -156,8 +156,8 @@ class ReplayTest extends Recordings {
       Random random = new Random(seed);
       int crowd = List.of(20, 60, 400).get(random.nextInt(3));
       int length = 2 + random.nextInt(60);
-      // Under k phones, or under a twentieth of the crowd.
-      long[] skews = new long[1 + random.nextInt(Math.max(PARAMETERS.k() - 1, crowd / 21))];
+      // Under k phones, or under a tenth of the crowd.
+      long[] skews = new long[1 + random.nextInt(Math.max(PARAMETERS.k() - 1, crowd / 11))];
       List<Long> usual = List.of(3L, 18L, 120L, HOUR, 2 * DAY, 365 * DAY);
       long shared = usual.get(random.nextInt(usual.size()));
       Arrays.setAll(skews, i -> random.nextInt(3) > 0 ? shared : 3 + random.nextInt(200));
@@ -204,7 +204,7 @@ class ReplayTest extends Recordings {
     List<Long> rows = recording(NOW + 2 * DAY, 10, 40);
     Cluster doubted = new Cluster(NOW, capacity).replay(rows);
     assertThat(doubted.visited).isEmpty();
-    assertThat(doubted.doubt).hasMessageContaining("would leap");
+    assertThat(doubted.refused.values()).hasSize(400).containsOnly(Verdict.FUTURE);
     assertThat(new Cluster(NOW, capacity, END_NAMED).replay(rows).refused).isEmpty();
     assertThat(new Cluster(NOW, capacity).replay(recording(NOW + DAY, 10, 40)).refused).isEmpty();
   }
@@ -316,13 +316,10 @@ class ReplayTest extends Recordings {
   }
 
   @Test
-  void aCrowdDaysBeforeTheBulkNeedsTheEndNamed() {
-    List<Long> rows = recording(NOW, 5, PARAMETERS.k());
+  void aSmallCrowdDaysBeforeTheBulkIsReplayed() {
+    List<Long> rows = recording(NOW, 1, PARAMETERS.k());
     rows.addAll(recording(NOW + 3 * DAY, 10, 100));
-    Cluster doubted = new Cluster(Epochs.NONE, ROOMY).replay(rows);
-    assertThat(doubted.doubt).hasMessageContaining("would leap");
-    assertThat(doubted.visited).isEmpty();
-    assertThat(new Cluster(Epochs.NONE, ROOMY, END_NAMED).replay(rows).refused).isEmpty();
+    assertThat(new Cluster(Epochs.NONE, ROOMY).replay(rows).refused).isEmpty();
   }
 
   @Test
@@ -337,7 +334,7 @@ class ReplayTest extends Recordings {
 
   @Test
   void crossesAHoleWithMostOfItsPhonesAndAsksForTheEndIfFewComeBack() {
-    for (int back : List.of(PARAMETERS.k(), 50, 60, 100)) {
+    for (int back : List.of(PARAMETERS.k(), 50, 51, 100)) {
       List<Long> rows = recording(NOW, 50, 100);
       rows.addAll(recording(NOW + 3 * HOUR, 1, back));
       assertThat(new Cluster(NOW, ROOMY).add(rows).fails()).as("%d", back).isEqualTo(back <= 50);

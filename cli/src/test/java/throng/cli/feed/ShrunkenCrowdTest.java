@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -65,6 +66,34 @@ class ShrunkenCrowdTest extends Recordings {
 
     assertThat(cluster.fails()).isTrue();
     assertThat(cluster.clock - NOW).isLessThan(160);
+  }
+
+  @Test
+  void norDoTenThousandTimesAsManyInASortedFile() {
+    Cluster cluster = new Cluster(Epochs.NONE, 20 * ROOMY);
+    int k = PARAMETERS.k();
+    for (int epoch = 0; epoch < 166; epoch++) {
+      report(cluster, 0, epoch < 160 ? Math.max(k, 1000 - 10 * epoch) : 0, epoch);
+      report(cluster, 50_000, epoch < 158 ? 0 : 10_000 * k, epoch);
+    }
+
+    assertThat(cluster.fails()).isTrue();
+    assertThat(cluster.clock - NOW).isEqualTo(159);
+  }
+
+  /** They are 135,000, so that {@link Survey} keeps a sample. */
+  @ParameterizedTest
+  @CsvSource({"0, false, 0", "0, true, 0", "50, false, 0", "0, false, 200"})
+  void morePhonesThanCanBeFollowedMoveTimeToTheirTrueEnd(int steady, boolean named, int fast) {
+    Cluster cluster = new Cluster(Epochs.NONE, 20 * ROOMY, new Survey.Stated(false, named));
+    for (int epoch = 0; epoch < 45; epoch++) {
+      report(cluster, 3000 * epoch, 9000, epoch);
+      report(cluster, -steady, steady, epoch);
+      report(cluster, 500_000 + fast * epoch, 3 * fast, epoch + MINUTE);
+    }
+
+    assertThat(cluster.fails()).isEqualTo(fast > 0);
+    assertThat(cluster.clock - NOW).isEqualTo(44);
   }
 
   private static void report(Cluster cluster, int firstName, int phones, long epoch) {

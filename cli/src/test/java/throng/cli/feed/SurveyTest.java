@@ -67,7 +67,7 @@ class SurveyTest extends Recordings {
           10 * epochs,
           phone -> (phone + 1) % oneIn == 0 ? clocks.get(phone / oneIn % clocks.size()) : at -> at);
       try {
-        Span span = survey.span(seed % 3 == 0 ? NOW : Epochs.NONE, Long.MAX_VALUE);
+        Span span = survey.span(seed % 3 == 0 ? NOW : Epochs.NONE);
         if (!span.equals(new Span(NOW, NOW + epochs - 1))) {
           wrong.add(
               "seed %d: %d to %d of %d"
@@ -91,8 +91,7 @@ class SurveyTest extends Recordings {
         600,
         phone -> at -> at + (phone % 5 == 0 ? error : 0));
 
-    TimeInDoubt doubt =
-        catchThrowableOfType(TimeInDoubt.class, () -> survey.span(Epochs.NONE, Long.MAX_VALUE));
+    TimeInDoubt doubt = catchThrowableOfType(TimeInDoubt.class, () -> survey.span(Epochs.NONE));
 
     assertThat(doubt.advice(List.of("feed", "my day.csv"), new FeedOptions(), PARAMETERS.epochs()))
         .contains(error > 0 ? "fast clocks" : "slow clocks")
@@ -107,7 +106,7 @@ class SurveyTest extends Recordings {
     record(random, Habit.STEADY, 200, 0, 1800, clocks);
     record(random, Habit.STEADY, 20_000, 600, 900, clocks);
 
-    assertThat(survey.span(Epochs.NONE, Long.MAX_VALUE)).isEqualTo(new Span(NOW, NOW + 179));
+    assertThat(survey.span(Epochs.NONE)).isEqualTo(new Span(NOW, NOW + 179));
   }
 
   private static DoubleUnaryOperator wrongClock(SplittableRandom random, double seconds) {

@@ -1,6 +1,7 @@
 package throng.cli.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Epochs;
 
 /** True rows that are few beside a recording's busiest time are not taken for wrong clocks. */
@@ -65,29 +65,33 @@ class ThinCrowdTest extends Recordings {
   void aThinStartOrEndIsCountedOrAskedAbout(int from, int to, int rushFrom, int rushTo) {
     trips(100, from, to);
     trips(2500, rushFrom, rushTo);
-    send();
+    reports.forEach(each -> cluster.survey.add(row(0, each)));
+    TimeInDoubt doubt = catchThrowableOfType(TimeInDoubt.class, cluster.replay::settle);
 
-    if (cluster.fails()) {
+    if (doubt != null) {
       assertThat(cluster.visited).isEmpty();
-      assertThat(cluster.doubt.whole).isEqualTo(new Span(NOW, NOW + 89));
+      assertThat(doubt.whole).isEqualTo(new Span(NOW, NOW + 89));
     } else {
+      send();
       assertCovers(900);
     }
   }
 
-  @Test
-  @ExpectedToFail("feed-2: a sorted stream that pauses among its slow clocks starts time there")
-  void aPauseAmongSlowClocksCostsNoGoodRow() {
+  /** Up to the pause, it is also a small town's true recording, whose epochs a pause must close. */
+  @ParameterizedTest
+  @ValueSource(ints = {120, 3600, 3 * 86_400, YEAR})
+  void aPauseAmongSlowClocksCostsNoGoodRow(int error) {
     steady(3000, 0, 200, 10);
-    skew(50, -YEAR);
+    skew(50, -error);
     sort();
-    send(1000);
+    send(500, 1000, 1300, 5000);
 
-    assertCovers(200);
+    assertThat(cluster.fails()).isFalse();
+    assertThat(cluster.refused).isEmpty();
+    assertThat(cluster.visited).endsWith(recording(NOW, 20, 1).toArray(Long[]::new));
   }
 
   @Test
-  @ExpectedToFail("feed-2: a stream with 8% of fast clocks is in doubt, and counts no row")
   void aStreamInDoubtCountsTheRowsBeforeIt() {
     steady(900, 0, 200, 10);
     sort();
@@ -98,7 +102,6 @@ class ThinCrowdTest extends Recordings {
   }
 
   @Test
-  @ExpectedToFail("feed-2: riders' stuck clocks pile up in one epoch, and put a file in doubt")
   void twoStuckClocksInAHundredRidersNeedNoOption() {
     trips(500, 0, 1800);
     reports.replaceAll(each -> each.phone % 50 == 0 ? new Report(-3600, each.phone) : each);
@@ -108,7 +111,6 @@ class ThinCrowdTest extends Recordings {
   }
 
   @Test
-  @ExpectedToFail("feed-2: under k phones that outlast the crowd are refused, and the run passes")
   void aFewPhonesThatWereThereFromTheStartAndGoOnAreCountedOrALoss() {
     cluster.add(recording(NOW, 10, 100)).add(recording(NOW + 10, 5, 2));
 
@@ -154,10 +156,14 @@ class ThinCrowdTest extends Recordings {
     return reports.stream().filter(each -> each.second < second).count();
   }
 
+  private static Row row(long number, Report report) {
+    long millis = NOW * 10_000 + (long) (1000 * report.second);
+    return new Row(number, report.phone, millis, true, 45, 10, 0, 0);
+  }
+
   private void send(long... pausesAfterRows) {
     for (Report each : reports) {
-      long millis = NOW * 10_000 + (long) (1000 * each.second);
-      cluster.add(new Row(++cluster.rows, each.phone, millis, true, 45, 10, 0, 0));
+      cluster.replay.add(row(++cluster.rows, each));
       for (long pause : pausesAfterRows) {
         if (pause == cluster.rows) {
           cluster.replay.pause();
