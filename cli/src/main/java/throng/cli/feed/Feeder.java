@@ -72,7 +72,13 @@ final class Feeder {
       source.watch(feed);
       try {
         return send(feed);
-      } catch (IOException | InterruptedException | TimeInDoubt | RuntimeException | Error e) {
+      } catch (TimeInDoubt e) {
+        // A stream was read to its end, so the last epoch that it sent is whole.
+        if (file != null || e.safe.isEmpty()) {
+          feed.abandon();
+        }
+        throw e;
+      } catch (IOException | InterruptedException | RuntimeException | Error e) {
         feed.abandon();
         throw e;
       }

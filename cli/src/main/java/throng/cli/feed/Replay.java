@@ -50,6 +50,7 @@ final class Replay {
   private final Supplier<Rules> rules;
   private final Survey survey;
   private final int capacity;
+  private final long firstClock;
   private final Target target;
   private final NavigableMap<Long, EpochBuffer> waiting = new TreeMap<>();
 
@@ -64,9 +65,7 @@ final class Replay {
   /** Why a stream's span falls short of its rows so far. */
   private @Nullable TimeInDoubt doubt;
 
-  /** The cluster's epoch before the rows that the survey remembers, or {@link Epochs#NONE}. */
-  private long surveyedFrom;
-
+  private long sent;
   private long lastRowSent;
   private long clock;
   private boolean advanced;
@@ -85,7 +84,7 @@ final class Replay {
     this.epochs = epochs;
     this.rules = rules;
     this.clock = clock;
-    surveyedFrom = clock;
+    firstClock = clock;
     this.survey = survey;
     this.capacity = capacity;
     this.target = target;
@@ -203,7 +202,9 @@ final class Replay {
     }
     Span found;
     try {
-      found = survey.spanOfStream(surveyedFrom);
+      // A sorted stream begins with its slow clocks, and may then leap to the right ones.
+      boolean onlyStraysSent = sent * Timeline.STRAY_ONE_IN < added;
+      found = survey.spanOfStream(firstClock, onlyStraysSent ? firstClock : clock);
       doubt = null;
     } catch (TimeInDoubt e) {
       found = e.safe;
@@ -221,10 +222,8 @@ final class Replay {
     long crowded = EpochBuffer.crowdedAt(oldestFirst, rules.get().k());
     long since =
         crowded == Epochs.NONE ? clock : Objects.requireNonNull(waiting.get(crowded)).waitingSince;
-    long memory = STREAMS_MEMORY.toMillis() / epochs.lengthMillis();
-    if (since > span.first() + memory) {
-      surveyedFrom = since - memory;
-      survey.forgetBefore(epochs.startMillis(surveyedFrom));
+    if (since != Epochs.NONE) {
+      survey.forgetBefore(epochs.startMillis(since) - STREAMS_MEMORY.toMillis());
     }
   }
 
@@ -299,6 +298,7 @@ final class Replay {
       refuse(row);
     } else {
       lastRowSent = Math.max(lastRowSent, row.number());
+      sent++;
       target.send(row);
     }
   }

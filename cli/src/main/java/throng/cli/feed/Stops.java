@@ -81,7 +81,7 @@ final class Stops {
     int present = countThrough(firsts, epoch) - countThrough(lasts, epoch - spread);
     // If most phones come back after a hole, the recording had only paused.
     double share = epochs[index + 1] - epoch > window ? 0.5 : LEAST_SHARE;
-    boolean over = 2 * next * spread < before + after;
+    boolean over = 2L * next * spread < before + after;
     return over
             && before - after >= Math.max(k, share * present)
             && Math.sqrt(before) - Math.sqrt(after) > BEYOND_CHANCE

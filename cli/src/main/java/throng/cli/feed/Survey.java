@@ -96,6 +96,10 @@ final class Survey {
    * @param clock the cluster's epoch, or {@link Epochs#NONE}
    */
   Span span(long clock) throws TimeInDoubt {
+    return span(clock, clock);
+  }
+
+  private Span span(long firstClock, long clock) throws TimeInDoubt {
     if (stated.start && stated.end) {
       return new Span(Long.MIN_VALUE, Long.MAX_VALUE);
     }
@@ -110,7 +114,7 @@ final class Survey {
       long named = stated.start ? every[0] : every[every.length - 1];
       span = span.with(new Span(named, named));
     }
-    Span whole = withThinEnds(tracks, span, clock);
+    Span whole = withThinEnds(tracks, span, firstClock);
     List<Track> inside = within(tracks, whole);
     checkLeaps(inside, whole, clock);
     if (!stated.end) {
@@ -130,9 +134,11 @@ final class Survey {
   /**
    * A stream closes epochs before its rest is known, so it needs names that last. Without them,
    * fast clocks show only in the rates of the whole recording.
+   *
+   * @param firstClock the cluster's epoch before the stream
    */
-  Span spanOfStream(long clock) throws TimeInDoubt {
-    Span span = span(clock);
+  Span spanOfStream(long firstClock, long clock) throws TimeInDoubt {
+    Span span = span(firstClock, clock);
     if (stated.end || span.isEmpty()) {
       return span;
     }
@@ -198,7 +204,7 @@ final class Survey {
   private Span crowdsSpan(List<Track> tracks) {
     Timeline timeline = new Timeline(tracks, window, stated.end ? 1 : sampledK());
     long end = timeline.end();
-    long start = -timeline.reversed().end();
+    long start = timeline.start();
     Span span = new Span(Math.min(start, end), Math.max(start, end));
     List<Track> longer = tracks.stream().filter(each -> each.length() >= span.length()).toList();
     return isCrowd(longer.size()) && longer.size() < tracks.size()

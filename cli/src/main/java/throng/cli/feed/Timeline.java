@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Finds where some phones' recording ends. Slow clocks are the mirror of fast ones, so its start is
- * the end of its {@link #reversed} self.
+ * the end of its reversed self.
  */
 final class Timeline {
   /** Up to one phone in so many may have a wrong clock. */
@@ -42,8 +42,9 @@ final class Timeline {
         .toArray();
   }
 
-  Timeline reversed() {
-    return new Timeline(tracks.stream().map(Track::reversed).toList(), window, k);
+  /** As {@link #end}, but a crowd that comes within a window vouches for its first few phones. */
+  long start() {
+    return -new Timeline(tracks.stream().map(Track::reversed).toList(), window, k).end(window - 1);
   }
 
   /**
@@ -51,6 +52,10 @@ final class Timeline {
    * beyond it, since at a recording's end the right clocks all stop at once.
    */
   long end() {
+    return end(0);
+  }
+
+  private long end(long vouched) {
     long step = usualStep();
     Attendance inWindow = new Attendance(tracks, window);
     // A few phones that report often can fill an epoch, and rare bad times of many can fill a step.
@@ -62,7 +67,7 @@ final class Timeline {
     while (last > 0
         && (inEpoch.from(epochs[last]) <= fewInEpoch
             || inStep.from(epochs[last]) <= fewInStep
-            || inWindow.from(epochs[last]) < k)) {
+            || Math.max(inWindow.from(epochs[last]), inWindow.from(epochs[last] - vouched)) < k)) {
       last--;
     }
     while (last + 1 < epochs.length && goesOnAfter(epochs[last], inWindow)) {
@@ -81,8 +86,8 @@ final class Timeline {
     for (int i = 0; i < window && epoch - i >= epochs[0] && before < TELLING_REPORTS; i++) {
       before += inEpoch.from(epoch - i);
       after += inEpoch.from(epoch + 1 + i);
-      boolean lastFew = inWindow.from(epoch + 2 + i) == 0 && (i == 0 || before < 2L * k);
-      if ((!lastFew ? 2 : i == 0 ? 8 : 4) * after > before) {
+      boolean lastFew = inWindow.from(epoch + 2 + i) == 0 && (i == 0 || before < k);
+      if ((lastFew ? 4 : 2) * after > before) {
         return true;
       }
     }

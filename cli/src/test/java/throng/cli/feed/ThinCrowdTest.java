@@ -92,6 +92,25 @@ class ThinCrowdTest extends Recordings {
   }
 
   @Test
+  void norDoPausesAmongSeveralKindsOfThem() {
+    steady(20_000, 0, 200, 10);
+    int[] errors = {-YEAR, -86_400, -3600, 3600, YEAR};
+    reports.replaceAll(
+        each ->
+            each.phone % 50 == 0
+                ? new Report(
+                    each.second + errors[(int) (each.phone / 50 % errors.length)], each.phone)
+                : each);
+    sort();
+    send(1000, 3000, 4000, 100_000, 300_000);
+
+    assertThat(cluster.fails()).isFalse();
+    assertThat(cluster.refused.keySet())
+        .allMatch(row -> reports.get(row.intValue() - 1).phone % 50 == 0);
+    assertThat(cluster.clock).isEqualTo(NOW + 19);
+  }
+
+  @Test
   void aStreamInDoubtCountsTheRowsBeforeIt() {
     steady(900, 0, 200, 10);
     sort();
