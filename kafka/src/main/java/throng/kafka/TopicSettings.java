@@ -188,8 +188,8 @@ public final class TopicSettings {
       return new KafkaConsumer<>(consumer, new ByteArrayDeserializer(), values);
     } catch (KafkaException e) {
       String cause = file + ": " + KafkaErrors.describe(e);
-      // DNS may only be down, and systemd does not restart a feed whose settings are wrong.
-      if (cause.contains("No resolvable bootstrap urls")) {
+      // systemd does not restart a feed whose settings are wrong.
+      if (KafkaErrors.isOutage(e)) {
         throw new IOException(cause, e);
       }
       throw new IllegalArgumentException(cause, e);
