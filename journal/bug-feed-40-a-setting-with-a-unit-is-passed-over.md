@@ -19,3 +19,9 @@ In a report's header, `radiusft`, `azimuthrad` and `speedkts` now stop the feed,
 A model tester still got one cell for 1.5 km: with the radius in the geometry and `radius_units` in the properties, with `distance_unit`, and with `units: "kms"`. A unit was sought only in the radius's own object, and under two names.
 A bare radius is now refused if any of the feature's objects has such a unit, other than metres. `kms` and `yds` are read. Two tests in `ExclusionFileTest` failed first.
 A plain `unit` with an unknown value is still passed over, since it may be a hospital's.
+
+## One unit for two settings
+
+A model tester found that the first fix gave a plain `unit` to both settings. With `radius=400,unit=m`, a `min_stay` of `90` became 90 minutes, and `90s` was refused.
+A plain `unit` is now the radius's alone, so the first is refused and the second read, as in 0.5.0. Leaving out only `m` was rejected: a hospital's unit `H` would still be hours.
+Three new cases of the two tests in `PlaceFileTest` failed first.

@@ -56,7 +56,7 @@ record PlaceInput(
       int first = Bytes.asList(bytes).stream().filter(b -> b > ' ').findFirst().orElse((byte) '{');
       table = first != '{' && first != '[';
       if (table) {
-        PlaceTable rows = table(file, bytes, document.getKey(), faults);
+        PlaceTable rows = table(file, bytes, document.getKey(), nameProperty, faults);
         Stations stations = new Stations(rows.stops(), notes::add);
         stations.places.forEach(
             stop -> rows.feature(stop).ifPresent(each -> features.add(stop.line(), each)));
@@ -74,9 +74,10 @@ record PlaceInput(
     return new PlaceInput(features.all(), parts, table, notes, faults);
   }
 
-  private static PlaceTable table(Path file, byte[] bytes, String prefix, List<String> faults) {
+  private static PlaceTable table(
+      Path file, byte[] bytes, String prefix, @Nullable String nameProperty, List<String> faults) {
     try {
-      return new PlaceTable(bytes, prefix, faults::add);
+      return new PlaceTable(bytes, prefix, nameProperty, faults::add);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + prefix + e.getMessage(), e);
     }

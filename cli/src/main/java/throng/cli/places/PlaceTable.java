@@ -31,9 +31,15 @@ final class PlaceTable {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int MAX_TITLE_LINES = 20;
 
+  /** The columns that may bear on a place, beside its position and {@link #nameColumn}. */
+  private static final Pattern READ =
+      Pattern.compile(
+          "stop_name|(stop_|@)?id|location_type|parent_station|units?|uom|(radius|min.*stay).*");
+
   private final List<Stop> stops = new ArrayList<>();
   private final Consumer<String> faults;
   private final String prefix;
+  private final String nameColumn;
   private final char separator;
   private List<String> header = List.of();
 
@@ -43,7 +49,8 @@ final class PlaceTable {
    * @param prefix goes before where each stands, such as {@code line 3}
    * @param faults is told of each row that can't be read
    */
-  PlaceTable(byte[] bytes, String prefix, Consumer<String> faults) {
+  PlaceTable(byte[] bytes, String prefix, @Nullable String nameProperty, Consumer<String> faults) {
+    nameColumn = nameProperty == null ? "name" : column(nameProperty);
     this.faults = faults;
     this.prefix = prefix;
     String text = text(bytes);
@@ -69,7 +76,7 @@ final class PlaceTable {
   private void take(CsvRecord row) {
     List<String> fields = row.getFields().stream().map(String::strip).toList();
     String line = prefix + "line " + row.getStartingLineNumber();
-    if (isHeader(fields)) {
+    if (isHeader(fields) && (header.isEmpty() || startsAnotherTable(fields))) {
       header = fields.stream().map(PlaceTable::column).toList();
     } else if (!header.isEmpty() && !String.join("", fields).isEmpty()) {
       if (takesInRows(fields)) {
@@ -86,6 +93,14 @@ final class PlaceTable {
     }
   }
 
+  /** Joined files each have a header, but a stop's cells may say X and Y too. */
+  private boolean startsAnotherTable(List<String> fields) {
+    List<String> names = fields.stream().map(PlaceTable::column).toList();
+    return header.containsAll(names)
+        || (fields.stream().allMatch(cell -> number(cell) == null)
+            && (names.contains(nameColumn) || names.contains("stop_name")));
+  }
+
   /** An address may have several lines, but only one of a row's lines has a position. */
   private boolean takesInRows(List<String> fields) {
     return String.join(String.valueOf(separator), fields)
@@ -99,11 +114,28 @@ final class PlaceTable {
   private void add(String line, List<String> fields) {
     ObjectNode cells = Json.MAPPER.createObjectNode();
     for (int i = 0; i < header.size(); i++) {
-      cells.put(header.get(i), i < fields.size() ? fields.get(i) : "");
+      String column = header.get(i);
+      String cell = i < fields.size() ? fields.get(i) : "";
+      String earlier = cells.path(column).asText();
+      if (earlier.isEmpty()) {
+        cells.put(column, cell);
+      } else if (!cell.isEmpty() && !cell.equals(earlier) && isRead(column)) {
+        faults.accept(
+            "%s: %s is given twice, with different values; rename one of its columns"
+                .formatted(line, column));
+        return;
+      }
     }
     Double lon = number(cells.path(first(LONGITUDES, cells)).asText());
     Double lat = number(cells.path(first(LATITUDES, cells)).asText());
     stops.add(new Stop(line, cells, lon == null || lat == null ? null : new Coordinate(lon, lat)));
+  }
+
+  private boolean isRead(String column) {
+    return column.equals(nameColumn)
+        || LATITUDES.contains(column)
+        || LONGITUDES.contains(column)
+        || READ.matcher(column).matches();
   }
 
   /** Empty if the row has a fault. */

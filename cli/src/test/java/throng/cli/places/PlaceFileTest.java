@@ -138,6 +138,9 @@ class PlaceFileTest {
           radiusInMetres,minStayMs | 400,300000
           radius,radius_units,min_stay,min_stay_unit | 0.4,km,5,min
           radius,units,min_stay | 0.4,kilometers,5m
+          radius,unit,min_stay | 400,m,300s
+          radius,unit,min_stay | 400,H,5m
+          radius,min_stay,radius,min_stay,note,note,, | 400,5m,,5m,a,b,c,d
           radius,unit,min_stay,max_stay,dwellings | 0.4 km,Cardiology,5m,2h,7
           """)
   void aSettingIsReadInItsUnit(String columns, String values) throws IOException {
@@ -163,6 +166,7 @@ class PlaceFileTest {
           radius,radius_km | 400,2 | radius_km
           min_dwell | 5m | min_dwell
           min_stay_weeks | 1 | min_stay_weeks
+          radius,unit,min_stay | 400,m,90 | min_stay
           """)
   void whatOnlyLooksLikeASettingIsRefusedByName(String columns, String values, String name) {
     assertThatIllegalArgumentException()
@@ -203,6 +207,33 @@ class PlaceFileTest {
     }
 
     assertThat(read(zip).keySet()).containsExactly("007", "8", "9", "r");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"X,Y", "Long,y", "lat,lon"})
+  void aRowIsNoHeaderWhateverItsCellsSay(String cells) throws IOException {
+    String file = "name,lat,lon,stand,shelter\nA,45,10,W,N\nB,%s," + cells + "\n";
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> add(file.formatted(",")))
+        .withMessageContaining("line 3: lon must be a number");
+    assertThat(add(file.formatted("45,10.1") + "C,45,10.2,Z,N\n")).containsOnlyKeys("A", "B", "C");
+  }
+
+  @Test
+  void joinedFilesMayEachHaveTheirOwnHeader() throws IOException {
+    assertThat(add("name,lat,lon\nA,45,10\nname,lat,lon\nB,45,10.1\nX,Y,stop_name\n10.2,45,C\n"))
+        .containsOnlyKeys("A", "B", "C");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"title", "lat", "lon", "id", "radius", "min_stay_s", "parent_station"})
+  void aRepeatedColumnThatIsReadMustAgree(String column) {
+    String file = "title,lat,lon,%1$s,%1$s\nA,45,10,400,500\n".formatted(column);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> add(file, "--name-property=title"))
+        .withMessageContaining("line 2: " + column + " is given twice");
   }
 
   @Test

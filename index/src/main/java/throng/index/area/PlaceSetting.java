@@ -27,6 +27,7 @@ final class PlaceSetting {
   static final PlaceSetting RADIUS =
       new PlaceSetting(
           "radius",
+          "(radius)?",
           ".*radius.*|(rad|radii|diam|diameter|buff?(er)?(dist|distance|size)?)(in)?(%1$s)?|r(%1$s)",
           Map.of(
               "m meter meters metre metres", 1.0,
@@ -37,10 +38,11 @@ final class PlaceSetting {
           Doubles::tryParse,
           "a number of metres, such as 80 or 62.5");
 
-  /** In milliseconds. */
+  /** In milliseconds. A plain {@code unit} is the radius's, and its {@code m} is no minute. */
   static final PlaceSetting MIN_STAY =
       new PlaceSetting(
           "min_stay",
+          "(minstay)",
           ".*min(stay|dwell).*|(stay|dwell)(time|duration)?(in)?(%1$s)?|min(time|duration)(in)?(%1$s)?",
           Map.of(
               "ms millis milliseconds", 1.0,
@@ -65,6 +67,7 @@ final class PlaceSetting {
 
   private PlaceSetting(
       String name,
+      String unitPrefix,
       String alike,
       Map<String, Double> spellings,
       Function<String, @Nullable Double> plain,
@@ -77,7 +80,7 @@ final class PlaceSetting {
     String anyUnit = String.join("|", units.keySet());
     stem = name.replace("_", "");
     named = Pattern.compile(stem + "(?:(?:in)?(" + anyUnit + "))?");
-    unitNamed = Pattern.compile("(" + stem + ")?" + UNIT);
+    unitNamed = Pattern.compile(unitPrefix + UNIT);
     this.alike = Pattern.compile(alike.formatted(anyUnit));
   }
 
