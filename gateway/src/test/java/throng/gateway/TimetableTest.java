@@ -11,7 +11,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import throng.model.Completeness;
 import throng.model.VaguePhones;
 
@@ -71,7 +72,6 @@ class TimetableTest {
   }
 
   @Test
-  @ExpectedToFail("est-71: once a late train's usual minutes are over, the range leaves it out")
   void anOverdueTrainIsInTheRange() {
     for (int week = 0; week < 3; week++) {
       publish(week * WEEK, 5 * SLOT, ARRIVES);
@@ -79,6 +79,38 @@ class TimetableTest {
     publish(3 * WEEK, LEAVES + 1, ARRIVES + 18);
 
     StationCrowds.assertHolds(ask(PLACE, "'to':'+10m'").get("peak"), 1200);
+  }
+
+  /** It used to come between two marks, on one, or just before the hour. */
+  @CartesianTest
+  void aTrainIsAwaitedUntilItHasBeen(
+      @Values(strings = {PLACE, AREA}) String where, @Values(ints = {ARRIVES, 54, 345}) int due) {
+    int comes = due + 3 * SLOT;
+    for (long start : new long[] {0, WEEK}) {
+      publishTrain(start, due);
+      publishTrain(start, (due / SLOT + 10) * SLOT - 6);
+    }
+    publish(2 * WEEK, comes - 4, comes - 2, comes);
+    StationCrowds.assertHolds(ask(where, "'from':'+1m'").get("mean"), 1200);
+
+    publishTrain(2 * WEEK, comes);
+    publish(2 * WEEK, comes + 2 * SLOT, comes + 2 * SLOT + 1, comes);
+    assertThat(ask(where, "'to':'+5m'").at("/peak/estimate/high").asInt()).isLessThan(800);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {PLACE, AREA})
+  void aTrainThatIsNotYetDueMayBeLate(String where) {
+    for (int week = 0; week < 3; week++) {
+      publish(week * WEEK, 0, 1, ARRIVES);
+      publish(week * WEEK, SLOT, SLOT + 1, ARRIVES);
+      publishTrain(week * WEEK, ARRIVES);
+      publish(week * WEEK, 2 * SLOT, 2 * SLOT + 1, ARRIVES);
+    }
+    publish(3 * WEEK, 6, ARRIVES);
+
+    StationCrowds.assertHolds(ask(where, "'from':'+7m'").get("mean"), 300);
+    StationCrowds.assertHolds(ask(where, "'from':'+11m'").get("mean"), 1200);
   }
 
   /** The train's crowd is stored in a region of 400 m, of which the area has a fifth. */
@@ -116,6 +148,13 @@ class TimetableTest {
     assertThat(client.events)
         .map(event -> event.data().at("/alert/forecast/state").asText())
         .containsExactly("unknown", "below");
+  }
+
+  /** Only its own epochs, and two on each side. */
+  private void publishTrain(long start, int arrives) {
+    int leaves = arrives + LEAVES - ARRIVES;
+    station.stay("train " + (start + arrives), 900, start + arrives, start + leaves);
+    publish(start, arrives - 2, leaves + 2, arrives);
   }
 
   private void publish(long start, int epochs, int arrives) {

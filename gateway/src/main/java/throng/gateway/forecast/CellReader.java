@@ -58,8 +58,9 @@ record CellReader(
     Subject subject = Subject.of(area, null, history);
     charge.accept(1 + reader.cost(subject, kinds, newest));
     CompletableFuture<Recent> recent = reader.recent(subject, newest, worker);
-    CompletableFuture<LongToDoubleFunction> today = reader.today(subject, newest, worker);
     CompletableFuture<Experience> experience = reader.experience(subject, kinds, newest, worker);
+    CompletableFuture<LongToDoubleFunction> today =
+        reader.today(subject, experience, newest, worker);
     return CompletableFuture.allOf(recent, today, experience)
         .thenApply(
             done ->

@@ -180,14 +180,36 @@ final class Experiences {
         .thenCompose(people -> learn(subject, key, people, newest, background));
   }
 
-  /** The marks tell which days have data, and so are worth reading in full. */
+  /**
+   * A train from before the hour may still be awaited. That half hour is dear to read for a drawn
+   * area, so it is read only if the hours after it have trains.
+   */
   private CompletableFuture<Experience> learn(
       Subject subject, Key key, LongToDoubleFunction atMarks, long newest, QuestionWorker worker) {
+    boolean isPlace = subject.place() != null;
+    return learn(subject, key, atMarks, newest, worker, isPlace)
+        .thenCompose(
+            learned ->
+                !isPlace && learned.hasTrains()
+                    ? learn(subject, key, atMarks, newest, worker, /* withEarlier= */ true)
+                    : completedFuture(learned));
+  }
+
+  /** The marks tell which days have data, and so are worth reading in full. */
+  private CompletableFuture<Experience> learn(
+      Subject subject,
+      Key key,
+      LongToDoubleFunction atMarks,
+      long newest,
+      QuestionWorker worker,
+      boolean withEarlier) {
     TrainingSet training = key.training;
     List<Long> inFull =
         training.betweenMarks
             ? slots.hours(
-                Experience.slotsInFull(epochs, training.hour, training.precedents, atMarks), newest)
+                Experience.slotsInFull(
+                    epochs, training.hour, training.precedents, atMarks, withEarlier),
+                newest)
             : List.of();
     return slots
         .read(subject, inFull, 1, newest, TIMEOUTS, worker)
@@ -204,7 +226,7 @@ final class Experiences {
                             key.fewest)));
   }
 
-  private static LongToDoubleFunction either(LongToDoubleFunction one, LongToDoubleFunction other) {
+  static LongToDoubleFunction either(LongToDoubleFunction one, LongToDoubleFunction other) {
     return epoch -> {
       double people = one.applyAsDouble(epoch);
       return Double.isNaN(people) ? other.applyAsDouble(epoch) : people;

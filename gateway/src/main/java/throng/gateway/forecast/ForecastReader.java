@@ -153,9 +153,9 @@ public final class ForecastReader {
         subject(plan, named != null && newest.summary().has(PlaceBlock.partitionOf(named.id())));
     long epoch = newest.summary().epoch();
     CompletableFuture<Recent> recent = recent(subject, epoch, worker);
-    CompletableFuture<LongToDoubleFunction> today = today(subject, epoch, worker);
     List<TrainingSet> kinds = precedents(plan, epoch);
     CompletableFuture<Experience> experience = experience(subject, kinds, epoch, worker);
+    CompletableFuture<LongToDoubleFunction> today = today(subject, experience, epoch, worker);
     if (experience.isDone() || Experiences.usesTiles(subject, kinds.get(0))) {
       learnAhead(subject, plan, epoch);
     }
@@ -227,7 +227,27 @@ public final class ForecastReader {
                     new ForecastInputs.OwnCounts(hours, summaries, readers.follower().frames())));
   }
 
+  /** The last hours' marks, and every epoch since shortly before a train that is due. */
   CompletableFuture<LongToDoubleFunction> today(
+      Subject subject,
+      CompletableFuture<Experience> experience,
+      long newest,
+      QuestionWorker worker) {
+    long slot = epochs.slot(newest);
+    long mark = slot * epochs.perSlot();
+    CompletableFuture<SlotReader.People> between =
+        experience.thenCompose(
+            learned -> {
+              List<Range<Long>> watched =
+                  learned.watchedFrom(epochs, newest).stream()
+                      .mapToObj(from -> Range.closed(epochs.slot(from), slot))
+                      .toList();
+              return slots.read(subject, slots.hours(watched, mark), 1, mark, TIMEOUTS, worker);
+            });
+    return todaysMarks(subject, newest, worker).thenCombine(between, Experiences::either);
+  }
+
+  private CompletableFuture<LongToDoubleFunction> todaysMarks(
       Subject subject, long newest, QuestionWorker worker) {
     long slot = epochs.slot(newest);
     return Futures.cached(

@@ -165,6 +165,17 @@ final class Analogues {
     return mismatch;
   }
 
+  /** From 0 to 1, and a half if the mismatch is so large. */
+  double likeness(double tolerance) {
+    return Double.isNaN(mismatch) ? 0 : 1 - Course.belief(mismatch, tolerance);
+  }
+
+  /** If the moment has more people than they had, how far they soon rose beyond it, in roots. */
+  double riseLeftIfAhead() {
+    double lead = moment.level() - Rows.median(levels.clone(), found);
+    return lead > 0 ? Math.max(0, orZero(Rows.median(scratch, changes(Vectors.FAR))) - lead) : 0;
+  }
+
   /** For so many slots ahead. */
   Outlook outlook(int slots) {
     int known = changes(slots);

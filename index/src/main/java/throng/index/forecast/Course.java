@@ -34,6 +34,21 @@ public record Course(LongToDoubleFunction people) {
 
   /** The same, if chance may have hidden so much of each part's change. */
   double trend(long from, long to, double chance) {
+    double least = even(from, to, chance);
+    return least > 0 ? least * least / (at(to) - at(from)) : 0;
+  }
+
+  /**
+   * As {@link #trend}. But if every part rose by more than chance, a step on top of that growth
+   * takes nothing away from it.
+   */
+  double growth(long from, long to, double chance) {
+    boolean clear = at(to) > at(from) && even(from, to, -chance) > 0;
+    return clear ? even(from, to, 0) : trend(from, to);
+  }
+
+  /** The size of the change, or as much of it as its flattest part allows. */
+  private double even(long from, long to, double chance) {
     double change = at(to) - at(from);
     double least = Math.abs(change);
     for (int part = 0; part < PARTS; part++) {
@@ -45,7 +60,21 @@ public record Course(LongToDoubleFunction people) {
         least = Math.min(least, UNEVEN * Math.max(0, pace));
       }
     }
-    return least > 0 ? least * least / change : 0;
+    return least;
+  }
+
+  /** The higher of the lowest numbers on the two sides of an epoch, itself included; or NaN. */
+  double floor(long from, long epoch, long to) {
+    return Math.max(lowest(from, epoch, at(epoch)), lowest(epoch, to, at(epoch)));
+  }
+
+  private double lowest(long from, long to, double atMost) {
+    double least = atMost;
+    for (long epoch = from; epoch <= to; epoch++) {
+      double then = at(epoch);
+      least = then < least ? then : least;
+    }
+    return least;
   }
 
   /** From 0 for a change well within chance, to 1 for one far beyond it. */

@@ -26,7 +26,10 @@ public record DailyPattern(List<Long> sameWeekday, List<Long> otherDays) {
   private static final int DAYS = 3;
 
   /** Two patterns that differ by less, in roots, may do so by chance. */
-  private static final double CHANCE = 4;
+  private static final double CHANCE = 6;
+
+  /** A few days' medians are noisy, so their difference is smoothed over so many slots each way. */
+  private static final int SMOOTHED = 2;
 
   /** That of the hour so long before another, from at most so many days back. */
   static DailyPattern of(
@@ -88,18 +91,31 @@ public record DailyPattern(List<Long> sameWeekday, List<Long> otherDays) {
   static double[] moved(double[] row, double[] from, double[] to) {
     double quietest = Arrays.stream(to).filter(Double::isFinite).min().orElse(Double.NaN);
     boolean hasOwn = Arrays.stream(from).anyMatch(Double::isFinite);
-    double[] more = new double[row.length];
-    double known = 0;
-    for (int i = row.length - 1; i >= 0; i--) {
+    double[] noisy = new double[row.length];
+    for (int i = 0; i < row.length; i++) {
       double own = hasOwn ? from[i] : quietest;
-      more[i] = (Rows.square(to[i]) - Rows.square(own)) * Course.belief(to[i] - own, CHANCE);
-      known = Double.isNaN(more[i]) ? known : more[i];
+      noisy[i] = (Rows.square(to[i]) - Rows.square(own)) * Course.belief(to[i] - own, CHANCE);
     }
+    // A heat map's row has only its two ends, which are no neighbours.
+    double[] more = row.length == Experience.ROW_LENGTH ? smoothed(noisy) : noisy;
+    double known = Arrays.stream(more).filter(Double::isFinite).findFirst().orElse(0);
     double[] moved = new double[row.length];
     for (int i = 0; i < row.length; i++) {
       known = Double.isNaN(more[i]) ? known : more[i];
       moved[i] = Math.sqrt(Math.max(0, Rows.square(row[i]) + known));
     }
     return moved;
+  }
+
+  /** A running median, which leaves a rush's rise as steep as it is. */
+  private static double[] smoothed(double[] row) {
+    return IntStream.range(0, row.length)
+        .mapToDouble(
+            at ->
+                Rows.medianOfKnown(
+                    IntStream.rangeClosed(at - SMOOTHED, at + SMOOTHED)
+                        .filter(near -> !Double.isNaN(row[at] + Rows.at(row, 2 * at - near)))
+                        .mapToDouble(near -> Rows.at(row, near))))
+        .toArray();
   }
 }

@@ -10,9 +10,11 @@ import throng.index.counts.Approximation;
 final class Expectation {
   private final IntFunction<Approximation> bySlots;
   private final double familiarity;
+  private final double ifEarly;
   private final @Nullable Approximation[] known = new Approximation[Experience.HORIZONS + 1];
 
-  Expectation(IntFunction<Approximation> bySlots, double familiarity) {
+  Expectation(IntFunction<Approximation> bySlots, double familiarity, double ifEarly) {
+    this.ifEarly = ifEarly;
     this.bySlots = bySlots;
     this.familiarity = familiarity;
     known[0] = Approximation.NOBODY;
@@ -21,6 +23,11 @@ final class Expectation {
   /** From 0 if no earlier moment was like this one, to 1 if it is as usual as any. */
   double familiarity() {
     return familiarity;
+  }
+
+  /** The same, but a crowd that is a little ahead of an earlier, far larger one counts as that. */
+  double ifEarly() {
+    return ifEarly;
   }
 
   /**

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import java.util.function.LongToDoubleFunction;
 import java.util.function.Supplier;
@@ -48,6 +49,9 @@ public final class Experience {
   /** Or, if that is more, by so many times what is usual for the area. */
   private static final double USUAL = 2;
 
+  /** A rise of so much in roots is half sure to be a crowd, and no ordinary day's. */
+  private static final double CROWD = 9;
+
   public static final Experience NONE =
       new Experience(
           0,
@@ -85,13 +89,20 @@ public final class Experience {
     return precedents.timesRead().stream().map(ago -> slots(first - ago, ROW_LENGTH)).toList();
   }
 
-  /** Those of which it reads every epoch. Takes the people in those first epochs, or NaN. */
+  /**
+   * Those of which it reads every epoch. Takes the people in those first epochs, or NaN, and
+   * whether a train from before the hour could be awaited.
+   */
   public static List<Range<Long>> slotsInFull(
-      Epochs epochs, Instant hour, Precedents precedents, LongToDoubleFunction people) {
+      Epochs epochs,
+      Instant hour,
+      Precedents precedents,
+      LongToDoubleFunction people,
+      boolean withEarlier) {
     LongFunction<double[]> rows = rows(epochs, hour, people);
     return Timetable.Times.of(precedents, ago -> hasData(rows.apply(ago)))
         .all()
-        .map(ago -> Ripple.slots(hour, ago))
+        .map(ago -> Ripple.slots(hour, ago, withEarlier ? Train.AWAITED_SLOTS : 0))
         .toList();
   }
 
@@ -167,6 +178,7 @@ public final class Experience {
         Suppliers.memoize(() -> Fit.of(others, fewest, NEAR_HORIZONS + 1, HORIZONS)),
         Timetable.Times.of(precedents, ago -> hasData(rows.apply(ago)))
             .read(
+                epochs,
                 ago -> new Ripple(epochs, hour, ago, rows.apply(ago), people, above),
                 ago -> new Ripple(epochs, hour, ago, clearRows.apply(ago), clear, above)));
   }
@@ -221,6 +233,25 @@ public final class Experience {
     return others.days().size();
   }
 
+  boolean isOfEvents() {
+    return others.week() == 1;
+  }
+
+  /** Whether crowds usually come and go within minutes, at about this time of day. */
+  public boolean hasTrains() {
+    return !timetable.trains().isEmpty();
+  }
+
+  /**
+   * From when every epoch of today is needed, to tell whether the trains that are due have been.
+   */
+  public OptionalLong watchedFrom(Epochs epochs, long newest) {
+    return timetable.trains().stream()
+        .filter(each -> each.isDue(newest, epochs.perSlot()))
+        .mapToLong(each -> each.first() - epochs.perSlot())
+        .min();
+  }
+
   Timetable timetable() {
     return timetable;
   }
@@ -236,10 +267,10 @@ public final class Experience {
     double position = (double) (unixMillis - firstMillis) / Epochs.SLOT_MILLIS;
     Analogues analogues = new Analogues(others, new Moment(position, level, in5, in15, in60));
     double tolerance = Math.max(USUAL * near.usualMismatch(), CHANCE + SHARE * level);
+    double rise = analogues.riseLeftIfAhead();
     return new Expectation(
         slots -> regression(slots).apply(analogues.outlook(slots)),
-        Double.isNaN(analogues.mismatch())
-            ? 0
-            : 1 - Course.belief(analogues.mismatch(), tolerance));
+        analogues.likeness(tolerance),
+        analogues.likeness(tolerance + rise * Course.belief(rise, CROWD)));
   }
 }

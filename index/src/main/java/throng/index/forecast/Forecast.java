@@ -3,6 +3,7 @@ package throng.index.forecast;
 import static throng.index.forecast.Rows.between;
 import static throng.index.forecast.Rows.square;
 
+import java.util.List;
 import throng.index.counts.Approximation;
 
 /**
@@ -22,15 +23,20 @@ public final class Forecast {
   /** Nor is so small a change of the root on those days believed. */
   private static final double CHANCE = 1.5;
 
+  /** Events share no timetable, so their changes must also be so many times the area's noise. */
+  private static final double NOISES = 2.7;
+
   /** Too few days to disagree can't show how far a change varies, so it errs by this share. */
   private static final double SIZE_ERROR = 0.25;
 
   private final boolean isPattern;
+  private final double chance;
   private final Today today;
   private final Experience experience;
   private final Expectation learned;
   private final Momentum momentum;
   private final Approximation swings;
+  private final List<Train> awaited;
   private final Vectors vectors;
   private final LeavingCrowds leaving;
   private final double phones;
@@ -46,7 +52,9 @@ public final class Forecast {
     learned = today.expectedBy(experience);
     momentum = new Momentum(today, vectors, leaving);
     isPattern = experience.precedents() >= FEWEST_FOR_A_PATTERN;
+    chance = experience.isOfEvents() ? Math.max(CHANCE, NOISES * today.noise()) : CHANCE;
     swings = today.swings();
+    awaited = experience.timetable().trains().stream().filter(each -> !today.hasHad(each)).toList();
   }
 
   /** The people present in an epoch after the newest. */
@@ -65,13 +73,17 @@ public final class Forecast {
         change =
             change
                 .blurred(SIZE_ERROR * Math.abs(change.value()))
-                .at(change.value() * Course.belief(change.value(), CHANCE));
+                .at(change.value() * Course.belief(change.value(), chance));
       }
       Approximation usual = people(present.value(), change);
+      double value =
+          Math.max(
+              between(then.value(), usual.value(), familiarity),
+              between(then.value(), usual.value(), learned.ifEarly()));
       then =
           Approximation.between(
               between(then.low(), usual.low(), familiarity),
-              between(then.value(), usual.value(), familiarity),
+              value,
               between(then.high(), usual.high(), familiarity));
     }
     // A blank may stand for nobody, and so may a forecast that stays within one.
@@ -80,7 +92,7 @@ public final class Forecast {
       then = then.holding(present);
     }
     then = then.holding(then.value() + swings.low()).holding(then.value() + swings.high());
-    then = experience.timetable().widen(then, epoch);
+    then = withTrains(then, epoch);
     then = leaving.widen(vectors.addTo(then, epoch), vectors, slots);
     // Changes are learned from estimates, so they can't show how far those are off themselves.
     double share = then.value() < present.value() ? Math.sqrt(then.value() / present.value()) : 1;
@@ -88,6 +100,15 @@ public final class Forecast {
         then.holding(
             new Approximation(then.value(), share * present.below(), share * present.above()));
     return then.at(Math.min(phones, then.value()));
+  }
+
+  private Approximation withTrains(Approximation people, long epoch) {
+    List<Train> possible =
+        awaited.stream()
+            .filter(each -> each.mayBeThere(epoch, vectors.newest(), vectors.epochs().perSlot()))
+            .toList();
+    Timetable timetable = experience.timetable();
+    return timetable.withAndWithout(possible, timetable.widen(people, epoch), epoch);
   }
 
   /** Some people, after their root has changed. */

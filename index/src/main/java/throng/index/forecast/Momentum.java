@@ -89,8 +89,8 @@ final class Momentum {
         vectors.counted() == Vectors.Counted.BY_CELLS || leaving.areMuchOf(vectors);
     double exodus = trend > 0 || !speakForIt ? 0 : Math.max(0, -farFlow - USUAL_OUTFLOW * now);
     double evidence = Math.sqrt(square(trend) + EXODUS_EVIDENCE * square(exodus));
-    // In roots, as the two limits are.
-    evidence /= 2 * Math.sqrt(Math.max(1, now) * part);
+    // In roots, as the two limits are. A step on top of growth does not make that less sure.
+    evidence /= 2 * Math.sqrt(Math.max(1, trend > 0 ? Math.min(now, today.onTrend()) : now) * part);
     double beyondChance = belief(evidence, TREND_CHANCE);
     clear = belief(Math.max(evidence, today.tide()), TREND_ROUGHNESS * today.roughness());
     // Where vectors show little of a fall, it goes on all the same.

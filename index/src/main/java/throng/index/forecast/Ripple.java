@@ -3,6 +3,8 @@ package throng.index.forecast;
 import com.google.common.collect.Range;
 import com.google.common.primitives.Floats;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongToDoubleFunction;
 import throng.model.Epochs;
 
@@ -18,6 +20,11 @@ final class Ripple {
 
   /** The hour, and the next, which its forecasts reach into. */
   private static final int SLOTS = 2 * Experience.SLOTS_AN_HOUR;
+
+  /** A train is higher than some epoch within so many slots on each side, by so much in roots. */
+  private static final int TRAIN_SLOTS = 2;
+
+  private static final double TRAIN_HEIGHT = 2 * CHANCE;
 
   private final int perSlot;
   private final long first;
@@ -37,8 +44,8 @@ final class Ripple {
       LongToDoubleFunction above) {
     this.row = row;
     perSlot = epochs.perSlot();
-    first = epochs.at(hour.toEpochMilli());
-    roots = new float[SLOTS * perSlot];
+    first = epochs.at(hour.toEpochMilli()) - (long) Train.AWAITED_SLOTS * perSlot;
+    roots = new float[(Train.AWAITED_SLOTS + SLOTS) * perSlot];
     float[] over = new float[roots.length];
     for (int i = 0; i < roots.length; i++) {
       long epoch = epochs.at(epochs.startMillis(first + i) - millisAgo);
@@ -48,9 +55,39 @@ final class Ripple {
     aboves = Floats.max(over) > 0 ? over : new float[0];
   }
 
-  /** The slots whose every epoch is read, as a closed range. */
-  static Range<Long> slots(Instant hour, long millisAgo) {
-    return Experience.slots(hour.toEpochMilli() - millisAgo, SLOTS);
+  /**
+   * The slots whose every epoch is read, as a closed range. It may begin so many before the hour.
+   */
+  static Range<Long> slots(Instant hour, long millisAgo, int before) {
+    return Experience.slots(
+        hour.toEpochMilli() - millisAgo - before * Epochs.SLOT_MILLIS, before + SLOTS);
+  }
+
+  /** In order of time. */
+  List<Train> trains() {
+    List<Train> trains = new ArrayList<>();
+    for (long epoch = first; epoch < first + roots.length; epoch++) {
+      long start = epoch;
+      long top = epoch;
+      for (; root(epoch) - floor(epoch) > TRAIN_HEIGHT; epoch++) {
+        top = root(epoch) > root(top) ? epoch : top;
+      }
+      // A mark with nothing known beside it shows no train.
+      if (epoch > start && !Double.isNaN(root(start - 1) + root(epoch))) {
+        trains.add(new Train(start, epoch - 1, riders(top), Rows.square(root(top)), above(top)));
+      }
+    }
+    return trains;
+  }
+
+  /** How many more it had in an epoch than both shortly before and shortly after; 0 if unknown. */
+  double riders(long epoch) {
+    return Rows.orZero(Rows.square(root(epoch)) - Rows.square(floor(epoch)));
+  }
+
+  private double floor(long epoch) {
+    long reach = (long) TRAIN_SLOTS * perSlot;
+    return new Course(this::root).floor(epoch - reach, epoch, epoch + reach);
   }
 
   /**
@@ -84,7 +121,7 @@ final class Ripple {
   }
 
   private double position(long epoch) {
-    return Experience.SLOTS_BEFORE + (double) (epoch - first) / perSlot;
+    return Experience.SLOTS_BEFORE - Train.AWAITED_SLOTS + (double) (epoch - first) / perSlot;
   }
 
   /** Where the row ends, the change does. */

@@ -9,6 +9,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import throng.index.counts.Approximation;
 import throng.index.forecast.Precedents.Precedent;
+import throng.model.Epochs;
 
 /**
  * What comes and goes between the five-minute marks, by the {@link Ripple}s of a few earlier times.
@@ -17,12 +18,16 @@ import throng.index.forecast.Precedents.Precedent;
  * @param events the latest, if one shapes the crowd now
  * @param weekly the latest days with today's weekday
  * @param daily the latest other days
+ * @param trains those of the days, if two days, and half of all, had one near that time
  */
-record Timetable(List<Ripple> events, List<Ripple> weekly, List<Ripple> daily) {
-  static final Timetable NONE = new Timetable(List.of(), List.of(), List.of());
+record Timetable(List<Ripple> events, List<Ripple> weekly, List<Ripple> daily, List<Train> trains) {
+  static final Timetable NONE = new Timetable(List.of(), List.of(), List.of(), List.of());
 
   /** The fewest whose median one odd day does not move. */
   private static final int FEW = 3;
+
+  /** Two days had the same train if they had one within so many slots of each other. */
+  private static final int SAME_TRAIN_SLOTS = 2;
 
   /** How many milliseconds ago each of them is. */
   record Times(List<Long> events, List<Long> weekly, List<Long> daily) {
@@ -55,12 +60,52 @@ record Timetable(List<Ripple> events, List<Ripple> weekly, List<Ripple> daily) {
       return Stream.of(events, weekly, daily).flatMap(List::stream);
     }
 
-    Timetable read(Function<Long, Ripple> ofEvent, Function<Long, Ripple> ofDay) {
+    Timetable read(Epochs epochs, Function<Long, Ripple> ofEvent, Function<Long, Ripple> ofDay) {
+      List<Ripple> sameWeekday = weekly.stream().map(ofDay).toList();
+      List<Ripple> others = daily.stream().map(ofDay).toList();
+      List<List<Train>> byDay =
+          Stream.concat(sameWeekday.stream(), others.stream()).map(Ripple::trains).toList();
       return new Timetable(
           events.stream().map(ofEvent).toList(),
-          weekly.stream().map(ofDay).toList(),
-          daily.stream().map(ofDay).toList());
+          sameWeekday,
+          others,
+          byDay.stream()
+              .flatMap(List::stream)
+              .filter(each -> isUsual(epochs, each, byDay))
+              .toList());
     }
+
+    private static boolean isUsual(Epochs epochs, Train train, List<List<Train>> byDay) {
+      Predicate<Train> same =
+          other ->
+              Math.abs(other.first() - train.first()) <= (long) SAME_TRAIN_SLOTS * epochs.perSlot();
+      long days = byDay.stream().filter(day -> day.stream().anyMatch(same)).count();
+      return days > 1 && 2 * days >= byDay.size();
+    }
+  }
+
+  /** A range that holds each of some trains being there in an epoch, and none of them being. */
+  Approximation withAndWithout(List<Train> awaited, Approximation people, long epoch) {
+    double onTime = 0;
+    for (Ripple day : trains.isEmpty() ? List.<Ripple>of() : Iterables.concat(weekly, daily)) {
+      onTime = Math.max(onTime, day.riders(epoch));
+    }
+    double others = Math.max(0, people.value() - onTime);
+    Approximation wide = people;
+    for (Train train : trains) {
+      if (train.first() <= epoch && epoch <= train.last()) {
+        wide = wide.holding(byChance(Math.min(others, train.peak() - train.riders())));
+      }
+    }
+    for (Train train : awaited) {
+      double with = Math.max(train.peak(), others + train.riders());
+      wide = wide.holding(byChance(with)).holding(with + train.above());
+    }
+    return wide;
+  }
+
+  private static Approximation byChance(double people) {
+    return Forecast.people(people, Approximation.normal(0, 1));
   }
 
   /** The change in roots between two epochs, beyond that of the rows. */
@@ -77,15 +122,13 @@ record Timetable(List<Ripple> events, List<Ripple> weekly, List<Ripple> daily) {
     return onMostDays(ripple -> ripple.height(epoch));
   }
 
-  /** Trains run early and late, so a range holds what any one of the days had at that moment. */
+  /** Timetables change, so a range holds what any one of the days had at that moment. */
   Approximation widen(Approximation people, long epoch) {
     Approximation wide = people.holding(people.value() + usualAbove(people.value(), epoch));
     for (Ripple day : Iterables.concat(weekly, daily)) {
       if (Math.abs(day.height(epoch)) > Ripple.CHANCE) {
         double then = Rows.square(day.root(epoch));
-        wide =
-            wide.holding(Forecast.people(then, Approximation.normal(0, 1)))
-                .holding(then + day.above(epoch));
+        wide = wide.holding(byChance(then)).holding(then + day.above(epoch));
       }
     }
     return wide;
@@ -118,6 +161,6 @@ record Timetable(List<Ripple> events, List<Ripple> weekly, List<Ripple> daily) {
     }
     double agreed =
         Doubles.constrainToRange(0, sorted[(sorted.length - 1) / 2], sorted[sorted.length / 2]);
-    return agreed * Course.belief(agreed, Ripple.CHANCE);
+    return Math.abs(agreed) > Ripple.CHANCE ? agreed * Course.belief(agreed, Ripple.CHANCE) : 0;
   }
 }

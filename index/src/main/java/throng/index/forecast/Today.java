@@ -6,6 +6,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongToDoubleFunction;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import throng.index.counts.Approximation;
 import throng.model.Epochs;
 
@@ -49,7 +52,8 @@ public final class Today {
    *
    * @param present the estimate in the newest epoch
    * @param earlier that in an earlier one, or NaN. It is asked about every epoch of the last five
-   *     minutes, and the first of each of the last {@link #SLOTS}.
+   *     minutes, and the first of each of the last {@link #SLOTS}. While a train is due, it is also
+   *     asked about every epoch from {@link Experience#watchedFrom}.
    */
   public Today(Epochs epochs, long newest, Approximation present, LongToDoubleFunction earlier) {
     this.epochs = epochs;
@@ -58,8 +62,10 @@ public final class Today {
     course = new Course(epoch -> epoch == newest ? present.value() : earlier.applyAsDouble(epoch));
     Arrays.setAll(row, ago -> Math.sqrt(course.at((epochs.slot(newest) - ago) * epochs.perSlot())));
     jitter = jitter(epochsOf(STOP_MILLIS));
-    steady = course.trend(newest - epochs.perSlot(), newest);
-    trend = withNewFall();
+    long from = newest - epochs.perSlot();
+    steady = course.trend(from, newest);
+    double falling = withNewFall();
+    trend = falling == steady ? course.growth(from, newest, chance(course.at(from))) : falling;
   }
 
   /** The epochs that it needs most, for a reader to whom each is dear. */
@@ -101,9 +107,22 @@ public final class Today {
     return Math.max(0, Math.sqrt(course.at(epoch)) - experience.timetable().height(epoch));
   }
 
+  /** Whether half of a train's riders have come and gone, since shortly before it was due. */
+  boolean hasHad(Train train) {
+    long from = train.first() - epochs.perSlot();
+    return train.isDue(newest, epochs.perSlot())
+        && LongStream.range(from, newest)
+            .anyMatch(at -> course.at(at) - course.floor(from, at, newest) > train.riders() / 2);
+  }
+
   /** The change in five minutes at the present pace. */
   double trend() {
     return trend;
+  }
+
+  /** The people now, if only the trend had moved them in the last five minutes. */
+  double onTrend() {
+    return course.at(newest - epochs.perSlot()) + trend;
   }
 
   /** What the trend may be, if only chance made the last five minutes uneven. */
@@ -127,7 +146,8 @@ public final class Today {
         : Rows.between(
             steady,
             fall * epochs.perSlot() / minute,
-            Course.belief(fall, chance() / 2) * Course.belief(faster, JITTERS * jitter));
+            Course.belief(fall, chance(present.value()) / 2)
+                * Course.belief(faster, JITTERS * jitter));
   }
 
   private long epochsOf(long millis) {
@@ -145,7 +165,8 @@ public final class Today {
     long lately = epochsOf(STOP_MILLIS);
     double grown = Math.max(0, present.value() - course.at(newest - lately));
     double missing = trend * lately / epochs.perSlot() - 2 * grown;
-    double chance = JITTERS * jitter < chance() ? JITTERS * jitter : chance();
+    double chance =
+        JITTERS * jitter < chance(present.value()) ? JITTERS * jitter : chance(present.value());
     return missing > 0 ? Course.belief(missing, chance) : 0;
   }
 
@@ -161,8 +182,8 @@ public final class Today {
   }
 
   /** Two deviations of a count by chance. */
-  private double chance() {
-    return 2 * Math.sqrt(present.value() + NOISE_PHONES);
+  private static double chance(double people) {
+    return 2 * Math.sqrt(people + NOISE_PHONES);
   }
 
   /**
@@ -174,7 +195,7 @@ public final class Today {
     for (int ago = 1; ago <= epochs.perSlot(); ago++) {
       double onTrend = present.value() - steady * ago / epochs.perSlot();
       double off = Rows.orZero(course.at(newest - ago) - onTrend);
-      swings = swings.holding(off * Course.belief(off, chance()));
+      swings = swings.holding(off * Course.belief(off, chance(present.value())));
     }
     return swings;
   }
@@ -184,11 +205,17 @@ public final class Today {
    * none, or a young area would be judged by the start of its first trend alone.
    */
   double roughness() {
-    double sum = 0;
-    for (int ago = 1; ago < ROUGH_SLOTS; ago++) {
-      sum += Rows.orZero(Math.abs(row[ago - 1] - 2 * row[ago] + row[ago + 1]));
-    }
-    return sum / (ROUGH_SLOTS - 1);
+    return turns().sum() / (ROUGH_SLOTS - 1);
+  }
+
+  /** The median such turn, which a crowd's coming does not raise. */
+  double noise() {
+    return Rows.medianOfKnown(turns());
+  }
+
+  private DoubleStream turns() {
+    return IntStream.range(1, ROUGH_SLOTS)
+        .mapToDouble(ago -> Rows.orZero(Math.abs(row[ago - 1] - 2 * row[ago] + row[ago + 1])));
   }
 
   /** The root mean square of the changes over so many slots, in roots; 0 if none is known. */

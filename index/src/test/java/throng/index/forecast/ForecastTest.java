@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.index.counts.Approximation;
 import throng.model.Epochs;
 
@@ -31,12 +30,30 @@ class ForecastTest {
 
   /** It grew by 80 in the first third of five minutes, and by 520 in the rest. */
   @Test
-  @ExpectedToFail("est-68: a forecast falls when its crowd's growth quickens")
   void moreArrivalsDoNotLowerTheForecast() {
     LongToDoubleFunction growing = at -> Math.max(1000, Math.max(1240 + 8 * at, 1600 + 26 * at));
 
     assertThat(later(90, at -> at == 0 ? 1900 : growing.applyAsDouble(at)).value())
         .isGreaterThanOrEqualTo(later(90, growing).value());
+  }
+
+  /** Yesterday it had 110 now, and 750 a quarter of an hour later. */
+  @ParameterizedTest
+  @ValueSource(ints = {110, 150, 190, 220})
+  void aCrowdThatIsALittleAheadOfYesterdaysIsStillExpected(int now) {
+    LongToDoubleFunction filling = at -> Math.max(43, Math.min(750, 110 + at * 640 / 90.0));
+
+    assertThat(
+            later(
+                    90,
+                    at ->
+                        at == 0
+                            ? now
+                            : at < -DAY - 720
+                                ? Double.NaN
+                                : filling.applyAsDouble(at < -DAY / 2 ? at + DAY : at))
+                .value())
+        .isGreaterThan(700);
   }
 
   @Test
