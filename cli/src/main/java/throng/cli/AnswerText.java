@@ -47,15 +47,23 @@ final class AnswerText {
     if (isShort(answer, people)) {
       table.add("complete", "no: phones may be missing (coverage " + coverage(answer) + ")");
     }
-    if (answer.path("withheld_at_most").asLong() > 0) {
-      table.add("withheld", "at most " + text(answer, "withheld_at_most") + ", where too few are");
+    boolean uncounted = answer.path("uncounted").asBoolean();
+    if (uncounted) {
+      table.add("uncounted", "a crowd may be here that is not counted: " + whyUncounted(answer));
+    } else if (answer.path("withheld_at_most").asLong() > 0) {
+      table.add(
+          "withheld",
+          "at most " + text(answer, "withheld_at_most") + ", where too few were counted");
     }
     if (people.path("estimate").isNull()
         && answer.path("coverage").asDouble(1) == 1
+        && !uncounted
         && !answer.has("blur")
         && people.path("min").asLong() == 0
         && answer.path("withheld_at_most").asLong() > 0) {
-      table.add("", "too few phones are here to show, so that none stands out: try a larger area");
+      table.add(
+          "",
+          "too few phones were counted here to show, so that none stands out: try a larger area");
       if (mayHoldBackLess) {
         table.add("", TRIAL_ADVICE);
       }
@@ -70,6 +78,12 @@ final class AnswerText {
         + "\n\n"
         + table
         + (answer.has("series") ? "\n\n" + series(answer.path("series")) : "");
+  }
+
+  private static String whyUncounted(JsonNode answer) {
+    return answer.has("blur")
+        ? "its positions would be too coarse"
+        : "a place counts a phone only once it is known to have stayed for its min_stay";
   }
 
   /** The one number to use, and what it is. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Json;
 
 class AnswerTextTest {
@@ -66,7 +65,6 @@ class AnswerTextTest {
   }
 
   @Test
-  @ExpectedToFail("est-69: a crowd that has yet to prove its min_stay is called too few")
   void aCrowdThatIsNotYetCountedIsNotTooFew() throws IOException {
     String answer =
         """
@@ -74,6 +72,19 @@ class AnswerTextTest {
         """;
 
     assertThat(AnswerText.of(Json.MAPPER.readTree(answer))).doesNotContain("too few phones are");
+  }
+
+  @Test
+  void saysThatACrowdMayBeUncountedAndAdvisesNoLargerArea() throws IOException {
+    String answer =
+        """
+        {"people": {"count": 0, "min": 0, "max": 3200, "estimate": null}, "withheld_at_most": 3200,
+         "uncounted": true}
+        """;
+
+    assertThat(AnswerText.of(Json.MAPPER.readTree(answer)))
+        .contains("a crowd may be here", "min_stay")
+        .doesNotContain("too few", "larger area");
   }
 
   @Test

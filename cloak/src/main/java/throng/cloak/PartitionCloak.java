@@ -41,7 +41,8 @@ public final class PartitionCloak {
       CellTally.Visitor visitor) {
     Preconditions.checkArgument(
         holdback.scale() == rules.holdback(), "the holdback is not the one that the rules name");
-    TileCloak cloak = new TileCloak(grid, new MotionRule(parameters), rules.k(), holdback, epoch);
+    TileCloak cloak =
+        new TileCloak(grid, new MotionRule(parameters, grid), rules.k(), holdback, epoch);
     CellTally.Cursor[] cursors =
         tallies.stream().map(CellTally.Cursor::new).toArray(CellTally.Cursor[]::new);
     CloakedObjects.Builder objects = new CloakedObjects.Builder();

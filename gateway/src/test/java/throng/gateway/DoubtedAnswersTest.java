@@ -10,7 +10,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Box;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
@@ -120,11 +119,38 @@ class DoubtedAnswersTest {
   }
 
   @Test
-  @ExpectedToFail("est-70: the range misses a crowd that stands near the edge of its wide cell")
   void theRangeHoldsACrowdAnywhereWithinItsAccuracy() {
     cluster.publisher.state(doubt(0, new Crowd(region, CROWD, 2100, 0)));
 
     assertHolds(ask(publish(0), grid.region(tile + 1, 2, 6), 1100).get("people"), CROWD);
+  }
+
+  @Test
+  void soItDoesIfTheCellIsNoFullerThanTheOthers() {
+    cluster.publisher.state(
+        new PositionDoubt(
+            ImmutableSortedMap.of(grid.quarterPatch(tile), new Square(CROWD, 100, 2100, 0)),
+            PositionDoubt.NONE.elsewhere(),
+            List.of(),
+            0,
+            0));
+
+    JsonNode people = ask(publish(0), grid.region(tile, 2, 8), 200).get("people");
+
+    assertHolds(people, CROWD);
+    assertThat(people.at("/estimate/high").asInt()).isLessThan(CROWD + 200);
+  }
+
+  @Test
+  void anAnswerSaysWhenABlankMayHideACrowd() {
+    cluster.publisher.state(VaguePhones.NONE);
+    assertThat(ask(publish(0), grid.region(tile + 1, 2, 6), 200).has("uncounted")).isFalse();
+    cluster.publisher.state(doubt(20_000));
+
+    JsonNode answer = ask(publish(20_000), grid.region(tile + 1, 2, 6), 200);
+
+    assertThat(answer.at("/people/estimate").isNull()).isTrue();
+    assertThat(answer.path("uncounted").asBoolean()).isTrue();
   }
 
   private static StationCrowds stationWithBlur(int metres) {

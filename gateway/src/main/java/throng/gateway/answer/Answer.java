@@ -24,6 +24,7 @@ import throng.gateway.question.KeyClock;
  * @param dataShare the share of its epochs that are not gaps
  * @param clipped whether part of the area was outside the service area
  * @param blur the typical accuracy in metres of its old or coarse positions, if it rests on any
+ * @param uncounted whether it has no estimate because a crowd may be there that is not yet counted
  * @param excluded the share of its ground and time that is excluded, if any is
  */
 public record Answer(
@@ -44,6 +45,7 @@ public record Answer(
     @JsonProperty("data_share") BigDecimal dataShare,
     boolean clipped,
     @JsonInclude(Include.NON_NULL) @Nullable Integer blur,
+    @JsonInclude(Include.NON_DEFAULT) boolean uncounted,
     @JsonInclude(Include.NON_NULL) @Nullable BigDecimal excluded) {
 
   /**
@@ -126,6 +128,7 @@ public record Answer(
         dataShare,
         clipped,
         blur,
+        uncounted,
         excluded);
   }
 

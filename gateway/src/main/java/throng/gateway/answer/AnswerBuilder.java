@@ -248,6 +248,7 @@ public final class AnswerBuilder {
             whole.dataShare(window.length()),
             clipped,
             whole.estimates().grounds().blur(),
+            whole.estimates().grounds().statesUncounted(),
             null);
     return new ForecastFields(plan).addTo(answer, forecast);
   }

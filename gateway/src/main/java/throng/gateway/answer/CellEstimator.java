@@ -57,10 +57,12 @@ final class CellEstimator {
       long max,
       AreaDoubt doubt) {
     AreaEstimator estimator = new AreaEstimator(totals, frame.grid().tiles(), frame.minCell());
-    Basis ifBlank = doubt.withheld().value() > 0 ? Basis.UNCOUNTED : Basis.BLANK;
+    boolean blank = estimator.isBlank(evidence) && doubt.strays().inCrowds() == 0;
+    boolean mayLackCrowd =
+        doubt.withheld().value() > 0 || doubt.strayed(figure) > AreaEstimator.hidden(frame.rules());
+    Basis ifBlank = mayLackCrowd ? Basis.UNCOUNTED : Basis.BLANK;
     return new EpochEstimate(
         estimator.estimate(evidence, figure, min, max, doubt),
-        Grounds.of(estimator.isBlank(evidence) ? ifBlank : Basis.RELEASED, frame.k(), totals)
-            .doubting(doubt));
+        Grounds.of(blank ? ifBlank : Basis.RELEASED, frame.k(), totals).doubting(doubt));
   }
 }

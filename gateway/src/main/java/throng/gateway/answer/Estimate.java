@@ -35,11 +35,12 @@ public record Estimate(double exactValue, double exactLow, double exactHigh, int
   }
 
   /**
-   * Whether the value would mislead without its range, which is over twice as wide as it is large.
+   * Whether the value would mislead without its range, which is over twice as wide as it is large,
+   * and reaches under half of it. A village's range is wide only upwards, and its value is good.
    * Closed answers of estimators 0 and 1 must stay as they are, and never say so.
    */
   public boolean isInSeriousDoubt() {
-    return estimator >= 2 && known() && high() - low() > 2 * value();
+    return estimator >= 2 && known() && high() - low() > 2 * value() && 2 * low() < value();
   }
 
   public long value() {

@@ -69,6 +69,7 @@ public final class ExcludedMarks {
         answer.dataShare(),
         answer.clipped(),
         all ? null : answer.blur(),
+        !all && answer.uncounted(),
         share);
   }
 

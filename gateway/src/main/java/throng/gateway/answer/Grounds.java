@@ -66,6 +66,11 @@ public record Grounds(
     return doubted == 0 ? null : (int) Math.round(blurMetres);
   }
 
+  /** An answer's {@code uncounted}. Closed answers of estimators 0 and 1 must stay without it. */
+  boolean statesUncounted() {
+    return estimator >= 2 && basis == Basis.UNCOUNTED;
+  }
+
   /** Of an epoch that is predicted from this one. */
   Grounds predicting(Basis itsBasis) {
     return new Grounds(itsBasis, k, admitted, placed, true, estimator, doubted, blurMetres);

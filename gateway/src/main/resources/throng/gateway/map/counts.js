@@ -83,6 +83,7 @@ function details(answer, k) {
     !words && passing && forecast?.earlier_days === 0 && "There is no earlier day to go by yet.",
     withheld_at_most > 0 && `Up to ${whole(withheld_at_most)} may be withheld for privacy.`,
     words === WITHHELD && WHY_WITHHELD,
+    answer.uncounted && "A crowd may be here that is not counted yet.",
     whyBlurred(answer),
     words && answer.blur && "This may be too small to count from them. Try a larger area.",
   ].filter(Boolean);

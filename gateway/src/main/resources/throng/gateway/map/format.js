@@ -37,7 +37,7 @@ export function inPlaceOf({ estimate, count, min }, about, k) {
   if (count === null || isUnknown(about)) return "No data";
   if (estimate === null) {
     if (about.excluded) return EXCLUDED;
-    const few = !about.blur && min < k && count < k + about.withheld_at_most;
+    const few = !about.blur && !about.uncounted && min < k && count < k + about.withheld_at_most;
     return few && about.coverage > 0 && about.complete !== false ? WITHHELD : "No estimate";
   }
   return !estimate && min === 0 && count < about.withheld_at_most ? WITHHELD : null;

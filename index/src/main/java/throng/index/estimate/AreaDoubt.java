@@ -29,6 +29,7 @@ import throng.model.PositionDoubt.Square;
  * @param withheld its part of those that are in no region
  * @param crowds those at its outline
  * @param unnamedChange what the manifest states of the regions that it does not name
+ * @param strays none under estimators 0 and 1, whose closed answers must stay as they are
  */
 public record AreaDoubt(
     double share,
@@ -36,9 +37,11 @@ public record AreaDoubt(
     double blurMetres,
     Approximation withheld,
     List<Nearby> crowds,
-    int unnamedChange) {
+    int unnamedChange,
+    Strays strays) {
 
-  public static final AreaDoubt NONE = new AreaDoubt(0, 0, 0, Approximation.NOBODY, List.of(), 0);
+  public static final AreaDoubt NONE =
+      new AreaDoubt(0, 0, 0, Approximation.NOBODY, List.of(), 0, Strays.NONE);
 
   /** The deviation that age and blur add, as a share of the phones of an area 1 km broad. */
   private static final double ERROR = 0.14;
@@ -66,6 +69,9 @@ public record AreaDoubt(
   /** About how far a crowd walks before most of its phones have been heard again. */
   private static final double WALK_METRES = 800;
 
+  /** The smallest that a manifest can state. */
+  private static final double LEAST_SHARE = 0.01;
+
   private static final double TILES_OF_SQUARE = 16;
 
   /** A {@link Crowd} at an area's outline. */
@@ -77,7 +83,14 @@ public record AreaDoubt(
     return totals
         .parts()
         .get(ManifestPart.POSITION_DOUBT)
-        .map(stated -> inSquares(stated, grid, squares.get()).near(stated, grid, shape))
+        .map(
+            stated ->
+                inSquares(stated, grid, squares.get())
+                    .near(
+                        stated,
+                        grid,
+                        shape,
+                        totals.estimator() < 2 ? Strays.NONE : strays(stated, grid, shape)))
         .orElse(NONE);
   }
 
@@ -121,7 +134,8 @@ public record AreaDoubt(
             sum.blur / sum.phones,
             Approximation.between(sum.leastWithheld, sum.withheld, sum.mostWithheld),
             List.of(),
-            stated.unnamedChange());
+            stated.unnamedChange(),
+            Strays.NONE);
   }
 
   /** Of squares, each by the area's share of it. */
@@ -148,9 +162,9 @@ public record AreaDoubt(
   }
 
   /** Only a crowd near the outline matters: one that is well inside stays inside. */
-  private AreaDoubt near(PositionDoubt stated, Grid grid, Shape shape) {
+  private AreaDoubt near(PositionDoubt stated, Grid grid, Shape shape, Strays around) {
     List<Nearby> near =
-        withinReach(stated, grid, shape.envelope())
+        withinReach(stated, grid, shape.envelope(), PositionDoubt.MAX_BLUR_METRES / 2.0)
             .filter(crowd -> around(crowd, crowd.blurMetres() / 2.0, grid, shape) != Share.OUTSIDE)
             .filter(
                 crowd ->
@@ -164,12 +178,27 @@ public record AreaDoubt(
                         crowd.change(),
                         crowd.unseenChange(grid)))
             .toList();
-    return new AreaDoubt(share, most, blurMetres, withheld, near, unnamedChange);
+    // An area with no such position of its own is still in doubt, if those around it reach it.
+    return share == 0 && around.most() > 0
+        ? new AreaDoubt(
+            LEAST_SHARE, most, around.blurMetres(), withheld, near, unnamedChange, around)
+        : new AreaDoubt(share, most, blurMetres, withheld, near, unnamedChange, around);
+  }
+
+  private static Strays strays(PositionDoubt stated, Grid grid, Shape shape) {
+    return Strays.of(
+        stated,
+        grid,
+        shape,
+        withinReach(stated, grid, shape.envelope(), PositionDoubt.MAX_BLUR_METRES)
+            .filter(crowd -> around(crowd, crowd.blurMetres(), grid, shape) != Share.OUTSIDE)
+            .toList());
   }
 
   /** A country names thousands, so only the tiles that the greatest blur reaches are looked at. */
-  private static Stream<Crowd> withinReach(PositionDoubt stated, Grid grid, Rectangle box) {
-    double cells = PositionDoubt.MAX_BLUR_METRES / 2.0 / grid.minCell();
+  private static Stream<Crowd> withinReach(
+      PositionDoubt stated, Grid grid, Rectangle box, double metres) {
+    double cells = metres / grid.minCell();
     double north = cells * grid.cellHeight();
     return IntStream.rangeClosed(
             grid.tileRowAt(box.south() - north), grid.tileRowAt(box.north() + north))
@@ -221,6 +250,23 @@ public record AreaDoubt(
 
   /** From the positions that were counted in an area to the phones that were really there. */
   public Approximation widen(Approximation counted, Figure figure) {
+    Approximation wide = byItsOwn(counted, figure);
+    double strayed = strayed(figure);
+    return strayed == 0 ? wide : wide.holding(counted.value() + strayed);
+  }
+
+  /** The most phones that may be in an area while their positions are around it. */
+  public double strayed(Figure figure) {
+    return Math.max(strays.inCrowds(), strays.gatheredIn(figure));
+  }
+
+  /** A crowd's phones for each position in an area, if the blur is so many times its breadth. */
+  static double ifGathered(double blurred) {
+    double radii = 0.5 / (WIDEST_CELL * blurred);
+    return -1 / StrictMath.expm1(-GATHERED * radii * radii);
+  }
+
+  private Approximation byItsOwn(Approximation counted, Figure figure) {
     if (share == 0) {
       return counted;
     }
@@ -229,9 +275,7 @@ public record AreaDoubt(
     double factor =
         StrictMath.exp(Approximation.REACH * ERROR * Math.sqrt(1000 / figure.breadth()));
     // The same positions come of an even spread, and of one crowd in the area's middle.
-    double radii = 0.5 / (WIDEST_CELL * blurred);
-    double ifGathered = -1 / StrictMath.expm1(-GATHERED * radii * radii);
-    double above = Math.min(most, doubted * (Math.max(factor, ifGathered) - 1));
+    double above = Math.min(most, doubted * (Math.max(factor, ifGathered(blurred)) - 1));
     Approximation wide =
         counted
             .plus(new Approximation(0, doubted * (1 - 1 / factor), above))

@@ -42,8 +42,8 @@ public final class AreaEstimator {
   /** A lean of so many deviations is half believed. */
   private static final double CLEAR_LEAN = 2;
 
-  /** A crowd leaves at most so many {@link #hidden} ones to the widest regions that it lies in. */
-  private static final double MOST_PASSED_UP = 6;
+  /** The variance was fitted to errors that the spill now explains, up to this share of a reach. */
+  private static final double EXPLAINED = 0.15;
 
   /** An area may hold so many times its share of the phones with no position. */
   public static final double CROWDED = 2;
@@ -58,8 +58,6 @@ public final class AreaEstimator {
    * @param lean how many more are inside if the density changes at the outline; may be negative
    * @param tiles the sum of its shares of all tiles
    * @param releasing the same, of those that hold an object
-   * @param outer what was put outside it, of the regions that it cuts
-   * @param inner what was put inside
    */
   public record Evidence(
       double users,
@@ -67,8 +65,8 @@ public final class AreaEstimator {
       double lean,
       double tiles,
       double releasing,
-      Spill outer,
-      Spill inner) {
+      Spill spill,
+      OutlineFit fit) {
     /** From a count and shares in units of {@link Share#WHOLE}, and one row of the sums. */
     public static Evidence of(long count, OutlineSums sums, int row, long tiles, long releasing) {
       double whole = (double) Share.WHOLE;
@@ -78,14 +76,8 @@ public final class AreaEstimator {
           sums.get(OutlineSum.LEAN, row),
           tiles / whole,
           releasing / whole,
-          new Spill(
-              sums.get(OutlineSum.OUTER_USERS, row),
-              sums.get(OutlineSum.OUTER_COMPARED, row),
-              sums.get(OutlineSum.OUTER_EXCESS, row)),
-          new Spill(
-              sums.get(OutlineSum.INNER_USERS, row),
-              sums.get(OutlineSum.INNER_COMPARED, row),
-              sums.get(OutlineSum.INNER_EXCESS, row)));
+          Spill.of(sums, row),
+          OutlineFit.of(sums, row));
     }
   }
 
@@ -127,8 +119,7 @@ public final class AreaEstimator {
     this.minCell = minCell;
     Rules rules = totals.rules();
     leftOver = OpenGroundRest.leftOver(rules);
-    double sd = HoldbackSpec.STILL.scaled(rules.holdback()).sd();
-    leftOverVariance = sd * sd + (double) rules.k() * rules.k() / 12;
+    leftOverVariance = leftOverVariance(rules);
     hidden = hidden(rules);
     releasingTiles = totals.releasingTiles();
     blankTiles = tiles - releasingTiles;
@@ -153,6 +144,12 @@ public final class AreaEstimator {
     return totals instanceof EpochTotals.V2 second
         ? (double) Math.max(1, second.coverage().admitted()) / Completeness.WHOLE
         : 1;
+  }
+
+  /** Of what one pool passes up. */
+  static double leftOverVariance(Rules rules) {
+    double sd = HoldbackSpec.STILL.scaled(rules.holdback()).sd();
+    return sd * sd + (double) rules.k() * rules.k() / 12;
   }
 
   /** The largest crowd that often releases nothing of its own. */
@@ -200,7 +197,9 @@ public final class AreaEstimator {
     if (unstated != null) {
       counted = unstated.widen(counted, area, inItsBlank, ofReleasing);
     }
-    Approximation spilled = spills && !everywhere ? withSpills(counted, area, figure) : counted;
+    if (spills && !everywhere) {
+      counted = withSpill(counted, area, figure);
+    }
     if (leans) {
       // A crowd may end at the outline or straddle it, so the range holds both.
       counted =
@@ -208,8 +207,8 @@ public final class AreaEstimator {
               .holding(users + LEAN_REACH * area.lean)
               .at(users + believedLean(area, figure, reach / Approximation.REACH));
     }
-    if (spills) {
-      counted = counted.holding(spilled);
+    if (spills && !everywhere) {
+      counted = withFit(counted, users, area.fit);
     }
     counted = counted.holding(Math.max(counted.high(), hidden * figure.pieces()));
     if (!everywhere && blank > 0 && withheld > 0) {
@@ -228,14 +227,32 @@ public final class AreaEstimator {
   }
 
   /** A range that holds a crowd's ending at the outline, on either side of it. */
-  private Approximation withSpills(Approximation even, Evidence area, Figure figure) {
-    double cells = figure.breadth() / minCell;
-    // A crowd's edge may lie in blank tiles, whose people are shared among all such tiles.
-    Spill outer = area.outer.users() > 0 ? area.outer.plus(Math.min(inBlank, hidden)) : Spill.NONE;
-    return Approximation.between(
-        even.value() - area.inner.mayBeOutside(cells),
+  private Approximation withSpill(Approximation even, Evidence area, Figure figure) {
+    double others =
+        Math.sqrt(Math.max(0, square(even.below()) - square(Approximation.REACH) * area.variance));
+    double fewer = area.spill.mayBeOutside(figure.breadth());
+    double more = area.spill.mayBeInside(figure.breadth(), Math.min(inBlank, hidden));
+    return new Approximation(
         even.value(),
-        even.high() + outer.mayBeInside(cells, MOST_PASSED_UP * hidden));
+        reach(even.below(), others, fewer),
+        reach(even.above(), GATHERING * others, more));
+  }
+
+  /**
+   * Takes one side's reach by the variance, the part of it that is not the cut regions', and the
+   * spill.
+   */
+  private static double reach(double even, double others, double spill) {
+    return Math.max(even - EXPLAINED * Math.min(even, spill), StrictMath.hypot(others, spill));
+  }
+
+  /**
+   * Moves the value to all of a crowd, as far as the objects show that the area was drawn around
+   * it.
+   */
+  private static Approximation withFit(Approximation counted, double even, OutlineFit fit) {
+    double more = fit.belief() * Math.max(0, even + fit.shift() - counted.value());
+    return counted.at(counted.value() + more).holding(counted.value() + GATHERING * more);
   }
 
   /**

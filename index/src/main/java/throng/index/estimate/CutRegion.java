@@ -66,6 +66,14 @@ public final class CutRegion {
     return level > tile.lowestLevel;
   }
 
+  boolean isFollowedToCells() {
+    return tile.lowestLevel == 0;
+  }
+
+  boolean isOutside() {
+    return inside == 0;
+  }
+
   boolean isCut() {
     return inside > 0 && inside < 1;
   }

@@ -24,9 +24,15 @@ public final class EntryEstimator {
   /** The error is a share of the entries. */
   private static final double ENTRY_ERROR = 0.22;
 
+  /** A crowd that crosses the outline may bring so many more for each that its regions show. */
+  private static final double IF_CROWD_CROSSES = 1.5;
+
   /** The other errors, by the estimator's version: closed answers must stay as they are. */
   private static final List<Errors> ERRORS =
-      List.of(new Errors(0.17, 0.3, 21, 12.5), new Errors(0.22, 0.6, 25, 20));
+      List.of(
+          new Errors(0.17, 0.3, 21, 12.5),
+          new Errors(0.22, 0.6, 25, 20),
+          new Errors(0.22, 0.6, 27, 24));
 
   /**
    * Each has a size for either side of the range.
@@ -48,6 +54,7 @@ public final class EntryEstimator {
 
   private double entries;
   private double idleDrift;
+  private double crowded;
   private long slot;
   private double driftInSlot;
   private int outlineCells = 1;
@@ -88,6 +95,7 @@ public final class EntryEstimator {
       inflow = at(inflows, i);
       drift = at(drifts, i);
       idleDrift += at(idle, i);
+      crowded += at(terms.column(EntryTerms.CROWDED), i);
     }
     outlineCells = terms.outlineCells();
     errors = ERRORS.get(Math.min(terms.estimator(), ERRORS.size() - 1));
@@ -107,8 +115,13 @@ public final class EntryEstimator {
     double below = StrictMath.hypot(all * missed * missed, errors.idleBelow * idleDrift);
     double above =
         StrictMath.hypot(all * errors.shortAbove / outlineCells, errors.idleAbove * idleDrift);
-    return Approximation.normal(all, all * ENTRY_ERROR)
-        .plus(new Approximation(0, below, above).times(Approximation.REACH))
+    Approximation even =
+        Approximation.normal(all, all * ENTRY_ERROR)
+            .plus(new Approximation(0, below, above).times(Approximation.REACH));
+    // A crowd's vectors cross any outline in its regions, whether none of its people do or all.
+    double sure = crowded / Math.max(1, epochs);
+    return even.plusAlike(
+            new Approximation(0, sure * Math.max(0, even.low()), sure * IF_CROWD_CROSSES * all))
         .holding(Math.max(all, ifWalking))
         .plusAlike(new Approximation(0, 0, ifDriving));
   }

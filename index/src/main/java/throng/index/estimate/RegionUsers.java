@@ -3,6 +3,9 @@ package throng.index.estimate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import throng.index.counts.OpenGroundRest;
 import throng.model.Rules;
@@ -66,6 +69,58 @@ final class RegionUsers {
 
   double users(int epoch) {
     return (double) k * weight[epoch] + part[epoch];
+  }
+
+  /** By epoch, in a new array. */
+  double[] users() {
+    double[] users = new double[weight.length];
+    Arrays.setAll(users, this::users);
+    return users;
+  }
+
+  /** By epoch: the mean of a number over those of some regions that are wanted, if any is. */
+  static Optional<double[]> mean(
+      List<RegionUsers> some, Predicate<CutRegion> wanted, Function<RegionUsers, double[]> number) {
+    List<RegionUsers> found = some.stream().filter(each -> wanted.test(each.cut)).toList();
+    if (found.isEmpty()) {
+      return Optional.empty();
+    }
+    double[] mean = new double[found.get(0).weight.length];
+    double share = 1.0 / found.size();
+    for (RegionUsers each : found) {
+      double[] its = number.apply(each);
+      for (int i = 0; i < its.length; i++) {
+        mean[i] += share * its[i];
+      }
+    }
+    return Optional.of(mean);
+  }
+
+  /** Whether it is followed into its quarters, and one of those has weight in some epoch. */
+  boolean splits() {
+    if (!cut.isSplit()) {
+      return false;
+    }
+    int first = cut.firstChildNode();
+    return source.has(first)
+        || source.has(first + 1)
+        || source.has(first + 2)
+        || source.has(first + 3);
+  }
+
+  /** By epoch: how many of its users the sharing puts inside the area. */
+  double[] putInside() {
+    double[] put = new double[weight.length];
+    boolean followed = cut.isCut() && splits();
+    for (RegionUsers quarter : followed ? quarters() : new RegionUsers[0]) {
+      double[] its = quarter.putInside();
+      Arrays.setAll(put, i -> put[i] + its[i]);
+    }
+    for (int i = 0; i < put.length; i++) {
+      boolean shared = followed && own()[i] < (double) k * weight[i];
+      put[i] = shared ? put[i] : users(i) * cut.inside;
+    }
+    return put;
   }
 
   /** By epoch: the weight of its own objects, and of all under it if it is not split. */

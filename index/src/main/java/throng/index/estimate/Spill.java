@@ -1,59 +1,103 @@
 package throng.index.estimate;
 
 import com.google.common.primitives.Doubles;
+import throng.index.forecast.Course;
 
 /**
- * The users of cut regions that were put on one side of an outline, though they may be on the
- * other.
+ * How many users of the cut regions may have been put on the wrong side of an outline.
  *
  * <p>An object does not say where in its region its users are, and movers have only wide regions.
- * So a crowd spills over an outline that is drawn along its edge. That shows in the cut regions
- * being heavier than their neighbours on the side that it spills to. Closed answers rest on the
- * constants; journal/bug-est-63-a-walking-crowd-spills.md has how they were chosen.
- *
- * @param compared those of the users whose regions have such neighbours
- * @param excess how many of those are beyond the neighbours' mean; may be negative
+ * So a crowd, a queue or a road spills over an outline that is drawn along it. That shows in the
+ * cut regions being heavier than their uncut neighbours. Each component is the {@link OutlineSum}
+ * of that name. Closed answers rest on the constants; journal/bug-est-67-other-ranges-that-miss.md
+ * has how they were fitted.
  */
-public record Spill(double users, double compared, double excess) {
-  public static final Spill NONE = new Spill(0, 0, 0);
-
-  /** Passers-by dilute a crowd's contrast, so it stands for so many times its share. */
-  private static final double GAIN = 3;
+public record Spill(
+    double innerUsers,
+    double outerUsers,
+    double outerCompared,
+    double outerExcess,
+    double excess,
+    double narrowUsers,
+    double narrowExcess,
+    double ridersUsers) {
+  public static final Spill NONE = new Spill(0, 0, 0, 0, 0, 0, 0, 0);
 
   /**
-   * Along a broad area's outline, a weak contrast is mostly chance. So it is raised to a power,
-   * which grows by one for so many cells of breadth.
+   * How far one side of the range reaches.
+   *
+   * @param perExcess for each user of the excess, who stands for some that were passed up too
+   * @param packed for each user on the other side, if the narrow regions hold nothing but excess
    */
-  private static final double CELLS_PER_POWER = 3.5;
+  private record Side(double perExcess, double packed) {}
 
-  /** Each heading passes its own leftover up, so movers hide up to so many times their excess. */
-  private static final double PASSED_UP = 2;
+  private static final Side BELOW = new Side(1.45, 4);
+  private static final Side ABOVE = new Side(2, 0.8);
+
+  /** Roads run unseen through the riders' narrowest regions, so this share of those is in doubt. */
+  private static final double ON_ROADS = 0.29;
+
+  /** The gains are for an area of this breadth. Along a broader one, more of the errors cancel. */
+  private static final double USUAL_METRES = 900;
+
+  private static final double BLUR_METRES = 100;
+  private static final double CANCELLING = 0.6;
+
+  /** A crowd is alone only if nearly all is excess, so the excess's share has this power. */
+  private static final double ALONE = 5.5;
+
+  /** Along an arbitrary outline, the excess is seldom this share of the narrow regions' users. */
+  private static final double CLEAR_CONTRAST = 0.08;
+
+  static Spill of(OutlineSums sums, int row) {
+    return new Spill(
+        sums.get(OutlineSum.INNER_USERS, row),
+        sums.get(OutlineSum.OUTER_USERS, row),
+        sums.get(OutlineSum.OUTER_COMPARED, row),
+        sums.get(OutlineSum.OUTER_EXCESS, row),
+        sums.get(OutlineSum.EXCESS, row),
+        sums.get(OutlineSum.NARROW_USERS, row),
+        sums.get(OutlineSum.NARROW_EXCESS, row),
+        sums.get(OutlineSum.RIDERS_USERS, row));
+  }
+
+  /** How many of those inside an area of this breadth may belong beside it. */
+  double mayBeOutside(double metres) {
+    return Math.min(innerUsers, misplaced(BELOW, innerUsers, metres));
+  }
 
   /**
-   * How many of those outside an area may belong to a crowd in it. If nothing could be compared,
+   * How many of those outside it may belong in it. If nothing shows anybody beyond the cut regions,
    * all may.
    *
-   * @param cells the area's breadth
-   * @param uncompared the most that a standing crowd can have in regions that were not compared
+   * @param inBlankTiles those whom the edge of a crowd may have in tiles that released nothing
    */
-  double mayBeInside(double cells, double uncompared) {
-    double contrast = compared > 0 ? contrast() : 1;
-    return Math.min(1, GAIN * StrictMath.pow(contrast, 1 + cells / CELLS_PER_POWER))
-        * Math.min(users, compared + PASSED_UP * Math.max(0, excess) + uncompared);
+  double mayBeInside(double metres, double inBlankTiles) {
+    double outside = outerUsers > 0 ? outerUsers + inBlankTiles : 0;
+    double contrast =
+        outerCompared > 0 ? Doubles.constrainToRange(outerExcess / outerCompared, 0, 1) : 1;
+    double ifAlone = outside * StrictMath.pow(contrast, ALONE * relative(metres));
+    return Math.min(outside, StrictMath.hypot(ifAlone, misplaced(ABOVE, outside, metres)));
   }
 
-  /** How many of those inside an area so many cells broad may belong to a crowd beside it. */
-  double mayBeOutside(double cells) {
-    double contrast = compared > 0 ? contrast() : 0;
-    return Math.min(1, GAIN * StrictMath.pow(contrast, cells / CELLS_PER_POWER)) * users;
+  /** From 0 to 1, how sure it is that a crowd or a busy road lies at the outline. */
+  double crowded() {
+    return Course.belief(narrowContrast(), CLEAR_CONTRAST);
   }
 
-  /** With more users, who are in no region. */
-  Spill plus(double more) {
-    return new Spill(users + more, compared, excess);
+  private double narrowContrast() {
+    return narrowUsers > 0 ? narrowExcess / narrowUsers : 0;
   }
 
-  private double contrast() {
-    return Doubles.constrainToRange(excess / compared, 0, 1);
+  private double misplaced(Side side, double users, double metres) {
+    double contrast = narrowContrast();
+    return StrictMath.hypot(
+        side.packed * users * contrast * contrast,
+        StrictMath.hypot(side.perExcess * excess, ON_ROADS * ridersUsers)
+            / StrictMath.pow(relative(metres), CANCELLING));
+  }
+
+  private static double relative(double metres) {
+    return (metres + BLUR_METRES) / (USUAL_METRES + BLUR_METRES);
   }
 }

@@ -1,99 +1,92 @@
 package throng.index.estimate;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import throng.model.MoverLevels;
+import throng.model.Rules;
 
-/** Adds up the {@link Spill} on each side of an outline, in each of some epochs. */
+/** Adds up an outline's {@link Spill} in each of some epochs. */
 final class Spills {
-  /**
-   * A narrow area has no region wholly inside, so the outer neighbours stand in, with this weight.
-   * It is small because they may be the very crowd that spills in.
-   */
-  private static final double STAND_IN = 0.2;
+  /** A pool takes four leftovers and passes one on, and its neighbours' mean errs a little too. */
+  private static final double LEFTOVERS = 6;
 
-  private final Side outer;
-  private final Side inner;
+  private final MoverLevels movers;
+  private final Function<OutlineSum, double[]> sums;
 
-  /** By epoch: the mean of the neighbours' own weights. */
-  private final double[] background;
-
-  @SuppressWarnings("ArrayRecordComponent") // Nobody compares these.
-  private record Side(boolean isInner, double[] users, double[] compared, double[] excess) {
-    double share(double inside) {
-      return isInner ? inside : 1 - inside;
-    }
-  }
+  /** The holdbacks alone make a region differ from its neighbours by about so many. */
+  private final double chance;
 
   /** Takes the arrays to add to. */
-  Spills(int epochs, Function<OutlineSum, double[]> sums) {
-    outer =
-        new Side(
-            false,
-            sums.apply(OutlineSum.OUTER_USERS),
-            sums.apply(OutlineSum.OUTER_COMPARED),
-            sums.apply(OutlineSum.OUTER_EXCESS));
-    inner =
-        new Side(
-            true,
-            sums.apply(OutlineSum.INNER_USERS),
-            sums.apply(OutlineSum.INNER_COMPARED),
-            sums.apply(OutlineSum.INNER_EXCESS));
-    background = new double[epochs];
+  Spills(Rules rules, MoverLevels movers, Function<OutlineSum, double[]> sums) {
+    this.movers = movers;
+    this.sums = sums;
+    chance = Math.sqrt(LEFTOVERS * AreaEstimator.leftOverVariance(rules));
   }
 
   /** Adds some users, of whom a share was put inside. */
   void addUsers(double[] users, double[] inside) {
+    double[] inner = sums.apply(OutlineSum.INNER_USERS);
+    double[] outer = sums.apply(OutlineSum.OUTER_USERS);
     for (int i = 0; i < users.length; i++) {
-      outer.users[i] += users[i] * outer.share(inside[i]);
-      inner.users[i] += users[i] * inner.share(inside[i]);
+      inner[i] += users[i] * inside[i];
+      outer[i] += users[i] * (1 - inside[i]);
     }
   }
 
-  /** Compares a region's own objects with those of the uncut regions around it. */
+  /** Compares a region's own objects with those of the regions around it. */
   void compare(RegionUsers region, List<RegionUsers> around, double[] inside) {
-    boolean anyOuter = findBackground(around, 0);
-    if (anyOuter) {
-      add(outer, 1, region, background, inside);
-    }
-    if (findBackground(around, 1)) {
-      add(inner, 1, region, background, inside);
-    } else if (anyOuter) {
-      add(inner, STAND_IN, region, background, inside);
+    RegionUsers.mean(around, CutRegion::isOutside, RegionUsers::own)
+        .ifPresent(usual -> addOuter(region, usual, inside));
+    double[] usual =
+        RegionUsers.mean(around, each -> !each.isCut(), RegionUsers::own)
+            .orElseGet(() -> lightest(around));
+
+    // A region that is not split stands for all under it too, most of whom do not move.
+    int level = region.cut.isSplit() || region.cut.level == 0 ? region.cut.level : -1;
+    double wide = region.cut.level >= movers.slow() ? 1 : 0;
+    double narrow = level >= movers.slow() && level <= movers.fast() ? 1 : 0;
+    double riding = level == movers.fast() ? 1 : 0;
+    double[] own = region.own();
+    double[] excess = sums.apply(OutlineSum.EXCESS);
+    double[] narrowExcess = sums.apply(OutlineSum.NARROW_EXCESS);
+    double[] narrowUsers = sums.apply(OutlineSum.NARROW_USERS);
+    double[] ridersUsers = sums.apply(OutlineSum.RIDERS_USERS);
+    for (int i = 0; i < own.length; i++) {
+      // Over all the ways to cut a region, this has the same mean as the share on one side.
+      double straddling = 3 * inside[i] * (1 - inside[i]);
+      double beyond = straddling * Math.max(0, own[i] - usual[i] - chance);
+      excess[i] += wide * beyond;
+      narrowExcess[i] += narrow * beyond;
+      narrowUsers[i] += narrow * straddling * own[i];
+      ridersUsers[i] += riding * straddling * own[i];
     }
   }
 
   /** Takes a region to be as heavy as those around it. */
   void takeAsEven(RegionUsers region, double[] inside) {
-    add(outer, 1, region, region.own(), inside);
+    addOuter(region, region.own(), inside);
   }
 
-  /** It leaves the background as it was, if no region has that share inside. */
-  private boolean findBackground(List<RegionUsers> around, double inside) {
-    List<RegionUsers> uncut = around.stream().filter(each -> each.cut.inside == inside).toList();
-    if (uncut.isEmpty()) {
-      return false;
-    }
-    Arrays.fill(background, 0);
-    double each = 1.0 / uncut.size();
-    for (RegionUsers neighbour : uncut) {
-      double[] own = neighbour.own();
+  private static double[] lightest(List<RegionUsers> some) {
+    double[] least = some.get(0).own().clone();
+    for (RegionUsers each : some) {
+      double[] own = each.own();
       for (int i = 0; i < own.length; i++) {
-        background[i] += each * own[i];
+        least[i] = Math.min(least[i], own[i]);
       }
     }
-    return true;
+    return least;
   }
 
-  private static void add(
-      Side side, double weight, RegionUsers region, double[] usual, double[] inside) {
+  private void addOuter(RegionUsers region, double[] usual, double[] inside) {
     double[] own = region.own();
+    double[] compared = sums.apply(OutlineSum.OUTER_COMPARED);
+    double[] excess = sums.apply(OutlineSum.OUTER_EXCESS);
     for (int i = 0; i < own.length; i++) {
-      // A blank region has no say, or an epoch's sums would depend on the others that are asked
-      // about.
-      double share = region.weight[i] == 0 ? 0 : weight * side.share(inside[i]);
-      side.compared[i] += share * own[i];
-      side.excess[i] += share * (own[i] - usual[i]);
+      // A blank region has no say, or an epoch's sums would depend on which others are asked for.
+      double share = region.weight[i] == 0 ? 0 : 1 - inside[i];
+      compared[i] += share * own[i];
+      excess[i] += share * (own[i] - usual[i]);
     }
   }
 }

@@ -4,7 +4,9 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Function;
+import throng.index.counts.OpenGroundRest;
 import throng.index.geometry.ReferenceFrame;
+import throng.model.MoverLevels;
 import throng.model.Rules;
 
 /**
@@ -13,7 +15,8 @@ import throng.model.Rules;
  * <p>A count spreads each object evenly over its region. {@link RegionUsers} shares it among the
  * quarters, which is followed down as far as any of them released. The result is the <em>shift</em>
  * against spreading evenly, the variance of its error, and the {@linkplain Leans lean} of the
- * regions where it stops. Every cut region also adds to the {@linkplain Spill spills}.
+ * regions where it stops. Every cut region also adds to the {@link Spill} and the {@link
+ * OutlineFit}.
  *
  * <p>An epoch's numbers depend on that epoch and tile alone, and are rounded to integers, so they
  * add up alike in any order. Closed answers rest on the constants; journal/area-estimates.md has
@@ -52,6 +55,7 @@ public final class TileEstimator {
   private final Rules rules;
   private final Leans leaning;
   private final Spills spills;
+  private final OutlineFits fits;
 
   /** By epoch: the users who are left spread over the region at hand. */
   private final double[] spread;
@@ -76,7 +80,9 @@ public final class TileEstimator {
     shift = column.apply(OutlineSum.SHIFT);
     variance = column.apply(OutlineSum.VARIANCE);
     lean = column.apply(OutlineSum.LEAN);
-    spills = new Spills(epochs, column);
+    MoverLevels movers = MoverLevels.of(frame.grid());
+    spills = new Spills(rules, movers, column);
+    fits = new OutlineFits(movers, OpenGroundRest.leftOver(rules), column);
   }
 
   /** Adds a tile. */
@@ -88,6 +94,7 @@ public final class TileEstimator {
     boolean[] reached = new boolean[shift.length];
     Arrays.fill(reached, true);
     spills.addUsers(whole.part, descend(whole, whole, reached, source));
+    fits.add(whole);
     ofTile.forEach(
         (sum, terms) -> {
           long[] column = sums.column(sum);
@@ -110,7 +117,7 @@ public final class TileEstimator {
    */
   private double[] descend(
       RegionUsers tile, RegionUsers region, boolean[] reached, SubtreeWeights source) {
-    boolean splits = region.cut.isSplit() && anyChild(region.cut, source);
+    boolean splits = region.splits();
     boolean[] shared = new boolean[reached.length];
     if (splits) {
       addShares(region, shared);
@@ -155,14 +162,6 @@ public final class TileEstimator {
       // An outline that is too long to be followed into its tiles is not that of a crowd.
       spills.takeAsEven(tile, inside);
     }
-  }
-
-  private static boolean anyChild(CutRegion region, SubtreeWeights source) {
-    int first = region.firstChildNode();
-    return source.has(first)
-        || source.has(first + 1)
-        || source.has(first + 2)
-        || source.has(first + 3);
   }
 
   /** Adds the effect of sharing each epoch's pool, and marks those in which a quarter released. */

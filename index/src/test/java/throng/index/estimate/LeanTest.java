@@ -34,7 +34,7 @@ class LeanTest {
             estimator == 0
                 ? ManifestParts.NONE
                 : ManifestParts.NONE.with(ManifestPart.ESTIMATOR, estimator));
-    Evidence square = new Evidence(1000, sd * sd, 2000, 0.01, 0.01, Spill.NONE, Spill.NONE);
+    Evidence square = new Evidence(1000, sd * sd, 2000, 0.01, 0.01, Spill.NONE, OutlineFit.NONE);
 
     double value =
         new AreaEstimator(totals, 1, 100)

@@ -7,6 +7,7 @@ import static throng.rivals.accuracy.OutlineTrial.square;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
@@ -25,11 +26,11 @@ import throng.model.Bounds;
  */
 final class CrowdTrial {
   /** How a crowd moves: so large a share of it, at so many metres a second. */
-  private record Gait(String name, double share, double speed) {}
+  record Gait(String name, double share, double speed) {}
 
   private static final Gait STANDING = new Gait("standing", 0, 0);
   private static final Gait WALKING = new Gait("walking", 0.75, 1.3);
-  private static final List<Gait> GAITS = List.of(STANDING, WALKING, new Gait("riding", 0.75, 10));
+  static final List<Gait> GAITS = List.of(STANDING, WALKING, new Gait("riding", 0.75, 10));
   private static final List<Integer> PHONES_A_SQUARE_KM = List.of(0, 100, 500);
   private static final List<String> TIMES = List.of("12:01", "16:15", "17:05", "17:31");
   private static final int FEWEST_PEOPLE = 100;
@@ -38,6 +39,26 @@ final class CrowdTrial {
 
   /** A lone crowd's surroundings reach so far each way, in metres. */
   private static final double SURROUNDINGS = 3500;
+
+  /** People in a line 30 m wide. The squares along it begin 15 m from its edge. */
+  enum Line {
+    MOTORWAY(2400, 1500, 25, true),
+    QUEUE(800, 800, 0, true),
+    MARCH(1200, 2500, 1.2, false),
+    TRAIN(240, 800, 15, false);
+
+    final int metres;
+    final int people;
+    final double speed;
+    final boolean twoWay;
+
+    Line(int metres, int people, double speed, boolean twoWay) {
+      this.metres = metres;
+      this.people = people;
+      this.speed = speed;
+      this.twoWay = twoWay;
+    }
+  }
 
   private record Question(String group, Zone zone) {}
 
@@ -81,23 +102,47 @@ final class CrowdTrial {
     return groups.stream().distinct().sorted().toList();
   }
 
-  /** Asks about squares of 1 km that begin 15 m from a motorway, and gives their kind. */
-  String runBesideMotorways() {
-    String group = "Beside a motorway";
+  /**
+   * Asks about areas along lines of people, in towns of so many phones a km². Gives their kinds.
+   */
+  List<String> runAlong(Line line, int density) {
     Census census = pipeline.census(simulation, Population.epoch(TIMES.get(0)));
+    groups.clear();
     for (int i = 0; i < 2 * LONE_CROWDS; i++) {
       AffineTransformation site = loneSite();
-      addCrowd(site, 1500, 1500, 13_500, STANDING, false);
-      double turn = random.nextDouble(Math.PI);
-      AffineTransformation road = AffineTransformation.rotationInstance(turn).compose(site);
-      for (int car = 0; car < 1500; car++) {
-        Coordinate at = new Coordinate(random.nextDouble(-1200, 1200), random.nextDouble(-15, 15));
-        guests.add(new Guest(road.transform(at, at), 25, headingAlong(turn, car)));
-      }
-      ask(group, road.transform(square(0, 530, 500)));
+      addCrowd(site, 1500, 1500, 9.0 * density, STANDING, false);
+      addLine(site, line, " in a town of %d phones a km²".formatted(density));
       score(census, false);
     }
-    return group;
+    return groups.stream().distinct().sorted().toList();
+  }
+
+  /** Asks only about platforms where people walk, and gives their kind. */
+  String runPlatforms() {
+    Census census = pipeline.census(simulation, Population.epoch(TIMES.get(0)));
+    OutlineTrial.sites(simulation, random, census.epoch)
+        .forEach(site -> addPlatform(site, WALKING));
+    score(census, true);
+    return groups.get(0);
+  }
+
+  private void addLine(AffineTransformation site, Line line, String where) {
+    double turn = random.nextDouble(Math.PI);
+    AffineTransformation road = AffineTransformation.rotationInstance(turn).compose(site);
+    double half = line.metres / 2.0;
+    for (int i = 0; i < line.people; i++) {
+      Coordinate at = new Coordinate(random.nextDouble(-half, half), random.nextDouble(-15, 15));
+      guests.add(
+          new Guest(road.transform(at, at), line.speed, headingAlong(turn, line.twoWay ? i : 0)));
+    }
+    String name = line.name().toLowerCase(Locale.ROOT) + where;
+    ask("1 km beside a " + name, road.transform(square(0, 530, 500)));
+    ask("1 km that just holds a " + name, road.transform(square(0, 470, 500)));
+    ask(
+        "100 m around a " + name,
+        AffineTransformation.scaleInstance(half + 100, 115)
+            .compose(road)
+            .transform(square(0, 0, 1)));
   }
 
   /** Each lies along some mover's way. */

@@ -19,15 +19,28 @@ final class Entries {
   private final double[] latitudes;
   private final AtomicIntegerArray visits;
 
+  private final AtomicIntegerArray inside;
+
   Entries(Simulation simulation, Zones zones) {
+    this(simulation, zones, 0);
+  }
+
+  /** With so many more phones after the simulation's, which the caller will {@link #move}. */
+  Entries(Simulation simulation, Zones zones, int guests) {
     this.simulation = simulation;
     this.zones = zones;
     rough = new RoughPhones(simulation, Population.EPOCHS);
-    longitudes = new double[simulation.phones()];
-    latitudes = new double[simulation.phones()];
+    longitudes = new double[simulation.phones() + guests];
+    latitudes = new double[simulation.phones() + guests];
     // Every phone starts at the pole, which is in no zone.
     Arrays.fill(latitudes, 90);
     visits = new AtomicIntegerArray(zones.size());
+    inside = new AtomicIntegerArray(zones.size());
+  }
+
+  /** By zone, as of the last epoch. A phone that has switched off stays where it was. */
+  int[] present() {
+    return IntStream.range(0, zones.size()).map(inside::get).toArray();
   }
 
   /** The phones in each zone in one epoch. */
@@ -39,7 +52,7 @@ final class Entries {
 
   void advanceTo(long epoch) {
     long millis = Population.EPOCHS.referenceMillis(epoch);
-    Census.forEachPhone(simulation, (phone, fix) -> move(phone, millis, fix));
+    Census.forEachPhone(simulation, (phone, fix) -> follow(phone, millis, fix));
   }
 
   /** By zone. */
@@ -47,21 +60,34 @@ final class Entries {
     return IntStream.range(0, zones.size()).map(visits::get).toArray();
   }
 
-  private void move(int phone, long millis, Fix fix) {
+  private void follow(int phone, long millis, Fix fix) {
     if (!rough.isOn(phone, millis)) {
       return;
     }
     simulation.locate(phone, millis, fix);
-    if (fix.longitude() == longitudes[phone] && fix.latitude() == latitudes[phone]) {
+    move(phone, fix.longitude(), fix.latitude());
+  }
+
+  void move(int phone, double longitude, double latitude) {
+    double fromLongitude = longitudes[phone];
+    double fromLatitude = latitudes[phone];
+    if (longitude == fromLongitude && latitude == fromLatitude) {
       return;
     }
-    for (int zone : zones.near(fix.longitude(), fix.latitude())) {
-      if (zones.holds(zone, fix.longitude(), fix.latitude())
-          && !zones.holds(zone, longitudes[phone], latitudes[phone])) {
+    for (int zone : zones.near(longitude, latitude)) {
+      if (zones.holds(zone, longitude, latitude)
+          && !zones.holds(zone, fromLongitude, fromLatitude)) {
         visits.incrementAndGet(zone);
+        inside.incrementAndGet(zone);
       }
     }
-    longitudes[phone] = fix.longitude();
-    latitudes[phone] = fix.latitude();
+    for (int zone : zones.near(fromLongitude, fromLatitude)) {
+      if (zones.holds(zone, fromLongitude, fromLatitude)
+          && !zones.holds(zone, longitude, latitude)) {
+        inside.decrementAndGet(zone);
+      }
+    }
+    longitudes[phone] = longitude;
+    latitudes[phone] = latitude;
   }
 }

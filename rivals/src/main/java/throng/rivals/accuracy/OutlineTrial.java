@@ -137,11 +137,15 @@ final class OutlineTrial {
 
   static long report(
       Pipeline pipeline, Random random, Coordinate guest, double speed, double heading) {
+    Coordinate fix = withGpsError(random, guest);
+    return Census.key(pipeline.frame, fix.x, fix.y, speed, heading);
+  }
+
+  static Coordinate withGpsError(Random random, Coordinate guest) {
     Coordinate fix =
         new Coordinate(
             random.nextGaussian(0, GPS_ERROR_METRES), random.nextGaussian(0, GPS_ERROR_METRES));
-    metresFrom(guest.x, guest.y).transform(fix, fix);
-    return Census.key(pipeline.frame, fix.x, fix.y, speed, heading);
+    return metresFrom(guest.x, guest.y).transform(fix, fix);
   }
 
   private void score(EpochSnapshot release, List<Question> questions, List<Coordinate> guests) {

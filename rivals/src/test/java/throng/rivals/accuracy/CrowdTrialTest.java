@@ -2,12 +2,14 @@ package throng.rivals.accuracy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.city.City;
+import throng.rivals.accuracy.CrowdTrial.Line;
 
 class CrowdTrialTest {
   private static final Samples<AccuracyMeasure> SAMPLES = new Samples<>();
@@ -43,16 +45,26 @@ class CrowdTrialTest {
   }
 
   @Test
-  @ExpectedToFail("est-67: the range misses the ground around thousands who drive every way")
   void soItDoesAroundRiders() {
     assertNineInTen("Around a venue, riding");
   }
 
+  @ParameterizedTest
+  @EnumSource(Line.class)
+  void soItDoesAlongALineOfPeople(Line line) {
+    List<String> areas =
+        new CrowdTrial(new Population(City.PORT_ANSEL, 20_000, 3), SAMPLES).runAlong(line, 1500);
+
+    assertThat(areas).hasSize(3).allSatisfy(CrowdTrialTest::assertNineInTen);
+  }
+
   @Test
-  @ExpectedToFail("est-67: the range of a 1 km square misses beside a motorway")
-  void soItDoesBesideAMotorway() {
-    assertNineInTen(
-        new CrowdTrial(new Population(City.PORT_ANSEL, 20_000, 3), SAMPLES).runBesideMotorways());
+  void anOutlineAroundAPlatformReadsNearlyAllItsWalkers() {
+    Samples<AccuracyMeasure> samples = new Samples<>();
+    String area =
+        new CrowdTrial(new Population(City.PORT_ANSEL, 400_000, 3), samples).runPlatforms();
+
+    assertThat(samples.size(area, AccuracyMeasure.ERROR, 50)).isLessThan(20);
   }
 
   /** It allows for two deviations of a sample of that size. */
