@@ -6,6 +6,11 @@
 
 **Cause.** `LogReplicator` takes a `RaftLogIOException` with no cause for a purged entry. Ratis's "Failed to load log entry" has no cause either. The files are checked only at a start.
 
-**It is open.**
+**Fix.** A leader that can't read an entry which it has not purged starts again, whatever the exception's cause. The start sets its log aside, and the others refill it.
 
-**Test.** `CutLogTest` is expected to fail: in 25 s the leader neither refills the member nor sets its own log aside. It passes if the file is left whole.
+`status --scrub` now has each proxy read back its snapshot, its term and vote, and every entry since the snapshot (`LedgerScrub`). Ratis goes on writing meanwhile, so damage counts only if two readings agree and no file came or went.
+The proxies are asked in turn, and the command stops at the first damage, so that only one is out of the ledger at a time.
+
+**Tests.** `CutLogTest`. `LedgerScrubTest` damages or deletes each kind of file, and scrubs sound members without a pause through snapshots and elections.
+
+**Cost.** A scrub reads each ledger once. A proxy of 0.5.0 is passed over.

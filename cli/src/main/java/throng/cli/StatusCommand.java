@@ -16,6 +16,7 @@ import throng.cluster.NodeProcess;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.ClusterStatus;
 import throng.cluster.admin.ClusterStatus.Member;
+import throng.cluster.admin.ProxyScrub;
 import throng.cluster.admin.SourceAdmin;
 import throng.cluster.admin.StorageScrub;
 import throng.cluster.folder.Addresses;
@@ -41,12 +42,12 @@ final class StatusCommand extends ClusterCommand {
 
   @Option(
       names = "--scrub",
-      description = "First have every storage server read all its files back, to find damage.")
+      description =
+          "First have every storage server and proxy read all its files back, to find damage.")
   private boolean scrub;
 
   @Override
   public void run() throws IOException {
-
     View view;
     if (ClusterFolder.exists(dir())) {
       try (LocalCluster cluster = LocalCluster.open(dir())) {
@@ -72,6 +73,7 @@ final class StatusCommand extends ClusterCommand {
     // No server knows of damage to a file until it reads that file.
     if (scrub || (check && status.healthy())) {
       StorageScrub.run(admin);
+      ProxyScrub.run(admin);
       status = ask.run();
     }
     return status;

@@ -49,6 +49,12 @@ public interface Ledger extends AutoCloseable {
   List<String> problems();
 
   /**
+   * Reads this member's files back, and completes on any thread with the damage, if there is any.
+   * The member then starts again, and the others refill it.
+   */
+  CompletableFuture<Optional<String>> scrub();
+
+  /**
    * Says which proxies should be members, after each change of the catalog. The leader makes it so,
    * and hands the lead to another if it is draining.
    */

@@ -5,6 +5,7 @@ import java.util.Map;
 import throng.model.Digest;
 import throng.model.Gap;
 import throng.model.Role;
+import throng.net.rpc.Empty;
 import throng.net.rpc.RpcMethod;
 
 /** An operator's calls to find out what a storage server lacks, and whether any other has it. */
@@ -72,6 +73,13 @@ public final class InventoryProtocol {
   /** Reads files back for about a second, from where the last call with that number stopped. */
   public static final RpcMethod<Scrub, Unread> SCRUB =
       RpcMethod.of(72, "scrub", Scrub.class, Unread.class, Role.OPERATOR);
+
+  /** What is wrong with a proxy's ledger files, if anything. */
+  public record LedgerDamage(List<String> found) {}
+
+  /** Has a proxy read its ledger's files back. If they are damaged, the other proxies refill it. */
+  public static final RpcMethod<Empty, LedgerDamage> SCRUB_LEDGER =
+      RpcMethod.of(73, "scrub-ledger", Empty.class, LedgerDamage.class, Role.OPERATOR);
 
   private InventoryProtocol() {}
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.FeedProtocol;
@@ -28,6 +29,8 @@ import throng.net.node.Service;
 import throng.net.rpc.Empty;
 import throng.net.tls.Credentials;
 import throng.protocol.AdminProtocol;
+import throng.protocol.InventoryProtocol;
+import throng.protocol.InventoryProtocol.LedgerDamage;
 import throng.proxy.catalog.CatalogHandler;
 import throng.proxy.catalog.GeographyCache;
 import throng.proxy.catalog.SourceDirectory;
@@ -217,6 +220,7 @@ public final class ProxyService implements Service {
     context
         .router()
         .on(AdminProtocol.REOPEN, new ReopenHandler(ledgerClient, reconciler, sealer)::reopen);
+    context.router().on(InventoryProtocol.SCRUB_LEDGER, empty -> scrubLedger());
     // Outside the admission: the feed clock waits only so long after a start for all feeds to be
     // heard.
     node.router().answer(FeedProtocol.PROGRESS, this::onProgress);
@@ -331,6 +335,13 @@ public final class ProxyService implements Service {
   @Override
   public void close() {
     ledgerClient.ledger().close();
+  }
+
+  private CompletableFuture<LedgerDamage> scrubLedger() {
+    return ledgerClient
+        .ledger()
+        .scrub()
+        .thenApplyAsync(damage -> new LedgerDamage(damage.stream().toList()), loop);
   }
 
   private void tick() {

@@ -293,6 +293,11 @@ public final class ModelLedger {
     }
 
     @Override
+    public CompletableFuture<Optional<String>> scrub() {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    @Override
     public void standAside() {
       if (equals(leader)) {
         leader =

@@ -52,11 +52,12 @@ final class LogReplicator extends GrpcLogAppender {
   @Override
   public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
       throws RaftLogIOException {
+    long next = getFollower().getNextIndex();
     try {
       return super.newAppendEntriesRequest(callId, heartbeat || silent());
     } catch (RaftLogIOException e) {
-      // Without a cause, the entry was only purged meanwhile.
-      if (e.getCause() != null && getFollower().getNextIndex() >= getRaftLog().getStartIndex()) {
+      // Ratis throws the same for an entry that was purged meanwhile.
+      if (next >= getRaftLog().getStartIndex()) {
         faults.stop("cannot read its log", Throwables.getRootCause(e));
       }
       throw e;

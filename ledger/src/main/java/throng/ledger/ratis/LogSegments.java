@@ -2,6 +2,9 @@ package throng.ledger.ratis;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -43,7 +46,7 @@ final class LogSegments {
     long next = snapshotIndex + 1;
     for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(storage)) {
       String name = segment.getPath().getFileName().toString();
-      boolean open = name.startsWith("log_inprogress_");
+      boolean open = isOpen(segment);
       if (open && !cutBadEnd(segment)) {
         continue;
       }
@@ -67,6 +70,36 @@ final class LogSegments {
         DurableFiles.sync(segment.getPath());
       }
     }
+  }
+
+  /** Checks that a running member's segments hold some entries, and changes none of them. */
+  static void requireEntries(Path folder, long first, long last) throws IOException {
+    RangeSet<Long> missing = TreeRangeSet.create();
+    missing.add(Range.closedOpen(first, Math.max(first, last + 1)));
+    for (Path file : MoreFiles.listFiles(folder)) {
+      // Matching an empty segment deletes it, and it may be one that is just being opened.
+      LogSegmentPath segment = Files.size(file) == 0 ? null : LogSegmentPath.matchLogSegment(file);
+      if (segment == null) {
+        continue;
+      }
+      try {
+        read(
+            segment,
+            each -> missing.remove(Range.closedOpen(each.getIndex(), each.getIndex() + 1)));
+      } catch (IOException e) {
+        // The end of the open segment may be half written.
+        if (!isOpen(segment)) {
+          throw e;
+        }
+      }
+    }
+    if (!missing.isEmpty()) {
+      throw new IOException("no segment holds entry " + missing.span().lowerEndpoint());
+    }
+  }
+
+  private static boolean isOpen(LogSegmentPath segment) {
+    return segment.getPath().getFileName().toString().startsWith("log_inprogress_");
   }
 
   /** Throws only if the disk does not give the file's bytes. */

@@ -277,6 +277,13 @@ final class RaftMember implements Closeable {
     return problem;
   }
 
+  /** Blocks to read the files back, and ends this run if they are damaged. */
+  Optional<String> scrub() throws IOException {
+    Optional<String> damage = new LedgerScrub(folder, division).damage();
+    damage.ifPresent(found -> faults.stop(found, FaultLatch.Remedy.RESTART));
+    return damage;
+  }
+
   /** Why this run must end; null while it can go on. */
   FaultLatch.@Nullable Fault fault() {
     if (!division.getInfo().isAlive()) {

@@ -3,6 +3,7 @@ package throng.ledger.ratis;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -120,6 +121,20 @@ public final class RatisLedger implements Ledger {
   @Override
   public List<String> problems() {
     return problems;
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> scrub() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          RaftMember running = member;
+          try {
+            // A member that is not running checks its files as it starts.
+            return running == null ? Optional.empty() : running.scrub();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   @Override

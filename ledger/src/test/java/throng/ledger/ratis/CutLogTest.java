@@ -5,18 +5,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import org.awaitility.Awaitility;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.ledger.LedgerCluster;
 import throng.ledger.Proxy;
 
 class CutLogTest {
   @Test
-  @ExpectedToFail(
-      value = "core-56: a leader with a cut log neither stops nor refills a member",
-      withExceptions = ConditionTimeoutException.class)
   void aLeaderWithACutLogRefillsAnEmptyMemberOrSetsItsLogAside(@TempDir Path home)
       throws Exception {
     try (LedgerCluster cluster = LedgerCluster.running(home, 3, 0)) {

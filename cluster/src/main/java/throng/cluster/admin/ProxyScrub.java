@@ -1,0 +1,47 @@
+package throng.cluster.admin;
+
+import java.io.IOException;
+import java.util.List;
+import throng.model.Node;
+import throng.model.Role;
+import throng.net.CallException;
+import throng.net.rpc.Empty;
+import throng.net.rpc.Network;
+import throng.protocol.InventoryProtocol;
+
+/** Has every proxy that answers read its ledger's files back. */
+public final class ProxyScrub {
+  private static final long CALL_MILLIS = 60_000;
+
+  private ProxyScrub() {}
+
+  /**
+   * Throws at the first damage. That proxy leaves the ledger until it is refilled, and a second
+   * must not leave meanwhile.
+   */
+  public static void run(AdminClient admin) throws IOException {
+    for (ClusterStatus.Member proxy : admin.status().nodes(Role.PROXY)) {
+      List<String> found = proxy.answer() == null ? List.of() : damage(admin, proxy.node());
+      if (!found.isEmpty()) {
+        throw new IOException(
+            "%s's ledger is being refilled, since %s; scrub again once the cluster is healthy"
+                .formatted(proxy.node().name(), found.get(0)));
+      }
+    }
+  }
+
+  private static List<String> damage(AdminClient admin, Node proxy) throws IOException {
+    Network network = admin.endpoint().network();
+    try {
+      return AdminClient.await(
+              network.call(proxy, InventoryProtocol.SCRUB_LEDGER, Empty.VALUE, CALL_MILLIS))
+          .found();
+    } catch (CallException e) {
+      if (e.code() == CallException.Code.INVALID) {
+        // A proxy of 0.5.0 lacks the call, and checks its files when it is upgraded.
+        return List.of();
+      }
+      throw new IOException("not every ledger file was read back: " + e.getMessage(), e);
+    }
+  }
+}
