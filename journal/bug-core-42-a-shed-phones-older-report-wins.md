@@ -17,7 +17,12 @@ Each proxy takes the earlier shares from the ledger's decisions (`PastShares`), 
 **Test.** `ReadmittedPhonesTest.anOlderReportNeverBeatsOneThatWasForgotten` stored 149 phones for 20 without the fix. In the tester's script A now reads 0, in both trials of one run.
 
 **Cost.** Such a report is refused even if it was its phone's newest. That takes a phone that is shed and taken again within a carry, and a report that is over an epoch late, or sent just after one epoch's shedding.
-A proxy that has missed one of those decisions scans as before. That takes one that is cut off from the ledger and was also left out of a freeze, or one that restarts with a carry of over 128 epochs.
 
-**That is still open,** and `ForgottenSharesTest.norIsItAfterARollingRestart` is expected to fail. Under an hour's carry, 200 phones leave the service area, and full tables drop some of them.
-About 38 minutes later the proxies restart in turn, and the phones' older reports arrive. 150 phones are stored for 20. Without the restarts it is 20.
+## A proxy that missed the decision
+
+The ledger keeps 128 decisions, and the advised carry is 360 epochs. So a proxy that restarted, or was cut off, copied tables that lacked phones by decisions that it had never heard of.
+In `ForgottenSharesTest.norIsItAfterARollingRestart`, 200 phones leave the service area, and full tables drop some of them. About 38 minutes later the proxies restart in turn, and the phones' older reports arrive. 150 phones were stored for 20.
+
+Now the last part of each copied table brings its giver's shares, and 20 are stored.
+
+**Cost.** About ten bytes in each copy for each epoch that dropped phones. A proxy of 0.5.0 sends no shares, so an upgrade within a carry of such an overload can still forget them.

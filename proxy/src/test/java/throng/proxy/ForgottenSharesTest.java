@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.proxy.decisions.LedgerState;
@@ -28,7 +27,6 @@ class ForgottenSharesTest {
   }
 
   @Test
-  @ExpectedToFail("core-42: a restarted proxy forgets drops that are over 128 epochs old")
   void norIsItAfterARollingRestart() {
     long left = leaveAndBeDropped();
     for (SimMachine<?> proxy : cluster.proxies) {

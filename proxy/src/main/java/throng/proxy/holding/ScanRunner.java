@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
@@ -89,6 +90,15 @@ final class ScanRunner {
   /** Takes every decision that this proxy hears of, in any order. */
   void onDecided(Decision decision) {
     past = past.with(decision.epoch(), decision.kept(), epochs);
+  }
+
+  /** A copied table may lack phones by decisions that this proxy never heard of. */
+  void onCopied(Map<Long, Integer> kept) {
+    past = past.with(kept, epochs);
+  }
+
+  PastShares past() {
+    return past;
   }
 
   /**

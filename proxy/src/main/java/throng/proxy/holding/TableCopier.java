@@ -5,14 +5,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.phones.BufferPool;
+import throng.proxy.phones.PastShares;
 import throng.proxy.phones.PhoneTable;
 import throng.proxy.phones.TableImage;
 import throng.proxy.places.Visits;
@@ -20,8 +23,13 @@ import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.TablePart;
 import throng.proxy.wire.ProxyProtocol.TableRequest;
 
-/** Carries one phone table from a proxy to another, in parts. */
-record TableCopier(Loop loop, PeerClient peers, BufferPool pool) {
+/**
+ * Carries one phone table from a proxy to another, in parts.
+ *
+ * @param onKept hears which shares of phones the table has kept, before the table is used
+ */
+record TableCopier(
+    Loop loop, PeerClient peers, BufferPool pool, Consumer<Map<Long, Integer>> onKept) {
   /** A megabyte, so that copies of new reports don't wait long behind it. */
   private static final int BYTES_A_CALL = 1 << 20;
 
@@ -90,6 +98,7 @@ record TableCopier(Loop loop, PeerClient peers, BufferPool pool) {
                   .forEach(bytes -> chunks.add(arena.allocate(bytes.length).put(0, bytes)));
               part.visits().forEach(visits::add);
               if (part.last()) {
+                Optional.ofNullable(part.kept()).ifPresent(onKept);
                 TableImage image =
                     new TableImage(part.epoch(), part.tick(), chunks, visits.finish(), arena);
                 return loop.offload(() -> Optional.of(image.toTable(pool)));
@@ -102,7 +111,7 @@ record TableCopier(Loop loop, PeerClient peers, BufferPool pool) {
   }
 
   /** The part of a table that begins with one of its pieces. */
-  static TablePart part(TableImage table, int first) {
+  static TablePart part(TableImage table, int first, PastShares past) {
     List<byte[]> chunks = new ArrayList<>();
     List<byte[]> visits = new ArrayList<>();
     int pieces = table.chunks().size() + table.visits().parts();
@@ -114,6 +123,8 @@ record TableCopier(Loop loop, PeerClient peers, BufferPool pool) {
       (chunk ? chunks : visits).add(copy);
       bytes += copy.length;
     }
-    return new TablePart(true, table.epoch(), table.tick(), chunks, visits, piece == pieces);
+    boolean last = piece == pieces;
+    return new TablePart(
+        true, table.epoch(), table.tick(), chunks, visits, last, last ? past.byEpoch() : null);
   }
 }

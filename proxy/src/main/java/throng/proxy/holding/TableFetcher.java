@@ -67,7 +67,7 @@ final class TableFetcher {
     this.runner = runner;
     this.peers = peers;
     this.tables = tables;
-    copier = new TableCopier(context.loop(), peers, pool);
+    copier = new TableCopier(context.loop(), peers, pool, runner::onCopied);
     self = context.self().name();
     loop = context.loop();
     loans = new TableLoans(loop, tables);
@@ -221,7 +221,7 @@ final class TableFetcher {
   }
 
   private CompletableFuture<TablePart> serve(TableRequest request) {
-    return loans.part(request).orElseGet(() -> completedFuture(missing(request)));
+    return loans.part(request, runner.past()).orElseGet(() -> completedFuture(missing(request)));
   }
 
   private TablePart missing(TableRequest request) {
@@ -231,6 +231,6 @@ final class TableFetcher {
     if (rebuilding().contains(request.shard())) {
       throw new CallException(CallException.Code.UNAVAILABLE, "that table is yet to be made");
     }
-    return new TablePart(false, 0, 0, List.of(), List.of(), true);
+    return new TablePart(false, 0, 0, List.of(), List.of(), true, null);
   }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import throng.net.loop.Loop;
+import throng.proxy.phones.PastShares;
 import throng.proxy.phones.TableImage;
 import throng.proxy.wire.ProxyProtocol.TablePart;
 import throng.proxy.wire.ProxyProtocol.TableRequest;
@@ -36,10 +37,10 @@ final class TableLoans {
   }
 
   /** The part that is asked for, if its table is here. */
-  Optional<CompletableFuture<TablePart>> part(TableRequest request) {
+  Optional<CompletableFuture<TablePart>> part(TableRequest request, PastShares past) {
     return Optional.ofNullable(byName.get(request.table()))
         .or(() -> tables.find(request.shard(), request.table()).map(this::lend))
-        .map(loan -> read(loan, request.firstPiece()));
+        .map(loan -> read(loan, request.firstPiece(), past));
   }
 
   void endIdle() {
@@ -59,10 +60,10 @@ final class TableLoans {
     return loan;
   }
 
-  private CompletableFuture<TablePart> read(Loan loan, int firstPiece) {
+  private CompletableFuture<TablePart> read(Loan loan, int firstPiece, PastShares past) {
     loan.readers++;
     return loan.image
-        .thenCompose(image -> loop.offload(() -> TableCopier.part(image, firstPiece)))
+        .thenCompose(image -> loop.offload(() -> TableCopier.part(image, firstPiece, past)))
         .whenComplete(
             (part, failure) -> {
               loan.readers--;

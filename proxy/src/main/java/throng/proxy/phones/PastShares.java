@@ -2,6 +2,7 @@ package throng.proxy.phones;
 
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.TreeMap;
 import throng.client.wire.Shedding;
 import throng.model.Epochs;
@@ -29,13 +30,22 @@ public final class PastShares {
 
   /** With one more decided epoch, and the share of phones that its tables kept. */
   public PastShares with(long epoch, int kept, Epochs epochs) {
-    if (kept == Shedding.ALL || byEpoch.containsKey(epoch)) {
+    return kept == Shedding.ALL ? this : with(Map.of(epoch, kept), epochs);
+  }
+
+  /** With what another proxy knows. */
+  public PastShares with(Map<Long, Integer> more, Epochs epochs) {
+    if (byEpoch.keySet().containsAll(more.keySet())) {
       return this;
     }
-    TreeMap<Long, Integer> all = new TreeMap<>(byEpoch);
-    all.put(epoch, kept);
+    TreeMap<Long, Integer> all = new TreeMap<>(more);
+    all.putAll(byEpoch);
     long oldest = epochs.at(epochs.startMillis(all.lastKey()) - Parameters.MAX_CARRY_MILLIS);
     return new PastShares(ImmutableSortedMap.copyOfSorted(all.tailMap(oldest - 1, true)));
+  }
+
+  public Map<Long, Integer> byEpoch() {
+    return byEpoch;
   }
 
   /** Whether another has the same shares from one epoch on, and before another. */

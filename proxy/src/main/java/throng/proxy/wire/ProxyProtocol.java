@@ -236,14 +236,20 @@ public final class ProxyProtocol {
   /** Asks for some of a phone table that the decision of an epoch names. */
   public record TableRequest(long epoch, int shard, long table, int firstPiece) {}
 
-  /** Some pieces of a table, which are its chunks and then the parts of its visits. */
+  /**
+   * Some pieces of a table, which are its chunks and then the parts of its visits.
+   *
+   * @param kept by epoch, the share of phones that tables kept when they dropped others. Release
+   *     0.5.0 sends none.
+   */
   public record TablePart(
       boolean found,
       long epoch,
       int tick,
       List<byte[]> chunks,
       List<byte[]> visits,
-      boolean last) {}
+      boolean last,
+      @Nullable Map<Long, Integer> kept) {}
 
   public static final RpcMethod<TableRequest, TablePart> FETCH_TABLE =
       cbor(126, "fetch-table", TableRequest.class, TablePart.class);
