@@ -6,8 +6,10 @@
 
 **Cause.** `SteadyTime` runs its peers' readings on by its own elapsed time, and forgets them only after a stall of 2 s.
 
-**It is open.**
+**Fix.** Peers' readings now run on by [the running clock](running-clock.md), which leaves out every stall of over 0.1 s. A leap looks like a stall, so they don't leap with it.
 
-**Test.** `SmallLeapTest` is expected to fail. It passes without the leap.
+**Test.** `SmallLeapTest`.
 
-**The start gate** also assumes that no candidate is [paused for over 6.4 s](review-of-ledger-tests-and-limits.md). That is only reasoned, and no test has tried it.
+**Cost.** After a real stall of under 2 s, a proxy's time lags by that much until the next heartbeat.
+
+**The start gate** is [another matter](bug-core-57-a-paused-candidate-passes-the-gate.md).

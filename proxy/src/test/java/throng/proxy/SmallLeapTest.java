@@ -3,7 +3,6 @@ package throng.proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Verdict;
 import throng.model.ClockSource;
@@ -11,7 +10,6 @@ import throng.testkit.World;
 
 class SmallLeapTest {
   @Test
-  @ExpectedToFail("core-54: a leap of under 2 s on the leader closes an epoch early")
   void aSmallLeapOfTheLeadersClockMakesNoReportLate() {
     // The leap counts only if the leader looks at the time before its next heartbeat arrives.
     for (int phase = 9200; phase < 9400; phase += 20) {

@@ -53,7 +53,8 @@ final class SteadyTime {
   SteadyTime(String self, Loop loop, StorageClient storage) {
     this.loop = loop;
     this.storage = storage;
-    steady = new VoterReadings(self, this::ownMillis, loop::elapsedMillis);
+    // A leap looks like a stall, and peers' readings must not leap with it.
+    steady = new VoterReadings(self, this::ownMillis, loop::runningMillis);
     machines = new VoterReadings(self, loop::wallMillis, loop::elapsedMillis);
     stalls = new StallDetector(loop, AGREE_MILLIS);
     tickedAt = loop.elapsedMillis();
@@ -132,7 +133,7 @@ final class SteadyTime {
     return machines.settled(AGREE_MILLIS);
   }
 
-  /** Peers' readings run on by this proxy's elapsed time, so they would all leap with it. */
+  /** Nothing tells how far peers' readings have run on during a long stall. */
   private void noticeStall() {
     if (stalls.check()) {
       steady.forgetAll();
