@@ -19,8 +19,13 @@ No report has been offered by then, so a 503 still adds nothing. Once they are o
 
 `JsonFaultsTest`.
 
-## Costs and limits
+## A request that is already waiting
 
-A request that was already waiting for its verdicts when the cut came still waits: until the cut is mended, or for 90 s and `unknown`. Its reports have their two copies, and are counted on time.
+It waited until the cut was mended, or for up to 90 s, though its reports had their two copies and were counted on time.
 
-That is still open, and `WaitingJsonTest` is expected to fail. There the answer is `unknown` after 30 s, though the reports are counted. It passes if a storage server is cut off instead.
+Now a request that has reached no second proxy for 3 s is answered once its epoch has closed: at most 14 s after it came, with the default epoch. The verdict is `unknown`.
+The cut-off proxy can't know better, since it hears the same whether the others count the report or have died. The client can ask another proxy, which says `duplicate`. `WaitingJsonTest` holds both.
+
+A 503 would make every client try another proxy, but it promises that nothing was taken.
+
+**Cost.** A cut that is mended after that moment gives `unknown`, where a longer wait would have given the verdict.

@@ -121,7 +121,7 @@ final class FeedSession {
     refusals = new Refusals(loop, listener);
     tracker = new VerdictTracker(loop, accumulator, proxies, listener);
     sender = new Sender(feed, loop, proxies, accumulator, tracker, sentCounts, this::review);
-    fetcher = new VerdictFetcher(feed, loop, proxies, tracker, this::review);
+    fetcher = new VerdictFetcher(run, loop, proxies, tracker, this::review);
     progressReporter = new ProgressReporter(feed, run.origin(), new Unpublished(), loop, proxies);
     lateness = new LatenessReporter(feed, listener.late(), loop, proxies, this::review);
     loop.execute(this::start);

@@ -24,20 +24,31 @@ final class VerdictFetcher {
   /** What comes just as either time is up is still asked for. */
   private static final long LAST_CALL_MILLIS = 2000;
 
+  /** A request whose proxy has reached no other for so long is cut off with it. */
+  private static final long ALONE_MILLIS = 3000;
+
   private static final List<Verdict> VERDICTS = List.of(Verdict.values());
 
   private final long feed;
+  private final boolean request;
   private final Loop loop;
   private final ProxyMetadata proxies;
   private final VerdictTracker tracker;
   private final Runnable onVerdicts;
   private final List<Question> questions = new ArrayList<>();
+  private long reachedTwoAt;
 
   private record Question(Node proxy, Account account, List<Integer> shards) {}
 
   VerdictFetcher(
-      long feed, Loop loop, ProxyMetadata proxies, VerdictTracker tracker, Runnable onVerdicts) {
-    this.feed = feed;
+      FeedSession.Run run,
+      Loop loop,
+      ProxyMetadata proxies,
+      VerdictTracker tracker,
+      Runnable onVerdicts) {
+    feed = run.id();
+    request = run.origin().request();
+    reachedTwoAt = loop.runningMillis();
     this.loop = loop;
     this.proxies = proxies;
     this.tracker = tracker;
@@ -51,6 +62,11 @@ final class VerdictFetcher {
       }
     }
     long now = loop.runningMillis();
+    if (proxies.all().stream().filter(proxies::answers).count() > 1) {
+      reachedTwoAt = now;
+    }
+    // Its client may reach another proxy, so it must not be kept waiting until the cut is mended.
+    boolean cutOff = request && now - reachedTwoAt > ALONE_MILLIS;
     for (Account account : tracker.all()) {
       if (account.epoch > closedThrough) {
         account.dueSince = Math.max(account.dueSince, now - proxies.silentMillis());
@@ -63,7 +79,8 @@ final class VerdictFetcher {
       } else if (account.unanswered > 0) {
         ask(account);
       }
-      if (now - account.dueSince > PUBLISHING_TIMEOUT_MILLIS + LAST_CALL_MILLIS
+      if ((cutOff && account.epoch <= closedThrough)
+          || now - account.dueSince > PUBLISHING_TIMEOUT_MILLIS + LAST_CALL_MILLIS
           || now - account.publishedSince > PROOF_TIMEOUT_MILLIS + LAST_CALL_MILLIS) {
         account.waiting().forEach(tracker::giveUp);
       }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.ClockSource;
 import throng.net.http.Response;
 import throng.testkit.SimMachine;
@@ -14,8 +13,6 @@ import throng.testkit.World;
 
 class WaitingJsonTest {
   @Test
-  @ExpectedToFail(
-      "core-5: a request that waits when its proxy is cut off hangs, though it is counted")
   void aRequestThatWaitsWhenItsProxyIsCutOffIsAnsweredInTime() {
     ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
     World world = cluster.world;
@@ -34,5 +31,10 @@ class WaitingJsonTest {
     assertThat(world.nowMillis() - sentAt)
         .as(new String(response.join().body(), UTF_8))
         .isLessThanOrEqualTo(15_000);
+    SimMachine<ProxyService> other = cluster.proxies.get(2);
+    Response again =
+        world.await(
+            LateReportsTest.intake(other).handle(LateReportsTest.request("x", "a", sentAt)));
+    assertThat(new String(again.body(), UTF_8)).contains("duplicate");
   }
 }
