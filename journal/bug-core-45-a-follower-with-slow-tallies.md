@@ -20,4 +20,8 @@ A gateway whose lease has run out waits 250 ms for a majority, and that wait cou
 
 In two of three later runs, `status --check` passed at one of its three looks, 20 s after the follower was starved.
 
-**The 503s are still open.** `ColdNodesTest` is expected to fail: a gateway stalls for 4 s, and every server answers it in 340 ms. It passes without the stall.
+**The rest of the 503s.** A lease runs out when the gateway stands still, not only when storage does, and the wait of 250 ms took every lapse for an outage.
+Now a question waits up to 2 s, unless the gateway has itself run for 5 s with no answer from most servers. So one that is cut off still refuses quickly.
+In `ColdNodesTest` a gateway stalls for 4 s, and every server answers it in 340 ms. It got 503 before.
+
+**Cost.** From 3 to 5 s after a gateway is cut off, its 503 takes up to 2 s.

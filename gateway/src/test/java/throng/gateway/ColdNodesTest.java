@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static throng.gateway.GatewayCluster.START;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.ClockSource;
 import throng.testkit.SimMachine;
 
@@ -16,9 +15,6 @@ class ColdNodesTest {
   private final SimMachine<GatewayService> gateway = cluster.gateways.get(0);
 
   @Test
-  @ExpectedToFail(
-      value = "core-45: a gateway waits only 250 ms to renew its lease",
-      withExceptions = AssertionError.class)
   void aGatewayThatStalledWaitsForServersThatTakeAThirdOfASecond() {
     cluster.publisher.publish(START - 5, START);
     cluster.world.delay(gateway.name(), 170);

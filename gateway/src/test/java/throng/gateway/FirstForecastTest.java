@@ -46,8 +46,6 @@ class FirstForecastTest {
             "{'area':{'type':'Circle','center':[10.082,45.057],'radius':%d},'from':'+50m','forecast':true}"
                 .formatted(radius));
     Preconditions.checkState(reply.status() == 200, "%s", reply.text());
-    System.out.println(
-        "DBG fc " + (cluster.world.nowMillis() - askedAt) + reply.json().at("/forecast"));
     return cluster.world.nowMillis() - askedAt;
   }
 }

@@ -50,6 +50,9 @@ public final class MajorityWatcher implements AutoCloseable {
     /** The earliest that it can have sent its last answer, which may have waited out a pause. */
     long spokeAt = NEVER;
 
+    /** When it last answered, or was first asked, by the running clock. */
+    long answeredAt;
+
     /** The number of the latest call that it has answered. */
     long answeredCall;
 
@@ -104,6 +107,7 @@ public final class MajorityWatcher implements AutoCloseable {
       if (!servers.containsKey(node)) {
         Server server = new Server(node);
         server.heardAt = loop.elapsedMillis();
+        server.answeredAt = loop.runningMillis();
         servers.put(node, server);
         loop.execute(() -> poll(server));
       }
@@ -174,6 +178,11 @@ public final class MajorityWatcher implements AutoCloseable {
   /** How many servers have spoken lately. */
   public int answering() {
     return lately().size();
+  }
+
+  /** For how long this gateway has run without an answer from most servers. */
+  long unansweredMillis() {
+    return loop.runningMillis() - reachedByMost(server -> server.answeredAt);
   }
 
   /** Whether a majority, asked after this moment, answers within some time. */
@@ -290,6 +299,7 @@ public final class MajorityWatcher implements AutoCloseable {
     } else if (now - server.lateAt > CALL_MILLIS) {
       server.heardAt = now;
     }
+    server.answeredAt = loop.runningMillis();
     server.answeredCall = Math.max(server.answeredCall, call);
     server.clockOffset = news.wallMillis() - now;
     server.retryMillis = RETRY_MILLIS;

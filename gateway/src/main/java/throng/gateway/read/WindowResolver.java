@@ -1,5 +1,6 @@
 package throng.gateway.read;
 
+import com.google.common.primitives.Longs;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import throng.gateway.question.KeyClock;
@@ -87,9 +88,11 @@ public final class WindowResolver {
       return CompletableFuture.completedFuture(when)
           .thenApply(asked -> resolve(scope, asked, fromField, toField));
     }
-    // With the lease run out, it may be this gateway that stood still: one round of calls tells.
+    // A lease also runs out when this gateway stands still, so only storage's silence cuts the
+    // wait.
+    long patience = MajorityWatcher.LEASE_MILLIS + CATCH_UP_MILLIS - majority.unansweredMillis();
     return majority
-        .hear(majority.current() ? CATCH_UP_MILLIS : RENEWAL_MILLIS)
+        .hear(Longs.constrainToRange(patience, RENEWAL_MILLIS, CATCH_UP_MILLIS))
         .thenApply(
             heard -> {
               if (!heard && dependsOnNewest(when, follower.range())) {
