@@ -65,6 +65,33 @@ abstract class HonestPageChecks extends MapPageChecks {
   }
 
   @Test
+  void aPlaceThatLeavesTheKeysAreaCostsTheOthersNothing() throws Exception {
+    browser.awaitText("footer", "Live");
+    browser.run(
+        """
+        const real = fetch;
+        const area = {type: 'Polygon', coordinates: [[[10.1, 45], [10.3, 45], [10.2, 45.2], [10.1, 45]]]};
+        fetch = async (path, request) => {
+          const asked = JSON.parse(request?.body ?? '{}');
+          if (asked.max_staleness) setTimeout(() => document.body.classList.add('probed'), 500);
+          if ((asked.place && asked.max_staleness) || (Array.isArray(asked.places) && asked.to)) {
+            return Response.json({detail: 'outside the area'}, {status: 403});
+          }
+          const response = await real(path, request);
+          if (path !== 'v1/info') return response;
+          const info = await response.json();
+          return Response.json({...info, scope: {...info.scope, area}});
+        };""");
+    PartnerIT.feed(1);
+    browser.find("body.probed");
+    browser.find("#show-board").click();
+    browser.find("#limit").sendKeys("9000");
+
+    browser.awaitText("#cards .state", "Under the limit");
+    assertThat(browser.find("body").getText()).doesNotContain("Out of date", "outside the area");
+  }
+
+  @Test
   void aLimitIsInForceAsItIsTyped() throws Exception {
     browser.find("#show-board").click();
 

@@ -119,11 +119,22 @@ export class Board extends Refresher {
     const places = shown.map(([id]) => id);
     const ask = async (when) =>
       places.length > 0 ? (await api.counts({ places, usual: true, ...when })).answers : [];
+    // "*" leaves out a place that lies beyond the key's area for some of that time.
+    const askWhereAllowed = (when) =>
+      ask(when).catch(async (problem) => {
+        if (problem.status !== 403) throw problem;
+        const { answers } = await api.counts({ places: "*", usual: true, ...when });
+        return places.map((id) => answers.find((answer) => answer.id === id));
+      });
     const points = Math.min(MOST_POINTS, Math.max(LEAST_POINTS, POINTS / places.length));
     const [present, future, past] = await Promise.allSettled([
       ask({}),
-      ask({ ...timeline.future, step: timeline.step(HORIZON_MILLIS, points), events: events.list }),
-      ask(timeline.series(timeline.now - PAST_MILLIS, timeline.now, points)),
+      askWhereAllowed({
+        ...timeline.future,
+        step: timeline.step(HORIZON_MILLIS, points),
+        events: events.list,
+      }),
+      askWhereAllowed(timeline.series(timeline.now - PAST_MILLIS, timeline.now, points)),
     ]);
     if (!current()) return;
     if (present.reason) throw present.reason;

@@ -40,10 +40,10 @@ export class Freshness extends EventTarget {
     this.#set(false);
   }
 
-  /** The cheapest question that the key may ask. */
+  /** A cheap question that the key may always ask. A place can leave the key's area. */
   #probe({ scope, service_area: [west, south, east, north] }, place, max_staleness) {
-    if (place) return this.#api.count({ place, max_staleness });
     if (scope.area) return this.#api.count({ area: scope.area, max_staleness });
+    if (place) return this.#api.count({ place, max_staleness });
     const area = { type: "Circle", center: [(west + east) / 2, (south + north) / 2], radius: 1 };
     return this.#api.count({ area, max_staleness });
   }
