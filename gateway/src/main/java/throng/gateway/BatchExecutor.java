@@ -50,9 +50,8 @@ public final class BatchExecutor {
     List<Batch.Item> items =
         batch.listed() != null
             ? batch.listed()
-            : places.visible(caller).stream()
+            : places.visibleThroughout(caller, window).stream()
                 .filter(place -> place.untilSlot() > firstSlot)
-                .filter(place -> places.isVisibleThroughout(caller, place, window))
                 .map(place -> Batch.Item.named("places", place.publicId()))
                 .toList();
     return checked(caller, batch, items, window);

@@ -228,8 +228,7 @@ public final class CountExecutor {
                       null));
       return drawn.area().isIn(in.own()) ? completedFuture(whole.get()) : caller.readOn(whole);
     }
-    return completedFuture(
-        places.parts(caller, ((Where.Named) question.where()).name(), window, in));
+    return completedFuture(places.parts(caller, (Where.Named) question.where(), window, in));
   }
 
   /** A heavy question is slow on any server, and asking a second would only double the work. */

@@ -87,11 +87,14 @@ final class NamedPlaces {
    * again only from a future slot, so that never changes. Predicted epochs belong to the newest
    * place.
    */
-  List<QuestionPlan.Part> parts(Caller caller, String name, Window window, EpochFrames.Choice in) {
+  List<QuestionPlan.Part> parts(
+      Caller caller, Where.Named named, Window window, EpochFrames.Choice in) {
     List<QuestionPlan.Part> parts = new ArrayList<>();
-    for (Stretch each : stretches(find(caller, name), window)) {
-      Area area = in.firstServing(frame -> area(each.place, frame));
-      parts.add(new QuestionPlan.Part(each.first, each.end, area, each.place));
+    for (Stretch each : stretches(find(caller, named.name()), window)) {
+      Place place =
+          named.standIn() == null || caller.ground().has(each.place) ? each.place : named.standIn();
+      Area area = in.firstServing(frame -> area(place, frame));
+      parts.add(new QuestionPlan.Part(each.first, each.end, area, place));
     }
     // Before any other fault of the question is found, which would show that the place exists.
     caller.scope().checkGround(parts, window);
@@ -116,8 +119,14 @@ final class NamedPlaces {
     return stretches;
   }
 
-  /** Whether a caller may ask about each shape that a place had in a window. */
-  boolean isVisibleThroughout(Caller caller, Place place, Window window) {
+  /** The newest drawing of each place whose every shape in a window the caller may ask about. */
+  List<Place> visibleThroughout(Caller caller, Window window) {
+    return directory().newest().stream()
+        .filter(place -> isVisibleThroughout(caller, place, window))
+        .toList();
+  }
+
+  private boolean isVisibleThroughout(Caller caller, Place place, Window window) {
     return stretches(directory().drawings(place), window).stream()
         .allMatch(each -> caller.ground().has(each.place));
   }
@@ -158,8 +167,10 @@ final class NamedPlaces {
       if (own == null) {
         continue;
       }
-      if (own.equals(Iterables.getLast(begun)) && isVisibleThroughout(caller, own, window)) {
-        (own.countedIn(slot) ? current : ended).add(Batch.Item.named("places", own.publicId()));
+      if (own.equals(Iterables.getLast(begun))) {
+        Where where = new Where.Named(own.publicId(), own);
+        (own.countedIn(slot) ? current : ended)
+            .add(new Batch.Item("places", own.publicId(), null, () -> where, false));
       } else {
         ended.add(outlineOf(own));
       }

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.model.Completeness;
@@ -104,7 +105,7 @@ class ResumedWatchTest {
         List.of(
             history(0),
             history(12),
-            new KeyScope(wkt(WEST), List.of(), 0, 0, 0, List.of()),
+            area(WEST),
             new KeyScope("", List.of("a", "b"), 0, 0, 0, List.of()),
             new KeyScope("", List.of(), 300_000, 60_000, 0, List.of()));
     List<PartnerKey> keys = keys(scopes.get(seed % scopes.size()));
@@ -232,6 +233,58 @@ class ResumedWatchTest {
         .map(alert -> alert.at("/present/state").asText() + " " + alert.has("ended"))
         .containsExactly("above false", "unknown true");
     assertThat(new Client(question).stream.events).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "'from':'-1h',", "'to':'+15m',", "'from':'-1h','to':'+15m',"})
+  void aPlaceAlarmsExactlyWhileItLiesInTheKeysArea(String when) {
+    List<Place> places = drawnOutOfTheAreaAndBack();
+    Client client = new Client("{'places':'*',%s'above':100}".formatted(when));
+    for (int slot = 0; slot < 3; slot++) {
+      // The next drawing is announced a slot before it begins.
+      cluster.publisher.change(places.subList(0, Math.min(3, slot + 2)), keys(area(WEST)));
+      publish(slot * SLOT + 2, slot * SLOT + 6);
+      boolean inside = slot != 1;
+
+      assertThat(client.states().getOrDefault("a", List.of("none")).get(0))
+          .as("slot %d", slot)
+          .isEqualTo(inside ? "above" : "none");
+      client.assertIsAsNew();
+      Client plain = new Client("{'places':'*'}").leave();
+      assertThat(plain.stream.events.get(0).data().get("answers")).hasSize(inside ? 1 : 0);
+      publish(slot * SLOT + 6, (slot + 1) * SLOT);
+      station.place = Math.min(3, slot + 2);
+      publish((slot + 1) * SLOT, (slot + 1) * SLOT + 2);
+    }
+  }
+
+  private List<Place> drawnOutOfTheAreaAndBack() {
+    open(area(WEST));
+    long slot = START / SLOT;
+    Place first = new Place(1, "a", wkt(STATION), Place.ALWAYS, Place.FOREVER);
+    cluster.publisher.change(List.of(first), keys(area(WEST)));
+    publish(0, 2);
+    return List.of(
+        first.retiredAt(slot + 1),
+        new Place(2, "a", wkt(SHAPES.get(2)), slot + 1, slot + 2),
+        new Place(3, "a", wkt(STATION), slot + 2, Place.FOREVER));
+  }
+
+  @Test
+  void anEndedPlaceGetsOnlyItsPresentCount() {
+    open(history(0));
+    publish(0, 2);
+    Client client = new Client("{'places':'*','from':'-1h','step':'10s','above':100}");
+    cluster.publisher.change(List.of(station.named.retiredAt(START / SLOT + 1)), keys(history(0)));
+    publish(2, SLOT + 3);
+
+    assertThat(client.stream.events)
+        .map(event -> event.data().at("/answers/0").has("series"))
+        .containsExactly(true, false);
+  }
+
+  private static KeyScope area(Bounds bounds) {
+    return new KeyScope(wkt(bounds), List.of(), 0, 0, 0, List.of());
   }
 
   private void open(KeyScope scope) {

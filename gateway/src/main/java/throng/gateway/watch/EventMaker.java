@@ -1,6 +1,8 @@
 package throng.gateway.watch;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.partitioningBy;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -9,14 +11,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import throng.gateway.BatchExecutor;
 import throng.gateway.answer.Alert;
 import throng.gateway.answer.BatchWriter;
+import throng.gateway.answer.ItemAnswer;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.AnswerFormat;
 import throng.gateway.question.Batch;
 import throng.gateway.question.Fields;
 import throng.gateway.question.Problem;
+import throng.gateway.question.Terms;
 import throng.gateway.question.Watch;
 import throng.gateway.question.WatchedItems;
 import throng.gateway.question.When;
@@ -24,6 +30,7 @@ import throng.gateway.question.Window;
 import throng.gateway.read.WindowResolver;
 import throng.model.Epochs;
 import throng.model.KeyScope;
+import throng.net.MemoryBudget.Reservation;
 
 /** Works out what a watch sends for one epoch. Use it on the loop. */
 record EventMaker(Epochs epochs, WindowResolver resolver, BatchExecutor batches) {
@@ -104,15 +111,25 @@ record EventMaker(Epochs epochs, WindowResolver resolver, BatchExecutor batches)
       Map<Batch.Item, Alert> alerts) {
     BatchWriter writer = new BatchWriter(AnswerFormat.JSON, asked.terms());
     boolean single = asked.watch().single();
+    BiFunction<Batch.Item, ItemAnswer, byte[]> write =
+        (item, answer) -> writer.write((single ? answer.alone() : answer).with(alerts.get(item)));
+    Map<Boolean, List<Batch.Item>> byEnded =
+        items.stream()
+            .collect(partitioningBy(item -> alerts.containsKey(item) && alerts.get(item).ended()));
+    Reservation memory = asked.request().memory();
+    // Any number of places may have ended, so each gets only its present count.
+    Window present = resolver.asOf(caller.key().scope(), When.NEWEST, window.newest());
     return batches
-        .write(
-            caller,
-            items,
-            asked.terms(),
-            window,
-            asked.request().memory(),
-            (item, answer) ->
-                writer.write((single ? answer.alone() : answer).with(alerts.get(item))))
+        .write(caller, requireNonNull(byEnded.get(false)), asked.terms(), window, memory, write)
+        .thenCombine(
+            batches.write(
+                caller,
+                requireNonNull(byEnded.get(true)),
+                Terms.of(When.NEWEST, asked.terms().events()),
+                present,
+                memory,
+                write),
+            (current, ended) -> Stream.concat(current.stream(), ended.stream()).toList())
         .thenApply(
             texts ->
                 WatchEvent.text(
