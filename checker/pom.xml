@@ -72,6 +72,16 @@
                   <executable>${maven.multiModuleProjectDirectory}/config/python.sh</executable>
                 </configuration>
               </execution>
+              <execution>
+                <id>c</id>
+                <phase>validate</phase>
+                <goals>
+                  <goal>exec</goal>
+                </goals>
+                <configuration>
+                  <executable>${maven.multiModuleProjectDirectory}/config/c.sh</executable>
+                </configuration>
+              </execution>
             </executions>
           </plugin>
         </plugins>

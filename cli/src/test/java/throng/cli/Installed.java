@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import throng.model.Json;
@@ -30,6 +31,7 @@ public final class Installed {
 
   private final Path home;
   private final Path launcher;
+  private Map<String, String> environment = Map.of();
 
   /** Unpacks into a path with a space, and runs through a link, to show that both work. */
   public Installed(Path home) throws IOException, InterruptedException {
@@ -61,6 +63,13 @@ public final class Installed {
     return new Installed(home, folder.resolve("bin/throng"));
   }
 
+  /** The same release, with these variables set for each command. */
+  Installed with(Map<String, String> variables) {
+    Installed copy = new Installed(home, launcher);
+    copy.environment = variables;
+    return copy;
+  }
+
   /** A file that came in the archive. */
   public Path shipped(String name) {
     return home.resolve("my tools").resolve(name);
@@ -71,6 +80,7 @@ public final class Installed {
     List<String> words = new ArrayList<>(List.of(launcher.toString()));
     words.addAll(Lists.transform(Arrays.asList(args), Object::toString));
     ProcessBuilder builder = new ProcessBuilder(words).directory(home.toFile());
+    builder.environment().putAll(environment);
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     builder
         .environment()
