@@ -32,7 +32,7 @@ class PowerCutIT {
   private static final int STEP = 30;
 
   /** Files that are about a running process. */
-  private static final Pattern PASSING = Pattern.compile(".*[./](log|pid|lock)");
+  private static final Pattern PASSING = Pattern.compile(".*[./](log|pid|lock|probe)");
 
   @TempDir Path home;
   private VolatileDisk disk;
@@ -66,7 +66,12 @@ class PowerCutIT {
     throng.ok("backup", BACKUP, DIR);
     JsonNode answer = count(0, 30);
     Path audit = disk.root.resolve("cluster/nodes/gateway-1/data/audit/questions.jsonl");
-    Installed.await("the audit log is synced, as it soon must be", () -> disk.keeps(audit));
+    Installed.await(
+        "the audit log is synced, as it soon must be",
+        () ->
+            Files.exists(audit)
+                && Files.readString(audit).contains("/v1/count")
+                && disk.keeps(audit));
     Installed.await("no hour is being compacted", this::isAtRest);
     nodes.forEach(ProcessHandle::destroyForcibly);
     Installed.await("they are dead", () -> nodes.stream().allMatch(PowerCutIT::isDead));
