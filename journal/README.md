@@ -190,6 +190,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-54: a small leap of the leader's clock closes an epoch early](bug-core-54-a-small-leap-closes-an-epoch-early.md)
 - [core-55: an acknowledged epoch was answered with an old prediction](bug-core-55-an-acknowledged-epoch-is-predicted.md)
 - [core-56: a cut log file on the leader keeps a replaced proxy out](bug-core-56-a-cut-log-on-the-leader.md)
+- [core-57: the start gate assumes that no candidate is paused for long](bug-core-57-a-paused-candidate-passes-the-gate.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
 
@@ -242,6 +243,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [feed-45: a Kafka member floods full proxies, where it should pause](bug-feed-45-a-member-floods-full-proxies.md)
 - [feed-46: a Kafka member could not log in by OAUTHBEARER](bug-feed-46-oauthbearer-could-not-start.md)
 - [feed-47: `/healthz` says 200 while a member can't join its group](bug-feed-47-healthy-without-a-group.md)
+- [feed-49: An outage of the token endpoint stopped a feed for good](bug-feed-49-a-token-outage-stops-a-feed.md)
+- [feed-50: A row of places was taken for a header, and a repeated column won in silence](bug-feed-50-a-row-is-taken-for-a-header.md)
 
 ### The operator's tools
 
@@ -463,6 +466,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [api-4: the time, window or limit on screen was not the one in use](bug-api-4-the-screen-and-the-question-differ.md)
 - [api-5: five small faults of the page](bug-api-5-small-faults-of-the-page.md)
 - [api-6: a watch of all places misses alarms around a redraw, for an `--area` key](bug-api-6-a-redrawn-place-ends-for-an-area-key.md)
+- [api-7: one place that leaves a key's area puts the whole board out of date](bug-api-7-one-place-puts-the-board-out-of-date.md)
 
 ### Tests and the release
 
