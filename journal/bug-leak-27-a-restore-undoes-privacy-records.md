@@ -23,8 +23,14 @@ even once the folder that had set their list showed it.
 |---|---|---|
 | An exclusion that came back held only from the next five-minute slot, and its ground was counted until then. | From version 6, the catalog's `countsFromSlot` makes gaps of the epochs before it. It is not set if the same shape is excluded already. | `PrivacyRecordsTest` |
 | At version 5, the opt-out list that was handed on first beat a later one: 100 of 100 listed phones were counted. The line that the hand-on wrote passed for the time of choosing. | The operator's command first notes the true time in the trail. | `OptOutChoiceTest` |
-| A removed node came back. A folder that knew of the removal said nothing, and then forgot it. | Proxies and commands take out a spare gateway, or one spare storage server. `status` removes a proxy by the steps of `node remove`. Any other is a problem in `status`, and the folder keeps its record. | `RevocationTest`, `NodeChangesTest` |
+| A removed node came back. A folder that knew of the removal said nothing, and then forgot it. | Once all other servers answer, proxies take out a spare gateway, or one spare storage server. `status` takes out a proxy too, once its peers are ready. Any other is a problem in `status`, and the folder keeps its record. | `RevocationTest`, `NodeChangesTest` |
 | A key that a restore gave up could not be revoked, and its revocation was not handed on. A second restore, from [another folder](bug-ops-34-a-folder-keeps-abandoned-changes.md), brought it back. | Such a key is listed as revoked, by its hash. | `ChangesTest` |
+
+A model tester then broke it:
+
+- The first fix took a server out beside two dead ones, so a plain `status` stopped the cluster. It now waits for them (`NodeChangesTest`, `RevocationTest`).
+- A folder that was ahead after a restore kept its later records only in `catalog.rival`, and handed none on. Nor did one whose `settings.json` was overwritten after a rotation.
+  Commands now hand on the signed files' records too (`ChangesTest`), and so keep none that a retired key signed.
 
 | Option that lost | Why |
 |---|---|

@@ -136,6 +136,6 @@ Reading the blocks in the gateway lost: they list places, and say nothing of rev
 | The audit trail | The trails of rival catalogs are merged by time. |
 | Sources, the time zone | `follows` can't judge what may be changed back. But each change leaves a line in the trail, so `restore` refuses to go on with a catalog that lacks one of the backup's lines. |
 
-Keeping an exclusion's own start lost: closed answers would call ground excluded on which phones were counted. So between a restore that lacks it and its return, and for up to five minutes more, that ground is counted.
+Keeping an exclusion's own start lost: closed answers would call ground excluded on which phones were counted. So between a restore that lacks it and its return, that ground is counted. From its return until it begins, [no epoch is](bug-leak-27-a-restore-undoes-privacy-records.md).
 
 **Tests.** `PrivacyRecordsTest`, `CatalogChoiceTest`, and the two tests that were expected to fail.

@@ -7,6 +7,13 @@
 **Cause.** A gateway believes only the current key, and the proxies sign the newest manifest anew only once they run.
 If the ledger is lost too, they take the old key's newest manifest from storage, so a thief with most servers could pass off a false past.
 
-**Not tried.** Having `status` note the newest manifest's digest, as two proxies give it, and `cert rotate` sign that one.
+**Options weighed on paper.** None was built.
+
+| Option | Why not |
+|---|---|
+| Believe the old key where most servers agree | A thief with that key and most of storage gives a gateway the same input, and could forge the past or add a partner's key. |
+| `status` notes the newest manifest, and `cert rotate` signs it | The gateway needs the newest catalog too, for its revocations. The rotating folder may lack that, which is [leak-27](bug-leak-27-a-restore-undoes-privacy-records.md), and only the proxies can tell. |
+
+A rotation stops every node, so what is lost is the time between the gateways' start and the proxies'.
 
 **Test.** `StolenSigningKeyTest.afterARotationClosedWindowsNeedNoProxy` is expected to fail.

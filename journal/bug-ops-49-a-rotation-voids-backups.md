@@ -44,3 +44,4 @@ while that operator's `status` still announced it.
 **Test.** `RestoreAfterRotationTest`.
 
 **Cost.** If the two folders are on different machines, the operator copies one over.
+A model tester found that proxies then waited for a voter which that folder had removed, since their settings were copied out before the restore. `restore` and the manual now say to copy them again.

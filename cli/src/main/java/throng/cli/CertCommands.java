@@ -118,7 +118,7 @@ final class CertCommands {
       print(output, new CertificateAdmin(ClusterFolder.open(dir())).rotate(after));
       OutputOption.note(
           "Copy each folder's .pem files and settings.json to where it is used, and give partners"
-              + " the new ca.pem. No other folder works any more.");
+              + " the new ca.pem. No other folder works any more. An operator's folder that is kept elsewhere keeps its own settings.json.");
     }
   }
 

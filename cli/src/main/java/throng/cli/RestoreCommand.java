@@ -12,9 +12,11 @@ import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.AuditAdmin;
 import throng.cluster.backup.Restore;
 import throng.cluster.folder.ClusterFolder;
+import throng.cluster.folder.FolderResolver;
 import throng.cluster.folder.LedgerRecovery;
 import throng.model.ClockSource;
 import throng.model.Role;
+import throng.net.Settings;
 
 /** {@code throng restore}. */
 @Command(
@@ -66,6 +68,14 @@ final class RestoreCommand extends ClusterCommand {
       System.out.printf(
           "Storage has all of the backup, up to %s. It lacked some or all of %s h.%n",
           admin.parameters().epochs().start(result.newest() + 1), result.hours());
+      if (ClusterFolder.exists(dir())
+          && !Settings.read(FolderResolver.operator(dir()))
+              .catalog()
+              .nodes()
+              .equals(admin.knownCatalog().nodes())) {
+        OutputOption.note(
+            "This has changed the list of nodes. Before you start the proxies, copy each settings.json out of the cluster's folder again.");
+      }
       if (result.ahead()) {
         OutputOption.note(
             admin.parameters().clock() == ClockSource.FEED

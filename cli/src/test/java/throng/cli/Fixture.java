@@ -3,6 +3,7 @@ package throng.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -12,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import throng.model.Json;
 
 /** A folder that holds the data of a stopped cluster, and the answers that it must always give. */
 record Fixture(Path folder) {
@@ -23,6 +25,7 @@ record Fixture(Path folder) {
   static final Instant TO = Crowd.epoch(6);
 
   private static final String DUMP = "dump.csv.gz";
+  private static final String BODIES = "bodies.json.gz";
 
   /**
    * The nodes' {@code data/} folders and the operator's settings; from version 5, all settings and
@@ -37,15 +40,35 @@ record Fixture(Path folder) {
     return folder.resolve("answers.json");
   }
 
+  /**
+   * Closed answers as the release sent them: each a {@code path}, a {@code question} and a {@code
+   * body}. There are none before version 5.
+   */
+  JsonNode bodies() throws IOException {
+    return Json.MAPPER.readTree(Files.exists(folder.resolve(BODIES)) ? unzip(BODIES) : "[]");
+  }
+
+  void saveBodies(JsonNode bodies) throws IOException {
+    zip(BODIES, bodies.toPrettyString());
+  }
+
   String dump() throws IOException {
-    try (InputStream in = new GZIPInputStream(Files.newInputStream(folder.resolve(DUMP)))) {
+    return unzip(DUMP);
+  }
+
+  private String unzip(String file) throws IOException {
+    try (InputStream in = new GZIPInputStream(Files.newInputStream(folder.resolve(file)))) {
       return new String(in.readAllBytes(), UTF_8);
     }
   }
 
   void saveDump(String dump) throws IOException {
-    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(folder.resolve(DUMP)))) {
-      out.write(dump.getBytes(UTF_8));
+    zip(DUMP, dump);
+  }
+
+  private void zip(String file, String text) throws IOException {
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(folder.resolve(file)))) {
+      out.write(text.getBytes(UTF_8));
     }
   }
 

@@ -10,9 +10,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +56,7 @@ class LostDataIT {
   void whatCanBeRepairedIsAndTheRestCanBeDeclaredAGap() throws Exception {
     JsonNode whole = count().json();
     aRemovalReturnsWithThreeCopies();
+    theCheckDoesNotPassBesideBitsThatTheDisksFlipped();
     aDeletedFolderHeals();
     assertThat(count().json()).isEqualTo(whole);
     assertThat(throng.refused("gap", "declare", "--dir", DIR, hour(1))).contains("nothing of");
@@ -114,6 +119,25 @@ class LostDataIT {
     throng.ok("node", "remove", "--dir", DIR, "storage-5");
     assertThat(files("", ".segment")).hasSize(allSegments());
     throng.ok("status", "--dir", DIR, "--check", "--scrub");
+  }
+
+  private void theCheckDoesNotPassBesideBitsThatTheDisksFlipped() throws Exception {
+    Map<Path, byte[]> sound = new HashMap<>();
+    for (Path file : files("", ".segment")) {
+      if (file.startsWith(data("storage-2"))) {
+        byte[] bytes = Files.readAllBytes(file);
+        sound.put(file, bytes.clone());
+        bytes[bytes.length / 2] ^= 4;
+        FileTime written = Files.getLastModifiedTime(file);
+        Files.setLastModifiedTime(Files.write(file, bytes, StandardOpenOption.WRITE), written);
+      }
+    }
+
+    awaitHealthy();
+
+    assertThat(sound)
+        .isNotEmpty()
+        .allSatisfy((file, bytes) -> assertThat(file).hasBinaryContent(bytes));
   }
 
   private void aDeletedFolderHeals() throws Exception {

@@ -300,7 +300,7 @@ public final class NodeAdmin {
     takeOut(name);
   }
 
-  private void takeOut(String name) throws IOException {
+  void takeOut(String name) throws IOException {
     Catalog catalog;
     do {
       catalog = admin.change(current -> stepOut(current.catalog(), name));
@@ -393,48 +393,18 @@ public final class NodeAdmin {
     RepairWaiter.await(admin, admin.catalog(), progress);
   }
 
-  /**
-   * Finishes what had to wait for proxies to run: it removes those that a restore brought back, and
-   * gives votes to those that were added while down.
-   *
-   * @return whether it tried a change
-   */
+  /** As {@link NodeSettler#settle}. */
   public boolean settle(Consumer<String> progress) {
-    List<Node> proxies = admin.liveCatalog().nodes(Role.PROXY);
-    List<Node> returned =
-        proxies.stream().filter(proxy -> admin.returnedNodes().contains(proxy.name())).toList();
-    List<Node> staying = proxies.stream().filter(proxy -> !returned.contains(proxy)).toList();
-    if (TopologyRules.sizeProblem(Role.PROXY, staying.size()).isPresent()
-        || (returned.isEmpty() && !lacksVotes(proxies))
-        || !admin.ask(staying).stream().allMatch(Member::ready)) {
-      return false;
-    }
-    try {
-      for (Node proxy : returned) {
-        progress.accept("removing " + proxy.name() + ", which a restore had brought back");
-        takeOut(proxy.name());
-      }
-      if (lacksVotes(admin.catalog().nodes(Role.PROXY))) {
-        admin.change(
-            current -> {
-              CatalogDraft draft = CatalogDraft.after(current.catalog());
-              draft.chooseVoters(silentListeners(current.catalog()));
-              return draft;
-            });
-      }
-    } catch (IOException | IllegalArgumentException e) {
-      progress.accept("a change of the proxies is unfinished: " + e.getMessage());
-    }
-    return true;
+    return new NodeSettler(admin).settle(progress);
   }
 
-  private static boolean lacksVotes(List<Node> proxies) {
-    return proxies.stream().noneMatch(Node::draining)
-        && votes(TopologyRules.withVoters(proxies)) > votes(proxies);
-  }
-
-  private static long votes(List<Node> nodes) {
-    return nodes.stream().filter(Node::voter).count();
+  void chooseVoters() throws IOException {
+    admin.change(
+        current -> {
+          CatalogDraft draft = CatalogDraft.after(current.catalog());
+          draft.chooseVoters(silentListeners(current.catalog()));
+          return draft;
+        });
   }
 
   private static void checkSize(Catalog catalog, Node leaving) {
@@ -443,7 +413,7 @@ public final class NodeAdmin {
             .map(problem -> problem + ", so add one before removing " + leaving.name()));
   }
 
-  private static Node find(Catalog catalog, String name) {
+  static Node find(Catalog catalog, String name) {
     return catalog.node(name).orElseThrow(() -> AdminClient.noSuchNode(name, catalog.nodes()));
   }
 }

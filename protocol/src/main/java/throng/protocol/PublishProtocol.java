@@ -23,8 +23,11 @@ public final class PublishProtocol {
    */
   public static final long SETTLE_MILLIS = 50;
 
-  /** A server takes a catalog of up to 4 MiB, and a manifest is far shorter than the rest. */
-  private static final int MAX_TIP_BYTES = 5 << 20;
+  /** Holds a catalog with 4 MiB of places, its reserves, a full audit trail and every source. */
+  public static final int MAX_SIGNED_BYTES = 11 << 19;
+
+  /** A manifest is far shorter than a catalog. */
+  private static final int MAX_TIP_BYTES = MAX_SIGNED_BYTES + (1 << 20);
 
   private static final int MAX_TIME_BYTES = 1024;
 

@@ -16,9 +16,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.ClockSource;
+import throng.model.Epochs;
 import throng.model.KeyScope;
 import throng.model.OperatorChange;
 import throng.model.PartnerKey;
+import throng.model.Place;
 import throng.model.PrivacyRecords;
 import throng.model.Role;
 import throng.net.rpc.RpcMethod;
@@ -107,6 +109,27 @@ class AuditTrailTest {
     assertThat(merged.get(AUDIT).get(0).operator()).isEqualTo(oldest);
     assertThat(merged.get(AUDIT)).hasSizeLessThan(800).containsAll(trail.subList(400, 999));
     assertThat(records.addTo(merged)).isFalse();
+  }
+
+  @Test
+  void aCatalogThatPlacesHaveFilledStillTakesEveryOtherChange() {
+    Place square = ProxyCluster.SQUARE;
+    String padded = square.shape() + " ".repeat((4 << 20) - first.encode().length - 500);
+    long slot = cluster.world.nowMillis() / Epochs.SLOT_MILLIS + 2;
+    List<Place> places = List.of(square, new Place(2, "Park", padded, slot, Place.FOREVER));
+    call("one", AdminProtocol.PROPOSE, new Catalog(2, first.nodes(), places, List.of(), List.of()));
+
+    List<String> revoked = new ArrayList<>();
+    Catalog last = first;
+    for (int version = 3; version < 9; version++) {
+      revoked.add("x".repeat(60) + version);
+      Catalog next = new Catalog(version, first.nodes(), places, List.of(), revoked);
+      last = call("op" + version, AdminProtocol.PROPOSE, next.with(CatalogPart.CLUSTER_VERSION, 6));
+    }
+
+    assertThat(last.encode()).hasSizeGreaterThan(4 << 20);
+    assertThat(last.revoked()).isEqualTo(revoked);
+    assertThat(last.get(AUDIT)).hasSize(7);
   }
 
   private Catalog withKey(long version, KeyScope scope) {

@@ -210,16 +210,16 @@ public final class StorageService implements Service {
 
   private void answerReaders(Router router) {
     WatchHandler watchers = new WatchHandler(context.loop(), store);
-    router.on(
+    router.onCaller(
         ReadProtocol.WATCH,
-        seen ->
+        (caller, seen) ->
             catchUp
                 .problem()
                 .map(
                     why ->
                         CompletableFuture.<ReadProtocol.News>failedFuture(
                             StorageErrors.unavailable(why)))
-                .orElseGet(() -> watchers.watch(seen)));
+                .orElseGet(() -> watchers.watch(seen, caller.role() == Role.GATEWAY)));
 
     // A reader may hear of an epoch a moment before this server does, and asks each server once.
     WatchHandler early = new WatchHandler(context.loop(), store);

@@ -11,8 +11,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Digest;
+import throng.model.Epochs;
 import throng.model.ManifestId;
+import throng.model.Role;
+import throng.model.Signed;
+import throng.net.rpc.RpcMethod;
 import throng.protocol.PublishProtocol;
+import throng.protocol.ReadProtocol;
 import throng.testkit.SimMachine;
 
 class FullDiskTest {
@@ -92,6 +97,29 @@ class FullDiskTest {
     PublishProtocol.Expiry expiry = new PublishProtocol.Expiry(mark, published);
     servers.forEach(each -> cluster.asProxy(each, PublishProtocol.EXPIRY, expiry));
     cluster.world.runFor(5000);
+  }
+
+  @Test
+  void aGatewayIsShownARevocationThatNoServerCanStore() {
+    cluster.publish(1);
+    cluster.servers().forEach(each -> cluster.device(each).set(FaultyDevice.Fault.FULL));
+    Signed next =
+        Signed.sign(cluster.world.catalog().withVersion(2).encode(), cluster.world.signingKey());
+
+    assertThat(catchThrowable(() -> call(Role.PROXY, PublishProtocol.CATALOG, next))).isNotNull();
+
+    ReadProtocol.Seen seen = new ReadProtocol.Seen(Epochs.NONE, 1);
+    assertThat(call(Role.GATEWAY, ReadProtocol.WATCH, seen).catalog()).isEqualTo(next);
+    assertThat(call(Role.STORAGE, ReadProtocol.WATCH, seen).catalog()).isNull();
+  }
+
+  private <Q, R> R call(Role as, RpcMethod<Q, R> method, Q request) {
+    return cluster.world.await(
+        cluster
+            .world
+            .client("calling-" + as, as)
+            .network()
+            .call(server.node(), method, request, 5000));
   }
 
   @Test

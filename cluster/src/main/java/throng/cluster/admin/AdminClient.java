@@ -34,7 +34,6 @@ import throng.model.PrivacyRecords;
 import throng.model.Revocations;
 import throng.model.Role;
 import throng.net.CallException;
-import throng.net.Settings;
 import throng.net.node.ClientEndpoint;
 import throng.net.rpc.RpcMethod;
 import throng.protocol.AdminProtocol;
@@ -80,8 +79,7 @@ public final class AdminClient implements Closeable {
 
   /** Acts as the operator in {@code folder}, and keeps the settings in {@code dir} up to date. */
   static AdminClient open(Path dir, Path folder) throws IOException {
-    List<Catalog> inFolders =
-        FolderResolver.operators(dir).values().stream().map(Settings::catalog).toList();
+    List<Catalog> inFolders = FolderRecords.catalogsIn(dir);
     ClientEndpoint endpoint = ClientEndpoint.open(folder);
     Role role = endpoint.credentials().role();
     if (role != Role.OPERATOR) {

@@ -68,15 +68,20 @@ public record CatalogDraft(
     Set<String> listed = new HashSet<>(Lists.transform(keys, PartnerKey::hash));
     for (PartnerKey key : some) {
       if (listed.add(key.hash())) {
-        keys.add(
-            new PartnerKey(
-                key.name() + " (before a restore)",
-                key.hash(),
-                key.requestsPerSecond(),
-                key.costPerSecond(),
-                true));
+        keys.add(setAside(key, "before a restore"));
       }
     }
+  }
+
+  /** A key as revoked, under another name. */
+  static PartnerKey setAside(PartnerKey key, String why) {
+    return new PartnerKey(
+        key.name() + " (" + why + ")",
+        key.hash(),
+        key.requestsPerSecond(),
+        key.costPerSecond(),
+        true,
+        key.scope());
   }
 
   void revokeKeys(Predicate<PartnerKey> which) {

@@ -82,7 +82,12 @@ public final class CertificateAdmin {
     }
     TopologyRules.refuse(TopologyRules.nameProblem(name));
     Catalog catalog = admin.catalog();
-    if (catalog.node(name).isPresent()
+    // A rotation cuts off the operators whose folders are elsewhere, and they are added again.
+    boolean rotated = !admin.endpoint().credentials().publisherKeys().retired().isEmpty();
+    boolean isOperator =
+        catalog.keys().stream().anyMatch(key -> key.name().equals(KeyAdmin.ofOperator(name)));
+    if ((isOperator && role == Role.OPERATOR && !rotated)
+        || catalog.node(name).isPresent()
         || catalog.revoked().contains(name)
         || ClusterDefinition.RESERVED_NAMES.contains(name)
         || Files.exists(folder.client(name))) {
@@ -92,7 +97,7 @@ public final class CertificateAdmin {
     admin.note("issued a certificate to the " + role + " " + name);
     if (role == Role.OPERATOR) {
       String secret = KeyAdmin.newSecret();
-      new KeyAdmin(admin).add(KeyAdmin.own(KeyAdmin.ofOperator(name), secret));
+      new KeyAdmin(admin).add(KeyAdmin.own(KeyAdmin.ofOperator(name), secret), rotated);
       FolderResolver.writePartnerKey(DurableFiles.createFolders(folder.client(name)), secret);
     }
     folder.writeClient(authority, name, role, admin.parameters(), admin.knownCatalog());

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import throng.cluster.backup.StorageHeads;
 import throng.model.Catalog;
 import throng.model.KeyScope;
 import throng.model.PartnerKey;
@@ -29,6 +30,7 @@ public final class KeyAdmin {
   private static final String OPERATOR_PREFIX = "operator/";
 
   private static final int SECRET_BYTES = 24;
+  private static final Duration TIME_TO_STORE = Duration.ofSeconds(5);
 
   /**
    * A key that the ledger has.
@@ -84,7 +86,7 @@ public final class KeyAdmin {
     PartnerKey key =
         new PartnerKey(
             name, PartnerKey.hashOf(secret), requestsPerSecond, costPerSecond, false, scope);
-    Catalog catalog = add(key);
+    Catalog catalog = add(key, /* replace= */ false);
     try {
       return new Created(
           secret, admin.awaitSpread(catalog, List.of(Role.GATEWAY)), Optional.empty());
@@ -93,11 +95,20 @@ public final class KeyAdmin {
     }
   }
 
-  /** Returns once the ledger has the key. */
-  Catalog add(PartnerKey key) throws IOException {
+  /** Returns once the ledger has the key, which may replace a namesake, and so revoke it. */
+  Catalog add(PartnerKey key, boolean replace) throws IOException {
     return admin.change(
         current -> {
           CatalogDraft draft = CatalogDraft.after(current.catalog());
+          if (replace) {
+            draft
+                .keys()
+                .replaceAll(
+                    old ->
+                        old.name().equals(key.name())
+                            ? CatalogDraft.setAside(old, "replaced")
+                            : old);
+          }
           if (draft.keys().stream().anyMatch(other -> other.name().equals(key.name()))) {
             throw new IllegalArgumentException(
                 "there is already a key named '%s'; even a revoked key keeps its name"
@@ -135,6 +146,26 @@ public final class KeyAdmin {
       Uninterruptibles.sleepUninterruptibly(
           Duration.ofMillis(AdminProtocol.REVOCATION_LEASE_MILLIS));
     }
+    requireStored(catalog);
     return silent;
+  }
+
+  /** A server with a full disk hands a catalog on, but forgets it in a restart. */
+  private void requireStored(Catalog catalog) throws IOException {
+    boolean stored =
+        Polling.until(
+            TIME_TO_STORE,
+            () -> {
+              StorageHeads heads = StorageHeads.ask(admin, catalog);
+              return heads.tips().isEmpty()
+                  || heads
+                      .signedCatalog()
+                      .filter(each -> StorageHeads.catalogIn(each).version() >= catalog.version())
+                      .isPresent();
+            });
+    if (!stored) {
+      throw new IOException(
+          "the key is revoked, but no storage server has stored that, so a restart of storage may let it in until a proxy runs. 'throng status' says why");
+    }
   }
 }

@@ -57,7 +57,9 @@ public final class SignedCatalogFile {
     long kept = read().map(SignedCatalogFile::version).orElse(Catalog.FIRST_VERSION);
     if ((kept < known.version() || rivalExpected) && Files.isWritable(folder)) {
       Optional<Signed> newest = StorageHeads.ask(admin, known).signedCatalog();
-      if (newest.isPresent()) {
+      // What is kept here is handed on, and a retired key may be a thief's.
+      if (newest.isPresent()
+          && !admin.endpoint().credentials().publisherKeys().isRetired(newest.get())) {
         Catalog stored = StorageHeads.catalogIn(newest.get());
         if (stored.version() <= known.version() && stored.protectsMoreThan(known)) {
           write(rivalFile, newest.get());

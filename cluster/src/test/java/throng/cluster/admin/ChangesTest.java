@@ -1,16 +1,20 @@
 package throng.cluster.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.cluster.LocalCluster;
@@ -184,6 +188,63 @@ class ChangesTest extends StubbedCluster {
     cluster.admin().status();
 
     assertThat(Revocations.of(catalog).keys()).containsExactly(hash);
+  }
+
+  @Test
+  void aRevocationThatNoServerHasStoredIsNotCalledDone() throws IOException {
+    Catalog stored = catalog;
+    failedDisk = "storage";
+    run("proxy-1", "proxy-2", "gateway-1", "gateway-2");
+    run("storage-1", () -> stored);
+
+    assertThatIOException()
+        .isThrownBy(() -> new KeyAdmin(cluster.admin()).revoke(KeyAdmin.FIRST))
+        .withMessageContaining("no storage server has stored");
+  }
+
+  @Test
+  void anOperatorWhoMissedARotationIsAddedAgainAndLosesTheOldKey(@TempDir Path away)
+      throws IOException {
+    run("proxy-1", "proxy-2");
+    CertificateAdmin certificates = new CertificateAdmin(cluster.folder());
+    Path old =
+        Files.move(
+            certificates.addClient(cluster.admin(), "ann", Role.OPERATOR), away.resolve("ann"));
+    Catalog before = catalog;
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> certificates.addClient(cluster.admin(), "ann", Role.OPERATOR));
+    assertThat(catalog).isEqualTo(before);
+    stop();
+    certificates.rotate(Instant.now());
+    run("proxy-1", "proxy-2");
+
+    try (AdminClient admin = AdminClient.open(dir)) {
+      certificates.addClient(admin, "ann", Role.OPERATOR);
+    }
+
+    assertThat(Revocations.of(catalog).keys())
+        .containsExactly(PartnerKey.hashOf(FolderResolver.partnerKey(old)));
+    assertThat(catalog.keys())
+        .filteredOn(key -> key.name().equals("operator/ann"))
+        .map(PartnerKey::hash)
+        .containsExactly(PartnerKey.hashOf(FolderResolver.partnerKey(dir.resolve("ann"))));
+  }
+
+  @Test
+  void aFolderThatIsAheadHandsOnWhatItRevokedSinceTheLastRestore() throws IOException {
+    Catalog restored = catalog;
+    run("proxy-1", "proxy-2", "proxy-3", "storage-1");
+    shortenRetention();
+    shortenRetention();
+    catalog = restored;
+    CertificateAdmin.revoke(dir, "feed");
+    catalog = restored;
+
+    try (AdminClient admin = AdminClient.open(dir)) {
+      admin.status();
+    }
+
+    assertThat(catalog.revoked()).containsExactly("feed");
   }
 
   private Catalog foldersCatalog() throws IOException {

@@ -118,6 +118,23 @@ class NodeChangesTest extends StubbedCluster {
     assertThat(catalog.nodes(Role.PROXY)).hasSize(3).allMatch(Node::voter);
   }
 
+  @Test
+  void soIsAServerButOnlyOnceTheOthersRun() throws IOException {
+    run("proxy-1", "proxy-2", "storage-1", "storage-2", "storage-3");
+    nodes().add(cluster.folder(), newcomer(Role.STORAGE));
+    Catalog restored = catalog;
+    nodes().remove("storage-5", true, line -> {});
+    catalog = restored;
+
+    cluster.admin().status();
+    nodes().settle(line -> {});
+    assertThat(catalog.revoked()).isEmpty();
+
+    run("storage-4");
+    nodes().settle(line -> {});
+    assertThat(catalog.revoked()).containsExactly("storage-5");
+  }
+
   private NodeAdmin nodes() {
     return new NodeAdmin(cluster.admin());
   }

@@ -107,7 +107,8 @@ abstract class StubbedCluster {
                                       .with(
                                           CatalogPart.AUDIT,
                                           List.of(
-                                              OperatorChange.of(0, caller.name(), note.what()))))));
+                                              OperatorChange.of(
+                                                  note.version(), caller.name(), note.what()))))));
               context.router().answer(AdminProtocol.REOPEN, fed -> fed);
               context
                   .router()

@@ -13,8 +13,8 @@ final class AuditTrail {
 
   /**
    * The next version, with the current trail and one more line, whatever trail was proposed. In a
-   * full catalog, only a change that needs no room of its own, such as revoking a key, may push old
-   * lines out.
+   * full catalog with no reserve, only a change that needs no room of its own, such as revoking a
+   * key, may push old lines out.
    */
   static Catalog extend(Catalog current, Catalog proposed, OperatorChange change) {
     List<OperatorChange> trail = new ArrayList<>(current.get(AUDIT));
@@ -23,11 +23,12 @@ final class AuditTrail {
     trail.add(change);
     next = next.with(AUDIT, OperatorChange.keptIn(current, trail));
     while (!grows
+        && !CatalogValidator.hasReserve(next)
         && next.get(AUDIT).size() > 1
         && next.encode().length >= CatalogValidator.MAX_BYTES) {
       next = next.with(AUDIT, OperatorChange.oneFewer(next));
     }
-    CatalogValidator.checkSize(next);
+    CatalogValidator.checkRoom(current, next);
     return next;
   }
 }

@@ -38,8 +38,14 @@ import throng.proxy.places.PlaceShapes;
  * IllegalArgumentException} that says what is wrong.
  */
 public final class CatalogValidator {
-  /** Storage takes no longer one, so neither it nor any later revocation would reach a gateway. */
+  /** What places may fill. Before cluster version 6, storage may take no longer catalog. */
   static final int MAX_BYTES = 4 << 20;
+
+  /** Kept once for changes that add no place, and once more for those as short as a revocation. */
+  private static final int RESERVE_BYTES = 256 << 10;
+
+  private static final int REVOCATION_BYTES = 128;
+  private static final int FIRST_VERSION_WITH_RESERVE = 6;
 
   /** Those that are retired count only towards {@link #MAX_BYTES}. */
   private static final int MAX_PLACES = 10_000;
@@ -54,6 +60,7 @@ public final class CatalogValidator {
 
   /** Checks a catalog by itself. */
   public static void check(Parameters parameters, Catalog catalog) {
+    checkSize(catalog);
     check(parameters, catalog, Set.of());
   }
 
@@ -73,8 +80,6 @@ public final class CatalogValidator {
     require(
         catalog.nodes(Role.STORAGE).size() >= MIN_STORAGE,
         "a cluster needs at least " + MIN_STORAGE + " storage servers; add one first");
-
-    checkSize(catalog);
 
     List<Place> places = catalog.places();
     PlaceShapes shapes = new PlaceShapes(places);
@@ -104,6 +109,26 @@ public final class CatalogValidator {
         "the places, keys and nodes would take over 4 MiB; draw places with fewer points");
   }
 
+  static boolean hasReserve(Catalog catalog) {
+    return catalog.get(CatalogPart.CLUSTER_VERSION) >= FIRST_VERSION_WITH_RESERVE;
+  }
+
+  /**
+   * Checks a change's bytes, so that a catalog which is full of places still takes a revocation.
+   */
+  static void checkRoom(Catalog current, Catalog next) {
+    if (!hasReserve(next) || next.places().size() > current.places().size()) {
+      checkSize(next);
+      return;
+    }
+    // The audit trail has a bound of its own.
+    int bytes = next.withoutTrail().withVersion(current.version()).encode().length;
+    int growth = bytes - current.withoutTrail().encode().length;
+    require(
+        growth <= 0 || bytes < MAX_BYTES + (growth <= REVOCATION_BYTES ? 2 : 1) * RESERVE_BYTES,
+        "the places, keys and exclusions would take over 4 MiB, and the reserve beyond that");
+  }
+
   private static void checkTimeZone(Catalog current, Catalog next, long slot) {
     List<ZoneChange> before = current.get(CatalogPart.ZONE_CHANGES);
     List<ZoneChange> after = next.get(CatalogPart.ZONE_CHANGES);
@@ -115,6 +140,7 @@ public final class CatalogValidator {
 
   /** Checks a change, which may not touch what any place was in a slot up to {@code slot}. */
   static void checkChange(Parameters parameters, Catalog current, Catalog next, long slot) {
+    checkRoom(current, next);
     check(parameters, next, Maps.uniqueIndex(current.places(), Place::id).keySet());
     SourceValidator.checkChange(next.rulesAt(parameters, Long.MAX_VALUE).bounds(), current, next);
     checkKeys(next.rulesAt(parameters, Long.MAX_VALUE).bounds(), current, next);
@@ -149,7 +175,7 @@ public final class CatalogValidator {
     for (PartnerKey key : next.keys()) {
       KeyScope old = scopes.put(key.hash(), key.scope());
       require(old == null || old.equals(key.scope()), "a key's scope can't be changed");
-      if (old == null && !key.scope().area().isEmpty()) {
+      if (old == null && !key.revoked() && !key.scope().area().isEmpty()) {
         AreaText.requireServed(served, key.name(), key.scope().area());
       }
     }

@@ -6,10 +6,12 @@ import static java.util.stream.Collectors.mapping;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -18,9 +20,11 @@ import throng.model.Catalog;
 import throng.model.CatalogStamp;
 import throng.model.Epochs;
 import throng.model.Manifest;
+import throng.model.Node;
 import throng.model.Place;
 import throng.model.PrivacyRecords;
 import throng.model.Revocations;
+import throng.model.Role;
 import throng.net.node.NodeContext;
 import throng.proxy.decisions.LedgerState;
 import throng.proxy.storage.StorageHighWatermark;
@@ -63,6 +67,10 @@ final class CatalogArbiter {
   private final Epochs epochs;
   private final Map<String, StorageHighWatermark> shown = new TreeMap<>();
   private final UnprovenRecords unproven = new UnprovenRecords();
+
+  /** The servers that have answered since the last revoked name was learned. */
+  private final Set<String> answering = new HashSet<>();
+
   private Revocations revocations;
   private PrivacyRecords records;
   private boolean settingsConfirmed;
@@ -106,11 +114,15 @@ final class CatalogArbiter {
       unproven.note(server, tip.unproven());
       ruling = null;
     }
+    if (answering.add(server) && !revocations.nodesIn(ledgers).isEmpty()) {
+      ruling = null;
+    }
     if (before != null && before.catalog().equals(catalog)) {
       ruling = unstamped == null ? ruling : null;
       return false;
     }
     catalog.ifPresent(this::keepFrom);
+    answering.add(server);
     ruling = null;
     return catalog
         .filter(each -> each.version() >= ledgers.version() && !each.follows(ledgers))
@@ -118,6 +130,9 @@ final class CatalogArbiter {
   }
 
   private void keepFrom(Catalog catalog) {
+    if (!revocations.names().containsAll(catalog.revoked())) {
+      answering.clear();
+    }
     revocations = revocations.plus(catalog);
     records = records.plus(catalog);
   }
@@ -165,8 +180,7 @@ final class CatalogArbiter {
     }
     long freeSlot =
         question.head == null ? Place.ALWAYS : epochs.slot(question.head.epoch() + OPEN_EPOCHS) + 1;
-    Catalog next =
-        above(records.applyTo(revocations.applyWithNodesTo(live.get()), freeSlot), rivals);
+    Catalog next = above(records.applyTo(withRevocations(live.get()), freeSlot), rivals);
     Optional<String> doubt = doubtAbout(next, question);
     hasUnproven = doubt.isPresent();
     if (hasUnproven && !settingsConfirmed) {
@@ -178,6 +192,15 @@ final class CatalogArbiter {
     }
     return new Ruling(
         Optional.of(next).filter(each -> each.version() > ledgers.version()), Optional.empty());
+  }
+
+  /** While another server is down, the cluster may need a revoked one. */
+  private Catalog withRevocations(Catalog live) {
+    boolean othersRun =
+        live.nodes(Role.STORAGE).stream()
+            .map(Node::name)
+            .allMatch(name -> answering.contains(name) || revocations.names().contains(name));
+    return othersRun ? revocations.applyWithNodesTo(live) : revocations.applyTo(live);
   }
 
   /** Once the cluster has gone on under the current key, no retired key can stop it. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static throng.proxy.decisions.ReconcilingTest.EPOCH;
 import static throng.proxy.decisions.ReconcilingTest.assertCounts;
 
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +129,46 @@ class PrivacyRecordsTest {
 
     assertThat(live().get(CatalogPart.EXCLUSIONS)).hasSize(2);
     assertCounts(cluster, (LATER + 1) * 10_000);
+  }
+
+  @Test
+  void aLiveFeedIsRefusedUntilItBeginsAndThenCountedWhole() {
+    ProxyCluster running = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
+    Feed feed = running.feed("feed");
+    Exclusion overdue = clinic.withSlots(Place.ALWAYS, Place.FOREVER);
+    Catalog old =
+        running.world.catalog().withVersion(9).with(CatalogPart.EXCLUSIONS, List.of(overdue));
+    List<Sent> sent = new ArrayList<>();
+    for (int epoch = 0; epoch < 45; epoch++) {
+      if (epoch == 3) {
+        String server = running.storage.get(0).name();
+        Signed signed = Signed.sign(old.encode(), running.world.signingKey());
+        running.archive.claim(
+            server, new Tip(running.archive.tip(server).manifest(), signed, null));
+      }
+      sent.addAll(running.sendCrowd(feed, 300, running.world.nowMillis()));
+      running.world.runFor(10_000);
+    }
+    running.finish(feed);
+
+    long known = sent.get(0).epoch + 4;
+    Catalog live =
+        Catalog.decode(running.archive.tip(running.storage.get(1).name()).catalog().content());
+    long begins = live.get(CatalogPart.EXCLUSIONS).get(0).fromSlot() * epochs.perSlot();
+    assertThat(sent)
+        .filteredOn(each -> each.epoch >= known && each.epoch < begins)
+        .map(each -> each.verdict)
+        .containsOnly(Verdict.UNAVAILABLE);
+    // The feed sends refused reports again, so the first epoch that counts has duplicates.
+    assertThat(sent)
+        .filteredOn(each -> each.epoch == begins && each.verdict == Verdict.COUNTED)
+        .hasSize(300);
+    assertThat(sent)
+        .filteredOn(each -> each.epoch > begins)
+        .map(each -> each.verdict)
+        .containsOnly(Verdict.COUNTED);
+    assertThat(running.archive.weight(Iterables.getLast(running.archive.manifests())))
+        .isEqualTo(300);
   }
 
   private Catalog excluding(long version, Exclusion exclusion) {

@@ -148,6 +148,20 @@ class RevocationTest {
   }
 
   @Test
+  void butItIsNotCutOffWhileOthersAreDown() {
+    cluster.world.runFor(20_000);
+    cluster.storage.subList(3, 5).forEach(SimMachine::crash);
+    String removed = cluster.storage.get(1).name();
+    claim(1, catalog(5, List.of(removed)));
+    cluster.world.runFor(20_000);
+
+    assertThat(
+            Catalog.decode(cluster.archive.tip(cluster.storage.get(2).name()).catalog().content())
+                .node(removed))
+        .isPresent();
+  }
+
+  @Test
   void aProxyWithoutALedgerLearnsOfARevocationFromStorage() {
     SimMachine<?> alone = cluster.proxies.get(3);
     Network edge = cluster.world.client("edge", Role.FEED).network();

@@ -20,15 +20,17 @@ public final class WatchHandler {
     final CompletableFuture<ReadProtocol.News> call = new CompletableFuture<>();
     final Loop.Timer beat = loop.schedule(ReadProtocol.WATCH_MILLIS, this::answer);
     final ReadProtocol.Seen seen;
+    final boolean ofGateway;
 
-    Watch(ReadProtocol.Seen seen) {
+    Watch(ReadProtocol.Seen seen, boolean ofGateway) {
       this.seen = seen;
+      this.ofGateway = ofGateway;
     }
 
     void answer() {
       waiting.remove(this);
       beat.cancel();
-      call.complete(store.newsSince(seen, loop.wallMillis()));
+      call.complete(news(seen, ofGateway));
     }
   }
 
@@ -43,14 +45,14 @@ public final class WatchHandler {
     store.catalogs().onCatalog(catalog -> wake());
   }
 
-  public CompletableFuture<ReadProtocol.News> watch(ReadProtocol.Seen seen) {
+  public CompletableFuture<ReadProtocol.News> watch(ReadProtocol.Seen seen, boolean ofGateway) {
     if (store.isAheadOf(seen)) {
-      return CompletableFuture.completedFuture(store.newsSince(seen, loop.wallMillis()));
+      return CompletableFuture.completedFuture(news(seen, ofGateway));
     }
     if (waiting.size() >= MAX_WAITING) {
       throw StorageErrors.unavailable("too many are watching");
     }
-    Watch watch = new Watch(seen);
+    Watch watch = new Watch(seen, ofGateway);
     waiting.add(watch);
     return watch.call;
   }
@@ -59,7 +61,14 @@ public final class WatchHandler {
   public <R> CompletableFuture<R> onReaching(long epoch, Supplier<CompletableFuture<R>> answer) {
     return epoch <= store.chain().newest()
         ? answer.get()
-        : watch(new ReadProtocol.Seen(epoch - 1, Long.MAX_VALUE)).thenCompose(news -> answer.get());
+        : watch(new ReadProtocol.Seen(epoch - 1, Long.MAX_VALUE), false)
+            .thenCompose(news -> answer.get());
+  }
+
+  private ReadProtocol.News news(ReadProtocol.Seen seen, boolean forGateway) {
+    return forGateway
+        ? store.newsForGateway(seen, loop.wallMillis())
+        : store.newsSince(seen, loop.wallMillis());
   }
 
   private void wake() {

@@ -47,6 +47,9 @@ public final class CatalogStore {
    */
   private final List<Published> givenUp = new ArrayList<>();
 
+  /** The newest, while the disk has refused it. */
+  private @Nullable Published refused;
+
   private boolean foundDamaged;
 
   CatalogStore(StorageFiles folder, DiskWriter disk, DamageListener damage, Catalog initial) {
@@ -107,6 +110,13 @@ public final class CatalogStore {
     return stored != null && stored.catalog.version() > version ? stored.signed : null;
   }
 
+  /** As {@link #after}, or a newer one that the disk has refused, since it may revoke a key. */
+  @Nullable Signed inForceAfter(long version) {
+    return refused != null && refused.catalog.version() > Math.max(version, published())
+        ? refused.signed
+        : after(version);
+  }
+
   /** The version of the newest published one, or -1. */
   public long published() {
     return stored == null ? -1 : stored.catalog.version();
@@ -131,7 +141,9 @@ public final class CatalogStore {
       current = newest.catalog;
       listeners.forEach(listener -> listener.accept(current));
     }
-    return disk.replace(file, encode(newest)).thenRun(() -> take(newest));
+    return disk.replace(file, encode(newest))
+        .whenComplete((done, failure) -> refused = failure == null ? null : newest)
+        .thenRun(() -> take(newest));
   }
 
   /**

@@ -9,9 +9,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import throng.index.geometry.ReferenceFrames;
 import throng.model.Epochs;
 import throng.model.Placement;
+import throng.model.Signed;
 import throng.net.node.NodeContext;
 import throng.net.rpc.ParameterCheck;
 import throng.protocol.ReadProtocol;
@@ -67,9 +69,19 @@ public record LocalStore(
   }
 
   public ReadProtocol.News newsSince(ReadProtocol.Seen seen, long wallMillis) {
+    return news(seen, catalogs.after(seen.catalog()), wallMillis);
+  }
+
+  /** A peer is spared a catalog that this disk has refused, since its own may be as full. */
+  public ReadProtocol.News newsForGateway(ReadProtocol.Seen seen, long wallMillis) {
+    return news(seen, catalogs.inForceAfter(seen.catalog()), wallMillis);
+  }
+
+  private ReadProtocol.News news(
+      ReadProtocol.Seen seen, @Nullable Signed catalog, long wallMillis) {
     return new ReadProtocol.News(
         chain.newest() > seen.epoch() ? chain.head() : null,
-        catalogs.after(seen.catalog()),
+        catalog,
         beginning(),
         wallMillis,
         chain.headId(),

@@ -34,6 +34,7 @@ import throng.model.Role;
 import throng.model.Signed;
 import throng.net.loop.Loop;
 import throng.protocol.EpochSummary;
+import throng.protocol.PublishProtocol;
 import throng.protocol.ReadProtocol;
 import throng.storage.common.BoundedExecutor;
 import throng.storage.common.StorageErrors;
@@ -289,7 +290,7 @@ public final class WriteHandler {
   }
 
   private Signed verified(Signed signed) {
-    require(signed.content().length < LogRecords.MAX_CONTENT_BYTES / 2, "it is too large");
+    require(signed.content().length < PublishProtocol.MAX_SIGNED_BYTES, "it is too large");
     require(publisher.accepts(signed), "it is not signed with this cluster's publishing key");
     return signed;
   }
