@@ -21,3 +21,20 @@ What lies above the floor is [still a bug](review-of-limits-and-scopes.md).
 **Test.** `ObserversTest.anExcludedCrowdShowsNoMoreThanItsAbsenceFromTheRegions` is expected to fail: of 400 phones, 146 show above the floor.
 
 Late reports from excluded ground were also said to show in their tile's `coverage`. `LateOnExcludedGroundTest` sends such reports, and only the whole service area lacks them.
+
+## An attempt: a coarser number for the blank tiles
+
+The stated number was made coarser in two ways, on the cloak's output for 200 nights with a crowd of 400 and 200 without, among 40,000 phones.
+This observer takes the best linear mix of the rest object, the releasing tiles and that number. The error passes into every blank tile's estimate, and those tiles hold 36% of this city.
+
+| The number is | Noticed | Its error (root mean square) |
+|---|---|---|
+| As shipped, ± 30 | 100% | 0.2% |
+| Under 8 times the noise | 94% | 1.6% |
+| Under 16 times | 90% | 3.3% |
+| Rounded to steps of 5% | 94% | 1.5% |
+| To steps of 12% | 88% | 3.5% |
+| Not stated: this observer's floor | 86% | |
+
+Neither was kept. The crowd is still noticed about nine times in ten, while one exclusion makes the whole countryside's estimate less exact.
+Rounding is also flattered here. The observer looks every ten minutes, and the number wanders by ± 300, so one that read every epoch could average the steps away.

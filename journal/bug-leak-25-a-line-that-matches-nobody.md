@@ -74,3 +74,5 @@ A number's end is more often another's number, as in Finland's `040 5012345`. So
 `OptOutCheckTest.aNumberWithAValueBesideItIsRefusedOrExcludedInEveryCountry` tries each region's example in four formats, with six values. Before, 43 of those lines were taken and missed their phone; now none is.
 
 Digits with nothing between them have no readings to tell apart. Two numbers of 8 digits that run together are as long as an IMEI with its software version, and are taken for one.
+
+**Cost.** A list takes about twice as long to read: 2.3 µs of CPU for a number with spaces became 4.8, on a busy machine. With a list and no country, checking a report's plain number went from 0.3 to 0.7 µs.

@@ -68,7 +68,7 @@ Nor can anything check the time that `reopen` is given once every note is gone. 
 
 A note is named by the phone key, so `cert rotate` hid it. A restore, a rotation and too early a `reopen` then gave a second cloak on machines that had never restarted, and under a new secret.
 Each proxy now leaves a copy that is named by the public signing key, which later folders list among the retired ones. It vouches for no disk, but `reopen` reaches it.
-`LostHistoryTest.aRotationDoesNotHideWhatTheMachinesRememberFromTooEarlyAReopen` shows it. It costs a second small file in memory, under the feed clock only.
+`LostHistoryTest.aRotationDoesNotHideWhatTheMachinesRememberFromTooEarlyAReopen` shows it. On real processes with emptied disks and rotated keys, 0.5.0 took the old epochs again, and `reopen` now closes them. It costs a second small file in memory, under the feed clock only.
 
 With every note gone, the marked test gives the proxies the same disks and the same command as `aColdStartNeedsTheOperatorOnlyIfNoMachineRemembersAndCostsNoEpoch`, which must count later epochs. No rule passes both.
 Disks of 0.4.0 that are put back are likewise the input of a first upgrade. Asking for `reopen` there would stop every such upgrade, for an answer that nothing can check.

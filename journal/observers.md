@@ -42,7 +42,7 @@ were one 100 m cell in three epochs, with 19 phones really in it. Its 73 to 91 s
 
 ## Every figure
 
-`./study privacy` gives these, where no other command is named. Its figures were measured before release 0.5.0.
+`./study privacy` gives these, where no other command is named. It was last run, whole, for release 0.6.0. Since the run before 0.5.0, the dozing phone has gone from 27% to 32%, and no other figure has moved by a point.
 
 The parts are `night`, `stays`, `habits`, `gates`, `drives` and `regions`. Each observer knows the algorithm and every other report, but not the secret. It reads blocks
 that the proxies' own classes made from [rough phones](../docs/simulator.md#rough-phones), decoded from their bytes. The seeds were not used for tuning.
@@ -58,13 +58,13 @@ The study also prints a tenth of the holdback, and each row's number of trials.
 | 8 hours | 2% | 100% → **0.2%** | 100% → **0** | 100% → **0.2%** | 100% → **0** |
 | 5 minutes in three nested places, from cells and place counts | 2% | 100% → **0** | 100% → **0** | 100% → **0** | 100% → **0** |
 | An hour | 2% | 100% → **under 0.1%** | 100% → **under 0.1%** | 100% → **under 0.1%** | 100% → **under 0.1%** |
-| 8 hours | 2% | 100% → **0.6%** | 100% → **1.9%** | 100% → **0.9%** | 100% → **1.3%** |
+| 8 hours | 2% | 100% → **0.5%** | 100% → **2.0%** | 100% → **0.9%** | 100% → **1.2%** |
 | A known 30-minute drive at 17:00 | 15% | 99.8% → **0.5%** | 100% → **10%** | 99.8% → **0.8%** | 100% → **5.7%** |
 
 - **A stay** is at a random resident's address, at night, among ten minutes of that tile's reports played in a loop. The observer knows the address, the times, and each epoch
   in which the phone was silent. Each figure is of 512 stays. It was wrongly sure of none of 1,536 false claims in any column.
 - **The nested places** are never blank, and the visitor rests within 55 m of the innermost outline. The observer knows each of its reports. Cells and places have independent noise,
-  so each of those 512 stays is paired with each of 128 trials of the places, which are 8 visitors under 16 secrets. So 1.9% can't be told from the target.
+  so each of those 512 stays is paired with each of 128 trials of the places, which are 8 visitors under 16 secrets. So 2.0% can't be told from the target.
 - **A drive** is one of 600 real ones, and the observer knows each report that it would make. It was wrongly sure of 1 of 1,200 false claims.
 
 ### Following the lone driver
@@ -139,10 +139,10 @@ The target is none. The three are one 100 m cell with 19 phones in it, and over 
 | The same observer is rightly sure of | Halvern, 400,000 | 4 million | Port Ansel, 400,000 | 4 million |
 |---|---|---|---|---|
 | Which of two known addresses a night was spent at | 0.7% | 1.9% | 1.0% | 2.1% |
-| 8 hours in nested places, when the phone would otherwise be at a known home | 2.6% | 6.7% | 3.6% | 6.2% |
-| Walking in and out of nested places 60 times in 8 hours, from place counts alone | 43% | 53% | 53% | 59% |
-| Driving in 24 times | 58% | 58% | 70% | 70% |
-| Staying there for 8 hours with 48 silences, each of which ends the stay | 27% | | | |
+| 8 hours in nested places, when the phone would otherwise be at a known home | 2.7% | 6.9% | 3.6% | 6.1% |
+| Walking in and out of nested places 60 times in 8 hours, from place counts alone | 43% | 53% | 52% | 59% |
+| Driving in 24 times | 58% | 59% | 70% | 70% |
+| Staying there for 8 hours with 48 silences, each of which ends the stay | 32% | 33% | 37% | 38% |
 | 8 hours at an address that it surrounds with 600 phones of its own | 0.8% | 0 | 0.4% | 0 |
 | 8 hours at one address every day, after 7 days (64 trials) | 28% | 27% | | |
 | After 30 days (32 trials) | 88% | 84% | | |
