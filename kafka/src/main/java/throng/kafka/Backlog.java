@@ -19,6 +19,9 @@ final class Backlog {
    */
   private static final int TELLING_ROWS = 100;
 
+  /** A search holds its partition up for about as long as so many records take to read. */
+  private static final int WORTH_A_SEARCH = 100_000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private int lead;
@@ -27,6 +30,7 @@ final class Backlog {
   private long slowMillis;
 
   private long firstSkipMillis = NEVER;
+  private long readsUpTo;
 
   void useful() {
     lead = Math.max(0, lead - 1);
@@ -39,6 +43,7 @@ final class Backlog {
   }
 
   void caughtUp() {
+    readsUpTo = 0;
     firstSkipMillis = NEVER;
   }
 
@@ -53,8 +58,22 @@ final class Backlog {
    */
   long search(long oldestUsefulMillis, long usefulForMillis) {
     lead = 0;
-    boolean tooSlow = firstSkipMillis < oldestUsefulMillis - usefulForMillis;
+    boolean tooSlow = isTooSlow(oldestUsefulMillis, usefulForMillis);
     return Math.max(0, oldestUsefulMillis + (tooSlow ? usefulForMillis : 0) - slowMillis);
+  }
+
+  boolean isTooSlow(long oldestUsefulMillis, long usefulForMillis) {
+    return firstSkipMillis < oldestUsefulMillis - usefulForMillis;
+  }
+
+  /** Notes where a scan from one offset met a record that may count. */
+  void scanned(long from, long met) {
+    readsUpTo = met - from < WORTH_A_SEARCH ? met + WORTH_A_SEARCH : 0;
+  }
+
+  /** Whether old and new records lie so close together here that it is quicker to read them all. */
+  boolean isMixedAt(long position) {
+    return position < readsUpTo;
   }
 
   void skipped(long oldestUsefulMillis) {

@@ -1,17 +1,18 @@
 package throng.kafka;
 
 import com.google.common.base.Preconditions;
-import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -49,10 +50,6 @@ final class GroupMember implements ConsumerRebalanceListener {
   /** Kafka's shortest session. After so long a stall, other members may have read ahead. */
   private static final long STALL_MILLIS = 6000;
 
-  private static final long STUCK_MILLIS = 10_000;
-
-  private static final Splitter WORDS = Splitter.onPattern("\\.? |=");
-
   private final Consumer<byte[], byte[]> consumer;
   private final LogProbe probe;
   private final String topic;
@@ -61,16 +58,13 @@ final class GroupMember implements ConsumerRebalanceListener {
   private final Supplier<TopicWatch.Ends> ends;
   private final LongSupplier clock;
   private final Committer committer;
+  private final Quarantine quarantine;
   private final CatchUp catchUp = new CatchUp();
   private final Map<TopicPartition, Partition> held = new HashMap<>();
 
   /** What it held when it left the group. Its lag is then of these. */
   private List<Partition> left = List.of();
 
-  /** The partitions whose positions have not moved since some time. */
-  private final Set<TopicPartition> quiet = new HashSet<>();
-
-  private long quietSince;
   private boolean member;
 
   /** Whether the group has said what this member holds, be that nothing. */
@@ -121,6 +115,7 @@ final class GroupMember implements ConsumerRebalanceListener {
     committer = new Committer(consumer, checkpoints);
     this.ends = ends;
     this.clock = clock;
+    quarantine = new Quarantine(consumer, probe, sink, held.values(), clock, this::skipTo);
   }
 
   /** Any thread may ask. */
@@ -144,9 +139,9 @@ final class GroupMember implements ConsumerRebalanceListener {
           oldest.isPresent() && !waits && sink.hasRoom() && checkpoints.hasRoom(),
           oldest.orElse(Long.MIN_VALUE));
     }
-    if (now - tickedAt >= TICK.toMillis()) {
-      tickedAt = now;
+    if (clock.getAsLong() - tickedAt >= TICK.toMillis()) {
       tick(now);
+      tickedAt = clock.getAsLong();
     }
     return member;
   }
@@ -195,15 +190,19 @@ final class GroupMember implements ConsumerRebalanceListener {
     if (!wanted) {
       consumer.pause(held.keySet());
     } else if (paused) {
-      consumer.resume(held.keySet());
+      consumer.resume(Maps.filterValues(held, each -> !quarantine.holds(each)).keySet());
     }
     paused = !wanted;
     ConsumerRecords<byte[], byte[]> records;
     try {
       records = consumer.poll(wanted ? TICK : PAUSE);
     } catch (RuntimeException e) {
+      if (!LogProbe.mayBeDamage(e)) {
+        throw e;
+      }
       long began = clock.getAsLong();
-      skipDamage(e);
+      findPositions();
+      quarantine.onFailure(e);
       polledAt += clock.getAsLong() - began;
       return;
     }
@@ -213,47 +212,18 @@ final class GroupMember implements ConsumerRebalanceListener {
       return;
     }
     polledAt = now;
-    for (TopicPartition id : records.partitions()) {
-      read(partition(id), records.records(id), oldestMillis);
-    }
-    records.nextOffsets().forEach((id, next) -> advance(partition(id), next.offset()));
-  }
-
-  /**
-   * Kafka's consumer fails every poll until it is moved past a damaged batch. Only the failure's
-   * text may name the partition, so that just says where to look first. Any other failure is
-   * thrown.
-   */
-  private void skipDamage(RuntimeException failure) {
-    if (!LogProbe.mayBeDamage(failure)) {
-      throw failure;
-    }
-    findPositions();
-    List<String> words = WORDS.splitToList(KafkaErrors.describe(failure));
-    List<Partition> suspects =
-        held.values().stream()
-            .filter(each -> each.position != Partition.UNKNOWN)
-            .sorted(Comparator.comparing(each -> !words.contains(each.id.toString())))
-            .toList();
-    // A poll that fails may drop sound records which it had gathered.
-    suspects.forEach(each -> consumer.seek(each.id, each.position));
-    try {
-      Map<TopicPartition, Long> known = consumer.endOffsets(held.keySet(), SEARCH);
-      for (Partition partition : suspects) {
-        long sound =
-            probe.firstSound(
-                partition.id, partition.position, known.getOrDefault(partition.id, 0L));
-        if (sound > partition.position) {
-          sink.damaged(partition.id.partition(), partition.position, sound);
-          skipTo(partition, sound);
-          return;
-        }
+    for (TopicPartition id : Sets.union(records.partitions(), records.nextOffsets().keySet())) {
+      Partition partition = partition(id);
+      List<ConsumerRecord<byte[], byte[]>> given = records.records(id);
+      // An older interceptor leaves the next offsets out.
+      OffsetAndMetadata told = records.nextOffsets().get(id);
+      long next = told == null ? Iterables.getLast(given).offset() + 1 : told.offset();
+      if (!given.isEmpty()) {
+        long end = ends.get().offsets().getOrDefault(partition.id, 0L);
+        read(partition, quarantine.screen(partition, given, next, end), oldestMillis);
       }
-    } catch (RetriableException e) {
-      // The next poll fails too, and brings another search.
-      return;
+      advance(partition, quarantine.holds(partition) ? partition.position : next);
     }
-    throw failure;
   }
 
   /**
@@ -289,7 +259,7 @@ final class GroupMember implements ConsumerRebalanceListener {
         partition.backlog.useless(time, record.timestamp());
       }
     }
-    if (partition.backlog.isFound()) {
+    if (partition.backlog.isFound() && !partition.backlog.isMixedAt(partition.position)) {
       // The next tick searches all such partitions in one call.
       consumer.pause(List.of(partition.id));
     }
@@ -301,7 +271,6 @@ final class GroupMember implements ConsumerRebalanceListener {
    */
   private void advance(Partition partition, long offset) {
     partition.position = offset;
-    quiet.remove(partition.id);
     checkpoints.reached(partition.id, new OffsetAndMetadata(offset));
   }
 
@@ -312,6 +281,10 @@ final class GroupMember implements ConsumerRebalanceListener {
     }
     findPositions();
     sink.oldestUsefulMillis().ifPresent(oldest -> skipBacklogs(oldest, known));
+    if (!paused) {
+      quarantine.checkForStuck();
+    }
+    quarantine.search();
     committer.commit(now, member, held.keySet());
     long lagRecords = 0;
     long lagMillis = 0;
@@ -340,9 +313,8 @@ final class GroupMember implements ConsumerRebalanceListener {
   /** Since {@code known} is from before the search, no record before those ends escapes it. */
   private void skipBacklogs(long oldestMillis, TopicWatch.Ends known) {
     Map<TopicPartition, Long> targets = new HashMap<>();
-    List<Partition> stuck = stuck();
     for (Partition partition : held.values()) {
-      if (partition.backlog.isFound() || stuck.contains(partition)) {
+      if (partition.backlog.isFound() && !quarantine.holds(partition)) {
         targets.put(partition.id, partition.backlog.search(oldestMillis, sink.usefulForMillis()));
       }
     }
@@ -352,18 +324,23 @@ final class GroupMember implements ConsumerRebalanceListener {
     consumer.resume(targets.keySet());
     Map<TopicPartition, OffsetAndTimestamp> found = Backlog.firstStamped(consumer, targets, SEARCH);
     long began = clock.getAsLong();
+    BooleanSupplier hasTime = () -> clock.getAsLong() - began < LogProbe.TURN_MILLIS;
     try {
       for (Map.Entry<TopicPartition, Long> target : targets.entrySet()) {
         Partition partition = partition(target.getKey());
         OffsetAndTimestamp first = found.get(partition.id);
         long end = known.offsets().getOrDefault(partition.id, 0L);
         long offset = first == null ? end : first.offset();
-        if (offset < partition.position && clock.getAsLong() - began < SEARCH.toMillis()) {
-          offset = probe.lastOlder(partition.id, partition.position, end, target.getValue());
+        long expired = partition.expiredUpTo(began, sink);
+        if (offset < partition.position && expired > partition.position) {
+          offset =
+              partition.backlog.isTooSlow(oldestMillis, sink.usefulForMillis()) ? end : expired;
         }
         if (offset > partition.position) {
           partition.backlog.skipped(oldestMillis);
           skipTo(partition, offset);
+        } else if (partition.position < end && hasTime.getAsBoolean()) {
+          scan(partition, target.getValue(), hasTime);
         }
       }
     } catch (RetriableException e) {
@@ -371,23 +348,18 @@ final class GroupMember implements ConsumerRebalanceListener {
     }
   }
 
-  /**
-   * A broker answers some damage with an error that the consumer only retries. So a partition that
-   * gives nothing is searched like a backlog, once its next record has waited too long to count.
-   */
-  private List<Partition> stuck() {
-    long now = clock.getAsLong();
-    if (!paused && now - quietSince < STUCK_MILLIS) {
-      return List.of();
+  /** Kafka's search is of no use once a newly stamped record lies behind the reader. */
+  private void scan(Partition partition, long stampMillis, BooleanSupplier hasTime) {
+    if (partition.backlog.isMixedAt(partition.position)) {
+      return;
     }
-    List<Partition> stuck =
-        held.values().stream()
-            .filter(each -> !paused && quiet.contains(each.id) && !each.blocked)
-            .filter(each -> each.lagMillis(now) > sink.usefulForMillis() + STUCK_MILLIS)
-            .toList();
-    quietSince = now;
-    quiet.addAll(held.keySet());
-    return stuck;
+    long offset = probe.firstStamped(partition.id, partition.position, stampMillis, hasTime);
+    if (hasTime.getAsBoolean() || offset - partition.position <= LogProbe.SAMPLE_RECORDS) {
+      partition.backlog.scanned(partition.position, offset);
+    }
+    if (offset > partition.position) {
+      skipTo(partition, offset);
+    }
   }
 
   private void skipTo(Partition partition, long offset) {

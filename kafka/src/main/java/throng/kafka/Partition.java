@@ -20,6 +20,9 @@ final class Partition {
   /** The offset of the next record. */
   long position = UNKNOWN;
 
+  /** The offset after its last record that no transaction holds back, a moment ago. */
+  long readableEnd;
+
   /** Whether its next record waits for a transaction to end. */
   boolean blocked;
 
@@ -40,7 +43,8 @@ final class Partition {
   void follow(TopicWatch.Ends ends) {
     long end = ends.written().getOrDefault(id, 0L);
     leaderless = ends.offsets().containsKey(id) && !ends.written().containsKey(id);
-    blocked = end > position && position >= ends.offsets().getOrDefault(id, 0L);
+    readableEnd = ends.offsets().getOrDefault(id, 0L);
+    blocked = end > position && position >= readableEnd;
     // A log gets shorter if its topic is made again.
     ahead.removeIf(each -> ends.written().containsKey(id) && each.offset > end);
     if (position != UNKNOWN && (ahead.isEmpty() || end > ahead.getLast().offset)) {
@@ -58,6 +62,16 @@ final class Partition {
   /** Whether it may have records that can't be read now. */
   boolean behind(long nowMillis) {
     return leaderless || lagMillis(nowMillis) > USUAL_LAG_MILLIS;
+  }
+
+  /** The records before this offset have waited too long to count, whatever their stamps say. */
+  long expiredUpTo(long nowMillis, Sink sink) {
+    long writtenBy = nowMillis - sink.usefulForMillis() - 2 * sink.epochMillis();
+    return ahead.stream()
+        .filter(each -> each.atMillis < writtenBy)
+        .mapToLong(each -> Math.min(each.offset, readableEnd))
+        .max()
+        .orElse(position);
   }
 
   long lagRecords() {

@@ -171,7 +171,6 @@ public final class TopicSettings {
     all.remove(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG);
     all.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (name, id) -> id + "-probe");
     all.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
-    all.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_uncommitted");
     all.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, "1");
     all.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "5");
     all.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, LogProbe.SAMPLE_RECORDS);

@@ -20,6 +20,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.MockConsumer;
@@ -27,8 +28,12 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetCommitCallback;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Metric;
+import org.apache.kafka.common.MetricName;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.metrics.Measurable;
+import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.record.TimestampType;
 
 /** One member in virtual time. Each of two partitions gets a record every 10 ms, from time 0. */
@@ -46,6 +51,16 @@ abstract class MemberOnATopic {
   final Multiset<Long> sentIn = HashMultiset.create();
   LongUnaryOperator timeOf = offset -> offset * 10;
   long stampError;
+  LongUnaryOperator stampOf = offset -> offset * 10 + stampError;
+  LongUnaryOperator numberInSecond = offset -> offset;
+  LongPredicate compacted = offset -> false;
+
+  /** A fetch of the second partition at these offsets gives nothing, and no error. */
+  LongPredicate withheldInSecond = offset -> false;
+
+  RuntimeException failure = new KafkaException("a failure that names no partition");
+  Runnable beforeProbe = () -> {};
+  boolean throttled;
   boolean damageThrows = true;
   long stampedAhead = Long.MAX_VALUE;
   LongPredicate damagedInSecond = offset -> false;
@@ -100,6 +115,7 @@ abstract class MemberOnATopic {
 
   final class Topic extends MockConsumer<byte[], byte[]> {
     boolean evicted;
+    private int fetches;
 
     Topic() {
       super("earliest");
@@ -113,24 +129,54 @@ abstract class MemberOnATopic {
         BOTH.forEach(id -> seek(id, committed.getOrDefault(id.partition(), 0L)));
       }
       TopicPartition second = BOTH.get(1);
+      fetches++;
+      if (subscription().isEmpty() && assignment().contains(second)) {
+        beforeProbe.run();
+      }
       if (damageThrows
           && assignment().contains(second)
+          && !paused().contains(second)
           && position(second) < stable()
           && damagedInSecond.test(position(second))) {
-        throw new KafkaException("a failure that names no partition");
+        throw failure;
       }
+      // This throws what a test has set.
+      super.poll(timeout);
+      Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> all = new HashMap<>();
+      Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>();
       for (TopicPartition id : Sets.difference(assignment(), paused())) {
-        long end = Math.min(stable(), position(id) + mostInAPoll);
-        for (long offset = position(id); offset < end; offset++) {
-          if (id.equals(second) && damagedInSecond.test(offset)) {
-            break;
-          }
-          addRecord(
+        List<ConsumerRecord<byte[], byte[]>> records = fetch(id);
+        if (!records.isEmpty()) {
+          all.put(id, records);
+          next.put(id, new OffsetAndMetadata(position(id)));
+        }
+      }
+      return new ConsumerRecords<>(all, next);
+    }
+
+    /** Like Kafka's consumer, it drops a record whose offset is below an earlier one's. */
+    private List<ConsumerRecord<byte[], byte[]>> fetch(TopicPartition id) {
+      boolean second = id.partition() == 1;
+      List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+      long least = position(id);
+      int fetched = 0;
+      for (long offset = least; offset < stable() && fetched < mostInAPoll; offset++) {
+        if (second && (damagedInSecond.test(offset) || withheldInSecond.test(offset))) {
+          break;
+        } else if (compacted.test(offset)) {
+          continue;
+        }
+        fetched++;
+        long number = second ? numberInSecond.applyAsLong(offset) : offset;
+        seek(id, number + 1);
+        if (number >= least) {
+          least = number + 1;
+          records.add(
               new ConsumerRecord<>(
                   "t",
                   id.partition(),
-                  offset,
-                  offset == stampedAhead ? Long.MAX_VALUE : offset * 10 + stampError,
+                  number,
+                  stamp(offset),
                   TimestampType.CREATE_TIME,
                   0,
                   0,
@@ -140,7 +186,22 @@ abstract class MemberOnATopic {
                   Optional.empty()));
         }
       }
-      return super.poll(timeout);
+      return records;
+    }
+
+    private long stamp(long offset) {
+      return offset == stampedAhead ? Long.MAX_VALUE : stampOf.applyAsLong(offset);
+    }
+
+    @Override
+    public synchronized Map<MetricName, ? extends Metric> metrics() {
+      try (Metrics all = new Metrics()) {
+        all.addMetric(all.metricName("fetch-total", ""), (Measurable) (config, at) -> fetches);
+        all.addMetric(
+            all.metricName("fetch-throttle-time-max", ""),
+            (Measurable) (config, at) -> throttled ? 50 : 0);
+        return Map.copyOf(all.metrics());
+      }
     }
 
     @Override
@@ -150,7 +211,16 @@ abstract class MemberOnATopic {
           times,
           time ->
               new OffsetAndTimestamp(
-                  Math.min(stampedAhead, Math.min(now, time - stampError) / 10), time));
+                  LongStream.range(0, now / 10)
+                      .filter(offset -> stamp(offset) >= time)
+                      .findFirst()
+                      .orElse(now / 10),
+                  time));
+    }
+
+    @Override
+    public synchronized Map<TopicPartition, Long> beginningOffsets(Collection<TopicPartition> ids) {
+      return allAt(0);
     }
 
     @Override
