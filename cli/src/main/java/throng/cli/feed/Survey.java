@@ -1,12 +1,14 @@
 package throng.cli.feed;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import throng.cli.feed.Stops.Stop;
 import throng.model.Epochs;
@@ -170,7 +172,7 @@ final class Survey {
     if (stated.end || span.isEmpty()) {
       return false;
     }
-    List<Track> after = within(tracks(), new Span(span.last() + 1, Long.MAX_VALUE));
+    List<Track> after = within(tracksOf(times.values()), new Span(span.last() + 1, Long.MAX_VALUE));
     long step = (long) Math.ceil(after.stream().mapToDouble(Track::step).max().orElse(0));
     return after.stream()
             .allMatch(each -> each.last() - span.last() <= window || each.length() > span.length())
@@ -179,18 +181,23 @@ final class Survey {
 
   /** A few clocks that are stuck have no say, since all their phones pile up in one epoch. */
   private List<Track> tracks() {
-    LongSet stuckAt =
-        LongOpenHashSet.toSet(
-            times.values().stream()
-                .filter(each -> each.size() > 1 && standsStill(each))
-                .mapToLong(LongArrayList::topLong));
+    LongSet stuckAt = new LongOpenHashSet();
+    Long2IntOpenHashMap onlyAt = new Long2IntOpenHashMap();
+    for (LongArrayList each : times.values()) {
+      if (standsStill(each) && (each.size() > 1 || onlyAt.addTo(each.topLong(), 1) >= k)) {
+        stuckAt.add(each.topLong());
+      }
+    }
     List<LongArrayList> running =
         times.values().stream()
             .filter(each -> !(stuckAt.contains(each.topLong()) && standsStill(each)))
             .toList();
     boolean few = times.size() - running.size() <= times.size() / Timeline.STRAY_ONE_IN;
-    return (few ? running : times.values())
-        .stream().map(each -> Track.of(each.toLongArray(), epochs, window)).toList();
+    return tracksOf(few ? running : times.values());
+  }
+
+  private List<Track> tracksOf(Collection<LongArrayList> phones) {
+    return phones.stream().map(each -> Track.of(each.toLongArray(), epochs, window)).toList();
   }
 
   private static boolean standsStill(LongArrayList times) {

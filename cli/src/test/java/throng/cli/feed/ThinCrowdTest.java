@@ -129,6 +129,20 @@ class ThinCrowdTest extends Recordings {
     assertCovers(1800);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3600, false", "3600, true", "-86400, true"})
+  void norDoThoseOfAFileThatAreStuckAheadOrHaveNoNames(int stuckAt, boolean nameless)
+      throws TimeInDoubt {
+    trips(500, 0, 600);
+    reports.replaceAll(each -> nameless ? new Report(each.second, names++) : each);
+    reports.replaceAll(each -> each.phone % 50 == 0 ? new Report(stuckAt, each.phone) : each);
+    reports.forEach(each -> cluster.survey.add(row(0, each)));
+    cluster.replay.settle();
+    send();
+
+    assertCovers(600);
+  }
+
   @Test
   void aFewPhonesThatWereThereFromTheStartAndGoOnAreCountedOrALoss() {
     cluster.add(recording(NOW, 10, 100)).add(recording(NOW + 10, 5, 2));
