@@ -19,4 +19,10 @@ The new tests found the last two.
 
 **Cost.** One more call between members, and a field at the end of another, which 0.5.0 ignores. A copy is held in memory, up to 1 GiB. A survivor that runs 0.5.0 neither calls nor gives a copy, so upgrade it first.
 
-**Left.** A proxy that is down or cut off during the recovery is not heard. If most of a log's voters are revoked, the recovery still starts from nothing.
+**On busy cores,** the tester's script once more found the survivor's log set aside. Its logs were not kept, and two causes fit:
+
+- The voters copied the log, and elected one of themselves without the survivor's vote. The entries live on in the copies, and this is not changed.
+  An attempt failed: a member kept a log whose last entry the leader showed it, and a listener still set its own aside. Its copies had a torn end, which was not explained; no committed entry was missing.
+- The survivor missed one round of questions, and the empty voters went on without it. They now wait a minute for a member that has shown them the newest log (`RecoveryTest.andOneThatFallsSilentForAMoment`).
+
+**Left.** A proxy that is down or cut off for all of the recovery is not heard. If most of a log's voters are revoked, the recovery still starts from nothing.

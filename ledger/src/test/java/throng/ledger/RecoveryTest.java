@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -69,6 +70,29 @@ class RecoveryTest {
       cluster.start(cluster.votersBut());
       eventually(() -> assertThat(voter.problems()).contains("throng node recover"));
       RatisLedger.recover(voter.folder());
+
+      assertNothingLost(cluster);
+    }
+  }
+
+  @Test
+  void andOneThatFallsSilentForAMoment(@TempDir Path home) throws Exception {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 1)) {
+      Proxy listener = cluster.all().get(3);
+      cluster.awaitAgreement();
+      for (Proxy lost : cluster.votersBut()) {
+        lost.wipe();
+      }
+      cluster.start(cluster.votersBut());
+      eventually(
+          () ->
+              assertThat(cluster.votersBut())
+                  .allMatch(lost -> lost.problems().contains("throng node recover")));
+
+      listener.stop();
+      RatisLedger.recover(cluster.all().get(0).folder());
+      Thread.sleep(4000);
+      listener.start();
 
       assertNothingLost(cluster);
     }

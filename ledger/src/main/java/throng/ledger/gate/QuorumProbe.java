@@ -108,6 +108,22 @@ public final class QuorumProbe {
     return recovering() && configuration().votes(self.name()) && !canElect ? holders : List.of();
   }
 
+  /** Whether going on would give up the log that a member showed in an earlier round. */
+  public boolean wouldLose(MemberStatus earlier) {
+    return lacks(earlier) && (recovering() || newest.last().equals(LogPosition.NONE));
+  }
+
+  /** Whether a member is silent now, and nobody has as new a log as it had. */
+  public boolean lacks(MemberStatus earlier) {
+    return newest.last().before(earlier.last())
+        && withSelf(answers).noneMatch(member -> member.name().equals(earlier.name()));
+  }
+
+  /** The member with the newest log. */
+  public MemberStatus newest() {
+    return newest;
+  }
+
   /** Why these answers are too few; empty if they are enough. */
   public Optional<String> shortfall() {
     for (Set<String> electorate : configuration().electorates()) {

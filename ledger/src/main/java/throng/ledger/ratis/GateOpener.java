@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import throng.ledger.gate.MemberStatus;
 import throng.ledger.gate.QuorumProbe;
 import throng.ledger.gate.StartGate;
@@ -17,6 +18,9 @@ final class GateOpener {
   /** Long enough for a member that has its log to be elected, if it can be. */
   private static final Duration LOST_FOR = Duration.ofSeconds(3);
 
+  /** How long the member with the newest log is waited for, once it falls silent. */
+  private static final Duration SILENT_FOR = Duration.ofMinutes(1);
+
   private final StartGate gate;
   private final LedgerFiles folder;
   private final MemberClient peers;
@@ -25,6 +29,8 @@ final class GateOpener {
 
   private final long startedNanos = System.nanoTime();
   private long hopefulNanos = System.nanoTime();
+  private @Nullable MemberStatus newest;
+  private long newestNanos;
 
   GateOpener(
       StartGate gate,
@@ -47,6 +53,10 @@ final class GateOpener {
       // With its later terms it would win an election, and make all the others forget instead.
       faults.stop(FaultLatch.FOREIGN_LOG, FaultLatch.Remedy.FORGET);
       return Optional.of(RaftMember.STARTING);
+    }
+    Optional<String> silent = awaitedBy(probe);
+    if (silent.isPresent()) {
+      return silent;
     }
     if (probe.mustRecoverFromNothing(peers::isRevoked)) {
       // The promise sends the others to their gates, where they do the same.
@@ -74,6 +84,10 @@ final class GateOpener {
     if (fence > 0) {
       probe = probe(fence);
     }
+    silent = awaitedBy(probe);
+    if (silent.isPresent()) {
+      return silent;
+    }
     List<String> holders = probe.logsToCopy();
     if (!holders.isEmpty()) {
       // One of them may only have that log as its floor, so a second try must be able to ask
@@ -87,6 +101,21 @@ final class GateOpener {
       gate.open(probe);
     }
     return probe.shortfall();
+  }
+
+  /** One late answer must not cost the only log that is left. */
+  private Optional<String> awaitedBy(QuorumProbe probe) {
+    if (newest != null
+        && probe.wouldLose(newest)
+        && System.nanoTime() - newestNanos < SILENT_FOR.toNanos()) {
+      return Optional.of(
+          "waits up to a minute for " + newest.name() + ", which had the newest log");
+    }
+    if (newest == null || !probe.lacks(newest)) {
+      newest = probe.newest();
+      newestNanos = System.nanoTime();
+    }
+    return Optional.empty();
   }
 
   private QuorumProbe probe(long fence) {
