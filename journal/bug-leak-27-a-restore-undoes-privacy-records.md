@@ -38,7 +38,9 @@ A model tester then broke it:
 | Drop the ground's phones at once, and mark it from the next slot | For minutes it would read 0 and `complete: true`. |
 | Take nodes out in `Revocations.applyTo` | Gateways use that too, and would no longer see that the list of servers had changed. |
 
-**Cost.** An exclusion that comes back costs the whole service area a gap of up to five minutes and four epochs. A cluster that has not finished its upgrade to version 6 counts meanwhile.
+**Cost.** An exclusion that comes back costs the whole service area a gap of up to five minutes and four epochs.
+
+**Still open.** Before `upgrade finish`, the catalog can't state the pause, so the ground is counted for up to five minutes. `PrivacyRecordsTest.andSoBeforeTheUpgradeIsFinished` is expected to fail.
 
 ## What no cluster can know
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -133,6 +134,11 @@ class FixtureWriter {
         fixture.saveDump(SavedDataIT.dump(throng, dir));
         Files.writeString(fixture.placesDump(), SavedDataIT.dump(throng, dir, "--places"));
         saveAnswers(cluster.partner(), fixture.answers());
+        JsonNode bodies = new Fixture(Fixture.ALL.resolve("version-5")).bodies();
+        for (JsonNode each : bodies) {
+          ((ObjectNode) each).put("body", SavedDataIT.bodyFor(each, cluster.partner()));
+        }
+        fixture.saveBodies(bodies);
       } finally {
         cluster.stop();
       }

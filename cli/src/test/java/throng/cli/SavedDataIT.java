@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +69,8 @@ class SavedDataIT {
     try (LocalCluster cluster = LocalCluster.open(dir)) {
       cluster.tether();
       try {
+        NodeProcess gateway = cluster.node("gateway-1");
+        Settings gatewaySettings = Settings.read(gateway.folder());
         cluster.start(progress -> {});
         assertThat(cluster.admin().catalog()).isEqualTo(settings.catalog());
         assertThat(dump(throng, dir)).isEqualTo(fixture.dump());
@@ -82,12 +86,25 @@ class SavedDataIT {
               .isEqualTo(each.get("answer"));
         }
 
+        assertSameBytes(fixture, partner);
         otherFilesOpen(saved, cluster);
         // From version 5, proxies on a machine that has no memory of them doubt their disks.
         if (answers.findValues("complete").stream().anyMatch(JsonNode::isBoolean)) {
           throng.ok("reopen", "--dir", dir, "--after", Crowd.epoch(5));
         }
         goesOnInTheSameHour(throng, dir, partner);
+        if (!fixture.bodies().isEmpty()) {
+          throng.ok("upgrade", "finish", "--dir", dir);
+          throng.ok("feed", "--dir", dir, Crowd.write(home, Crowd.rows(361, 362)));
+          // A new process has no answer in its cache. Commands have given its folder the saved
+          // address.
+          gateway.stop();
+          gatewaySettings.write(gateway.folder());
+          gateway.start();
+          Installed.await(
+              "the gateway is ready", () -> cluster.admin().ask(gateway.node()).ready());
+          assertSameBytes(fixture, partner);
+        }
 
         // A proxy that can't read its ledger would set it aside, and go on from storage.
         for (NodeProcess proxy : cluster.nodes(Role.PROXY)) {
@@ -98,6 +115,26 @@ class SavedDataIT {
         cluster.stop();
       }
     }
+  }
+
+  private static void assertSameBytes(Fixture fixture, GatewayClient partner) throws Exception {
+    for (JsonNode each : fixture.bodies()) {
+      assertThat(bodyFor(each, partner))
+          .as("%s %s", each.get("path"), each.get("question"))
+          .isEqualTo(each.get("body").asText());
+    }
+  }
+
+  /** Asks one of {@link Fixture#bodies} again, and waits out the key's limit of cost. */
+  static String bodyFor(JsonNode saved, GatewayClient partner) throws Exception {
+    Deque<GatewayClient.Reply> replies = new ArrayDeque<>();
+    Installed.await(
+        "the key may ask",
+        () -> {
+          replies.add(partner.post(saved.get("path").asText(), saved.get("question")).get());
+          return replies.getLast().status() != 429;
+        });
+    return replies.getLast().body();
   }
 
   private static void otherFilesOpen(Path saved, LocalCluster cluster) throws IOException {

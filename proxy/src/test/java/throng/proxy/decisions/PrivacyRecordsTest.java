@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Verdict;
 import throng.model.Catalog;
@@ -104,10 +105,23 @@ class PrivacyRecordsTest {
 
   @Test
   void oneThatComesBackHoldsAfterTheEpochsThatAreOpen() {
+    assertNobodyIsCountedUntilItBegins(6);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "leak-27: before 'upgrade finish', an exclusion that comes back holds only from the next slot",
+      withExceptions = AssertionError.class)
+  void andSoBeforeTheUpgradeIsFinished() {
+    assertNobodyIsCountedUntilItBegins(5);
+  }
+
+  private void assertNobodyIsCountedUntilItBegins(int version) {
     long closed = epochs.slot(LATER) * epochs.perSlot();
     assertCounts(cluster, closed * 10_000);
 
-    bringBack(excluding(3, clinic).with(CatalogPart.CLUSTER_VERSION, 6), true);
+    bringBack(excluding(3, clinic).with(CatalogPart.CLUSTER_VERSION, version), true);
 
     long begins = live().get(CatalogPart.EXCLUSIONS).get(0).fromSlot() * epochs.perSlot();
     for (long epoch : List.of(closed + 1, closed + 5, begins - 1)) {

@@ -1,10 +1,14 @@
 package throng.proxy.sealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.wire.Shedding;
 import throng.model.Bounds;
 import throng.model.Catalog;
@@ -18,6 +22,8 @@ import throng.model.RuleChange;
 import throng.proxy.decisions.LedgerState;
 
 /** A cluster that keeps 92 days, in epochs of ten seconds. */
+@ParameterizedClass(name = "cluster version {0}")
+@ValueSource(ints = {5, 6})
 class ExpiryMarkTest {
   private static final long HOUR = 360;
   private static final long DAY = 24 * HOUR;
@@ -27,7 +33,8 @@ class ExpiryMarkTest {
       Parameters.defaults(new Bounds(10, 45, 10.02, 45.01), ClockSource.WALL);
   private List<RuleChange> changes = List.of();
   private LedgerState state = LedgerState.NOTHING;
-  private int version = 5;
+
+  @Parameter int version;
 
   @Test
   void aShorterRetentionIsInFullEffectAnHourAfterItComesIntoForce() {
@@ -83,7 +90,7 @@ class ExpiryMarkTest {
 
   @Test
   void norIfTheClockWentAheadBeforeItFell() {
-    version = 6;
+    assumeTrue(version >= 6, "no earlier manifest can state the lag");
     keep(200 * DAY, START + HOUR);
     List<RuleChange> longer = changes;
     keep(100 * DAY, START + 40 * DAY + HOUR);
@@ -95,7 +102,6 @@ class ExpiryMarkTest {
 
   @Test
   void anOutageUnderALongerRetentionIsMadeUpAndThenCostsNothing() {
-    version = 6;
     keep(200 * DAY, START + HOUR);
     List<RuleChange> longer = changes;
     keep(2 * HOUR, START + 10 * HOUR);
