@@ -20,6 +20,7 @@ While it has a backlog, it reads no faster than spreads that share over the epoc
 
 **Tests.** `BackPressureTest`, with one member, three, a second source, and hand-overs. It had 3,865 of 5,400 rows shed, and has none.
 `GroupMemberTest.aBacklogWaitsForRoomInLaterEpochs` and `anOverloadIsLeftToBeShedSinceWaitingGainsNothing`.
+On a real broker, once each, the tester's backlog had no record `overloaded`, and the deploy read 75,000, complete, in every epoch.
 
 **Cost.** Fresh records wait behind a backlog that is spread over several epochs. A member that starts in a lasting overload falls behind for 24 s before it gives way to shedding.
 Two topics whose backlogs begin in the same second, or that share a source, can still overfill an epoch. Proxies of 0.5.0 state no room, so nothing waits for them.

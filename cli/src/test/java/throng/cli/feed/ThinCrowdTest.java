@@ -62,6 +62,23 @@ class ThinCrowdTest extends Recordings {
 
   @ParameterizedTest
   @CsvSource({"0, 900, 600, 900", "420, 900, 0, 300", "0, 900, 300, 600"})
+  void aThinStartOrEndOfAStreamIsNeverDroppedInSilence(int from, int to, int rushFrom, int rushTo) {
+    trips(100, from, to);
+    trips(2500, rushFrom, rushTo);
+    send();
+
+    if (cluster.fails()) {
+      assertThat(cluster.doubt.whole).isEqualTo(new Span(NOW, NOW + 89));
+      assertThat(cluster.refused.keySet())
+          .allMatch(
+              row -> row(0, reports.get(row.intValue() - 1)).timeMillis() / 10_000 > cluster.clock);
+    } else {
+      assertCovers(900);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 900, 600, 900", "420, 900, 0, 300", "0, 900, 300, 600"})
   void aThinStartOrEndIsCountedOrAskedAbout(int from, int to, int rushFrom, int rushTo) {
     trips(100, from, to);
     trips(2500, rushFrom, rushTo);
