@@ -11,6 +11,9 @@ or if a record can be read inside the gap. The batch is then [skipped as damage]
 
 **Cost.** One more fetch for a poll with such a gap, as after an aborted transaction.
 
-**What can't be seen.** An offset that is too low hides its own batch. One that is too high by less than about two batches hides that many records.
-The consumer then gives just what it gives for a compacted topic or an aborted transaction, at any offset that is asked for. Declaring every gap as lost would make such topics incomplete for good.
-Nor is a leap seen in a member's very first batch, if the fetch ends there and the false offset is inside the log.
+**Still open.** `SkippingTest` has a marked test for each.
+
+- An offset that is too low hides its own batch. One that is too high by less than about two batches hides that many records. On a real broker, three such flips lost 101 records.
+  A compacted topic or an aborted transaction leaves the same gap, so declaring every gap would make those topics incomplete for good.
+  Not tried: reading `cleanup.policy`, which needs more than `Read` on the topic, and looking for aborted records with a second probe.
+- A leap in a member's first batch is followed, if the fetch ends there and the false offset is inside the log. The member does not yet know its position. Not tried: asking for the committed offset first.

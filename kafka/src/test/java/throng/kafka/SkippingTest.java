@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member skips nothing that it could have counted, and declares what it skips. */
 class SkippingTest extends MemberOnATopic {
@@ -122,6 +123,27 @@ class SkippingTest extends MemberOnATopic {
 
     assertThat(damage).containsExactly("1: " + first + " to " + (first + 50));
     assertThat(sent).hasSize(2550);
+  }
+
+  @Test
+  @ExpectedToFail("feed-48: a batch whose offset is too low is lost without a word")
+  void aBatchWithALoweredOffsetIsDeclared() {
+    numberInSecond = offset -> offset - (offset >= 300 && offset < 350 ? 256 : 0);
+    now = 10_000;
+    run(3000);
+
+    assertThat(sent.size() + skipped[1]).isEqualTo(2600);
+  }
+
+  @Test
+  @ExpectedToFail("feed-48: a leap in a member's first batch is followed if its fetch ends there")
+  void aFalseOffsetInTheFirstFetchHidesNothing() {
+    numberInSecond = offset -> offset + (offset < 50 ? 256 : 0);
+    mostInAPoll = 50;
+    now = 10_000;
+    run(3000);
+
+    assertThat(sent.size() + skipped[1]).isEqualTo(2600);
   }
 
   @Test
