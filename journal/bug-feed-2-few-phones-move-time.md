@@ -232,6 +232,7 @@ Time is in doubt where a quarter of the phones stop like that, or start like tha
 - Weighing a crowd by its names in five minutes. Riders have several names in that time, so 100 right ones beside 1,900 were strays. It is now one step.
 - That a small town's first epoch has half of the next one's rows. By chance it had a third, and was dropped with exit 0. Two looser ratios each failed on a later seed; the crowd that follows now vouches for a start.
 - That stuck clocks repeat a name. On new seeds, two nameless files of 25 were in doubt. A time that is over k phones' only one now counts as stuck too, and 350 recordings from seed 2000 then had their true ends.
+- That phones which outlast the crowd always widen the recording. A model tester's 25 such phones, an hour fast, put a file in doubt. Far from the crowd, they now need a tenth of the reports.
 
 **Tests.** All seventeen are back with 0.5.0's inputs and assertions, but for three that named deleted code.
 `morePhonesThanCanBeFollowed` now demands the true end, where it had demanded a question. `norDoTenThousandTimesAsMany` lost one assertion on that code, and `aLastEpochThatWasCutOff` is set up in another way.

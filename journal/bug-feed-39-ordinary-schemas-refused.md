@@ -13,10 +13,12 @@ A message that only a `map` held defeated the default `message`, and a `.proto` 
 
 ## Editions and groups
 
-Wire, which parses `.proto` files, knows neither. `ProtoText` restates such a file in proto3, keeping the order of its messages, and each field's name, number, type and presence. Other files reach Wire untouched.
+Wire, which parses `.proto` files, knows neither. `ProtoText` restates such a file in proto2 or proto3, keeping the order of its messages, and each field's name, number, type and presence. Other files reach Wire untouched.
 The decoder takes a message in either encoding, by the record's own tag, so `message_encoding` need not be read.
 
 Taking `protoc`'s descriptor sets would need no such code, but users would need `protoc` and a second file.
+
+The first version left out `extend`, and a model tester's file that used an option from an imported edition was refused.
 
 **Tests.** In `SchemaTypesTest`: `anEditionIsRead`, `aGroupIsRead` and `anEditionLeavesOutZerosOnlyWhereItSaysSo`.
 

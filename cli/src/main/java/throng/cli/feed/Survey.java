@@ -26,6 +26,9 @@ final class Survey {
   /** One wrong clock in so many needs no option. */
   private static final double WRONG_ONE_IN = 50;
 
+  /** Phones that last long have more than their share of reports, so one in so many is few. */
+  private static final int FEW_ONE_IN = 10;
+
   /** Time never leaps further unasked. */
   static final Duration LEAP = Duration.ofDays(1);
 
@@ -214,9 +217,13 @@ final class Survey {
     long start = timeline.start();
     Span span = new Span(Math.min(start, end), Math.max(start, end));
     List<Track> longer = tracks.stream().filter(each -> each.length() >= span.length()).toList();
-    return isCrowd(longer.size()) && longer.size() < tracks.size()
-        ? span.with(crowdsSpan(longer))
-        : span;
+    if (!isCrowd(longer.size()) || longer.size() == tracks.size()) {
+      return span;
+    }
+    Span theirs = crowdsSpan(longer);
+    // Far from the crowd, a few such phones are as likely to have wrong clocks as any others.
+    boolean far = span.with(theirs).length() > span.length() + theirs.length() + window;
+    return far && reports(longer) * FEW_ONE_IN < reports(tracks) ? span : span.with(theirs);
   }
 
   /** Clocks that are stuck, as in 1970, pile a long recording's few wrong rows into one epoch. */

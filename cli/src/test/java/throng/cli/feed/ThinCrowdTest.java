@@ -160,6 +160,18 @@ class ThinCrowdTest extends Recordings {
     assertCovers(600);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3600, 1.1", "-3600, 1.3", "86400, 1.1"})
+  void wrongClocksThatOutlastTheCrowdFarFromItNeedNoOption(int error, double longer) {
+    steady(3000, 0, 200, 10);
+    sort();
+    reports.replaceAll(
+        each -> each.phone % 50 == 0 ? new Report(each.second * longer + error, each.phone) : each);
+    send();
+
+    assertCovers(200);
+  }
+
   @Test
   void aFewPhonesThatWereThereFromTheStartAndGoOnAreCountedOrALoss() {
     cluster.add(recording(NOW, 10, 100)).add(recording(NOW + 10, 5, 2));

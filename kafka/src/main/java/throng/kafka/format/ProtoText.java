@@ -11,14 +11,14 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /**
- * Wire parses neither editions nor groups. This restates a file that has them in proto3, with all
- * that decoding needs: the messages in their order, and each field's name, number, type and
- * presence.
+ * Wire parses neither editions nor groups. This restates a file that has them in an older syntax,
+ * with all that decoding needs: the messages in their order, and each field's name, number, type
+ * and presence.
  */
 final class ProtoText {
   private static final Pattern TOKEN =
       Pattern.compile(
-          "//[^\\n]*|/\\*.*?\\*/|\"(?:[^\"\\\\]++|\\\\.)*+\"|'(?:[^'\\\\]++|\\\\.)*+'|[\\w.]+|[^\\s\\uFEFF]",
+          "//[^\\n]*|/\\*.*?\\*/|\"(?:[^\"\\\\]++|\\\\.)*+\"|'(?:[^'\\\\]++|\\\\.)*+'|[\\w.-]+|[^\\s\\uFEFF]",
           Pattern.DOTALL);
   private static final Pattern UNPARSED =
       Pattern.compile("^edition = | group [A-Z]\\w* = \\w+ [\\[{]");
@@ -41,15 +41,19 @@ final class ProtoText {
             .map(MatchResult::group)
             .filter(each -> !each.startsWith("//") && !each.startsWith("/*"))
             .toList();
+    // Only proto3 has implicit presence, but it also has stricter rules for names.
+    String syntax = "syntax = \"proto%d\";\n".formatted(tokens.contains("IMPLICIT") ? 3 : 2);
     return UNPARSED.matcher(String.join(" ", tokens)).find()
-        ? "syntax = \"proto3\";\n" + new ProtoText(tokens).block(Scope.FILE, new StringBuilder())
+        ? syntax + new ProtoText(tokens).block(Scope.FILE, new StringBuilder())
         : text;
   }
 
   private enum Scope {
     FILE,
     MESSAGE,
-    ONEOF
+
+    /** A oneof or an enum, whose members have no label. */
+    CHOICE
   }
 
   /** A oneof can't declare a group's message, so that goes to the text {@code around} it. */
@@ -62,7 +66,7 @@ final class ProtoText {
         Preconditions.checkArgument(words.isEmpty() && scope != Scope.FILE, "a '}' is misplaced");
         break;
       } else if (end.equals("{")) {
-        declare(words, scope, out, scope == Scope.ONEOF ? around : out);
+        declare(words, scope, out, scope == Scope.CHOICE ? around : out);
       } else if (!words.isEmpty()) {
         out.append(simple(words, scope));
       }
@@ -94,10 +98,13 @@ final class ProtoText {
     Preconditions.checkArgument(named > 0, "a '{' is misplaced");
     String name = words.get(named);
     String kind = words.get(named - 1);
-    String body = block(kind.equals("oneof") ? Scope.ONEOF : Scope.MESSAGE, out);
+    String body = block(kind.matches("oneof|enum") ? Scope.CHOICE : Scope.MESSAGE, out);
     switch (kind) {
-      case "message", "oneof" -> out.append("%s %s {\n%s}\n".formatted(kind, name, body));
-      case "enum" -> out.append("enum %s { %<s_NONE = 0; }\n".formatted(name));
+      case "message", "oneof", "extend" -> out.append("%s %s {\n%s}\n".formatted(kind, name, body));
+      case "enum" ->
+          out.append(
+              "enum %s { option allow_alias = true; %<s_FIRST_IS_0 = 0;\n%s}\n"
+                  .formatted(name, body));
       case "group" -> {
         types.append("message %s {\n%s}\n".formatted(name, body));
         words.set(named - 1, name);
@@ -105,7 +112,7 @@ final class ProtoText {
         out.append(field(words, scope));
       }
       default -> {
-        // Services and extensions hold no field that is read.
+        // Services hold no field.
       }
     }
   }
@@ -137,7 +144,7 @@ final class ProtoText {
     String first = words.get(0);
     String presence = presence(words);
     boolean bare =
-        scope == Scope.ONEOF
+        scope == Scope.CHOICE
             || words.indexOf("<") == 1
             || (presence.isEmpty() ? implicit : presence.equals("IMPLICIT"));
     int end = words.contains("[") ? words.indexOf("[") : words.size();

@@ -136,6 +136,23 @@ class SchemaTypesTest {
             new RowParser.Valid(new Report("p1", REPORT.timeMillis(), 45.5, 10.25, 2, heading), 1));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "option features.field_presence = IMPLICIT;"})
+  void anImportedEditionMayDeclareOptions(String presence) throws IOException {
+    Files.writeString(
+        folder.resolve("o.proto"),
+        """
+        edition = "2023"; package o; import "google/protobuf/descriptor.proto"; %s
+        enum Kind { NONE = 0; ODD = -1; NAME = 1; }
+        extend google.protobuf.FieldOptions { Kind kind = 50001; }
+        """
+            .formatted(presence));
+    protobuf(true);
+    String marked = MESSAGE.replace("phone = 1", "phone = 1 [(o.kind) = NAME]");
+
+    assertReads(Kind.PROTOBUF, "syntax = 'proto3'; import 'o.proto'; " + marked, INDEXED);
+  }
+
   private BinaryEncoder avro(boolean sizedBlocks) throws IOException {
     BinaryEncoder out =
         sizedBlocks
