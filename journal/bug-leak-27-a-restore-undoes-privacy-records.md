@@ -41,6 +41,8 @@ A model tester then broke it:
 **Cost.** An exclusion that comes back costs the whole service area a gap of up to five minutes and four epochs.
 
 **Still open.** Before `upgrade finish`, the catalog can't state the pause, so the ground is counted for up to five minutes. `PrivacyRecordsTest.andSoBeforeTheUpgradeIsFinished` is expected to fail.
+A removed proxy that can't be spared, or whose removal only an old disk shows, is named by `status` but still gets reports. `RevocationTest.aProxyThatWasRemovedBeforeARestoreIsGivenNoReports` is expected to fail.
+Refusing all reports until it is removed was not tried.
 
 ## What no cluster can know
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Verdict;
 import throng.client.wire.FeedProtocol;
@@ -134,6 +135,19 @@ class RevocationTest {
     assertEverywhere(catalog(6, List.of("edge")));
     assertThat(cluster.proxies.stream().flatMap(at -> at.service().status().problems().stream()))
         .anyMatch(problem -> problem.contains("throng node remove proxy-1"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "leak-27: a removed proxy that a restore brought back takes reports until it is removed again",
+      withExceptions = AssertionError.class)
+  void aProxyThatWasRemovedBeforeARestoreIsGivenNoReports() {
+    Network edge = cluster.world.client("edge", Role.FEED).network();
+    claim(1, catalog(5, List.of("proxy-1")));
+    cluster.world.runFor(20_000);
+
+    assertThat(letsIn(cluster.world.machine("proxy-1"), edge)).isFalse();
   }
 
   @Test
