@@ -9,6 +9,9 @@ With no holdback, four epochs read 20,076 to 20,140, of 20,400 phones and 19,992
 The sorted pipe failed at first: it measured a leap from its slow clocks, and a doubt left its last epoch open. `ThinCrowdTest.norDoPausesAmongSeveralKindsOfThem` is that input, made smaller.
 Its epochs read `complete: true` where the file's read `false`, since the 1.3% of refused rows came before or after all others.
 
+**A live topic.** 20,000 phones reported through a real broker, with 2% wrong clocks, 2% repeats and a tenth of the records up to 3 s late. Epochs read 19,700, of 19,600 right phones, and `complete: false`.
+Six new crowds were each counted within 5.6 to 11.4 s. A first run read up to 6% too few. Its records were stamped up to 20 years ahead, for which the broker presumably refused whole batches; the second run capped the stamps.
+
 **GTFS.** These are the operators' own `stops.txt`, as copied in public repositories.
 
 | Feed | Rows | Places | Left out, each by its line | Platforms and entrances outside their place |
