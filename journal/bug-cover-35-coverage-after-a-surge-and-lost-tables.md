@@ -22,4 +22,7 @@ Its fix bounds a loss by `Baseline.mostLost`, and `NextState.hidesRows` lifts th
 **Fix.** A baseline that was taken under shedding, with far more phones than the source [usually has](bug-cover-37-a-dead-feed-is-taken-for-replaced.md), measures no loss that hides rows. `coverage` is then `null`.
 It needs cluster version 6.
 
-**Still open** for a surge that was not shed: the same test's other case is expected to fail. The three numbers that were too high are still not explained.
+The same now holds for a surge that was not shed, if fewer of its phones were reporting by the baseline's epoch. `norIsOneThatWasNotShed` failed before.
+That sign alone lost: a fault that begins late in the baseline's epoch gives it too, and 19 tests lost their numbers.
+
+The three numbers that were too high are not explained.

@@ -8,9 +8,14 @@ The phones run out as if they had switched off, and `complete` stays `true`.
 **Cause.** The rule for refused rows counts rows, not phones.
 
 **Why it is no limit.** It was first listed with the losses that nobody can see. An independent reviewer, a model, pointed out that the feed sees these phones' names.
-A feed could declare how many different phones it refused.
 
-**Partly fixed.** If those phones are over 15% of their source, `complete` turns `null` once so many have run out.
-`SmallSignsTest.idlePhonesWhoseRowsAreAllLateAreMissed` has fewer, and is expected to fail.
+**Fix.** A feed keeps the phones whose last report was late or future, for a carry, and declares how many each tile has (`Account.refusedPhones`). A proxy does so for each JSON source.
+Where they exceed what the refused rows stand for, by 1% of the counted phones, `complete` is `false` and `coverage` is `null` (`IdleRefusals`).
 
-**Until then,** set the source's `min-phones`.
+**What lost,** by reasoning. Holding back rows in place of phones would let one busy phone show its tile. Counting every phone that had a refused row would name nearly all of them in an hour.
+
+**Cost.** A look-up for each report while any phone is refused, which was not timed. A feed keeps 65,536 phones at most, and a proxy 8,192 of each JSON source. A feed of 0.5.0 declares none.
+
+**Tests.** `SmallSignsTest.idlePhonesWhoseRowsAreAllLateAreMissed`, which failed before, and `RefusedJsonTest`. `aFewLateRowsOfAnyPhonesChangeNothingUnderALongCarry` holds the other half.
+
+**What remains.** When those phones come back, their absence can count as `carry-too-short`, so a whole source reads `false` for a while.

@@ -39,7 +39,12 @@ The fix caused four bugs. One is [cover-53](bug-cover-53-a-quiet-partition-excus
 | Case | Cause | State |
 |---|---|---|
 | A single feed's input is held for 15 s, 40 s after a deploy | The balance was struck in an epoch in which the live run was overdue, and never again | Fixed: it is struck only after some run has been sending. `ExpectedFeedsTest.aDeployEndsCompleteThoughTheNewRunIsHeldUp` failed before. |
-| An unnamed feed's phones move to another, and then it returns | `PhoneBalance` owes those phones twice | Open, under cover-48, with a marked test |
-| A Kafka group has members of 0.5.0 after `upgrade finish` | Its partitions are expected both with and without the name of their log | Open, under cover-48, with no test. It clears when the last member is upgraded. |
+| An unnamed feed's phones move to another, and then it returns | `PhoneBalance` owes those phones twice | Fixed under cover-48 |
+| A Kafka group has members of 0.5.0 after `upgrade finish` | Its partitions are expected both with and without the name of their log | Fixed under cover-48 |
 
-That tester also found three checks looser than they need be, which are not mended: `assertCompleteUntilFallen` does not say when `fallen` may begin, `AnswerCheck` allows an open range whenever `coverage` is `null`, and the planted bug for deploys is cruder.
+That tester also found two checks looser than they need be, which are not mended: `assertCompleteUntilFallen` does not say when `fallen` may begin, and `AnswerCheck` allows an open range whenever `coverage` is `null`.
+
+## The promise of 99%
+
+The fix also forgot a stopped run once others had 85% of its phones, where 0.5.0 demanded 99% of the source's. That limit is back, unless a run began after the stop, which 0.5.0 never checked.
+`ExpectedFeedsTest.aNewRunThatLacksSomePercentOfThePhonesReplacesNone` failed before. [cover-48](bug-cover-48-healthy-feeds-read-incomplete.md) has the cost.

@@ -6,7 +6,8 @@
 
 **Cause.** The short epochs pass every rule, so the loss is measured from them.
 
-**Partly fixed.** An epoch with over 15% fewer phones than usual is [not complete](bug-cover-37-a-dead-feed-is-taken-for-replaced.md), and is no baseline. Smaller losses are still open.
-They need a baseline from before the late rows' own times, which the ledger does not keep. That has not been tried.
+**Fix.** An epoch with over 15% fewer phones than usual is [not complete](bug-cover-37-a-dead-feed-is-taken-for-replaced.md), and is no baseline.
+After a smaller loss, the late rows come on top of the baseline's. `coverage` is then `null`, by the rule of [cover-44](bug-cover-44-swapped-coordinates-keep-coverage.md).
+Going back to an older baseline lost, by reasoning: phones that switched off meanwhile would count as missing.
 
-**Test.** `SmallSignsTest.phonesThatBeginToLagStayInTheBaseline`, which is expected to fail.
+**Test.** `SmallSignsTest.phonesThatBeginToLagStayInTheBaseline` failed before.

@@ -7,6 +7,8 @@ By reasoning, so does a small unnamed feed that dies under a carry of over five 
 
 **Cause.** A young run is taken for somebody's trial, so that a stray request does not keep a source incomplete for good. The holdback hides small numbers in each tile.
 
-**Open.** No fix has been tried. A young run could stay expected if it brought many new phones.
+**A young feed: fixed,** beside other feeds of its source. It stays expected if it sent for an epoch, and the source lacks 200 phones without it. `SmallSignsTest.aYoungFeedThatDiesIsMissed` failed before.
+The cost is that a trial of that size, under a running source's name, must be ended with `source retire`.
 
-**Test.** `SmallSignsTest.aYoungFeedThatDiesIsMissed`, which is expected to fail, shows the first case.
+**The other cases are not changed,** and are among [the losses that nobody can see](../docs/promises.md#losses-that-nobody-can-see).
+`UnseenLossesTest` has twin runs for a new source that dies, a next run that lacks phones, and the brief hole. The 160 phones follow from the holdback.

@@ -7,6 +7,7 @@ If the phones were counted before the swap, no coverage is wrong.
 
 **Cause.** The source has lost no phone that it had. For a carry, `Loss` takes refused rows for those of phones that have yet to run out.
 
-**Open.** No fix has been tried. The rise in the source's rows could tell the two cases apart.
+**Fix.** The baseline keeps how many rows the source's phones send (cluster version 6). Bad rows of counted phones replace good ones.
+If over half of the bad rows come on top instead, they are copies or of other phones, and `coverage` is `null`. A backlog after a pause is exempt.
 
-**Test.** `SmallSignsTest.soDoThoseOfATownThatIsNew`, which is expected to fail.
+**Test.** `SmallSignsTest.soDoThoseOfATownThatIsNew` failed before.

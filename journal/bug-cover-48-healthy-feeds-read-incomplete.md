@@ -4,11 +4,33 @@
 
 **An overlapping deploy: mostly fixed.** A source stayed `false` for good if 3% of its phones switched off meanwhile, or the new run was restarted.
 The guess of a successor caused both, and [cover-37](bug-cover-37-a-dead-feed-is-taken-for-replaced.md) replaced it. `ExpectedFeedsTest` has them.
-If over about 15% go during the deploy, the old run is still expected until the source is retired. The input is that of a new run which lacks those phones.
-`SmallSignsTest.aDeployWhileAThirdOfThePhonesSwitchOffEndsComplete` is expected to fail.
+Phones that had stopped reporting before the old run did, and a steady fall, are taken from what the new run must bring (`Trend`).
+
+**Still open:** over 1% of the phones switch off from about half an epoch before the old run stops until two after. The old run is then expected until a feed starts, or the source is retired.
+A new run that lacks those phones gives the same input, and must read `false`. `SmallSignsTest.aDeployWhileAThirdOfThePhonesSwitchOffEndsComplete` is expected to fail.
+Letting the debt fade as a fall does lost, by reasoning: a third that is really missing would read `true` after ten minutes.
 
 **A new source's first report: fixed.** In an epoch's grace, it was tallied an epoch before it was declared, and one such row made everywhere incomplete.
 Beside a larger source, such rows now count only once the holdback shows them. `SmallSignsTest` has it.
 
-**A change of opt-outs: open.** Phones that leave the list count as having been silent, which is `carry-too-short`. Those that join it count as lost in a harmless hole.
-The tables can't tell an opted-out phone from a silent one. No fix has been tried.
+**A failover and return: fixed.** A stopped run now owes no more phones than the tables still miss. `OldLossesTest.aFeedThatFailsOverAndReturnsEndsComplete` failed before.
+That needs tables which have followed the loss, so not an hour later, or under a carry of over five minutes.
+
+**A Kafka group of two releases: fixed.** A partition is not expected under one of its two names while a member holds it under the other. `PartitionsTest.aGroupMayHaveMembersOfTwoReleases` failed before.
+
+**Ended opt-outs: fixed.** Those phones counted as having been silent, which is `carry-too-short`. New phones are now excused if about as many fewer rows are left out than a carry before.
+`SmallSignsTest.phonesThatEndTheirOptOutsDoNotMakeTheCarryTooShort` had passed only because it never ended them: `Feed.optOut` adds to the list.
+Phones that opt out during a hole still count as lost in it, as those that switch off do.
+
+## What the fixes broke
+
+A model tester found the first three. Each is mended.
+
+| Case | Mended by |
+|---|---|
+| A dead feed's missed batches, or its thinning rows, passed for phones that were switching off: 10,600 of 12,000 read `true` | The trend ends at the epoch nearest to its last row, and excuses 15% of its phones at most |
+| A new town's rows lowered the share that is left out, and passed for ended opt-outs | Their number must fall too |
+| Phones that left the area or changed source after a deploy were owed | Only phones that ran out are |
+| On a simulated day, one deploy on a falling count left a small source `false` for 7,329 of 8,641 epochs | The steady fall is a mean, rounded up. The next deploy no longer measures from a baseline that is hours old. |
+
+That day has 2,000 phones that fall to 600 in two hours and come back, with a deploy about every half hour.

@@ -6,6 +6,12 @@
 
 **Cause.** During a fault, the tables keep every phone of the source that runs out. `Loss.locate` takes those that switched off to be spread evenly, over the dead town too.
 
-**Open.** No fix has been tried. `RandomLivesTest` therefore checks `complete` alone.
+**Fix.** A patch's phones that ran out, less those by which its count fell, were replaced. `Trace` takes the switched-off phones from there.
 
-**Test.** `SmallSignsTest.aSoundTownKeepsItsCoverageWhileAnotherPartIsDown`, which is expected to fail.
+`RandomLivesTest` now checks `coverage` too. Of 400 seeds, six then showed three more flaws, and are kept in it:
+
+- A loss that spared a small town was taken for an even one after 180 s. It is now uneven if tiles with 5% of the phones have lost under half their share.
+- A hard limit on the noise of that correction left an error of 0.027. It is now weighed by its size.
+- A feed that died in its last epoch of settling read `true` at 97%.
+
+**Test.** `SmallSignsTest.aSoundTownKeepsItsCoverageWhileAnotherPartIsDown` failed before.

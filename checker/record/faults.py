@@ -126,7 +126,8 @@ class Fault:
                     break
             else:
                 names = self.named(target)
-                self.hit += names
+                if kind != "deploy" or arg:
+                    self.hit += names
                 self.apply(kind, names, arg)
         self.cluster.set_links(self.rules)
 
@@ -170,7 +171,7 @@ class Fault:
             self.on_healing(in_background(self.flap, names).join)
         elif re.fullmatch("isolate|mute|deafen|rate|(cut|slow).*", kind):
             self.spoil_links(kind, names, arg)
-        elif kind in ("stop", "die", "drop", "lag"):
+        elif kind in ("stop", "die", "drop", "lag", "deploy"):
             for name in names:
                 self.spoil_feed(kind, self.run.feeds[name], arg)
         else:
@@ -199,6 +200,9 @@ class Fault:
             self.set_until_healed(feed, "on", False, usual=True)
         elif kind == "lag":
             self.set_until_healed(feed, "lag", float(arg), usual=0)
+        elif kind == "deploy":
+            feed.deploy(int(arg or 0))
+            self.on_healing(feed.end_old_run)
         else:
             feed.halt()
             if kind == "stop":

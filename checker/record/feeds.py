@@ -36,8 +36,11 @@ class Feed:
             self.backlog.append((time.time(), ids, rows))
         while self.backlog and self.backlog[0][0] + self.lag <= time.time():
             _, ids, rows = self.backlog.popleft()
-            self.run.sent.append((ids, time.time()))
-            self.queue.put((ids, rows))
+            self.enqueue(ids, rows)
+
+    def enqueue(self, ids, rows):
+        self.run.sent.append((ids, time.time()))
+        self.queue.put((ids, rows))
 
 
 class ProcessFeed(Feed):
@@ -82,6 +85,28 @@ class CsvFeed(ProcessFeed):
     def __init__(self, name, run):
         super().__init__(name, run)
         self.files = []  # for each start: the file of verdicts, and the reports in the order sent
+        self.old_queue, self.left_behind = None, 0
+
+    def deploy(self, percent):
+        """Starts another run, which shares the phones with the old one but never gets some."""
+        self.old_queue, self.left_behind = self.queue, percent
+        self.start()
+
+    def end_old_run(self):
+        old, self.old_queue = self.old_queue, None
+        time.sleep(0.2)  # for the batch that is being queued
+        old.put(None)
+
+    def enqueue(self, ids, rows):
+        old, batches = self.old_queue, collections.defaultdict(list)
+        kept = max(self.left_behind, 50 if old else 0)
+        for report, row in zip(ids, rows):
+            batches[old if row[0] % 100 < kept else self.queue].append((report, row))
+        batches.pop(None, None)
+        for target, batch in batches.items():
+            some_ids, some_rows = map(list, zip(*batch))
+            self.run.sent.append((some_ids, time.time()))
+            target.put((some_ids, some_rows))
 
     def line(self, _, row):
         return CSV_ROW % row

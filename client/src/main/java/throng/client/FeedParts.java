@@ -57,4 +57,8 @@ public final class FeedParts {
   public OptionalLong oldestUsefulMillis() {
     return session.oldestUseful;
   }
+
+  void share(RefusedPhones refused) {
+    session.accumulator.changeParts(held -> held.refusedPhones = refused);
+  }
 }

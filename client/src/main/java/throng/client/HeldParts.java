@@ -10,18 +10,24 @@ import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.Origin;
+import throng.model.Epochs;
 import throng.model.Parameters;
 import throng.model.Rules;
 import throng.model.Source;
 
 /** The accounts of the parts that a feed holds, or held lately. Its caller holds a lock. */
 final class HeldParts {
+  private static final int MAX_REFUSED_PHONES = 1 << 16;
+
   private final Parameters parameters;
   private final ExclusionFollower exclusions;
   private final Map<Integer, PartAccounts> held = new TreeMap<>();
 
   /** They are declared until their epochs are published. */
   private final Map<Integer, PartAccounts> released = new TreeMap<>();
+
+  /** Of all parts together, since a phone's next report may come in another. */
+  RefusedPhones refusedPhones = new RefusedPhones(MAX_REFUSED_PHONES);
 
   private Origin origin;
   private @Nullable PartAccounts current;
@@ -103,6 +109,15 @@ final class HeldParts {
 
   void hold(long epoch) {
     held.values().forEach(accounts -> accounts.hold(epoch));
+  }
+
+  /** Holds the epoch of the present, and brings its refused phones up to date. */
+  void holdPresent(long epoch) {
+    hold(epoch);
+    if (epoch != Epochs.NONE && !held.isEmpty()) {
+      long oldest = parameters.epochs().endMillis(epoch) - rules.carryMillis();
+      held.values().iterator().next().declare(epoch, refusedPhones.since(oldest));
+    }
   }
 
   /** As {@link PartAccounts#between}. Each part keeps as many epochs as one call can carry. */

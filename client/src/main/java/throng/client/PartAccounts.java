@@ -64,7 +64,7 @@ final class PartAccounts {
   private Rules rules;
   private @Nullable Grid grid;
 
-  private static final class TileRows {
+  static final class TileRows {
     final int latitude;
     final int longitude;
     long refused;
@@ -121,6 +121,7 @@ final class PartAccounts {
     long leftOut;
     boolean awaited;
     boolean scattered;
+    List<Account.Crowd> refusedPhones = List.of();
 
     /** Null while it is out of date. The feed compares finished accounts many times a second. */
     @Nullable Account made;
@@ -142,7 +143,8 @@ final class PartAccounts {
                 tiles.values().stream().map(TileRows::tile).toList(),
                 leftOut,
                 awaited,
-                scattered);
+                scattered,
+                refusedPhones);
       }
       return made;
     }
@@ -177,6 +179,13 @@ final class PartAccounts {
     if (epoch != Epochs.NONE) {
       entryAt(epochs.startMillis(epoch));
     }
+  }
+
+  /** Sets {@link Account#refusedPhones}. */
+  void declare(long epoch, List<Account.Crowd> refusedPhones) {
+    Entry entry = entryAt(epochs.startMillis(epoch));
+    entry.refusedPhones = refusedPhones;
+    entry.made = null;
   }
 
   /** Sets {@link Account#awaited} and {@link Account#scattered}, from the newest epoch on. */
@@ -221,8 +230,9 @@ final class PartAccounts {
    *
    * @param lateMillis its time if it was refused as late, and otherwise {@link #NEVER}
    * @param latitude with {@code longitude}, as in {@link Rows}
+   * @return its tile, if it has one that is not excluded
    */
-  void refused(long arrivalMillis, long lateMillis, int latitude, int longitude) {
+  @Nullable TileRows refused(long arrivalMillis, long lateMillis, int latitude, int longitude) {
     Entry entry = arrived(arrivalMillis, lateMillis);
     boolean backlog = lateMillis != NEVER && newestTime - lateMillis <= maxDelayMillis;
     if (latitude != Rows.NO_POSITION && exclusions.excludes(latitude, longitude)) {
@@ -230,16 +240,17 @@ final class PartAccounts {
           .tiles
           .computeIfAbsent(EXCLUDED, unused -> new TileRows(Rows.NO_POSITION, 0))
           .add(backlog);
-      return;
+      return null;
     }
     entry.received++;
     entry.delayed += backlog ? 1 : 0;
     entry.refused += backlog ? 0 : 1;
     if (latitude != Rows.NO_POSITION) {
-      place(entry, backlog, latitude, longitude);
+      return place(entry, backlog, latitude, longitude);
     } else if (longitude != Rows.NOT_EVEN_ROUGHLY && longitude != Rows.NO_FIX) {
-      place(entry, backlog, Rows.roughLatitude(longitude), Rows.roughLongitude(longitude));
+      return place(entry, backlog, Rows.roughLatitude(longitude), Rows.roughLongitude(longitude));
     }
+    return null;
   }
 
   void skipped(long arrivalMillis, long rows) {
@@ -318,7 +329,7 @@ final class PartAccounts {
     return entry;
   }
 
-  private void place(Entry entry, boolean backlog, int latitude, int longitude) {
+  private @Nullable TileRows place(Entry entry, boolean backlog, int latitude, int longitude) {
     if (grid == null) {
       grid = parameters.grid(rules);
     }
@@ -326,11 +337,12 @@ final class PartAccounts {
     TileRows rows = entry.tiles.get(grid.globalTile(tile));
     if (rows == null) {
       if (entry.tiles.size() >= Account.MAX_TILES - 1) {
-        return;
+        return null;
       }
       rows = new TileRows(grid, tile);
       entry.tiles.put(grid.globalTile(tile), rows);
     }
     rows.add(backlog);
+    return rows;
   }
 }

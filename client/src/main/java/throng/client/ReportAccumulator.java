@@ -96,7 +96,7 @@ final class ReportAccumulator {
     if (!ended && !feedClock && now.nowMillis() != View.NO_TIME) {
       // Rows that come now may still go into the epoch that has just ended.
       parts.hold(now.first());
-      parts.hold(epochs.at(now.nowMillis()));
+      parts.holdPresent(epochs.at(now.nowMillis()));
     }
   }
 
@@ -123,12 +123,17 @@ final class ReportAccumulator {
     Verdict refusal =
         future ? Verdict.FUTURE : pack(tag, phone, timeMillis, latitude, longitude, speed, heading);
     long believed = refusal == Verdict.FUTURE ? PartAccounts.NEVER : timeMillis;
+    parts.refusedPhones.forget(phone);
     if (!inside) {
       parts.current().leftOut(arrival(believed), believed);
     } else if (refusal == null || refusal == Verdict.OVERLOADED) {
       parts.current().sent(arrival(believed), believed);
     } else {
-      parts.current().refused(arrival(believed), believed, latitude, longitude);
+      PartAccounts.TileRows tile =
+          parts.current().refused(arrival(believed), believed, latitude, longitude);
+      if (tile != null) {
+        parts.refusedPhones.refused(phone, arrival(believed), tile.latitude, tile.longitude);
+      }
     }
     return refusal;
   }
@@ -332,7 +337,7 @@ final class ReportAccumulator {
   synchronized void advanceTo(long epoch) {
     if (epoch > position && !abandoned) {
       if (feedClock) {
-        parts.hold(position);
+        parts.holdPresent(position);
       }
       position = epoch;
       loop.execute(flush);

@@ -149,7 +149,9 @@ class DeclarationsTest {
     runTo(START + 10_500);
 
     assertThat(account("proxy-0"))
-        .isEqualTo(new Account(EPOCH, 0, 0, 0, 0, 0, null, 0, null, 0, List.of(), 0, false, false));
+        .isEqualTo(
+            new Account(
+                EPOCH, 0, 0, 0, 0, 0, null, 0, null, 0, List.of(), 0, false, false, List.of()));
     assertThat(heard.values()).allMatch(each -> each.origin().source().equals("edge"));
   }
 
@@ -182,7 +184,8 @@ class DeclarationsTest {
     assertThat(account("proxy-0"))
         .isEqualTo(
             new Account(
-                EPOCH, 0, 201, 1, 0, 0, times, 7000, times, 7000, List.of(), 0, false, false));
+                EPOCH, 0, 201, 1, 0, 0, times, 7000, times, 7000, List.of(), 0, false, false,
+                List.of()));
   }
 
   @Test

@@ -2,10 +2,12 @@ package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.ClockSource;
@@ -44,5 +46,53 @@ class RefusedJsonTest {
     Request plain = LateReportsTest.request("x", phones, count, cluster.world.nowMillis());
     String rest = new String(plain.body(), StandardCharsets.UTF_8).substring(1);
     return LateReportsTest.request("x", "{\"source\": \"kiosks\", " + members + rest);
+  }
+
+  /** Each request has too few of them to show. */
+  @Test
+  void soAreIdlePhonesWhoseReportsComeLateInManyRequests() {
+    ProxyCluster slow = ProxyCluster.withCarry(60_000, 6, Long.MAX_VALUE);
+    JsonIntake json = LateReportsTest.intake(slow.proxies.get(0));
+    List<CompletableFuture<Response>> responses = new ArrayList<>();
+
+    for (int second = 0; second < 180; second++) {
+      slow.world.runFor(1000);
+      long now = slow.world.nowMillis();
+      responses.add(json.handle(LateReportsTest.request("x", "busy", 400, now)));
+      long made = second < 90 ? now : now - 120_000;
+      responses.add(json.handle(LateReportsTest.request("x", second % 50 + "idle", 1, made)));
+    }
+    responses.forEach(slow.world::await);
+
+    assertThat(slow.archive.manifests())
+        .last()
+        .matches(each -> each.totals().overall().isIncomplete());
+  }
+
+  /** Six of 1,000 phones switch off in each epoch, and 100 idle ones are in the refused request. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotIfItIsSentAgain(boolean again) {
+    ProxyCluster slow = ProxyCluster.withCarry(120_000, 12, Long.MAX_VALUE);
+    JsonIntake json = LateReportsTest.intake(slow.proxies.get(0));
+    List<CompletableFuture<Response>> responses = new ArrayList<>();
+
+    for (int epoch = 0; epoch < 40; epoch++) {
+      slow.world.runFor(12_000 - slow.world.nowMillis() % 10_000);
+      long now = slow.world.nowMillis();
+      responses.add(json.handle(LateReportsTest.request("x", "busy", 828, now)));
+      responses.add(json.handle(LateReportsTest.request("x", epoch + "brief", 6, now)));
+      Request idle = LateReportsTest.request("x", "idle", 100, now);
+      if (epoch == 30) {
+        json.refuse(idle, 503, "try another");
+      }
+      if (epoch % 10 == 0 && (again || epoch != 30)) {
+        responses.add(json.handle(idle));
+      }
+    }
+    responses.forEach(slow.world::await);
+
+    assertThat(Lists.reverse(slow.archive.manifests()).subList(0, 5))
+        .allMatch(each -> each.totals().overall().isIncomplete() != again);
   }
 }

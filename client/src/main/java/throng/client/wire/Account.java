@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param leftOut the rows that are outside or excluded
  * @param awaited the part is not just empty: a feed was started for it alone, or records wait in it
  * @param scattered the source's rows go to any of its parts, whichever phone they are of
+ * @param refusedPhones where the run's phones are whose last report of the last carry was late or
+ *     future. Only one of its parts has them.
  */
 public record Account(
     long epoch,
@@ -43,7 +45,8 @@ public record Account(
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Tile> tiles,
     long leftOut,
     boolean awaited,
-    boolean scattered) {
+    boolean scattered,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Crowd> refusedPhones) {
   public static final int MAX_TILES = 4096;
 
   /** From one time to another, both included, in Unix milliseconds. */
@@ -63,11 +66,20 @@ public record Account(
     }
   }
 
+  /** Some phones, in the tile that holds a position. */
+  public record Crowd(int latitude, int longitude, int phones) {
+    public Crowd {
+      Preconditions.checkArgument(phones >= 0, "a tile has a negative number");
+    }
+  }
+
   public Account {
     Preconditions.checkArgument(
         (part | received | refused | skipped | delayed | silenceMillis | holeMillis | leftOut) >= 0,
         "an account has a negative number");
-    Preconditions.checkArgument(tiles.size() <= MAX_TILES, "an account has too many tiles");
+    Preconditions.checkArgument(
+        Math.max(tiles.size(), refusedPhones.size()) <= MAX_TILES, "an account has too many tiles");
     tiles = List.copyOf(tiles);
+    refusedPhones = List.copyOf(refusedPhones);
   }
 }

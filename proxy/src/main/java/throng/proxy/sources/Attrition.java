@@ -45,7 +45,11 @@ public record Attrition(
       findings.interrupt(blamed.plus(Math.round(beyond)));
       return new Attrition(mean, epochs, mean, 0, null);
     }
-    if (!quiet || findings.settling() || (crowd && ranOut > mean)) {
+    Interruption open = subject.before().interruption();
+    if (!quiet
+        || (open != null && open.mayBeResent())
+        || findings.settling()
+        || (crowd && ranOut > mean)) {
       return new Attrition(mean, epochs, expected, beyond, loss);
     }
     int all = Math.min(epochs + 1, facts.carryEpochs());
@@ -55,6 +59,7 @@ public record Attrition(
   /** Whether so many more than usual have run out lately that it matters to some phones. */
   boolean isUnusual(Subject subject, long phones) {
     long beyond = Math.round(excess + (double) subject.count().ranOut() - mean);
-    return subject.over(Counted.RAN_OUT, beyond, Subject.SLACK, phones);
+    return epochs >= subject.facts().probationEpochs()
+        && subject.over(Counted.RAN_OUT, beyond, Subject.SLACK, phones);
   }
 }

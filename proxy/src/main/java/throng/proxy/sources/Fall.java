@@ -16,7 +16,7 @@ public final class Fall {
   static final double LARGE = 0.15;
 
   /** The usual number follows a night's switching off, and neither a surge nor an outage. */
-  private static final double DRIFT_A_MINUTE = 0.02;
+  static final double DRIFT_A_MINUTE = 0.02;
 
   /** A small source gains and loses so many deviations of its phones by chance. */
   private static final double DEVIATIONS = 4;

@@ -37,6 +37,11 @@ public record Interruption(
     return cause.rule() == SourceRule.HOLE;
   }
 
+  /** Whether it is of requests that were turned away, which their client may have sent again. */
+  boolean mayBeResent() {
+    return cause.rule() == SourceRule.LOST && Double.isNaN(cause.share());
+  }
+
   boolean onlySuspects(Failure failure) {
     return suspected && cause.equals(failure);
   }

@@ -114,12 +114,13 @@ final class PartsJudge {
     if (subject.declared().of(part.id()).stream().noneMatch(each -> each.account().scattered())) {
       return false;
     }
-    if (!rhythm.regular()) {
-      return gapMillis <= Rhythm.TELLING_ROWS * longestWaitMillis;
-    }
-    // It seems to have a producer of its own. Rows that went to other parts would keep nobody out.
-    return gapMillis <= Rhythm.TELLING_ROWS * rhythm.usualWaitMillis()
-        && !subject.before().attrition().isUnusual(subject, subject.phonesOf(rhythm));
+    // A regular part seems to have a producer of its own.
+    long usual = rhythm.regular() ? rhythm.usualWaitMillis() : longestWaitMillis;
+    // Rows that went to other parts would keep nobody out.
+    boolean costsPhones =
+        (rhythm.regular() || rhythm.standsOut(gapMillis))
+            && subject.before().attrition().isUnusual(subject, subject.phonesOf(rhythm));
+    return gapMillis <= Rhythm.TELLING_ROWS * usual && !costsPhones;
   }
 
   /** Named parts come as a set, so they go as one. */

@@ -49,17 +49,22 @@ final class PhoneBalance {
   }
 
   /** How many phones the source would have, if others had all those of a stopped part. */
-  long expected(@Nullable Handover last, long stoppedMillis) {
+  long expected(@Nullable Handover last, long stoppedMillis, double share) {
     if (last != null && last.isOpenIn(facts)) {
-      return last.phones() - (phonesLinger() ? 0 : trend.steadyFall());
+      return last.phones() - (phonesLinger() ? 0 : trend.steadyFall(facts));
     }
     long owed = last == null ? 0 : owed(last);
     if (phonesLinger()) {
       return Math.round(before.marks().reporting()) + owed;
     }
     Baseline then = before.baseline();
-    return then == null || !before.fails(SourceRule.SILENT)
-        ? before.phones() + owed - leavingAt(stoppedMillis)
+    // If more of a part's phones go just before it stops, they went with it.
+    long few = Math.round(Fall.LARGE * share * (double) before.phones());
+    // The baseline may be hours old. It is needed only if many of the part's phones are out.
+    boolean fewOut =
+        last == null ? stoppedMillis >= facts.endMillis() - facts.epochMillis() : owed <= few;
+    return then == null || fewOut || !before.fails(SourceRule.SILENT)
+        ? before.phones() + owed - Math.min(few, leavingAt(stoppedMillis))
         : Math.max(before.phones() + owed, then.phones() - then.moved());
   }
 
@@ -73,7 +78,8 @@ final class PhoneBalance {
         || facts.gap()
         || facts.shed()
         || subject.declared().lost(subject.count()) > 0) {
-      return trend.leaving(facts);
+      // Later epochs lack the part's own reports.
+      return trend.withoutLast(Math.max(0, Math.round(after) - 1)).leaving(facts);
     }
     // That share of a loss is among them, and so is taken from the slack.
     long slack = Math.round(after * Subject.SLACK * (double) before.phones());
@@ -83,21 +89,29 @@ final class PhoneBalance {
 
   /** What a closed balance still lacks. Its phones may have come back through any other part. */
   long owed(Handover closed) {
-    Baseline then = before.baseline();
-    if (phonesLinger()
-        || then == null
-        || !then.traced()
-        || !before.failing()
-        || facts.tally() != Tally.WHOLE
-        || Math.min(then.leastAdmitted(), facts.leastAdmitted()) < Shedding.ALL) {
+    if (!isTraced()) {
       return closed.phones();
     }
-    long absent = subject.count().absent().byTile().total();
-    long shown = subject.noise().shown(Counted.ABSENT, subject.number(), absent);
+    long shown = subject.noise().shown(Counted.ABSENT, subject.number(), absent());
     // The least of many noisy counts would be too low.
     return (double) shown + subject.noise().floor() < (double) closed.phones()
         ? shown
         : closed.phones();
+  }
+
+  /** Whether the tables have every phone that has run out since the baseline. */
+  private boolean isTraced() {
+    Baseline then = before.baseline();
+    return !phonesLinger()
+        && then != null
+        && then.traced()
+        && before.failing()
+        && facts.tally() == Tally.WHOLE
+        && Math.min(then.leastAdmitted(), facts.leastAdmitted()) == Shedding.ALL;
+  }
+
+  private long absent() {
+    return subject.count().absent().byTile().total();
   }
 
   long lacking(long expected) {
@@ -140,8 +154,9 @@ final class PhoneBalance {
 
   /** Whether the source lacks no more than a complete one may. */
   boolean holdsClosely(long expected) {
-    return phonesLinger()
-        || !subject.over(Counted.FEWER, lacking(expected), Subject.SLACK, expected);
+    // Phones that said that they left, or went to another source, have not run out.
+    long lacking = isTraced() ? Math.min(absent(), lacking(expected)) : lacking(expected);
+    return phonesLinger() || !subject.over(Counted.FEWER, lacking, Subject.SLACK, expected);
   }
 
   /** A town can vanish while the source grows elsewhere, or be small beside its share of rows. */

@@ -1,6 +1,7 @@
 package throng.proxy.sources;
 
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,6 +63,15 @@ public record Rhythm(long arrivalMillis, long newestMillis, List<Sample> samples
   boolean keepsUp(long lagMillis) {
     return samples.size() == SAMPLES
         && samples.stream().allMatch(each -> each.lagMillis <= lagMillis);
+  }
+
+  /** Whether a wait exceeds the longest of late by more than that exceeds the shortest. */
+  boolean standsOut(long waitMillis) {
+    LongSummaryStatistics waits =
+        samples.stream().mapToLong(Sample::silenceMillis).summaryStatistics();
+    double spread =
+        (double) (waits.getMax() + JITTER_MILLIS) / (double) (waits.getMin() + JITTER_MILLIS);
+    return samples.size() == SAMPLES && (double) waitMillis > spread * (double) waits.getMax();
   }
 
   long usualWaitMillis() {

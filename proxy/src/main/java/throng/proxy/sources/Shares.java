@@ -28,6 +28,7 @@ public record Shares(long epoch, Rules rules, List<Share> patches) {
   private static final int MAX_PATCHES = Completeness.MAX_SQUARES + Completeness.MAX_TILES;
 
   private static final double MOST_CHANGE = 0.05;
+  private static final long CENSUS_PHONES_AN_EPOCH = 1_000_000;
 
   /**
    * A patch's phones: the source's own, and all other sources' together.
@@ -92,10 +93,14 @@ public record Shares(long epoch, Rules rules, List<Share> patches) {
     return new Shares(facts.epoch(), facts.rules(), largest);
   }
 
-  /** Whether they are of an earlier slot of five minutes, or of a source of another size. */
-  boolean stale(long later, long epochMillis, long phones) {
+  /**
+   * Whether they are old, or of a source of another size. A census costs in proportion to all
+   * sources' phones, so a larger cluster takes fewer.
+   */
+  boolean stale(long later, long epochMillis, long phones, long allPhones) {
     long then = patches.isEmpty() ? 0 : patches.get(0).own;
-    return later * epochMillis / Epochs.SLOT_MILLIS > epoch * epochMillis / Epochs.SLOT_MILLIS
+    return (later - epoch) * CENSUS_PHONES_AN_EPOCH >= allPhones
+        || later * epochMillis / Epochs.SLOT_MILLIS > epoch * epochMillis / Epochs.SLOT_MILLIS
         || Math.abs(phones - then) > Math.max(NextState.MANY_PHONES, MOST_CHANGE * then);
   }
 

@@ -63,6 +63,7 @@ public final class Shortfall {
 
   final Refill refill;
   private final Lapses lapses;
+  private final IdleRefusals idle;
 
   /** What storage is told, and what the next epoch starts from. */
   public record Statement(Completeness completeness, SourceMemory memory) {}
@@ -77,6 +78,11 @@ public final class Shortfall {
     phones = all.stream().mapToLong(each -> each.state().phones()).sum();
     refill = new Refill(facts, patches);
     lapses = new Lapses(patches, all);
+    // An incomplete source's loss is measured in phones already.
+    idle =
+        new IdleRefusals(
+            patches,
+            all.stream().filter(each -> !each.state().lacksPhones()).map(Judged::subject).toList());
     boolean onlySlight = all.stream().allMatch(Shortfall::slight);
     Predicate<Judged> counts = each -> onlySlight || !slight(each);
     double excluded = 0;
@@ -136,7 +142,8 @@ public final class Shortfall {
 
   /** Whether it is the same everywhere, so that stating it takes no work. */
   public boolean uniform() {
-    return everywhere() == State.UNKNOWN || (onlyLapses() && lapses.layer.isEmpty());
+    return everywhere() == State.UNKNOWN
+        || (onlyLapses() && lapses.layer.isEmpty() && idle.layer.isEmpty());
   }
 
   private boolean onlyLapses() {
@@ -164,6 +171,10 @@ public final class Shortfall {
       return new Statement(plain, memory);
     }
     PatchSums present = patches.sum(TileCounts.sum(Lists.transform(counted, PlotCounts::byTile)));
+    Set<PatchId> keptOut = idle.excessive(present);
+    if (!keptOut.isEmpty()) {
+      served.add(new Served(keptOut, State.UNKNOWN));
+    }
     Map<PatchId, Double> lapsing = lapses.excessive(present);
     // Some phones are always lapsed, so a healthy epoch ends here.
     if (lapsing.isEmpty() && onlyLapses()) {

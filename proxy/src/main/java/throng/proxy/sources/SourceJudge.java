@@ -201,7 +201,10 @@ final class SourceJudge {
     if (now == null) {
       return null;
     }
-    now = now.plus(count.ranOut());
+    // While requests are lost, the phones that switch off stand for the new ones in those requests.
+    boolean past = findings.interruption() == null && now.mayBeResent() && !keepsOut(now);
+    long switchedOff = past && facts.keepsTrends() ? (long) before.attrition().mean() : 0;
+    now = now.plus(Math.max(-now.ranOut(), count.ranOut() - switchedOff));
     if (keepsOut(now)) {
       findings.fail(now.cause());
     }

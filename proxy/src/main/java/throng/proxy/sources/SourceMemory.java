@@ -127,7 +127,8 @@ public record SourceMemory(
 
   /** Whether the next epoch should count each source's phones by tile. */
   public boolean wantsCensus(long epoch, long epochMillis) {
-    return sources.stream().anyMatch(each -> each.wantsCensus(epoch, epochMillis));
+    long phones = sources.stream().mapToLong(SourceState::phones).sum();
+    return sources.stream().anyMatch(each -> each.wantsCensus(epoch, epochMillis, phones));
   }
 
   private Set<Integer> numbers(Predicate<SourceState> test) {

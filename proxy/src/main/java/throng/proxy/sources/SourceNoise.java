@@ -45,7 +45,8 @@ public final class SourceNoise {
     FIXLESS,
     REPORTING,
     EXCLUDED,
-    MOVED
+    MOVED,
+    IDLE_REFUSED
   }
 
   public SourceNoise(Holdback holdback, int k, long epoch) {

@@ -160,10 +160,10 @@ public record SourceState(
         baseline);
   }
 
-  boolean wantsCensus(long epoch, long epochMillis) {
+  boolean wantsCensus(long epoch, long epochMillis, long allPhones) {
     if (baseline != null && baseline.shares() != null) {
       return baseline.epoch() == epoch - 1
-          && baseline.shares().stale(epoch, epochMillis, baseline.phones());
+          && baseline.shares().stale(epoch, epochMillis, baseline.phones(), allPhones);
     }
     return rhythm != null
         && marks.settlingThrough() < epoch

@@ -83,7 +83,7 @@ final class StoppedParts {
       }
       double rows = part.id().named() ? namedRows : rows(Stream.of(part));
       double share = Math.min(1, rows / Math.max(1, runningRows));
-      long expected = balance.expected(last, rhythm(part).arrivalMillis());
+      long expected = balance.expected(last, rhythm(part).arrivalMillis(), share);
       long through = last == null || changing || blurred ? balance.through() : last.through();
       boolean spare = (last == null || part.spare()) && balance.rowsHoldUp(rows);
       boolean due = through <= facts.epoch();

@@ -140,13 +140,13 @@ record Subject(
 
   /** Whether so many fewer rows are left out than a carry ago that some new phones are theirs. */
   boolean wereLeftOut(long phones) {
-    double usual = trend().leastLeftOut(facts) * (leftOut() + (double) received());
+    double usual = trend().leastLeftOut(facts, leftOut() + (double) received());
     double fewer = usual - leftOut();
     double chance = 3 * Math.sqrt(usual);
     return fewer > chance && fewer + chance >= (double) phones;
   }
 
-  private double leftOut() {
+  double leftOut() {
     return (double) Declared.sum(declared.all(), Account::leftOut);
   }
 }

@@ -35,6 +35,8 @@ record Trace(Layer absent, PlotCounts plots, boolean fresh) {
     // The replaced phones of a patch are a sum of three noisy counts.
     double variance = 1 + 3 * Math.pow(patches.noise().patchSd(), 2);
     Map<PatchId, Double> off = new HashMap<>();
+    Map<PatchLevel, Double> shifted = new EnumMap<>(PatchLevel.class);
+    Map<PatchLevel, Double> peopled = new EnumMap<>(PatchLevel.class);
     Map<PatchLevel, Double> sums = new EnumMap<>(PatchLevel.class);
     absent
         .shown()
@@ -48,10 +50,18 @@ record Trace(Layer absent, PlotCounts plots, boolean fresh) {
               double some = rate * own.of(key) + trust * more;
               off.put(key, some);
               sums.merge(key.level(), some, Double::sum);
+              shifted.merge(key.level(), trust * more, Double::sum);
+              peopled.merge(key.level(), left == 0 ? 0 : own.of(key), Double::sum);
             });
+    // Another source's crowd may have come or gone, so this only moves them between patches.
     off.replaceAll(
-        (key, some) ->
-            some * Math.min(1, beyond / Math.max(1, sums.getOrDefault(key.level(), 0.0))));
+        (key, some) -> {
+          PatchLevel level = key.level();
+          double spare =
+              now.applyAsDouble(key) == 0 ? 0 : Math.max(0, -shifted.getOrDefault(level, 0.0));
+          return some * Math.min(1, beyond / Math.max(1, sums.getOrDefault(level, 0.0)))
+              + spare * own.of(key) / Math.max(1, peopled.getOrDefault(level, 0.0));
+        });
     return absent.less(key -> off.getOrDefault(key, rate * own.of(key)));
   }
 

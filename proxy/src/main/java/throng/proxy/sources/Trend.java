@@ -1,7 +1,7 @@
 package throng.proxy.sources;
 
+import com.google.common.primitives.Doubles;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -16,19 +16,26 @@ public record Trend(List<Count> counts) {
   /**
    * An epoch's phones, and those of them that had a new report, as held back.
    *
-   * @param leftOut the share of its rows that were opted out or outside
+   * @param leftOut its rows that were opted out or outside
    */
-  public record Count(long phones, long reporting, double leftOut) {}
+  public record Count(long phones, long reporting, double leftOut, double leftOutShare) {}
 
   Trend plus(Subject subject) {
-    int most = 2 * subject.facts().probationEpochs() + 1;
+    int most = 2 * subject.facts().probationEpochs() + 2;
     return new Trend(
         Stream.concat(
                 counts.stream().skip(Math.max(0, counts.size() + 1 - most)),
                 Stream.of(
                     new Count(
-                        subject.heldPhones(), subject.heldReporting(), subject.leftOutShare())))
+                        subject.heldPhones(),
+                        subject.heldReporting(),
+                        subject.leftOut(),
+                        subject.leftOutShare())))
             .toList());
+  }
+
+  Trend withoutLast(long epochs) {
+    return new Trend(counts.subList(0, (int) Math.max(0, counts.size() - epochs)));
   }
 
   /** How many of the counted phones have stopped, by the share that reported a carry before. */
@@ -47,22 +54,28 @@ public record Trend(List<Count> counts) {
     return Math.max(0, last.phones - Math.round((double) last.reporting / least));
   }
 
-  /** The least share of rows that was left out, in the epochs before the last probation. */
-  double leastLeftOut(EpochFacts facts) {
+  /** How many of some rows would be left out before the last probation, by number and by share. */
+  double leastLeftOut(EpochFacts facts, double rows) {
     return counts.stream()
         .limit(Math.max(0, counts.size() - facts.probationEpochs()))
-        .mapToDouble(Count::leftOut)
+        .mapToDouble(each -> Math.min(each.leftOut, each.leftOutShare * rows))
         .min()
         .orElse(0);
   }
 
-  /** By how many the phones fell in two epochs of three. A sudden loss is over in fewer. */
-  long steadyFall() {
-    return IntStream.range(1, counts.size())
-        .mapToLong(at -> Math.max(0, counts.get(at - 1).phones - counts.get(at).phones))
-        .sorted()
-        .skip(Math.max(0, counts.size() - 2) / 3)
-        .findFirst()
-        .orElse(0);
+  /**
+   * By how many the phones fell in an epoch, before the last probation. More than a night's is a
+   * crowd.
+   */
+  long steadyFall(EpochFacts facts) {
+    int last = counts.size() - facts.probationEpochs() - 1;
+    if (last < 1) {
+      return 0;
+    }
+    double phones = (double) counts.get(last).phones;
+    double most = Fall.DRIFT_A_MINUTE * phones * (double) facts.epochMillis() / 60_000;
+    return (long)
+        Math.ceil(
+            Doubles.constrainToRange(((double) counts.get(0).phones - phones) / last, 0, most));
   }
 }

@@ -202,4 +202,85 @@ class ExpectedFeedsTest extends TwoTowns {
 
     assertCompleteThroughout(east);
   }
+
+  @Test
+  void theBatchesThatARunHasMissedAreNoPhonesThatSwitchedOff() {
+    west = town(Town.WEST, 8 * PHONES, runOf(CITY));
+    east = town(Town.WEST + 1e-5, PHONES, runOf(CITY));
+    west.periodMillis = 10_000;
+    east.periodMillis = 10_000;
+    east.polled = true;
+    settle();
+    for (int epoch = 0; epoch < 12; epoch++) {
+      east.heldUntil = cluster.world.nowMillis() + 7000;
+      east.lagMillis = -7000;
+      run(10_000);
+    }
+
+    east.dropped = PHONES;
+    run(100_000);
+
+    assertThat(failed("city")).containsExactly(SourceRule.SILENT);
+  }
+
+  @Test
+  void phonesThatGoToAnotherSourceAfterADeployAreNotOwed() {
+    start(cluster.feed("east"));
+    Town roaming = town(Town.EAST + 1e-5, PHONES / 10, east.feed);
+    settle();
+    Town copy = town(Town.EAST, PHONES, runOf("east"));
+    roaming.feed = copy.feed;
+    run(15_000);
+    close(east);
+
+    run(10_000);
+    roaming.feed = west.feed;
+    run(80_000);
+
+    assertCompleteThroughout(east);
+  }
+
+  @Test
+  void soAreManyAsASmallSourceFallsByTwoPercentAMinute() {
+    west = town(Town.WEST, PHONES, runOf(CITY));
+    settle();
+
+    for (int second = 0; second < 900; second++) {
+      west.phones = (int) (PHONES * Math.exp(-0.019 * second / 60));
+      if (second % 83 == 82) {
+        deploy(west);
+      }
+      run(1000);
+    }
+
+    assertCompleteThroughout(west);
+  }
+
+  @Test
+  void theNextDeployEndsTheWaitForAFewPhonesThoughMoreHaveSwitchedOffSince() {
+    west = town(Town.WEST, 4 * PHONES, runOf(CITY));
+    settle();
+    deploy(west);
+    west.phones = west.phones * 95 / 100;
+    run(100_000);
+    assertThat(failed("city")).containsExactly(SourceRule.SILENT);
+    for (int epoch = 0; epoch < 60; epoch++) {
+      west.phones -= 8;
+      run(10_000);
+    }
+
+    deploy(west);
+    run(100_000);
+
+    unseen = epochsSinceFault();
+    assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  private void deploy(Town town) {
+    Town copy = town(town.longitude, town.phones, runOf(CITY));
+    run(2000);
+    scenario.towns.remove(copy);
+    close(town);
+    town.feed = copy.feed;
+  }
 }

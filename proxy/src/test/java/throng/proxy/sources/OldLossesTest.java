@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.FeedSource;
 import throng.client.Report;
 import throng.model.Bounds;
@@ -14,8 +16,9 @@ import throng.proxy.ProxyCluster;
 class OldLossesTest {
   private final TwoTowns towns = new TwoTowns() {};
 
-  @Test
-  void aCrowdThatMovedBeforeItsFeedDiedIsMissedAfterARestart() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60_000})
+  void aCrowdThatMovedBeforeItsFeedDiedIsMissedAfterARestart(int deadMillis) {
     double reached = 10.15;
     towns.use(ProxyCluster.within(1, new Bounds(10, 45, 10.2, 45.05)));
     towns.start(towns.cluster.feed("east"));
@@ -24,7 +27,7 @@ class OldLossesTest {
         each -> new Report(each.phone(), each.timeMillis(), each.lat(), reached, 0, 0);
     towns.run(60_000);
     towns.kill(towns.east);
-    towns.run(60_000);
+    towns.run(deadMillis);
     towns.restart(3, false);
     towns.run(90_000);
 

@@ -124,14 +124,19 @@ class PartitionsTest extends TwoTowns {
     assertShortAndNumbered();
   }
 
-  @Test
-  void asIsOneThatHadThemInBatches() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void asIsOneThatHadThemInBatches(boolean even) {
     west = town(Town.WEST, 10 * PHONES, memberOf(TOPIC, "a", 2));
     east = town(Town.EAST, PHONES, memberOf(TOPIC, "a", 2));
     east.feed.parts().turnTo(1);
     east.feed.parts().describe(1, false, true);
-    east.batchMillis = 5000;
     settle();
+    for (int seconds : new int[] {3, 8, 5, 7, 4, 6, 3, 8, 5, 7, 4, 6}) {
+      long millis = even ? 5000 : 1000L * seconds;
+      east.heldUntil = cluster.world.nowMillis() + millis - Town.STEP_MILLIS;
+      run(millis + Town.STEP_MILLIS);
+    }
 
     silence(90_000);
     run(40_000);

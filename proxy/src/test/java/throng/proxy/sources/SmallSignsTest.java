@@ -2,11 +2,13 @@ package throng.proxy.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
@@ -68,20 +70,24 @@ class SmallSignsTest {
     towns.keepsBothPromises();
   }
 
-  @Test
-  @ExpectedToFail("cover-36: idle phones whose rows are all late vanish from a complete count")
-  void idlePhonesWhoseRowsAreAllLateAreMissed() {
+  @ParameterizedTest
+  @CsvSource({"true, 120000", "true, -120000", "false, 120000"})
+  void idlePhonesWhoseRowsAreAllLateAreMissed(boolean library, long lagMillis) {
     towns.use(ProxyCluster.withCarry(60_000, 6, Long.MAX_VALUE));
-    towns.build(null);
+    towns.west = towns.town(Town.WEST, PHONES, towns.eastern(library));
+    towns.east = towns.town(Town.EAST, 100, towns.west.feed);
     towns.west.periodMillis = 1000;
-    towns.east.phones = 100;
     towns.east.periodMillis = 50_000;
     towns.run(30_000);
     towns.settle();
-    towns.east.lagMillis = 120_000;
-    towns.run(80_000);
+    towns.east.lagMillis = lagMillis;
+    towns.run(200_000);
+    assertThat(towns.now(towns.east).whole()).isFalse();
+    assertThat(towns.now(towns.west).whole()).isTrue();
+    towns.east.lagMillis = 0;
+    towns.run(90_000);
 
-    assertThat(towns.now(towns.east).said()).isNotEqualTo(Coverage.COMPLETE);
+    towns.keepsBothPromises();
   }
 
   @Test
@@ -256,5 +262,55 @@ class SmallSignsTest {
     towns.run(1_200_000);
 
     assertThat(towns.failed("east")).isEmpty();
+  }
+
+  @Test
+  void aFewLateRowsOfAnyPhonesChangeNothingUnderALongCarry() {
+    towns.use(ProxyCluster.withLongCarry(30, Long.MAX_VALUE));
+    towns.build(towns.cluster.feed("east"));
+    towns.east.phones = 5 * PHONES;
+    Random random = new Random(1);
+    towns.east.spoiledPercent = 101;
+    towns.east.spoil = good -> random.nextInt(200) == 0 ? Flaw.HOURS_LATE.apply(good) : good;
+    towns.run(300_000);
+    towns.settle();
+
+    towns.run(300_000);
+
+    towns.assertCompleteThroughout(towns.east);
+  }
+
+  @Test
+  void aNewTownIsNotTakenForPhonesThatWereLeftOut() {
+    towns.build(null);
+    Town outside = new Town(11, 10 * PHONES, towns.west.feed);
+    for (int step = 0; step < 236; step++) {
+      towns.east.phones = step < 200 ? 0 : 3 * PHONES;
+      outside
+          .step(towns.cluster.world.nowMillis(), phone -> {})
+          .forEach(row -> towns.cluster.send(outside.feed, row));
+      towns.run(Town.STEP_MILLIS);
+    }
+
+    assertThat(towns.failed("west")).containsExactly(SourceRule.NOT_STANDING);
+  }
+
+  @Test
+  void onePartsBacklogDoesNotSpeakForAnothers() {
+    towns.use(ProxyCluster.withLongCarry(30, Long.MAX_VALUE));
+    Feed large = towns.runOf(FeedSource.named("both").part(0, 2));
+    Feed small = towns.runOf(FeedSource.named("both").part(1, 2));
+    towns.cluster.sendCrowd(small, 1, towns.cluster.world.nowMillis() - 300_000);
+    for (long age = 300_000; age > 0; age -= 10_000) {
+      towns.cluster.sendCrowd(large, PHONES, towns.cluster.world.nowMillis() - age);
+    }
+
+    for (int epoch = 0; epoch < 12; epoch++) {
+      towns.cluster.sendCrowd(large, PHONES, towns.cluster.world.nowMillis());
+      towns.cluster.sendCrowd(small, PHONES / 20, towns.cluster.world.nowMillis());
+      towns.run(10_000);
+    }
+
+    assertThat(towns.failed("both")).containsExactly(SourceRule.SETTLING);
   }
 }
