@@ -10,5 +10,7 @@ By reasoning, so does a small unnamed feed that dies under a carry of over five 
 **A young feed: fixed,** beside other feeds of its source. It stays expected if it sent for an epoch, and the source lacks 200 phones without it. `SmallSignsTest.aYoungFeedThatDiesIsMissed` failed before.
 The cost is that a trial of that size, under a running source's name, must be ended with `source retire`.
 
-**The other cases are not changed,** and are among [the losses that nobody can see](../docs/promises.md#losses-that-nobody-can-see).
-`UnseenLossesTest` has twin runs for a new source that dies, a next run that lacks phones, and the brief hole. The 160 phones follow from the holdback.
+**Still open,** with no fix tried: a new source that dies, 160 phones in each tile, the long carry, and a feed that is followed by another town's. `soIsAYoungSource` is expected to fail.
+The same rule could keep a young source. But that would serve everywhere, so any trial would make every answer `false` until it is retired. `UnseenLossesTest` now demands `true` if its phones stop.
+
+An independent reviewer, a model, agreed that a next run that lacks phones, the brief hole and under 100 phones of a source [can't be seen](../docs/promises.md#losses-that-nobody-can-see).

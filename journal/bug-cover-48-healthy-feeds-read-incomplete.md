@@ -9,6 +9,8 @@ Phones that had stopped reporting before the old run did, and a steady fall, are
 **Still open:** over 1% of the phones switch off from about half an epoch before the old run stops until two after. The old run is then expected until a feed starts, or the source is retired.
 A new run that lacks those phones gives the same input, and must read `false`. `SmallSignsTest.aDeployWhileAThirdOfThePhonesSwitchOffEndsComplete` is expected to fail.
 Letting the debt fade as a fall does lost, by reasoning: a third that is really missing would read `true` after ten minutes.
+An independent reviewer, a model, does not accept this as a limit, and proposes `null` while the debt fades, after a clean close only. That was not tried.
+`RunsTest.andOneWhoseOverlappingSuccessorLacksSomePhones` demands `false` there for two minutes.
 
 **A new source's first report: fixed.** In an epoch's grace, it was tallied an epoch before it was declared, and one such row made everywhere incomplete.
 Beside a larger source, such rows now count only once the holdback shows them. `SmallSignsTest` has it.

@@ -120,6 +120,20 @@ class SmallSignsTest {
   }
 
   @Test
+  @ExpectedToFail("cover-43: a new source that dies within a carry of its start is forgotten")
+  void soIsAYoungSource() {
+    towns.west = towns.town(Town.WEST, PHONES, towns.runOf("west"));
+    towns.settle();
+
+    towns.east = towns.town(Town.EAST, PHONES, towns.runOf("east"));
+    towns.run(20_000);
+    towns.kill(towns.east);
+    towns.run(90_000);
+
+    assertThat(towns.now(towns.east).said()).isNotEqualTo(Coverage.COMPLETE);
+  }
+
+  @Test
   void swappedCoordinatesGetTheirCoverageOrNone() {
     towns.start(towns.cluster.feed("east"));
     towns.east.spoiledPercent = 50;
