@@ -131,9 +131,10 @@ class PartitionsTest extends TwoTowns {
     east = town(Town.EAST, PHONES, memberOf(TOPIC, "a", 2));
     east.feed.parts().turnTo(1);
     east.feed.parts().describe(1, false, true);
+    east.batchMillis = even ? 5000 : Town.STEP_MILLIS;
     settle();
-    for (int seconds : new int[] {3, 8, 5, 7, 4, 6, 3, 8, 5, 7, 4, 6}) {
-      long millis = even ? 5000 : 1000L * seconds;
+    for (int seconds : even ? new int[0] : new int[] {3, 8, 5, 7, 4, 6, 3, 8, 5, 7, 4, 6}) {
+      long millis = 1000L * seconds;
       east.heldUntil = cluster.world.nowMillis() + millis - Town.STEP_MILLIS;
       run(millis + Town.STEP_MILLIS);
     }

@@ -81,7 +81,9 @@ class SmallSignsTest {
     towns.run(30_000);
     towns.settle();
     towns.east.lagMillis = lagMillis;
-    towns.run(200_000);
+    towns.run(80_000);
+    assertThat(towns.now(towns.east).whole()).isFalse();
+    towns.run(120_000);
     assertThat(towns.now(towns.east).whole()).isFalse();
     assertThat(towns.now(towns.west).whole()).isTrue();
     towns.east.lagMillis = 0;
