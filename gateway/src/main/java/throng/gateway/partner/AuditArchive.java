@@ -1,13 +1,10 @@
 package throng.gateway.partner;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Writer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -16,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import throng.net.DurableFiles;
 
 /**
  * The oldest file of an {@link AuditLog}, whose room is shared evenly among the keys. So a busy key
@@ -62,10 +60,8 @@ final class AuditArchive {
               }
             });
       }
-      try (FileChannel file = FileChannel.open(next, WRITE)) {
-        file.force(false);
-      }
-      Files.move(next, archive, ATOMIC_MOVE);
+      DurableFiles.sync(next);
+      DurableFiles.move(next, archive);
       Files.delete(newer);
     } finally {
       Files.deleteIfExists(next);

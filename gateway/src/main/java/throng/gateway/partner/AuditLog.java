@@ -1,7 +1,6 @@
 package throng.gateway.partner;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -29,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.gateway.answer.AnswerJson;
+import throng.net.DurableFiles;
 import throng.net.MemoryBudget;
 import throng.net.loop.Loop;
 
@@ -231,7 +231,7 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private void makeRoom() throws IOException {
-    Files.createDirectories(folder);
+    DurableFiles.createFolders(folder);
     long size = cutTornLine();
     if (size > 0 && size + lastWriteBytes > maxFileBytes) {
       rotate();
@@ -250,15 +250,14 @@ public final class AuditLog implements AutoCloseable {
     }
     for (int age = FILES - 1; age > 0; age--) {
       if (Files.exists(file(age - 1))) {
-        Files.move(file(age - 1), file(age), ATOMIC_MOVE);
+        DurableFiles.move(file(age - 1), file(age));
       }
     }
   }
 
   private void sync() throws IOException {
-    try (FileChannel file = FileChannel.open(file(0), WRITE)) {
-      file.force(false);
-    }
+    DurableFiles.sync(file(0));
+    DurableFiles.sync(folder);
   }
 
   /** Removes the part of a line that a crash may have left, and returns the file's size. */
