@@ -37,7 +37,7 @@ import throng.model.Source;
     name = "chaos",
     description = {
       "Runs a new cluster under load and seeded faults, and checks every promise.",
-      "Ends with one JSON line, and exits with 1 if a promise was broken."
+      "Ends with one JSON line, and exits with 1 if a promise was broken or went unchecked."
     })
 @SuppressWarnings("NullAway.Init") // picocli fills in the fields
 public final class ChaosCommand implements Callable<Integer> {
@@ -329,6 +329,7 @@ public final class ChaosCommand implements Callable<Integer> {
   private void report(SeedOutcome outcome) throws IOException {
     outcome.examples().forEach(this::say);
     outcome.idleChecks().forEach(check -> say("this run gave nothing to check for " + check));
+    outcome.missedChecks().forEach(check -> say("it fails, since it was meant to check " + check));
     Map<String, Object> line = new LinkedHashMap<>();
     line.put("seed", seed);
     line.put("passed", outcome.passed());

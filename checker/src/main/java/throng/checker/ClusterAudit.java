@@ -86,7 +86,8 @@ final class ClusterAudit implements Closeable {
       }
       workload.check(times, true);
     }
-    return SeedOutcome.of(plan, folder, findings);
+    return SeedOutcome.of(
+        plan, folder, findings, safetyOnly ? SeedOutcome.SAFETY : SeedOutcome.SERVICE);
   }
 
   private void awaitCopies(long from, long to) {

@@ -16,6 +16,7 @@ import throng.cluster.ErrorMessages;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
 import throng.cluster.admin.ClusterStatus;
+import throng.cluster.admin.SourceAdmin;
 import throng.model.Epochs;
 import throng.model.Role;
 
@@ -25,6 +26,7 @@ import throng.model.Role;
  */
 public final class Nemesis {
   private static final long POLL_MILLIS = 250;
+  private static final long SETTLING_MILLIS = 30_000;
 
   private final TestBed testBed;
   private final LocalCluster cluster;
@@ -129,9 +131,22 @@ public final class Nemesis {
    * The share of phones that an epoch counts can be checked only once the run is a carry old. A
    * fault that comes only once must not come before then.
    */
-  private void awaitCarry(long firstEpoch) {
+  private void awaitCarry(long firstEpoch) throws IOException {
     long sealed = epochs.endMillis(firstEpoch + 2) + cluster.parameters().carryMillis();
     clock.sleep(Math.max(0, sealed - clock.now()));
+    // A coverage is owed only for a source that was complete. With some limits it never is.
+    while (!westIsComplete() && clock.now() < sealed + SETTLING_MILLIS) {
+      clock.sleep(POLL_MILLIS);
+    }
+  }
+
+  private boolean westIsComplete() throws IOException {
+    return new SourceAdmin(cluster.admin())
+        .list(cluster.status().nodes(Role.PROXY)).stream()
+            .anyMatch(
+                source ->
+                    source.name().equals(TestBed.WESTERN_FEED)
+                        && Boolean.TRUE.equals(source.complete()));
   }
 
   /** Keeps each disk as it is now. That pauses every node in turn, which is beyond the budget. */

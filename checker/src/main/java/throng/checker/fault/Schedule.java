@@ -166,7 +166,7 @@ public final class Schedule {
     return remaining == null ? timeLeft : !remaining.isEmpty();
   }
 
-  boolean isOnceEach() {
+  public boolean isOnceEach() {
     return remaining != null;
   }
 
