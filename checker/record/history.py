@@ -156,7 +156,7 @@ class History:
 
     def faults_between(self, start, end):
         def felt_until(fault):
-            if "die:" in fault["spec"]:
+            if re.search("die:|deploy:csv:", fault["spec"]):
                 return np.inf
             return fault["well"] + (1 if fault["budget"] else 45)
 
