@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import throng.model.Completeness;
@@ -111,6 +112,30 @@ class TimetableTest {
 
     StationCrowds.assertHolds(ask(where, "'from':'+7m'").get("mean"), 300);
     StationCrowds.assertHolds(ask(where, "'from':'+11m'").get("mean"), 1200);
+  }
+
+  @Test
+  void aLateTrainIsNotTakenForTheNextOneToo() {
+    for (long start : new long[] {0, WEEK}) {
+      publishTrain(start, 24);
+      publishTrain(start, 24 + 2 * SLOT);
+    }
+    publishTrain(2 * WEEK, 24 + 48);
+    publish(2 * WEEK, 4 * SLOT, 4 * SLOT + 1, 0);
+
+    StationCrowds.assertHolds(ask(PLACE, "'to':'+5m'").get("peak"), 1200);
+  }
+
+  @Test
+  @ExpectedToFail("est-71: a drawn area stops awaiting the day's last train at the hour's end")
+  void aDrawnAreaAwaitsItsLastTrainIntoTheNextHour() {
+    for (long start : new long[] {0, WEEK}) {
+      publishTrain(start, 336);
+      publish(start, 12 * SLOT, 12 * SLOT + 1, 0);
+    }
+    publish(2 * WEEK, 12 * SLOT, 12 * SLOT + 2, 0);
+
+    StationCrowds.assertHolds(ask(AREA, "'to':'+5m'").get("peak"), 1200);
   }
 
   /** The train's crowd is stored in a region of 400 m, of which the area has a fifth. */

@@ -24,7 +24,7 @@ public final class Forecast {
   private static final double CHANCE = 1.5;
 
   /** Events share no timetable, so their changes must also be so many times the area's noise. */
-  private static final double NOISES = 2.7;
+  private static final double NOISES = 3.1;
 
   /** Too few days to disagree can't show how far a change varies, so it errs by this share. */
   private static final double SIZE_ERROR = 0.25;
@@ -54,7 +54,10 @@ public final class Forecast {
     isPattern = experience.precedents() >= FEWEST_FOR_A_PATTERN;
     chance = experience.isOfEvents() ? Math.max(CHANCE, NOISES * today.noise()) : CHANCE;
     swings = today.swings();
-    awaited = experience.timetable().trains().stream().filter(each -> !today.hasHad(each)).toList();
+    awaited =
+        experience.timetable().byDay().stream()
+            .flatMap(day -> today.awaited(day).stream())
+            .toList();
   }
 
   /** The people present in an epoch after the newest. */

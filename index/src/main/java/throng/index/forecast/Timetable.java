@@ -18,9 +18,10 @@ import throng.model.Epochs;
  * @param events the latest, if one shapes the crowd now
  * @param weekly the latest days with today's weekday
  * @param daily the latest other days
- * @param trains those of the days, if two days, and half of all, had one near that time
+ * @param byDay each day's trains, if two days, and half of all, had one near that time
  */
-record Timetable(List<Ripple> events, List<Ripple> weekly, List<Ripple> daily, List<Train> trains) {
+record Timetable(
+    List<Ripple> events, List<Ripple> weekly, List<Ripple> daily, List<List<Train>> byDay) {
   static final Timetable NONE = new Timetable(List.of(), List.of(), List.of(), List.of());
 
   /** The fewest whose median one odd day does not move. */
@@ -70,8 +71,7 @@ record Timetable(List<Ripple> events, List<Ripple> weekly, List<Ripple> daily, L
           sameWeekday,
           others,
           byDay.stream()
-              .flatMap(List::stream)
-              .filter(each -> isUsual(epochs, each, byDay))
+              .map(day -> day.stream().filter(each -> isUsual(epochs, each, byDay)).toList())
               .toList());
     }
 
@@ -84,8 +84,13 @@ record Timetable(List<Ripple> events, List<Ripple> weekly, List<Ripple> daily, L
     }
   }
 
+  List<Train> trains() {
+    return byDay.stream().flatMap(List::stream).toList();
+  }
+
   /** A range that holds each of some trains being there in an epoch, and none of them being. */
   Approximation withAndWithout(List<Train> awaited, Approximation people, long epoch) {
+    List<Train> trains = trains();
     double onTime = 0;
     for (Ripple day : trains.isEmpty() ? List.<Ripple>of() : Iterables.concat(weekly, daily)) {
       onTime = Math.max(onTime, day.riders(epoch));
@@ -112,7 +117,11 @@ record Timetable(List<Ripple> events, List<Ripple> weekly, List<Ripple> daily, L
   double between(long now, long then) {
     ToDoubleFunction<Ripple> change = ripple -> ripple.between(now, then);
     double ofEvents = Rows.orZero(Rows.medianOfKnown(events.stream().mapToDouble(change)));
-    double ofDays = onMostDays(change);
+    // A day that lacks a mark has no line to depart from, and other days stand in for its row.
+    double ofDays =
+        onMostDays(
+            day ->
+                Double.isNaN(day.height(now) + day.height(then)) ? 0 : change.applyAsDouble(day));
     // An event at the same time of day has the day's trains in it, so the two are not added.
     return Math.abs(ofEvents) > Math.abs(ofDays) ? ofEvents : ofDays;
   }

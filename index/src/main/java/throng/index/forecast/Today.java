@@ -5,10 +5,10 @@ import static throng.index.forecast.Rows.square;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import throng.index.counts.Approximation;
 import throng.model.Epochs;
 
@@ -107,12 +107,39 @@ public final class Today {
     return Math.max(0, Math.sqrt(course.at(epoch)) - experience.timetable().height(epoch));
   }
 
-  /** Whether half of a train's riders have come and gone, since shortly before it was due. */
-  boolean hasHad(Train train) {
-    long from = train.first() - epochs.perSlot();
-    return train.isDue(newest, epochs.perSlot())
-        && LongStream.range(from, newest)
-            .anyMatch(at -> course.at(at) - course.floor(from, at, newest) > train.riders() / 2);
+  /**
+   * Those of one day's trains, which are in order, that have yet to be. A train has been once half
+   * its riders have come and gone. Each such crowd stands for one train, the earliest that it can.
+   */
+  List<Train> awaited(List<Train> trains) {
+    List<Train> awaited = new ArrayList<>();
+    long free = Long.MIN_VALUE;
+    for (Train train : trains) {
+      OptionalLong gone =
+          train.isDue(newest, epochs.perSlot())
+              ? goneBy(Math.max(free, train.first() - epochs.perSlot()), train.riders() / 2)
+              : OptionalLong.empty();
+      if (gone.isEmpty()) {
+        awaited.add(train);
+      }
+      free = gone.orElse(free);
+    }
+    return awaited;
+  }
+
+  /** The first epoch by which so many have come since another, and gone again. */
+  private OptionalLong goneBy(long from, double crowd) {
+    double fewest = Double.POSITIVE_INFINITY;
+    double most = Double.NEGATIVE_INFINITY;
+    for (long epoch = from; epoch <= newest; epoch++) {
+      double people = course.at(epoch);
+      if (most - people > crowd) {
+        return OptionalLong.of(epoch);
+      }
+      fewest = people < fewest ? people : fewest;
+      most = people - fewest > crowd ? Math.max(most, people) : most;
+    }
+    return OptionalLong.empty();
   }
 
   /** The change in five minutes at the present pace. */
