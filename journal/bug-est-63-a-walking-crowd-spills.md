@@ -37,4 +37,27 @@ New epochs name estimator 2 once the cluster's version is 6. A gateway asks stor
 | Always allow for an unseen crowd of 230 | Small crowds among 500 phones a km² gained about four points, but quiet 500 m squares were up to twice as wide again. |
 | Move `value` by the excess | A walking venue's error fell only from 30 to 27%, a platform's not at all, and that of 1 km squares rose from 3.8 to 4.4%. |
 
-So `value` is unchanged, and a walking platform still reads about 70% low. The ground around thousands of riders still misses too often: [est-67](bug-est-67-other-ranges-that-miss.md).
+The range above was then replaced, for [est-67](bug-est-67-other-ranges-that-miss.md).
+
+## The value
+
+Moving `value` by the excess had failed, because an area beside a crowd has the same excess as one around it. A boosted tree, trained in one city, cut a walking platform's error in the other from 66 to 7%. So the objects do tell.
+What tells is the correlation between the 200 m regions' extra users and their shares of the area: 0.99 for a platform, 0.63 for a strip beside it, and 0.2 for a random square.
+
+`OutlineFit` turns that into a belief, and moves `value` towards all the extra users of the cut 400 m regions being inside. An area within one region fits any crowd, so belief also needs its shares to be spread.
+Its constants were chosen on seeds 1 to 4. [The manual](../docs/accuracy.md#moving-and-small-crowds) has the result on others. Squares of 1 km kept their median error.
+
+| Median error | Before | 200 m regions alone | With the cells' misfit too |
+|---|---|---|---|
+| An evenly filled platform | 64% | 7% | 7% |
+| An evenly filled venue | 22% | 5% | 5% |
+| The middle third of that venue | 31% | 55% | 32% |
+| A walking platform among 4 million phones | 57 to 66% | 18 to 30% | 38% |
+
+The last column was kept. It costs dense cities some of the gain, since their other phones spoil the cells' fit. Taking the background from the cells gave 29 to 37% there, and was not built.
+One middle of a venue in ten is still off by over 120%, where it was 70%. Riders are released too coarsely for the fit, and still read up to 70% low.
+
+The fit then made a drawn stadium worse. It gathered the fans outside, so 3,160 read 4,917, and the first day's forecast error rose from about 0.45 to 1.00.
+So it now yields to a clear lean in an area two cells broad. The venues' rows above are from before that.
+
+`CrowdTrialTest.anOutlineAroundAPlatformReadsNearlyAllItsWalkers` shows it.

@@ -1,13 +1,25 @@
-# est-71: a watch says `below` while a known train is overdue
+# est-71: a watch said `below` while a known train was overdue
 
-**Open.** Found by a model tester of the fix of [est-64](bug-est-64-trains-between-the-marks.md).
+**Partly open.** Found by a model tester of the fix of [est-64](bug-est-64-trains-between-the-marks.md).
 
-**How it shows.** A station had 300 phones, and 1,200 from 17:02 to 17:04 on three Tuesdays. On the fourth, the train came at 17:05.
+**How it showed.** A station had 300 phones, and 1,200 from 17:02 to 17:04 on three Tuesdays. On the fourth, the train came at 17:05.
 A watch for over 800 in the next 15 minutes said `below` from 17:03:30 to 17:04:30. With the train on time it did not.
 Ranges held 16% of the crowded epochs when trains were three minutes late, and 51% when they were one minute late.
 
-**Cause.** `Timetable.widen` holds a train only in the very epochs in which earlier days had it.
+**Cause.** `Timetable.widen` held a train only in the very epochs in which earlier days had it.
 
-**Tried.** Nothing yet.
+**Fix.** A `Train` is a stretch that stands 6 in roots over some epoch of the ten minutes on each side. That finds one on a five-minute mark too.
+It is known if two of the earlier days, and half of them, had one within ten minutes of it. The range holds it from a minute early to five late, and also holds its not coming.
+Once it is due, it is held in the next minutes until half its riders have come and gone today, or half an hour has passed. `value` does not wait for it.
 
-**Test.** `TimetableTest.anOverdueTrainIsInTheRange`, marked as expected to fail.
+**Tests.** `TimetableTest.anOverdueTrainIsInTheRange`, `aTrainIsAwaitedUntilItHasBeen` and `aTrainThatIsNotYetDueMayBeLate`.
+
+**Cost.** A watch says `possible` for half an hour after a cancelled train. While a train is due, today's hour is read in full once in five minutes.
+A named place reads three hours of each earlier day, where it read two. So does a drawn area with trains, which learns twice. No time was measured.
+
+**What failed.** Awaiting a crowd that only one day had kept a watch at `possible` after a one-off, which `ResumedWatchTest` caught.
+And at first one late train passed for the next one too, as a second model tester found. Each of today's crowds now stands for one train: `aLateTrainIsNotTakenForTheNextOneToo`.
+
+**Still open.** A drawn area stops awaiting a train at the hour's end, if the next two hours have none. `aDrawnAreaAwaitsItsLastTrainIntoTheNextHour` is marked as expected to fail.
+The mend is to read the earlier hour always, in `Experiences.learn`. But `LearnedForecastTest` holds a new area to two hours of each day, and would have to allow three.
+No train is awaited for over half an hour.
