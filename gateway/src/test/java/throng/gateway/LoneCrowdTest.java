@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static throng.gateway.GatewayCluster.START;
 
 import org.junit.jupiter.api.Test;
+import throng.gateway.answer.Estimate;
 import throng.model.Box;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
@@ -16,13 +17,16 @@ import throng.model.VaguePhones;
 /** 330 phones stand where four regions of 400 m meet, and none of those has enough to release. */
 class LoneCrowdTest {
   private final GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
+  private final Grid grid;
+  private final int tile;
   private final double longitude;
   private final double latitude;
 
   LoneCrowdTest() {
     Parameters parameters = cluster.world.parameters();
-    Grid grid = parameters.grid(parameters.initialRules());
-    long region = grid.region(grid.nearestTile(grid.x(10.1), grid.y(45.07)), 3, 0);
+    grid = parameters.grid(parameters.initialRules());
+    tile = grid.nearestTile(grid.x(10.1), grid.y(45.07));
+    long region = grid.region(tile, 3, 0);
     CloakedObjects.Builder objects = new CloakedObjects.Builder();
     objects.add(CloakedObjects.key(region, Motions.STILL), 240);
     cluster.publisher.follow(parameters.initialRules());
@@ -45,6 +49,30 @@ class LoneCrowdTest {
   void aDeviceCountIsGivenOnlyIfItCanStandWithoutItsRange() {
     assertThat(devicesWithin(140)).isEqualTo("{\"status\":\"TIME_INTERVAL_NO_DATA_FOUND\"}");
     assertThat(devicesWithin(2000)).isEqualTo("{\"status\":\"SUPPORTED_AREA\",\"count\":330}");
+  }
+
+  @Test
+  void aRangeThatIsWideOnlyUpwardsLeavesItsValueStanding() {
+    assertThat(new Estimate(300, 230, 1400, 2).isInSeriousDoubt()).isFalse();
+    assertThat(new Estimate(300, 100, 1400, 2).isInSeriousDoubt()).isTrue();
+  }
+
+  /** The walkers' region has a corner in the circle, and they may all pass outside it. */
+  @Test
+  void theRangeOfVisitsHoldsThatACrowdBesideThemNeverCameIn() {
+    for (long epoch = START + 1; epoch <= START + 30; epoch++) {
+      CloakedObjects.Builder objects = new CloakedObjects.Builder();
+      for (int heading = 1; heading <= Motions.HEADINGS; heading++) {
+        objects.add(CloakedObjects.key(grid.region(tile, 2, 4), heading), 1000);
+      }
+      objects.add(CloakedObjects.key(grid.region(tile, 3, 0), Motions.STILL), 240);
+      cluster.publisher.publish(epoch, objects.build(), () -> new Rest(grid.extent(), 90));
+    }
+    String circle =
+        "{'area':{'type':'Circle','center':[%s,%s],'radius':600},'from':'-5m','to':'now'}";
+
+    StationCrowds.assertHolds(
+        cluster.count(circle.formatted(longitude, latitude)).json().get("people"), 330);
   }
 
   private String devicesWithin(int metres) {

@@ -166,7 +166,13 @@ final class PeopleSum {
   private @Nullable Estimate estimate(PartialSum whole, long min, long max) {
     Grounds grounds = whole.estimates().grounds();
     Approximation visits = startsWithCells() ? requireNonNull(firstEstimate) : Approximation.NOBODY;
-    visits = visits.plus(entries.entries());
+    Approximation came = entries.entries();
+    double fewest = Math.max(0, visits.low()) + Math.max(0, came.low());
+    visits = visits.plus(came);
+    if (grounds.estimator() >= 2) {
+      // A crowd beside the area raises both numbers, so they may both be too high.
+      visits = visits.holding(fewest);
+    }
     Approximation least = whole.estimates().peak();
     for (int i = 0; i < places.size(); i++) {
       Own place = places.get(i);

@@ -69,6 +69,9 @@ public record AreaDoubt(
   /** About how far a crowd walks before most of its phones have been heard again. */
   private static final double WALK_METRES = 800;
 
+  /** A crowd with less blur has some of its positions in any area that holds it. */
+  private static final int WIDE_CELL_METRES = 600;
+
   /** The smallest that a manifest can state. */
   private static final double LEAST_SHARE = 0.01;
 
@@ -191,6 +194,7 @@ public record AreaDoubt(
         grid,
         shape,
         withinReach(stated, grid, shape.envelope(), PositionDoubt.MAX_BLUR_METRES)
+            .filter(crowd -> crowd.blurMetres() >= WIDE_CELL_METRES)
             .filter(crowd -> around(crowd, crowd.blurMetres(), grid, shape) != Share.OUTSIDE)
             .toList());
   }

@@ -43,7 +43,7 @@ public final class AreaEstimator {
   private static final double CLEAR_LEAN = 2;
 
   /** The variance was fitted to errors that the spill now explains, up to this share of a reach. */
-  private static final double EXPLAINED = 0.15;
+  private static final double EXPLAINED = 0.25;
 
   /** An area may hold so many times its share of the phones with no position. */
   public static final double CROWDED = 2;
@@ -198,7 +198,7 @@ public final class AreaEstimator {
       counted = unstated.widen(counted, area, inItsBlank, ofReleasing);
     }
     if (spills && !everywhere) {
-      counted = withSpill(counted, area, figure);
+      counted = withSpill(counted, area, figure, 1 - doubt.share());
     }
     if (leans) {
       // A crowd may end at the outline or straddle it, so the range holds both.
@@ -208,7 +208,10 @@ public final class AreaEstimator {
               .at(users + believedLean(area, figure, reach / Approximation.REACH));
     }
     if (spills && !everywhere) {
-      counted = withFit(counted, users, area.fit);
+      // The fit would add those who stream past a broad venue, whose edge the lean has found.
+      double unsettled =
+          broad(figure) < 1 ? 1 : 1 - Course.belief(area.lean, reach / Approximation.REACH);
+      counted = withFit(counted, users + area.fit.shift(), unsettled * area.fit.belief());
     }
     counted = counted.holding(Math.max(counted.high(), hidden * figure.pieces()));
     if (!everywhere && blank > 0 && withheld > 0) {
@@ -226,12 +229,15 @@ public final class AreaEstimator {
         .times(1 / admitted);
   }
 
-  /** A range that holds a crowd's ending at the outline, on either side of it. */
-  private Approximation withSpill(Approximation even, Evidence area, Figure figure) {
+  /**
+   * A range that holds a crowd's ending at the outline, on either side of it. It takes the share of
+   * fine positions, since {@link AreaDoubt} allows for the others.
+   */
+  private Approximation withSpill(Approximation even, Evidence area, Figure figure, double fine) {
     double others =
         Math.sqrt(Math.max(0, square(even.below()) - square(Approximation.REACH) * area.variance));
-    double fewer = area.spill.mayBeOutside(figure.breadth());
-    double more = area.spill.mayBeInside(figure.breadth(), Math.min(inBlank, hidden));
+    double fewer = fine * area.spill.mayBeOutside(figure.breadth());
+    double more = fine * area.spill.mayBeInside(figure.breadth(), Math.min(inBlank, hidden));
     return new Approximation(
         even.value(),
         reach(even.below(), others, fewer),
@@ -250,8 +256,8 @@ public final class AreaEstimator {
    * Moves the value to all of a crowd, as far as the objects show that the area was drawn around
    * it.
    */
-  private static Approximation withFit(Approximation counted, double even, OutlineFit fit) {
-    double more = fit.belief() * Math.max(0, even + fit.shift() - counted.value());
+  private static Approximation withFit(Approximation counted, double whole, double belief) {
+    double more = belief * Math.max(0, whole - counted.value());
     return counted.at(counted.value() + more).holding(counted.value() + GATHERING * more);
   }
 
@@ -261,8 +267,11 @@ public final class AreaEstimator {
    * than a cell gets none, and it takes two cells to get it all.
    */
   private double believedLean(Evidence area, Figure figure, double sd) {
-    double broad = Doubles.constrainToRange(figure.breadth() / minCell - 1, 0, 1);
-    return area.lean * broad * Course.belief(area.lean, CLEAR_LEAN * sd);
+    return area.lean * broad(figure) * Course.belief(area.lean, CLEAR_LEAN * sd);
+  }
+
+  private double broad(Figure figure) {
+    return Doubles.constrainToRange(figure.breadth() / minCell - 1, 0, 1);
   }
 
   /** Phones with no position are taken to be where the others are, though they may not be. */

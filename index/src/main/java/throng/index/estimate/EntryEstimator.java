@@ -4,6 +4,7 @@ import java.util.List;
 import throng.index.area.Area;
 import throng.index.counts.Approximation;
 import throng.index.counts.Counts;
+import throng.index.forecast.Course;
 import throng.model.EpochTotals;
 
 /**
@@ -25,14 +26,17 @@ public final class EntryEstimator {
   private static final double ENTRY_ERROR = 0.22;
 
   /** A crowd that crosses the outline may bring so many more for each that its regions show. */
-  private static final double IF_CROWD_CROSSES = 1.5;
+  private static final double IF_CROWD_CROSSES = 2;
+
+  /** At this {@link Spill#narrowContrast}, the range half allows for a crowd that never enters. */
+  private static final double MAY_PASS_BY = 0.13;
+
+  /** At this one, for a crowd that all crosses the outline. */
+  private static final double MAY_CROSS = 0.27;
 
   /** The other errors, by the estimator's version: closed answers must stay as they are. */
   private static final List<Errors> ERRORS =
-      List.of(
-          new Errors(0.17, 0.3, 21, 12.5),
-          new Errors(0.22, 0.6, 25, 20),
-          new Errors(0.22, 0.6, 27, 24));
+      List.of(new Errors(0.17, 0.3, 21, 12.5), new Errors(0.22, 0.6, 25, 20));
 
   /**
    * Each has a size for either side of the range.
@@ -54,7 +58,7 @@ public final class EntryEstimator {
 
   private double entries;
   private double idleDrift;
-  private double crowded;
+  private double contrasts;
   private long slot;
   private double driftInSlot;
   private int outlineCells = 1;
@@ -95,7 +99,7 @@ public final class EntryEstimator {
       inflow = at(inflows, i);
       drift = at(drifts, i);
       idleDrift += at(idle, i);
-      crowded += at(terms.column(EntryTerms.CROWDED), i);
+      contrasts += at(terms.column(EntryTerms.CONTRAST), i);
     }
     outlineCells = terms.outlineCells();
     errors = ERRORS.get(Math.min(terms.estimator(), ERRORS.size() - 1));
@@ -119,9 +123,10 @@ public final class EntryEstimator {
         Approximation.normal(all, all * ENTRY_ERROR)
             .plus(new Approximation(0, below, above).times(Approximation.REACH));
     // A crowd's vectors cross any outline in its regions, whether none of its people do or all.
-    double sure = crowded / Math.max(1, epochs);
-    return even.plusAlike(
-            new Approximation(0, sure * Math.max(0, even.low()), sure * IF_CROWD_CROSSES * all))
+    double contrast = contrasts / Math.max(1, epochs);
+    double fewer = Course.belief(contrast, MAY_PASS_BY) * Math.max(0, even.low());
+    double more = Course.belief(contrast, MAY_CROSS) * IF_CROWD_CROSSES * all;
+    return even.plusAlike(new Approximation(0, fewer, more))
         .holding(Math.max(all, ifWalking))
         .plusAlike(new Approximation(0, 0, ifDriving));
   }

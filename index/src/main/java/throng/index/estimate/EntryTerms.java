@@ -29,8 +29,8 @@ public final class EntryTerms {
 
   static final int IDLE_DRIFT = 4;
 
-  /** {@link Spill#crowded}, or 0 under estimators 0 and 1. */
-  static final int CROWDED = 5;
+  /** {@link Spill#narrowContrast}, or 0 under estimators 0 and 1. */
+  static final int CONTRAST = 5;
 
   /** In metres a second. People who walk every way cross a line as if at 1 / π of it. */
   private static final double WALKING = 1.4;
@@ -53,7 +53,7 @@ public final class EntryTerms {
 
   /** With room for so many epochs. */
   public EntryTerms(int epochs) {
-    columns = new double[CROWDED + 1][];
+    columns = new double[CONTRAST + 1][];
     Arrays.setAll(columns, column -> new double[epochs]);
     slots = new byte[epochs];
   }
@@ -75,8 +75,8 @@ public final class EntryTerms {
     columns[INFLOW][size] = total.inflow() / admitted;
     columns[DRIFT][size] = (total.drift() - idle) / admitted;
     columns[IDLE_DRIFT][size] = idle / admitted;
-    columns[CROWDED][size] =
-        totals.needsSpills() ? area.evidence(counts, epoch).spill().crowded() : 0;
+    columns[CONTRAST][size] =
+        totals.needsSpills() ? area.evidence(counts, epoch).spill().narrowContrast() : 0;
     long slot = frame.epochs().slot(epoch);
     firstSlot = size == 0 ? slot : firstSlot;
     slots[size++] = (byte) (slot - firstSlot);

@@ -33,6 +33,9 @@ public record OutlineFit(double shares, Squares regions, Squares cells, double s
   /** The variance that the holdback gives a region's users. */
   private static final double NOISE = 400;
 
+  /** An arbitrary outline earns up to so much belief, which must not move its value. */
+  private static final double ANY_OUTLINE = 0.01;
+
   static OutlineFit of(OutlineSums sums, int row) {
     return new OutlineFit(
         sums.get(OutlineSum.FIT_SHARES, row),
@@ -54,6 +57,8 @@ public record OutlineFit(double shares, Squares regions, Squares cells, double s
     }
     double unexplained = regions.residual() + CELL_WEIGHT * cells.residual() + NOISE;
     double diversity = Math.max(0, 1 - regions.shares / (shares * shares));
-    return Course.belief(TOLERANCE * diversity, LEAST_MISFIT + unexplained / regions.users);
+    double belief =
+        Course.belief(TOLERANCE * diversity, LEAST_MISFIT + unexplained / regions.users);
+    return Math.max(0, belief - ANY_OUTLINE) / (1 - ANY_OUTLINE);
   }
 }

@@ -1,7 +1,6 @@
 package throng.index.estimate;
 
 import com.google.common.primitives.Doubles;
-import throng.index.forecast.Course;
 
 /**
  * How many users of the cut regions may have been put on the wrong side of an outline.
@@ -31,23 +30,20 @@ public record Spill(
    */
   private record Side(double perExcess, double packed) {}
 
-  private static final Side BELOW = new Side(1.45, 4);
-  private static final Side ABOVE = new Side(2, 0.8);
+  private static final Side BELOW = new Side(1.3, 4);
+  private static final Side ABOVE = new Side(1.75, 0.9);
 
   /** Roads run unseen through the riders' narrowest regions, so this share of those is in doubt. */
-  private static final double ON_ROADS = 0.29;
+  private static final double ON_ROADS = 0.26;
 
   /** The gains are for an area of this breadth. Along a broader one, more of the errors cancel. */
   private static final double USUAL_METRES = 900;
 
   private static final double BLUR_METRES = 100;
-  private static final double CANCELLING = 0.6;
+  private static final double CANCELLING = 0.8;
 
   /** A crowd is alone only if nearly all is excess, so the excess's share has this power. */
-  private static final double ALONE = 5.5;
-
-  /** Along an arbitrary outline, the excess is seldom this share of the narrow regions' users. */
-  private static final double CLEAR_CONTRAST = 0.08;
+  private static final double ALONE = 7;
 
   static Spill of(OutlineSums sums, int row) {
     return new Spill(
@@ -76,16 +72,13 @@ public record Spill(
     double outside = outerUsers > 0 ? outerUsers + inBlankTiles : 0;
     double contrast =
         outerCompared > 0 ? Doubles.constrainToRange(outerExcess / outerCompared, 0, 1) : 1;
-    double ifAlone = outside * StrictMath.pow(contrast, ALONE * relative(metres));
+    double ifAlone =
+        outside * StrictMath.pow(contrast, ALONE * relative(metres) * Math.sqrt(relative(metres)));
     return Math.min(outside, StrictMath.hypot(ifAlone, misplaced(ABOVE, outside, metres)));
   }
 
-  /** From 0 to 1, how sure it is that a crowd or a busy road lies at the outline. */
-  double crowded() {
-    return Course.belief(narrowContrast(), CLEAR_CONTRAST);
-  }
-
-  private double narrowContrast() {
+  /** The share of the narrow regions' users that is excess. */
+  double narrowContrast() {
     return narrowUsers > 0 ? narrowExcess / narrowUsers : 0;
   }
 

@@ -18,7 +18,8 @@ import throng.model.PositionDoubt.Square;
  * cell's phones at one point, so a crowd near a cell's edge may have no position in its own area.
  *
  * @param most all that are in the squares of tiles within their accuracy of it
- * @param density of those, for each square metre
+ * @param density the sum of such squares' for each square metre, since a crowd may use several
+ *     cells
  * @param blurMetres their typical accuracy
  * @param inCrowds those of the named crowds beside it, that are within their own accuracy of it
  */
@@ -28,11 +29,13 @@ public record Strays(double most, double density, double blurMetres, double inCr
   /** A square's positions may all be in a quarter of it. */
   private static final double MOST_CONCENTRATED = 4;
 
+  private static final double TILES_ACROSS = 4;
+
   /** Takes the crowds that are within their accuracy of the shape. */
   static Strays of(PositionDoubt stated, Grid grid, Shape shape, List<Crowd> crowds) {
     Rectangle area = shape.envelope();
     int tile = grid.nearestTile(area.west(), area.south());
-    double side = 4.0 * (grid.minCell() << grid.topLevel());
+    double side = TILES_ACROSS * (grid.minCell() << grid.topLevel());
     double most = 0;
     double phones = 0;
     double blur = 0;

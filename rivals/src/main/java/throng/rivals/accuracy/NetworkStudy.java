@@ -92,6 +92,18 @@ public final class NetworkStudy {
     }
   }
 
+  /** The percentage of ranges that hold the stadium's own crowd, every ten minutes of a match. */
+  static double atTheStadium(Population population, NetworkPlan plan) {
+    NetworkStudy study = new NetworkStudy(population);
+    study.run(plan, Population.epoch("16:05"), 60, 10);
+    String row =
+        study.rows.stream()
+            .filter(each -> each.startsWith("The stadium"))
+            .findFirst()
+            .orElseThrow();
+    return study.samples.sum(row, Measure.HELD) / study.samples.count(row, Measure.HELD);
+  }
+
   private void run(NetworkPlan plan, long first, int minutes, int every) {
     int[] phones = followed(first);
     NetworkRun run =
