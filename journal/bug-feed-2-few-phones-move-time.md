@@ -244,3 +244,6 @@ Time is in doubt where a quarter of the phones stop like that, or start like tha
 - A sorted pipe that pauses among slow clocks publishes their epochs too.
 
 **What no rule can see.** Over 98% of the clocks fast by one amount are also under 2% that are slow. And in a file with a new name in each row, as many fast phones as right ones, ahead by just its length, are a recording of twice that length.
+
+**Still open.** The tester's own file still asks for the printed command, and loses nothing. Its 25 fast phones are under 1% of the names, but 5% of each epoch, which passes for busy.
+`ThinCrowdTest.aSmallFleetOfFastClocksBesideRidersNeedsNoOption` is expected to fail.

@@ -24,3 +24,6 @@ On a real broker, once each, the tester's backlog had no record `overloaded`, an
 
 **Cost.** Fresh records wait behind a backlog that is spread over several epochs. A member that starts in a lasting overload falls behind for 24 s before it gives way to shedding.
 Two topics whose backlogs begin in the same second, or that share a source, can still overfill an epoch. Proxies of 0.5.0 state no room, so nothing waits for them.
+
+**Still open: uneven partitions.** A model tester gave a second member the one busy partition, at 75% of the limit. It got half of the room, fell 9 s behind, and then sent all at once: 22,500 phones read 15,864, with `complete: false`.
+The waiting itself adds to that backlog. Sharing the room by how fast each partition's end moves should mend it, and was not tried. `UnevenPartitionsTest` is expected to fail.

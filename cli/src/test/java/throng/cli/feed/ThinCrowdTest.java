@@ -1,5 +1,6 @@
 package throng.cli.feed;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -170,6 +171,18 @@ class ThinCrowdTest extends Recordings {
     send();
 
     assertCovers(200);
+  }
+
+  @Test
+  @ExpectedToFail("feed-2: 1% of wrong clocks that are 5% of each epoch put time in doubt")
+  void aSmallFleetOfFastClocksBesideRidersNeedsNoOption() {
+    trips(500, 0, 600);
+    for (int row = 0; row < 25 * 60; row++) {
+      reports.add(new Report(3600 + 10 * (row % 60), -50L * (1 + row / 60)));
+    }
+    send();
+
+    assertCovers(600);
   }
 
   @Test
