@@ -10,3 +10,5 @@ checker/record/record.py deploy:csv@1.3+15/40 deploy:csv:8@7.6+15/40
 
 **Cause.** Not known. The second deploy alone read `false` throughout, and so did both in simulation, so there is no marked test.
 A guess: the new run's slow start thins one epoch's reports, and `Trend.leaving` takes that for phones that switch off.
+
+The other run saw that loss, but read `false` for one epoch, 35 s after its first deploy, which was healthy. That is not explained either.
