@@ -60,4 +60,7 @@ One middle of a venue in ten is still off by over 120%, where it was 70%. Riders
 The fit then made a drawn stadium worse. It gathered the fans outside, so 3,160 read 4,917, and the first day's forecast error rose from about 0.45 to 1.00.
 So it now yields to a clear lean in an area two cells broad. The venues' rows above are from before that.
 
+A model tester then found that an empty platform 20 m wide, 10 m from a full one, got its whole crowd. Both cut the same regions.
+So the fit is undone for such narrow strips, which read as low as before. `LeanTest` has that.
+
 `CrowdTrialTest.anOutlineAroundAPlatformReadsNearlyAllItsWalkers` shows it.

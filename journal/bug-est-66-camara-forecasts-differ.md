@@ -14,6 +14,7 @@
 
 **The first rule withheld too much.** A village in a quiet square has a range that is wide only upwards, and a good value. In cities of 200,000 it withheld 12% of 1 km squares and 13% of 2 km squares, none of which was off by a factor of two.
 The range must now also reach under half the value. That withholds 0 and 1% of them, and let no more counts through that were so far off.
+Under coarse positions the first rule stays: a model tester got a plain 191 there, for 3,187.
 Asking for three times the value instead still withheld 8%, and let through 10% of the squares beside a line with such an error.
 
 **Not covered.** A phone that leaves and returns counts twice, since storage can't link its reports. Density cells still learn from three days.

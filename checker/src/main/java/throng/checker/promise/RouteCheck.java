@@ -153,7 +153,7 @@ public final class RouteCheck {
       expected.put("status", "DENSITY_BELOW_PRIVACY_THRESHOLD");
     } else if (said.at("/estimate/high").asDouble() - said.at("/estimate/low").asDouble()
             > 2 * people
-        && said.at("/estimate/low").asDouble() < people / 2
+        && (count.has("blur") || said.at("/estimate/low").asDouble() < people / 2)
         && hasEstimatorTwo(AnswerWindow.of(count, epochs))) {
       expected.put("status", "TIME_INTERVAL_NO_DATA_FOUND");
     } else {

@@ -40,7 +40,12 @@ public record Estimate(double exactValue, double exactLow, double exactHigh, int
    * Closed answers of estimators 0 and 1 must stay as they are, and never say so.
    */
   public boolean isInSeriousDoubt() {
-    return estimator >= 2 && known() && high() - low() > 2 * value() && 2 * low() < value();
+    return isWide() && 2 * low() < value();
+  }
+
+  /** Under coarse positions this alone is serious doubt, since a crowd may be counted elsewhere. */
+  public boolean isWide() {
+    return estimator >= 2 && known() && high() - low() > 2 * value();
   }
 
   public long value() {

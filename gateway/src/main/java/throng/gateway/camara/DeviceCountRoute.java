@@ -106,7 +106,8 @@ record DeviceCountRoute(EpochFrames frames, WindowResolver resolver, CountExecut
           excluded ? Status.PART_OF_AREA_NOT_SUPPORTED : Status.DENSITY_BELOW_PRIVACY_THRESHOLD,
           null);
     }
-    if (estimate != null && estimate.isInSeriousDoubt()) {
+    if (estimate != null
+        && (answer.blur() == null ? estimate.isInSeriousDoubt() : estimate.isWide())) {
       return new Devices(Status.TIME_INTERVAL_NO_DATA_FOUND, null);
     }
     return new Devices(

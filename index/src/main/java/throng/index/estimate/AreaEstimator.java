@@ -45,6 +45,11 @@ public final class AreaEstimator {
   /** The variance was fitted to errors that the spill now explains, up to this share of a reach. */
   private static final double EXPLAINED = 0.25;
 
+  /** No fit is believed of an area up to so many cells broad, and all of it so much above that. */
+  private static final double STRIP_CELLS = 0.65;
+
+  private static final double STRIP_FADE = 0.15;
+
   /** An area may hold so many times its share of the phones with no position. */
   public static final double CROWDED = 2;
 
@@ -208,10 +213,14 @@ public final class AreaEstimator {
               .at(users + believedLean(area, figure, reach / Approximation.REACH));
     }
     if (spills && !everywhere) {
+      // A narrow strip cuts the same regions as the one beside it, so either may have the crowd.
+      double distinct =
+          Doubles.constrainToRange((figure.breadth() / minCell - STRIP_CELLS) / STRIP_FADE, 0, 1);
       // The fit would add those who stream past a broad venue, whose edge the lean has found.
       double unsettled =
           broad(figure) < 1 ? 1 : 1 - Course.belief(area.lean, reach / Approximation.REACH);
-      counted = withFit(counted, users + area.fit.shift(), unsettled * area.fit.belief());
+      counted =
+          withFit(counted, users + area.fit.shift(), distinct * unsettled * area.fit.belief());
     }
     counted = counted.holding(Math.max(counted.high(), hidden * figure.pieces()));
     if (!everywhere && blank > 0 && withheld > 0) {
