@@ -1,0 +1,51 @@
+# The limits that were proposed for 0.6.0
+
+Something is a limit only if two worlds give the same input, or a real attempt has failed. The reviewer, a model, wrote none of the code.
+It read the arguments and their tests. It repeated no measurement, and tried none of the fixes that it names.
+
+The same input forbids an answer that is right in only one world. It does not excuse a leak that one refusal would prevent, or a `false` that never ends.
+
+## Agreed
+
+| Bug | Part | Why |
+|---|---|---|
+| [feed-6](bug-feed-6-cut-input-closes-epochs.md) | All | Its two commands write the same bytes; that was run. Refusing both would refuse every plain CSV. |
+| [feed-2](bug-feed-2-few-phones-move-time.md) | A sorted pipe that pauses among its slow clocks starts time there | Up to the pause it is a small town's true recording. No good row is lost. |
+| [leak-8](bug-leak-8-two-cloaks-of-one-epoch.md) | Too early a `reopen`, with every note gone | Two tests give the same disks and command, and need opposite results. The cluster has already refused and asked. |
+| [leak-16](bug-leak-16-a-daily-habit.md) | All | Noise that repeats did not hide a five-day habit, and twice the holdback only delays the proof. Each figure rests on just 32 habits. |
+| [leak-17](bug-leak-17-two-stolen-proxy-keys.md) | A feed that never heard of the theft | It sees what it sees with one dead proxy, and must then go on. |
+| [leak-24](bug-leak-24-a-crowd-on-excluded-ground.md) | All | Four coarser numbers were measured. With none stated, the crowd is still noticed 86% of the time. |
+| [leak-26](bug-leak-26-spellings-make-a-second-phone.md) | `007` and `7` | The rows are the same, and merging is the side that keeps k. |
+| | A national number with no `--country` | It could be any country's. Taking off every code merges real subscribers. |
+| [leak-27](bug-leak-27-a-restore-undoes-privacy-records.md) | A record that is in no reachable copy | The cluster's input is as if it had never been made. |
+| | A late disk with a retired key's catalog | A thief can make the same bytes. |
+| | A removed storage server that is still needed | Taking it out was tried, and stopped the cluster. Storage is not trusted, and the check fails meanwhile. |
+| [leak-30](bug-leak-30-a-region-of-under-k-phones.md) | All | The same fixes can be true. The attempt only raised the crowd that it takes. |
+| [leak-31](bug-leak-31-repeated-visits-add-up.md) | Repeated visits and drives | Three attempts were measured. The one that met the target blanks small places, and by reasoning only raises the visits that it takes. |
+| [ops-46](bug-ops-46-healthy-beside-an-unseen-fault.md) | The time to notice a slow proxy or a thin link | One late tally is what a pause gives. The times are simulated. |
+| [ops-47](bug-ops-47-upgrades-changed-places-answers.md) | All | Those windows have had two answers, and no third can equal both. |
+| [cover-43](bug-cover-43-small-losses-read-complete.md) | A next run that lacks phones, and first reports in a brief hole | `UnseenLossesTest` has their twins. |
+| | Under about 100 phones of a source | The input may differ, but a flag for so few would tell storage what the holdback hides. |
+
+Two of these need more:
+
+- **ops-47 is described too narrowly.** `Corrections` also changes the `count`, `min`, `peak` and ranges of drawn circles, and not only of named places.
+- **leak-30 can be made rarer.** The attempt took the census from four such regions to none. It might cost less if it applied only to a cell whose fixes lie mostly along an edge.
+
+## Not agreed
+
+| Bug | Part | Why | Worth trying |
+|---|---|---|---|
+| [cover-48](bug-cover-48-healthy-feeds-read-incomplete.md) | Over 1% switch off during a deploy | That is ordinary use, and reads `false` until someone acts. The same doubt with no deploy reads `null`, and then `true`. Fading lost only on paper. | After a clean close beside a new run, say `null` while the debt fades. Keep `false` for a run that was killed. |
+| cover-43 | A new source that dies | Its twin removes phones, and kills no feed. A run that dies differs from one that closes. | Apply the young run's rule of 200 phones to a young source. |
+| | 160 phones in each tile; a small feed under a long carry; a feed that another town's follows | None has a twin or an attempt. Many tiles add up, and another town's reports are other input. | Judge by the sum over a source's tiles. Keep a stopped run expected while its own tiles stay empty. |
+| leak-8 | Disks of 0.4.0 that are put back | A first upgrade is the same input, but one refusal serves both. Now the promise breaks though nobody was asked. | Ask for `reopen` at any cold start with no note, as for newer disks. |
+| leak-17 | A feed that had heard, and restarts | It had other input, and forgot it. Saving lost only on paper. | Save only the revoked names. They only grow, so they outrank no restored list. |
+| leak-26 | Two spellings under an older key | The feed can tell that they are one phone. The clash of two tests follows from hashing each name with no memory. | Once a feed has seen both spellings, send one hash for both. A network with one spelling keeps its hashes. |
+| | A kept hash that misses its opt-out | A hash can't be turned back, but a list can be hashed forward. That fails only for free text, such as a `sip:` host. | List each number's few other dialling forms too. |
+| leak-27 | An exclusion that comes back before version 6 | The cluster knows of it, and counts its ground for up to five minutes. | Have the leader decide those epochs as gaps, which version 5 can store. |
+| | A removed proxy that may be needed | The cluster knows that too, and a proxy sees exact positions. | Let it vote, but refuse reports until it is out. |
+| leak-31 | One stay of a dozing phone | Twice the holdback took it from 30% to 1%. The ration was tried only for vehicles and waking phones together, and its large errors were in streets. | Measure each alone, and a holdback of 1.5. A ration must not bring [est-19](bug-est-19-the-ration-drops-phones-that-doze.md) back. |
+| ops-46 | A link's proof that is a minute old | The check could measure again. No wrong pass has been shown. | Renew the proof in `--check`, as it now scrubs. |
+| [core-8](bug-core-8-full-disk-never-expires.md) | The feed clock | Nothing was tried, and the proxies know the feed's time and the retention. | Apply a shorter retention at once, from the newest decided epoch, by the call that writes nothing. Gaps would cost a replay its rows. |
+| [feed-48](bug-feed-48-a-false-offset-hides-later-batches.md) | A slightly false offset | The input is the same only on a compacted or transactional topic. | Read `cleanup.policy` where that is allowed, and probe the gap with `read_uncommitted`. Check a first batch against the committed offset. |
