@@ -26,6 +26,8 @@ The same input forbids an answer that is right in only one world. It does not ex
 | [ops-47](bug-ops-47-upgrades-changed-places-answers.md) | All | Those windows have had two answers, and no third can equal both. |
 | [cover-43](bug-cover-43-small-losses-read-complete.md) | A next run that lacks phones, and first reports in a brief hole | `UnseenLossesTest` has their twins. |
 | | Under about 100 phones of a source | The input may differ, but a flag for so few would tell storage what the holdback hides. |
+| [est-67](bug-est-67-other-ranges-that-miss.md) | Where phones that never had a position are | Their rows are the same wherever they are, and `max` holds them all. |
+| | A first fill or an undeclared match, before anyone comes | The past is that of a day on which nobody comes. Its other ranges that miss are still bugs. |
 
 Two of these need more:
 

@@ -1,14 +1,39 @@
 # The tests that changed for 0.6.0
 
-Model testers who had not written the fixes compared each changed test with release 0.5.0's, mostly by reading. Those that are not named here were as strict, or had demanded a bug.
+Models that had not written the fixes compared each changed test with its earlier form, mostly by reading. Those that are not named here were as strict, or had demanded a bug.
 
-| Test | Finding | Since |
+## Up to commit e2c1c8bc, against release 0.5.0
+
+| Test | Finding | Now |
 |---|---|---|
-| Replays: eight deleted, and nine loosened | Five guarded a thin ending's true rows, which were then refused with exit 0. Others guarded pipes with many fast clocks. | Larger thin ends are no longer dropped. **None is restored,** and the old ones still fail: see [feed-2](bug-feed-2-few-phones-move-time.md). |
-| `SwitchedOffPhonesTest`, `BadRowsTest` | A sudden mass switch-off may now read `null`, and the tests don't say from what size | **Still looser** |
-| The checker's `AnswerCheck`, and one planted bug | It allows an open range whenever `coverage` is `null`. The plant is cruder. | **Still looser** |
-| `ProxyCluster` | Its clusters with no holdback never run version 6 | Not changed |
-| `LearnedForecastTest` | A new area may read two hours of three days from storage, where it read none | **Still looser,** as the cost of [est-64](README.md#bugs) |
+| Replays: eight deleted, and nine loosened | Five guarded a thin ending's true rows, which were then refused with exit 0. Others guarded pipes with many fast clocks. | Restored with [feed-2](bug-feed-2-few-phones-move-time.md). `ReplayTest`, `ReplayEndingTest` and `RandomRecordingsTest` have every case and assertion of 0.5.0. |
+| `SwitchedOffPhonesTest`, `BadRowsTest` | A sudden mass switch-off may now read `null`, and the tests don't say from what size | **Still looser.** `EvidenceTest` bounds how long. Add a case in which 14% go at once and every epoch is complete. `howeverFastTheyGo` should also say in which step the `null` may begin. |
+| The checker's `AnswerCheck` | It allows an open range whenever `coverage` is `null` | **Still looser.** Allow it only for an incomplete answer, or where the scan finds a sudden fall. |
+| The planted bug `P3-wait-for-a-replaced-run` | It was cruder | Restored: it breaks only an overlapping deploy. The reviewer did not run it. |
+| `ProxyCluster` | Its clusters with no holdback never run version 6 | **Not changed.** Run their fault tests at both versions. |
+| `LearnedForecastTest` | A new area may read two hours of three days from storage, where it read none | Accepted, as the cost of [est-64](README.md#bugs). The test names those six hours exactly. |
 | `UsualLevelTest`, `CountryReadsTest`, the checker's `RouteCheck` | They had stopped holding for older epochs | Restored |
 | `OptOutListTest` | It had stopped covering old phone keys | Restored |
-| `LocalClusterTest` | Exact, but it no longer covers a feed of version 5 | Not changed |
+| `LocalClusterTest` | Exact, but it no longer covers a feed of version 5 | **Not changed.** At version 5, the feed's catalog must equal the whole one. |
+
+## From there to commit 5115f839
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ThinCrowdTest.aThinStartOrEndIsCountedOrAskedAbout` | It ran as a file, and no longer as a pipe | Was looser. The pipe is back: it may count its safe part, but must then fail and name the whole span. |
+| `PrivacyRecordsTest.oneThatComesBackHoldsAfterTheEpochsThatAreOpen` | It demands refusals until the exclusion begins, but only at version 6 | Was looser. Version 5 is back, marked for leak-27. |
+| `ExpiryMarkTest` | Its older cases did not run at version 6 | They now run at 5 and 6 |
+| `chaos --once-each` | It waits up to 30 s for a source to be complete, and fails if a needed check had no work | Stricter on the whole. Its first fault now seldom meets a source that is still settling. |
+| The planted bug `P3-know-no-loss` | Its run has no unruly feeds | **An easier run.** It was missed with them, and a dead feed's default run may still demand no `coverage`. See [test-22](bug-test-22-a-check-with-no-work-passes.md). |
+| `PartitionsTest`'s batches, and `SmallSignsTest`'s idle phones | More cases, beside the old set-up and the old deadline | Stricter |
+| `ThinCrowdTest.aPauseAmongSlowClocksCostsNoGoodRow` | Time need not start at the good rows. No row may be refused, for four errors and four pauses. | Accepted. It had never passed, and asked for [what can't be known](review-of-limits-for-0.6.0.md). |
+| `ShrunkenCrowdTest` | More phones than can be followed must reach their true end, where one case had to ask. A case with fast clocks is new. | Stricter |
+| `LossesTest`, `SurveyTest`, `Recordings` | They follow new signatures. The fixture counts strays as `Feeder` does. | As strict |
+| `BackPressureTest` | Its sender also waits while it is too fast, after 30 s of calm. Each wait has a bound. | As strict with `GroupMemberTest`, which shows that a member waits so |
+| `GroupMemberTest` | Its mock topic moved to `MemberOnATopic`. A paused partition no longer throws. | As strict: no assertion changed |
+| `DamageTest.aServerWithAFlippedBitIsNotCalledWell` | Deleted. It had never passed. | As strict: `LostDataIT` needs every flipped bit mended once a real `status --check` passes |
+| `OptOutChoiceTest` | Its hand-on writes a note | As strict: `AdminClient` writes the same |
+| `CrowdTrialTest.soItDoesBesideAMotorway` | One of four lines, with the same road, square and bound | Stricter |
+| The checker's `RouteCheck` | It expects a count where the range is wide only upwards, with no `blur` | As strict: it still demands one exact answer |
+| `SmallSignsTest`'s ended opt-outs | They now really end | Stricter |
+| `StolenKeyTest`, `OldLossesTest`, `RandomLivesTest`, `RandomDisastersIT` | More cases, an exact coverage, both promises, and more kinds of disaster | Stricter |
