@@ -76,3 +76,5 @@ A number's end is more often another's number, as in Finland's `040 5012345`. So
 Digits with nothing between them have no readings to tell apart. Two numbers of 8 digits that run together are as long as an IMEI with its software version, and are taken for one.
 
 **Cost.** A list takes about twice as long to read: 2.3 µs of CPU for a number with spaces became 4.8, on a busy machine. With a list and no country, checking a report's plain number went from 0.3 to 0.7 µs.
+
+**Still open,** as a model tester found: a footer with a digit, such as `Records:1`, lets text names pass a list of numbers. `OptOutCheckTest.norDoesAFooterWithADigitVouchForAnId` is marked.

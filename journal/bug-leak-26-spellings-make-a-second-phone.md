@@ -53,3 +53,6 @@ Each has a test in `SpellingsTest` or `OptOutCheckTest` that is expected to fail
 - Until then, a hash of such a spelling that a library caller took from another feed misses its opt-out, if the list spells the phone otherwise. So it did in 0.5.0.
 - With no `--country`, a number that the library does not list as mobile is two phones with and without its country's code. Its opt-out holds.
 - `007` and `7` are one phone. The same two rows come from two phones, and from one phone whose second file went through a spreadsheet. Merging can lower a count, and splitting can break k.
+
+**Opt-outs still miss with no `--country`,** as a model tester found. `+49 30 123456` misses `030123456`, and `011 15 2345 6789` misses `+5491123456789`.
+A kept hash of `+447700900001` misses a later `07700 900001`, since `OptOutCheck` keeps the national hash only if it is already listed. `OptOutCheckTest` has a marked test of each.

@@ -302,6 +302,35 @@ class OptOutCheckTest {
     assertThat(check(NUMBER + "\nnobody").phone("bob")).isNotEqualTo(Feed.NO_PHONE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"+49 30 123456, 030123456", "011 15 2345 6789, +5491123456789"})
+  @ExpectedToFail("leak-26: with no country, some numbers miss their opt-out in another form")
+  void aNumberIsExcludedWithAndWithoutItsCountrysCode(String line, String sent) throws IOException {
+    OptOutCheck check = new OptOutCheck(new PhoneHash(KEY, ""));
+    OptOutNames list = names(line);
+
+    assertThat(check.add(() -> list, () -> list)).accepts(check.phone(sent));
+  }
+
+  @Test
+  @ExpectedToFail("leak-26: with no country, a kept hash can miss a later opt-out in national form")
+  void soIsAKeptHashThatIsListedLater() throws IOException {
+    OptOutCheck check = new OptOutCheck(new PhoneHash(KEY, ""));
+    AtomicReference<OptOutNames> list = new AtomicReference<>(names(NUMBER));
+    LongPredicate listed = check.add(list::get, list::get);
+    long kept = check.phone("+447700900001");
+
+    list.set(names("07700 900001"));
+
+    assertThat(listed).accepts(kept);
+  }
+
+  @Test
+  @ExpectedToFail("leak-25: a footer with a digit passes for a text name")
+  void norDoesAFooterWithADigitVouchForAnId() throws IOException {
+    assertThat(check(NUMBER + "\nRecords:1").phone("u17")).isEqualTo(Feed.NO_PHONE);
+  }
+
   private byte[] bytes(int length) {
     byte[] bytes = new byte[length];
     random.nextBytes(bytes);
