@@ -11,3 +11,5 @@
 **Test.** `HonestPageChecks.aPlaceThatLeavesTheKeysAreaCostsTheOthersNothing`, in which the 403s are mocked.
 
 **Cost.** One more batch for each refresh while such a place is on the board.
+
+**A second case,** found by the fix's tester: a place that is redrawn *into* the area is listed before the key may count it, so the batch of present counts was refused. That batch now falls back too, and the place has no card until then.

@@ -74,7 +74,7 @@ abstract class HonestPageChecks extends MapPageChecks {
         fetch = async (path, request) => {
           const asked = JSON.parse(request?.body ?? '{}');
           if (asked.max_staleness) setTimeout(() => document.body.classList.add('probed'), 500);
-          if ((asked.place && asked.max_staleness) || (Array.isArray(asked.places) && asked.to)) {
+          if ((asked.place && asked.max_staleness) || Array.isArray(asked.places)) {
             return Response.json({detail: 'outside the area'}, {status: 403});
           }
           const response = await real(path, request);

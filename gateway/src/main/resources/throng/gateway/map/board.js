@@ -128,7 +128,7 @@ export class Board extends Refresher {
       });
     const points = Math.min(MOST_POINTS, Math.max(LEAST_POINTS, POINTS / places.length));
     const [present, future, past] = await Promise.allSettled([
-      ask({}),
+      askWhereAllowed({}),
       askWhereAllowed({
         ...timeline.future,
         step: timeline.step(HORIZON_MILLIS, points),
@@ -143,13 +143,19 @@ export class Board extends Refresher {
       present: present.value[i],
       future: future.value?.[i],
     });
-    this.#answers = new Map(places.map((id, i) => [id, answersAt(i)]));
+    this.#answers = new Map(
+      places.flatMap((id, i) => (present.value[i] ? [[id, answersAt(i)]] : [])),
+    );
+    const counted = present.value.filter(Boolean);
     for (const [id, { label }] of shown) this.#makeCard(id, label);
-    this.#asOf = places.length > 0 ? Date.parse(present.value[0].to) : timeline.now;
+    this.#asOf = counted.length > 0 ? Date.parse(counted[0].to) : timeline.now;
     this.#failed = false;
     byId("board-problem").textContent = (future.reason ?? past.reason)?.message ?? "";
-    const blur = Math.max(0, ...present.value.map((answer) => answer.blur ?? 0));
-    const notes = [this.#note(places.length, matching.length), whyBlurred({ blur })];
+    const blur = Math.max(0, ...counted.map((answer) => answer.blur ?? 0));
+    const notes = [
+      this.#note(counted.length, matching.length > places.length),
+      whyBlurred({ blur }),
+    ];
     byId("board-note").textContent = notes.filter(Boolean).join(" ");
     const from = this.#asOf - timeline.epoch;
     byId("board-time").textContent = clock(from);
@@ -158,11 +164,11 @@ export class Board extends Refresher {
     this.#render();
   }
 
-  #note(shown, matching) {
+  #note(shown, moreMatch) {
     const all = this.#places.size;
     if (all === 0) return "Your key has no named places. The operator can add them.";
     if (shown === all) return "";
-    const advice = shown < matching ? " Find the others by name." : "";
+    const advice = moreMatch ? " Find the others by name." : "";
     return `Showing ${whole(shown)} of ${whole(all)} places. Only these can warn.${advice}`;
   }
 
