@@ -243,6 +243,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [feed-45: a Kafka member floods full proxies, where it should pause](bug-feed-45-a-member-floods-full-proxies.md)
 - [feed-46: a Kafka member could not log in by OAUTHBEARER](bug-feed-46-oauthbearer-could-not-start.md)
 - [feed-47: `/healthz` says 200 while a member can't join its group](bug-feed-47-healthy-without-a-group.md)
+- [feed-48: A batch with a false offset hid the sound ones after it](bug-feed-48-a-false-offset-hides-later-batches.md)
 - [feed-49: An outage of the token endpoint stopped a feed for good](bug-feed-49-a-token-outage-stops-a-feed.md)
 - [feed-50: A row of places was taken for a header, and a repeated column won in silence](bug-feed-50-a-row-is-taken-for-a-header.md)
 
@@ -304,6 +305,9 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [ops-54: `key create` makes a key and never prints it](bug-ops-54-key-create-loses-the-secret.md)
 - [ops-55: `cert rotate` takes nodes with expired certificates for stopped ones](bug-ops-55-rotate-beside-expired-nodes.md)
 - [ops-56: an open connection outlasts its certificate](bug-ops-56-a-connection-outlasts-its-certificate.md)
+- [ops-57: a full catalog refused revocations](bug-ops-57-a-full-catalog-refuses-revocations.md)
+- [ops-58: full storage hid a key's revocation from gateways](bug-ops-58-full-storage-hides-a-revoked-key.md)
+- [ops-59: an operator could not be added again after a rotation](bug-ops-59-an-operator-after-a-rotation.md)
 
 ### Coverage
 
@@ -360,6 +364,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-51: a dead feed's crowd reads complete, if it had just moved](bug-cover-51-a-moved-crowds-ground-is-forgotten.md)
 - [cover-52: `coverage` forgets a loss that is three minutes old](bug-cover-52-an-old-loss-is-rescaled.md)
 - [cover-53: a quiet partition excuses a dead one](bug-cover-53-a-quiet-partition-excuses-a-dead-one.md)
+- [cover-54: a JSON request that is sent again reads as lost](bug-cover-54-a-resent-request-reads-lost.md)
 
 ### Leaks and ways in
 
@@ -397,6 +402,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [leak-34: a cut-off gateway answered a revoked key, and a resumed watch passed `--history`](bug-leak-34-a-gateway-outlives-a-revocation.md)
 - [leak-35: `/v1/info` did not note a small k or cell](bug-leak-35-no-note-of-a-small-k.md)
 - [leak-36: a stale phone key makes a second phone](bug-leak-36-a-stale-phone-key-makes-a-second-phone.md)
+- [leak-37: a power cut could take a gateway's whole audit log](bug-leak-37-a-power-cut-takes-the-audit-log.md)
 
 ### Estimates, forecasts and the map
 

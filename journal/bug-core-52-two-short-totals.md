@@ -7,4 +7,5 @@
 **Cause.** Unknown. The first was put down to the checker taking 127 phones for sure whose only reports were `inaccurate`, but nobody named the phones.
 Neither looks like [a lost table](bug-core-51-acknowledged-with-one-holder.md), which takes at least a 128th of all phones.
 
-**Test.** None. The runs' records are gone, and neither has been run again. The next step is to repeat both until a total is short, and keep that record.
+**Test.** None. The runs' records are gone. `chaos --seed 42109` was run three more times, on four cores that stalled for up to 4, 6 and 35 s. No total was short, and no promise was broken.
+The thin link's run has not been repeated.

@@ -14,3 +14,6 @@ The proxies are asked in turn, and the command stops at the first damage, so tha
 **Tests.** `CutLogTest`. `LedgerScrubTest` damages or deletes each kind of file, and scrubs sound members without a pause through snapshots and elections.
 
 **Cost.** A scrub reads each ledger once. A proxy of 0.5.0 is passed over.
+
+**Two bugs of the first fix,** found by a model tester. With one proxy down, a scrub restarted a second for old damage, and counting stopped. Now the member restarts only if the others are a majority without it.
+And `--json` printed nothing when there was damage. It now prints the status, and then fails.

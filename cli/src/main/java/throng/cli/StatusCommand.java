@@ -46,6 +46,8 @@ final class StatusCommand extends ClusterCommand {
           "First have every storage server and proxy read all its files back, to find damage.")
   private boolean scrub;
 
+  private Optional<String> ledgerDamage = Optional.empty();
+
   @Override
   public void run() throws IOException {
     View view;
@@ -59,6 +61,9 @@ final class StatusCommand extends ClusterCommand {
       }
     }
     output.print(view.json(), view.text());
+    if (ledgerDamage.isPresent()) {
+      throw new IOException(ledgerDamage.get());
+    }
     if (check && !view.status().healthy()) {
       throw new IOException("the cluster is not healthy");
     }
@@ -73,7 +78,7 @@ final class StatusCommand extends ClusterCommand {
     // No server knows of damage to a file until it reads that file.
     if (scrub || (check && status.healthy())) {
       StorageScrub.run(admin);
-      ProxyScrub.run(admin);
+      ledgerDamage = ProxyScrub.run(admin);
       status = ask.run();
     }
     return status;

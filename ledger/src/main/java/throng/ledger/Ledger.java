@@ -50,7 +50,7 @@ public interface Ledger extends AutoCloseable {
 
   /**
    * Reads this member's files back, and completes on any thread with the damage, if there is any.
-   * The member then starts again, and the others refill it.
+   * If the others can do without it, it then starts again, and they refill it.
    */
   CompletableFuture<Optional<String>> scrub();
 

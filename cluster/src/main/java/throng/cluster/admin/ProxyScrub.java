@@ -2,6 +2,7 @@ package throng.cluster.admin;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import throng.model.Node;
 import throng.model.Role;
 import throng.net.CallException;
@@ -16,18 +17,19 @@ public final class ProxyScrub {
   private ProxyScrub() {}
 
   /**
-   * Throws at the first damage. That proxy leaves the ledger until it is refilled, and a second
-   * must not leave meanwhile.
+   * Stops at the first damage, and describes it. That proxy leaves the ledger until it is refilled,
+   * and a second must not leave meanwhile.
    */
-  public static void run(AdminClient admin) throws IOException {
+  public static Optional<String> run(AdminClient admin) throws IOException {
     for (ClusterStatus.Member proxy : admin.status().nodes(Role.PROXY)) {
       List<String> found = proxy.answer() == null ? List.of() : damage(admin, proxy.node());
       if (!found.isEmpty()) {
-        throw new IOException(
-            "%s's ledger is being refilled, since %s; scrub again once the cluster is healthy"
+        return Optional.of(
+            "%s's ledger must be refilled, since %s; scrub again once every proxy is ready"
                 .formatted(proxy.node().name(), found.get(0)));
       }
     }
+    return Optional.empty();
   }
 
   private static List<String> damage(AdminClient admin, Node proxy) throws IOException {

@@ -277,11 +277,22 @@ final class RaftMember implements Closeable {
     return problem;
   }
 
-  /** Blocks to read the files back, and ends this run if they are damaged. */
+  /** Blocks to read the files back, and ends this run if they are damaged and it can be spared. */
   Optional<String> scrub() throws IOException {
     Optional<String> damage = new LedgerScrub(folder, division).damage();
-    damage.ifPresent(found -> faults.stop(found, FaultLatch.Remedy.RESTART));
+    if (damage.isPresent() && othersCanCommit()) {
+      faults.stop(damage.get(), FaultLatch.Remedy.RESTART);
+    }
     return damage;
+  }
+
+  private boolean othersCanCommit() {
+    return configuration()
+        .hasMajorityIn(
+            peers.askAll(0).stream()
+                .filter(other -> other.state().current())
+                .map(MemberStatus::name)
+                .collect(Collectors.toSet()));
   }
 
   /** Why this run must end; null while it can go on. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +52,26 @@ class LedgerScrubTest {
       cluster.commit("after");
       cluster.awaitAgreement();
       assertThat(member.ledger().scrub().join()).isEmpty();
+    }
+  }
+
+  @Test
+  void aDamagedMemberStaysWhileTheLedgerNeedsIt() throws Exception {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 0)) {
+      RenewalTest.giveLead(cluster, cluster.votersBut(cluster.leader()).get(0));
+      cluster.commit("before");
+      cluster.awaitAgreement();
+      List<Proxy> followers = cluster.votersBut(cluster.leader());
+      followers.get(0).stop();
+      Proxy needed = followers.get(1);
+      Files.delete(needed.files("log_0-.*").get(0));
+
+      assertThat(needed.ledger().scrub().join()).isPresent();
+
+      LedgerCluster.throughout(
+          LedgerCluster.A_WHILE,
+          () -> assertThat(needed.folder().resolve("set-aside")).doesNotExist());
+      cluster.commit("after");
     }
   }
 
