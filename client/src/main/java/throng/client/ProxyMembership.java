@@ -25,9 +25,6 @@ import throng.model.Quorum;
 record ProxyMembership(long version, List<Node> proxies) {
   private static final int FEWEST_VOICES = 2;
 
-  /** Two against one may be two thieves, and every cluster has three proxies to settle it. */
-  private static final int FEWEST_IN_DISPUTE = 3;
-
   /**
    * The list that most of the views give, this or a newer one, if that is settled.
    *
@@ -46,7 +43,7 @@ record ProxyMembership(long version, List<Node> proxies) {
         .filter(
             most -> {
               long against = most.getKey().against(voices);
-              return most.getValue() >= (against > 0 ? FEWEST_IN_DISPUTE : FEWEST_VOICES)
+              return most.getValue() >= FEWEST_VOICES
                   && most.getValue() > against
                   && (allTried
                       || (waited

@@ -85,18 +85,17 @@ class StolenKeyTest {
     assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void twoThievesDoNotWinWhileAnyHonestProxyAnswers(int answering) {
+  @Test
+  void twoThievesDoNotWinATieWithTwoHonestProxies() {
     Catalog settings = withTwoThieves();
-    cluster.proxies.subList(answering, 3).forEach(SimMachine::crash);
+    cluster.proxies.get(2).crash();
     cluster.world.setCatalog(settings);
     Feed feed = cluster.feed("a");
     cluster.world.runFor(10_000);
     assertThat(feed.connected()).isNotDone();
 
     cluster.world.setCatalog(current);
-    cluster.proxies.subList(answering, 3).forEach(SimMachine::start);
+    cluster.proxies.get(2).start();
     cluster.awaitReady();
     assertCounts(feed);
   }

@@ -77,19 +77,7 @@ final class CatalogReader {
           "as many proxies give one catalog as another; start those that are down, or copy the"
               + " newest settings.json into this folder");
     }
-    if (sides.get(0).size() == FEWEST_VOICES && hasRevokedVoice(sides.get(0))) {
-      throw new IOException(
-          "one proxy says that another which answers is revoked; start those that are down, or copy the"
-              + " newest settings.json into this folder");
-    }
     return sides.get(0).get(0);
-  }
-
-  private boolean hasRevokedVoice(List<Current> side) {
-    return answers.values().stream()
-        .flatMap(each -> each.catalog().revoked().stream())
-        .filter(answers::containsKey)
-        .anyMatch(name -> side.contains(answers.get(name)));
   }
 
   /** The answers in groups with the same catalog, the largest first. */

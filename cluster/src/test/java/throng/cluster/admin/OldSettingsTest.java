@@ -62,11 +62,6 @@ class OldSettingsTest extends StubbedCluster {
   @Test
   void twoThievesDoNotWinATie() throws IOException {
     run("proxy-4");
-    twoThievesDoNotBeatOneProxyThatHasRevokedThem();
-  }
-
-  @Test
-  void twoThievesDoNotBeatOneProxyThatHasRevokedThem() throws IOException {
     shownByThieves = forged(created);
 
     try (AdminClient admin = AdminClient.open(old)) {
