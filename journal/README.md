@@ -365,6 +365,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-52: `coverage` forgets a loss that is three minutes old](bug-cover-52-an-old-loss-is-rescaled.md)
 - [cover-53: a quiet partition excuses a dead one](bug-cover-53-a-quiet-partition-excuses-a-dead-one.md)
 - [cover-54: a JSON request that is sent again reads as lost](bug-cover-54-a-resent-request-reads-lost.md)
+- [cover-55: a second deploy that lacks phones read complete](bug-cover-55-a-second-deploy-that-lacks-phones.md)
 
 ### Leaks and ways in
 

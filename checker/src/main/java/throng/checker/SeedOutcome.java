@@ -70,7 +70,7 @@ public record SeedOutcome(
   /**
    * A fault that strikes only once must serve its purpose. One drawn at random may be too brief.
    */
-  static Set<String> neededBy(Schedule schedule) {
+  static Set<String> neededBy(LoadPlan plan, Schedule schedule) {
     Set<String> needed = new HashSet<>(SERVICE);
     PURPOSES.forEach(
         (kind, figure) -> {
@@ -78,6 +78,10 @@ public record SeedOutcome(
             needed.add(figure);
           }
         });
+    // The unruly feeds keep the whole area from being complete, and only then is it owed a number.
+    if (schedule.isOnceEach() && schedule.uses(FaultKind.DEAD_FEED) && !plan.unruly()) {
+      needed.add("coverages_demanded");
+    }
     return needed;
   }
 

@@ -302,14 +302,14 @@ class OptOutCheckTest {
     assertThat(check(NUMBER + "\nnobody").phone("bob")).isNotEqualTo(Feed.NO_PHONE);
   }
 
-  @ParameterizedTest
-  @CsvSource({"+49 30 123456, 030123456", "011 15 2345 6789, +5491123456789"})
+  @Test
   @ExpectedToFail("leak-26: with no country, some numbers miss their opt-out in another form")
-  void aNumberIsExcludedWithAndWithoutItsCountrysCode(String line, String sent) throws IOException {
+  void aNumberIsExcludedWithAndWithoutItsCountrysCode() throws IOException {
     OptOutCheck check = new OptOutCheck(new PhoneHash(KEY, ""));
-    OptOutNames list = names(line);
+    OptOutNames list = names("+49 30 123456\n011 15 2345 6789");
 
-    assertThat(check.add(() -> list, () -> list)).accepts(check.phone(sent));
+    assertThat(check.add(() -> list, () -> list))
+        .accepts(check.phone("030123456"), check.phone("+5491123456789"));
   }
 
   @Test

@@ -26,11 +26,15 @@ import throng.protocol.BlockReader.StoredEpoch;
  * phones that were there, and differs from their number by a holdback that varies.
  */
 public final class ManifestPartCheck {
-  /** Those with a rule here, or in {@link CatalogCheck} or {@link PatchCheck}. */
+  /**
+   * Those with a rule here, or in {@link CatalogCheck} or {@link PatchCheck}. The lag of expiry
+   * counts epochs, and says nothing of phones.
+   */
   static final List<ManifestPart<?>> CHECKED =
       List.of(
           ManifestPart.CATALOG,
           ManifestPart.ESTIMATOR,
+          ManifestPart.EXPIRY_LAG,
           ManifestPart.COMPLETENESS,
           ManifestPart.VAGUE_PHONES,
           ManifestPart.IN_BLANK_TILES,
