@@ -127,6 +127,8 @@ of the time. [The manual](../README.md#docs) has today's.
 - [The same tally in Flink, behind Kafka](flink.md)
 - [Checking every answer of a benchmark](checking-every-answer.md)
 - [The tests that changed for 0.6.0](review-of-tests-changed-for-0.6.0.md)
+- [The limits that were proposed for 0.6.0](review-of-limits-for-0.6.0.md)
+- [Real input, from end to end](real-input-from-end-to-end.md)
 
 ## Bugs
 

@@ -1,14 +1,11 @@
 # leak-17: two stolen proxy keys mislead a client with old settings
 
-Split from [leak-10](bug-leak-10-limits-of-privacy-and-keys.md). Partly fixed.
+Split from [leak-10](bug-leak-10-limits-of-privacy-and-keys.md). **Open.**
 
-**Cause.** A feed or operator believed the list of proxies that most gave, and at least two. [stolen-proxy-key.md](stolen-proxy-key.md) has the options that lost.
+**Cause.** A feed or operator believes the list of proxies that most give, and at least two. [stolen-proxy-key.md](stolen-proxy-key.md) has the options that lost.
 
-**Fix.** Two voices no longer settle a dispute. A feed needs three if any proxy names other proxies, and an operator if any proxy says that one of the two is revoked. So one honest answer stops two thieves.
-
-**Tests.** `StolenKeyTest.twoThievesDoNotWinWhileAnyHonestProxyAnswers` and `OldSettingsTest.twoThievesDoNotBeatOneProxyThatHasRevokedThem`.
-
-**Cost.** One thief can keep a client with old settings from starting, while only two honest proxies answer.
+**A fix that was undone** (e02e7e55). Two voices no longer settled a dispute: a feed needed three if any proxy named other proxies, and an operator if any said that one of the two was revoked. So one honest answer stopped two thieves.
+But among three proxies, one thief could then lock the operator out, by calling an honest proxy revoked. `AdminClientTest.aCatalogThatOneProxyAloneGivesReachesNoFeedsSettings` showed that. One stolen key is likelier than two.
 
 ## What is left
 

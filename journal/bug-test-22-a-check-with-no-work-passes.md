@@ -15,3 +15,5 @@ In that run the unruly feeds keep the whole area from ever being complete. It no
 **Tests.** `SeedOutcomeTest`. `PlantedBugsIT` runs that bug and one more in CI, and fails if any patch no longer applies.
 
 **Cost.** A run with too few phones for a coverage now fails with those faults.
+
+**Still open,** as an independent review noted: with the unruly feeds, a dead feed's run needs some coverage to check, but can pass with none that was demanded. The other 36 planted bugs were not run again.
