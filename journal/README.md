@@ -368,6 +368,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-53: a quiet partition excuses a dead one](bug-cover-53-a-quiet-partition-excuses-a-dead-one.md)
 - [cover-54: a JSON request that is sent again reads as lost](bug-cover-54-a-resent-request-reads-lost.md)
 - [cover-55: a second deploy that lacks phones read complete](bug-cover-55-a-second-deploy-that-lacks-phones.md)
+- [cover-56: three losses read complete, though the promises don't excuse them](bug-cover-56-losses-that-the-promises-do-not-excuse.md)
 
 ### Leaks and ways in
 

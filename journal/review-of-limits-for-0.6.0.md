@@ -51,3 +51,17 @@ Two of these need more:
 | ops-46 | A link's proof that is a minute old | The check could measure again. No wrong pass has been shown. | Renew the proof in `--check`, as it now scrubs. |
 | [core-8](bug-core-8-full-disk-never-expires.md) | The feed clock | Nothing was tried, and the proxies know the feed's time and the retention. | Apply a shorter retention at once, from the newest decided epoch, by the call that writes nothing. Gaps would cost a replay its rows. |
 | [feed-48](bug-feed-48-a-false-offset-hides-later-batches.md) | A slightly false offset | The input is the same only on a compacted or transactional topic. | Read `cleanup.policy` where that is allowed, and probe the gap with `read_uncommitted`. Check a first batch against the committed offset. |
+
+## The changed promises and checks
+
+A second reviewer, also a model that wrote none of the code, read these against 0.5.0. It ran nothing.
+
+| Change | Verdict |
+|---|---|
+| `null` after a sudden fall; P7's wording; no coverage owed on newly served ground | Weaker, as the fixes required. P3 does not yet state the last. |
+| `CompletenessCheck` waives that coverage for whole tiles | **Looser, and not required.** It should waive it only for areas that touch the ground. This is part of test-25. |
+| `ManifestPartCheck` accepts the lag of expiry | As strict for privacy. No rule checks its value. |
+| A successor with 85% or 75%; ground "last noted"; a brief run that is killed | Weaker, and not required. They are now [cover-56](bug-cover-56-losses-that-the-promises-do-not-excuse.md). |
+| The range's one exception became "some areas" | Weaker. Those areas are the open bugs est-67 and est-70. |
+| A new source that dies; another town's successor; 160 phones in each tile | Bugs, in cover-43 |
+| The new lines of `limits.md`, on clocks, pipes, outlines and `blur` | Limits. The missed ranges of est-70 are still a bug. |
