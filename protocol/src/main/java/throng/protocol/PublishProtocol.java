@@ -29,7 +29,7 @@ public final class PublishProtocol {
   /** A manifest is far shorter than a catalog. */
   private static final int MAX_TIP_BYTES = MAX_SIGNED_BYTES + (1 << 20);
 
-  private static final int MAX_TIME_BYTES = 1024;
+  private static final int MAX_SMALL_BYTES = 1024;
 
   /** A signed {@link Notice}, sent to every server. A server keeps the highest. */
   public static final RpcMethod<Signed, Empty> NOTICE =
@@ -80,17 +80,21 @@ public final class PublishProtocol {
   /** The server's clock. It can only keep proxies that all start together from trusting theirs. */
   public static final RpcMethod<Empty, AdminProtocol.Time> CLOCK =
       RpcMethod.of(15, "read-clock", Empty.class, AdminProtocol.Time.class, Role.PROXY)
-          .replyingWithin(MAX_TIME_BYTES);
+          .replyingWithin(MAX_SMALL_BYTES);
 
   /** The newest decided expiry mark, and the newest manifest that was published before it. */
   public record Expiry(long expiredBefore, ManifestId published) {}
+
+  /** Whether the server can't write. One of release 0.5.0 never says so. */
+  public record Fullness(boolean full) {}
 
   /**
    * Sent while nothing can be published, since full disks take no manifest until something has
    * expired. Nothing is written, and only a server that can't write heeds it.
    */
-  public static final RpcMethod<Expiry, Empty> EXPIRY =
-      RpcMethod.of(16, "publish-expiry", Expiry.class, Empty.class, Role.PROXY);
+  public static final RpcMethod<Expiry, Fullness> EXPIRY =
+      RpcMethod.of(16, "publish-expiry", Expiry.class, Fullness.class, Role.PROXY)
+          .replyingWithin(MAX_SMALL_BYTES);
 
   private PublishProtocol() {}
 }

@@ -195,6 +195,7 @@ public final class ProxyService implements Service {
     context
         .router()
         .on(ProxyProtocol.CLOAK, new Cloaker(context, peers, geographies, secret)::cloak);
+    publisher = new Publisher(context, signingKey, clock, ledgerClient, storage, reconciler);
     sealer =
         new Sealer(
             context,
@@ -205,8 +206,8 @@ public final class ProxyService implements Service {
             leaderCheck,
             holder.activity(),
             geographies,
-            secret);
-    publisher = new Publisher(context, signingKey, clock, ledgerClient, storage, reconciler);
+            secret,
+            publisher::storageIsFull);
     directory = new SourceDirectory(ledgerClient);
     context
         .router()

@@ -90,7 +90,7 @@ public final class FakeStorage {
             PublishProtocol.EXPIRY,
             expiry -> {
               offeredMark = expiry.expiredBefore();
-              return Empty.VALUE;
+              return new PublishProtocol.Fullness(refusingNotices);
             });
     context.router().answer(PublishProtocol.TIP, any -> claims.getOrDefault(name, tip(name)));
     context.router().answer(ReadProtocol.SUMMARIES, read -> summaries(read.request()));

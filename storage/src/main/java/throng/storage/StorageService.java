@@ -200,12 +200,12 @@ public final class StorageService implements Service {
                 !forks.isConfirmed()));
   }
 
-  private Empty makeRoom(PublishProtocol.Expiry expiry) {
-    if (store.disk().problem().isPresent()
-        && store.chain().ancestry(expiry.published()) != Ancestry.CONFLICTING) {
+  private PublishProtocol.Fullness makeRoom(PublishProtocol.Expiry expiry) {
+    boolean full = store.disk().problem().isPresent();
+    if (full && store.chain().ancestry(expiry.published()) != Ancestry.CONFLICTING) {
       store.chain().offerMark(expiry.expiredBefore());
     }
-    return Empty.VALUE;
+    return new PublishProtocol.Fullness(full);
   }
 
   private void answerReaders(Router router) {

@@ -70,7 +70,7 @@ class FullDiskTest {
 
     offer(all, mark, new ManifestId(newest.epoch(), Digest.NONE));
     assertThat(StorageCluster.files(server, span + ".manifests")).hasSize(1);
-    offer(all, mark, newest);
+    assertThat(offer(all, mark, newest)).allMatch(PublishProtocol.Fullness::full);
     assertThat(all).allMatch(each -> StorageCluster.files(each, span + ".manifests").isEmpty());
 
     all.forEach(each -> cluster.device(each).set(FaultyDevice.Fault.NONE));
@@ -86,17 +86,23 @@ class FullDiskTest {
     cluster.publish(2 * SPAN + 3);
     cluster.world.runFor(10_000);
 
-    offer(List.of(server), cluster.nextEpoch(), cluster.anchored("").anchor());
+    assertThat(offer(List.of(server), cluster.nextEpoch(), cluster.anchored("").anchor()))
+        .noneMatch(PublishProtocol.Fullness::full);
 
     cluster.checkReads();
     assertThat(StorageCluster.files(server, cluster.placement().span(FIRST) + ".manifests"))
         .hasSize(1);
   }
 
-  private void offer(List<SimMachine<StorageService>> servers, long mark, ManifestId published) {
+  private List<PublishProtocol.Fullness> offer(
+      List<SimMachine<StorageService>> servers, long mark, ManifestId published) {
     PublishProtocol.Expiry expiry = new PublishProtocol.Expiry(mark, published);
-    servers.forEach(each -> cluster.asProxy(each, PublishProtocol.EXPIRY, expiry));
+    List<PublishProtocol.Fullness> replies =
+        servers.stream()
+            .map(each -> cluster.asProxy(each, PublishProtocol.EXPIRY, expiry))
+            .toList();
     cluster.world.runFor(5000);
+    return replies;
   }
 
   @Test

@@ -58,6 +58,10 @@ public final class Publisher {
   private long noticed = Epochs.NONE;
 
   private long expiryOfferedAt = Long.MIN_VALUE;
+
+  /** The oldest release when a server last said that it can't write. */
+  private long fullAt = Epochs.NONE;
+
   private boolean recording;
   private @Nullable String problem;
 
@@ -89,10 +93,17 @@ public final class Publisher {
 
   /** Why the oldest release is still unpublished, if this proxy has tried. */
   public Optional<String> problem() {
+    return Optional.ofNullable(isOldest(problemEpoch) ? problem : null);
+  }
+
+  /** Whether the oldest release has long been waiting, and a server says that it can't write. */
+  public boolean storageIsFull() {
+    return isOldest(fullAt);
+  }
+
+  private boolean isOldest(long epoch) {
     List<Release> unpublished = ledgerClient.now().unpublished();
-    boolean stands =
-        !unpublished.isEmpty() && unpublished.get(0).decision().epoch() == problemEpoch;
-    return Optional.ofNullable(stands ? problem : null);
+    return !unpublished.isEmpty() && unpublished.get(0).decision().epoch() == epoch;
   }
 
   /** Starts whatever is due. */
@@ -190,12 +201,13 @@ public final class Publisher {
     PublishProtocol.Expiry expiry =
         new PublishProtocol.Expiry(
             now.last().expiredBefore(), now.unpublished().get(0).decision().manifest().parent());
+    long stuck = oldest;
     for (Node server : ledgerClient.catalog().nodes(Role.STORAGE)) {
       loop.when(
           context
               .network()
               .call(server, PublishProtocol.EXPIRY, expiry, PublishProtocol.CALL_MILLIS),
-          taken -> {},
+          its -> fullAt = its.full() ? stuck : fullAt,
           failure -> {});
     }
   }

@@ -28,6 +28,7 @@ final class EpochChoice {
   private final Catalog catalog;
   private final LedgerState ledgerState;
   private final Map<String, Inventory> inventories;
+  private final long leastMark;
   private final long oldest;
   private final Optional<TallyPlan> carrying;
 
@@ -39,6 +40,7 @@ final class EpochChoice {
       Catalog catalog,
       LedgerState ledgerState,
       long through,
+      long leastMark,
       Map<String, Inventory> inventories) {
     this.parameters = parameters;
     this.clock = clock;
@@ -46,6 +48,7 @@ final class EpochChoice {
     this.catalog = catalog;
     this.ledgerState = ledgerState;
     this.inventories = inventories;
+    this.leastMark = leastMark;
     oldest = HolderSurvey.oldest(inventories);
     carrying = carrying();
     draft =
@@ -141,6 +144,7 @@ final class EpochChoice {
   private EpochDraft draft(long epoch) {
     int admitted = HolderSurvey.admitted(epoch, inventories);
     return new EpochDraft(epoch, admitted, parameters, catalog, ledgerState)
+        .expiringBefore(leastMark)
         .fitting(inventories.values());
   }
 

@@ -41,9 +41,15 @@ record EpochDraft(
     Catalog catalog,
     LedgerState before,
     boolean forgetsVisitors,
-    boolean keepsShed) {
+    boolean keepsShed,
+    long leastMark) {
   EpochDraft(long epoch, int admitted, Parameters parameters, Catalog catalog, LedgerState before) {
-    this(epoch, admitted, parameters, catalog, before, false, false);
+    this(epoch, admitted, parameters, catalog, before, false, false, Epochs.NONE);
+  }
+
+  EpochDraft expiringBefore(long mark) {
+    return new EpochDraft(
+        epoch, admitted, parameters, catalog, before, forgetsVisitors, keepsShed, mark);
   }
 
   /**
@@ -59,7 +65,7 @@ record EpochDraft(
         admitted < Shedding.ALL
             && Parameters.isLongCarry(rules().carryMillis())
             && inventories.stream().noneMatch(Inventory::tablesFull);
-    return new EpochDraft(epoch, admitted, parameters, catalog, before, forgets, keeps);
+    return new EpochDraft(epoch, admitted, parameters, catalog, before, forgets, keeps, leastMark);
   }
 
   /** An hour has one set of rules, even if a change for it is decided only after it has begun. */
@@ -144,7 +150,7 @@ record EpochDraft(
   Manifest manifest(Map<Integer, Digest> blocks, EpochTotals.V2 totals) {
     Manifest last = before.last();
     ManifestId parent = last == null ? new ManifestId(Epochs.NONE, Digest.NONE) : last.id();
-    ExpiryMark mark = new ExpiryMark(parameters, catalog);
+    ExpiryMark mark = new ExpiryMark(parameters, catalog, leastMark);
     return Manifest.of(
         epoch,
         parent,

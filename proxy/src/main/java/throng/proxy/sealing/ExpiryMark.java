@@ -1,6 +1,7 @@
 package throng.proxy.sealing;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import org.jspecify.annotations.Nullable;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
@@ -14,8 +15,10 @@ import throng.model.RuleChange;
 /**
  * The epoch before which all has expired. It gains at most a minute with each decision, so that no
  * wrong clock can empty the history, but follows a shorter retention at once.
+ *
+ * @param least what {@link #forRoom} gave, or {@link Epochs#NONE}
  */
-record ExpiryMark(Parameters parameters, Catalog catalog) {
+record ExpiryMark(Parameters parameters, Catalog catalog, long least) {
   private static final long CATCH_UP_MILLIS = 60_000;
   private static final long HOUR_MILLIS = 3_600_000;
 
@@ -27,21 +30,43 @@ record ExpiryMark(Parameters parameters, Catalog catalog) {
   long at(long epoch, @Nullable Manifest last) {
     return last == null
         ? due(epoch)
-        : Math.max(last.expiredBefore(), due(epoch) - lag(epoch, last));
+        : Longs.max(least, last.expiredBefore(), due(epoch) - lag(epoch, last));
+  }
+
+  /**
+   * A mark that frees an hour while a replay waits for full storage, or {@link Epochs#NONE}. It
+   * follows the feeds for an hour past the last decision. A shorter retention counts at once, since
+   * the replay may never reach its hour.
+   */
+  long forRoom(Manifest last, long closed) {
+    long next = last.epoch() + 1;
+    long now = Longs.constrainToRange(closed, next, next + hour());
+    long retention = Math.min(retentionMillis(now), catalog.retentionAt(parameters, Epochs.MAX));
+    long lag = lag(next, last);
+    long mark = Math.min(next, due(now, retention) - lag);
+    // A lag that only the mark shows would be forgotten.
+    return (lag == 0 || statesLag()) && mark >= last.expiredBefore() + hour() ? mark : Epochs.NONE;
   }
 
   /** An epoch's totals, with its lag if the next decision could not tell that from the mark. */
   EpochTotals.V2 statedIn(EpochTotals.V2 totals, long epoch, @Nullable Manifest last) {
     long lag = last == null ? 0 : lag(epoch, last);
-    return lag > Math.max(0, due(epoch) - at(epoch, last))
-            && catalog.get(CatalogPart.CLUSTER_VERSION) >= FIRST_VERSION_WITH_LAG
+    return lag > Math.max(0, due(epoch) - at(epoch, last)) && statesLag()
         ? totals.with(ManifestPart.EXPIRY_LAG, Ints.saturatedCast(lag))
         : totals;
   }
 
+  private boolean statesLag() {
+    return catalog.get(CatalogPart.CLUSTER_VERSION) >= FIRST_VERSION_WITH_LAG;
+  }
+
   private long due(long epoch) {
+    return due(epoch, retentionMillis(epoch));
+  }
+
+  private long due(long epoch, long retentionMillis) {
     Epochs epochs = parameters.epochs();
-    return epochs.at(epochs.endMillis(epoch) - retentionMillis(epoch));
+    return epochs.at(epochs.endMillis(epoch) - retentionMillis);
   }
 
   /** The epochs that were skipped, as by a wrong clock, less those that decisions have made up. */

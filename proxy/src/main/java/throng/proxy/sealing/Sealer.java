@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.client.wire.Shedding;
@@ -40,6 +41,7 @@ public final class Sealer {
   private final LedgerClient ledgerClient;
   private final LedgerReconciler reconciler;
   private final LeaderCheck leaderCheck;
+  private final BooleanSupplier storageIsFull;
   private final StandInTurn standInTurn;
   private final Proposer proposer;
   private final TallyRace.Means means;
@@ -56,7 +58,9 @@ public final class Sealer {
       LeaderCheck leaderCheck,
       SealerActivity activity,
       GeographyCache geographies,
-      HoldbackSecret secret) {
+      HoldbackSecret secret,
+      BooleanSupplier storageIsFull) {
+    this.storageIsFull = storageIsFull;
     this.clock = clock;
     this.ledgerClient = ledgerClient;
     this.reconciler = reconciler;
@@ -111,7 +115,7 @@ public final class Sealer {
         && reconciler.noticed() > state.lastEpoch()
         && (!state.recovered() || !clock.hasDeadlines())) {
       underWay = skip(state, reconciler.noticed());
-    } else if (leading && Backlog.full(state)) {
+    } else if (leading && Backlog.full(state) && markForRoom(state) == Epochs.NONE) {
       keepExpiring(state);
     } else if (through <= Math.max(state.lastEpoch(), sealing.emptyThrough)) {
       standInTurn.reset();
@@ -153,7 +157,7 @@ public final class Sealer {
   private CompletableFuture<?> seal(Sealing current, long through, boolean leading) {
     long catalog = ledgerClient.catalog().version();
     return current
-        .attempt(through, leading)
+        .attempt(through, leading, markForRoom(ledgerClient.now()))
         .thenCompose(
             made ->
                 made.<CompletableFuture<?>>map(
@@ -170,6 +174,17 @@ public final class Sealer {
         underWay = proposer.append(gap);
       }
     }
+  }
+
+  /**
+   * The mark that the next release needs to make room in full storage, or {@link Epochs#NONE}.
+   * Under the feed clock no epoch is ever lost, so no gap can carry it.
+   */
+  private long markForRoom(LedgerState state) {
+    return clock.hasDeadlines() || state.last() == null || !storageIsFull.getAsBoolean()
+        ? Epochs.NONE
+        : new ExpiryMark(parameters, ledgerClient.catalog(), Epochs.NONE)
+            .forRoom(state.last(), clock.closed());
   }
 
   /** Makes a gap of every undecided epoch up to one. */

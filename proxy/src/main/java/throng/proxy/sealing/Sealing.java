@@ -65,8 +65,11 @@ final class Sealing {
     race.cancel(false);
   }
 
-  /** Gives the next release, or none if that should be tried again a little later. */
-  CompletableFuture<Optional<Release>> attempt(long through, boolean leading) {
+  /**
+   * Gives the next release, or none if that should be tried again a little later. Its expiry mark
+   * is at least {@code leastMark}.
+   */
+  CompletableFuture<Optional<Release>> attempt(long through, boolean leading, long leastMark) {
     LedgerState state = ledgerClient.now();
     byte[] last =
         state.lastDecision().map(Decision::withoutMemory).map(Decision::encode).orElse(null);
@@ -77,17 +80,24 @@ final class Sealing {
         .among(roll.awaited())
         .thenCompose(
             late -> {
-              EpochChoice choice = choose(state, through, roll);
+              EpochChoice choice = choose(state, through, leastMark, roll);
               return late.isEmpty() || choice.isSettled()
                   ? completedFuture(choice)
-                  : roll.ended().thenApply(all -> choose(state, through, roll));
+                  : roll.ended().thenApply(all -> choose(state, through, leastMark, roll));
             })
         .thenCompose(choice -> seal(roll, choice, through, leading));
   }
 
-  private EpochChoice choose(LedgerState state, long through, RollCall roll) {
+  private EpochChoice choose(LedgerState state, long through, long leastMark, RollCall roll) {
     return new EpochChoice(
-        parameters, clock, peers, ledgerClient.catalog(), state, through, roll.inventories());
+        parameters,
+        clock,
+        peers,
+        ledgerClient.catalog(),
+        state,
+        through,
+        leastMark,
+        roll.inventories());
   }
 
   private CompletableFuture<Optional<Release>> seal(
