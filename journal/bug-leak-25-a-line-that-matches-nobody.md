@@ -77,4 +77,20 @@ Digits with nothing between them have no readings to tell apart. Two numbers of 
 
 **Cost.** A list takes about twice as long to read: 2.3 µs of CPU for a number with spaces became 4.8, on a busy machine. With a list and no country, checking a report's plain number went from 0.3 to 0.7 µs.
 
-**Still open,** as a model tester found: a footer with a digit, such as `Records:1`, lets text names pass a list of numbers. `OptOutCheckTest.norDoesAFooterWithADigitVouchForAnId` is marked.
+## Headings and footers with a digit
+
+A model tester found that a footer such as `Records:1` let all text names pass a list of numbers. A bare count did the same for phone numbers, under a list of IMSIs or UUIDs.
+
+**Cause.** One line vouched for its whole kind, and only known footers were left out.
+
+**Fix.** `ListedKinds` needs no list of footers. Among names of another kind, a text or a number of under seven digits vouches only for names that differ from it in their digits.
+Ten such shapes are taken for ids, and vouch for all text. So does the line `# any text`.
+
+| Weighed | Why not |
+|---|---|
+| Ignore the first and last lines | Joined lists have footers in the middle. |
+| Let quotes vouch | Some programs quote every cell, and others every text. |
+
+**Tests.** `OptOutCheckTest.norDoesAFooterWithADigitVouchForAnId`, `noHeadingOrFooterVouchesForAnotherKindWhereverItStands` and `aListOfNumbersAndTextsChecksBoth`.
+
+**Cost.** A list with numbers and only a few random text ids needs `# any text`. Until then other such ids are `invalid`, and the message names that line.

@@ -45,14 +45,34 @@ and a report is also looked up without its own. Two numbers that differ only in 
 Taking the code off every possible number, in the hash that is sent, would also mend k. But it merges those Brazilian subscribers.
 It also changes the hash of a plain name, so a feed of 0.5.0 beside a new one would make that phone two.
 
+## Opt-outs that still missed
+
+A model tester found the first three, and [the review](review-of-limits-for-0.6.0.md) named the fix of the last. Each has a test in `OptOutCheckTest`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With no country, `+49 30 123456` missed `030123456`. | Only 11 digits or more could have a code. | A plus states a code at any length. So does the library, for 9 or 10 digits. |
+| `011 15 2345 6789` missed `+5491123456789`. So did Russia's 8 and Hungary's 06. | Only a prefix of zeros came off. | `NationalForms` has the other prefixes. A test holds it against every region of the library. |
+| A kept hash of `+447700900001` missed a later `07700 900001`. | The national hash was kept only if it was listed already. | It is always kept. A process's feeds share what they keep, so it outlives a reconnect. |
+| Under an older key, another process's hash of `+52 1…` missed `+52…`. | The list had only the hash of its own spelling. | It also has those of the three countries' other forms, and of a foreign number after the country's exit code. |
+
+Of 239,187 random mobile numbers from all regions, each now meets its national form. So does each without its plus, but for five islands' numbers, which have only 8 digits with their code.
+
+## Two spellings under an older key
+
+`PhoneHash` remembers the hash that each phone was first sent by, and sends that for its other spellings too. A phone with one spelling keeps its hash, so an upgrade makes no phone two.
+Plain names are remembered too, or else ten plain rows before ten `sip:` rows would still be 20 phones. `SpellingsTest.twoSpellingsAreOnePhoneUnderAnOlderKeyToo` shows it.
+
+**Cost.** Under an older key a feed gives this up to an eighth of its heap. Among a million phones, hashing a name went from about 0.25 to 0.7 µs of CPU, on a busy machine. A newer key pays neither.
+
 ## What is left
 
-Each has a test in `SpellingsTest` or `OptOutCheckTest` that is expected to fail.
+Each has a test in `SpellingsTest` or `OptOutCheckTest` that is expected to fail. The first two end with `cert rotate`.
 
-- An upgraded cluster counts two such spellings as two phones towards k, until `cert rotate`. So does a feed of 0.5.0.
-- Until then, a hash of such a spelling that a library caller took from another feed misses its opt-out, if the list spells the phone otherwise. So it did in 0.5.0.
-- With no `--country`, a number that the library does not list as mobile is two phones with and without its country's code. Its opt-out holds.
+- Under an older key, two spellings that come through different feeds or JSON requests are two phones towards k. So they are in a feed of 0.5.0, or one with more phones than it can remember.
+  A feed that sees only `sip:39…` has the same input whether its neighbour sends `+39…`, or is of 0.5.0 and sends `sip:39…`. Those need different hashes.
+- Under an older key, a hash that a library caller took from another process misses its opt-out, if its name was wrapped, as in `sip:39…@host`, and the list spells the phone otherwise. So it did in 0.5.0.
+  The host is free text, so the list can't be hashed forward.
+- With no `--country`, a number that the library does not list as mobile is two phones with and without its country's code. It could be any country's.
+  Its opt-out holds, except for another process's hash of it with the code, under a list that has it without.
 - `007` and `7` are one phone. The same two rows come from two phones, and from one phone whose second file went through a spreadsheet. Merging can lower a count, and splitting can break k.
-
-**Opt-outs still miss with no `--country`,** as a model tester found. `+49 30 123456` misses `030123456`, and `011 15 2345 6789` misses `+5491123456789`.
-A kept hash of `+447700900001` misses a later `07700 900001`, since `OptOutCheck` keeps the national hash only if it is already listed. `OptOutCheckTest` has a marked test of each.

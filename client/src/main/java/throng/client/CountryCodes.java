@@ -89,8 +89,7 @@ final class CountryCodes {
   /** Whether a text is as long as a whole number that is dialled in a country. */
   static boolean isNumber(String text, String country) {
     try {
-      return NUMBERS.isPossibleNumberWithReason(NUMBERS.parse(text, country))
-          == ValidationResult.IS_POSSIBLE;
+      return fits(NUMBERS.parse(text, country));
     } catch (NumberParseException e) {
       return false;
     }
@@ -110,10 +109,7 @@ final class CountryCodes {
       String name =
           (isHome ? "" : String.valueOf(number.getCountryCode())) + number.getNationalNumber();
       // Operators issue numbers that the library has yet to list.
-      boolean unlisted =
-          isHome
-              && dialled.startsWith("+")
-              && NUMBERS.isPossibleNumberWithReason(number) == ValidationResult.IS_POSSIBLE;
+      boolean unlisted = isHome && dialled.startsWith("+") && fits(number);
       if (name.length() < digits.length() && (unlisted || NUMBERS.isValidNumber(number))) {
         // What is left must get the same name as when it is written alone.
         return asDialledIn(country, name);
@@ -127,26 +123,34 @@ final class CountryCodes {
    * number with one. Ids that are counted up seldom are.
    */
   private static String withoutAnyCode(String digits) {
-    return international(digits)
+    return international(digits, MIN_DIGITS)
         .filter(Dialling::isMobile)
         .map(number -> withoutAnyCode(Long.toString(number.getNationalNumber())))
         .orElse(digits);
   }
 
-  /** What follows a country's code, if a name is such a code and a number of a fitting length. */
-  static Optional<String> national(String name) {
-    return name.length() > MIN_DIGITS && Spellings.DIGIT.matchesAllOf(name)
-        ? international(name)
-            .filter(
-                number ->
-                    NUMBERS.isPossibleNumberWithReason(number) == ValidationResult.IS_POSSIBLE)
-            .map(number -> Long.toString(number.getNationalNumber()))
-            .filter(digits -> digits.length() > Spellings.FEWEST_DIGITS)
-        : Optional.empty();
+  /**
+   * What follows a country's code, if some digits are such a code and a number of a fitting length.
+   * Few digits are often so by chance. Unless they had a plus, the library must list them.
+   */
+  static Optional<String> national(String digits, boolean plus) {
+    return international(digits, plus ? Spellings.FEWEST_DIGITS : IN_BLOCKS.lowerEndpoint())
+        .filter(
+            number ->
+                fits(number)
+                    || fits(
+                        number.setItalianLeadingZero(
+                            digits.startsWith(number.getCountryCode() + "0"))))
+        .filter(number -> plus || digits.length() > MIN_DIGITS || NUMBERS.isValidNumber(number))
+        .map(number -> Long.toString(number.getNationalNumber()));
   }
 
-  private static Optional<PhoneNumber> international(String digits) {
-    if (digits.length() < MIN_DIGITS || digits.length() > MAX_DIGITS) {
+  private static boolean fits(PhoneNumber number) {
+    return NUMBERS.isPossibleNumberWithReason(number) == ValidationResult.IS_POSSIBLE;
+  }
+
+  private static Optional<PhoneNumber> international(String digits, int fewest) {
+    if (digits.length() < fewest || digits.length() > MAX_DIGITS) {
       return Optional.empty();
     }
     for (int length = 1; length <= MAX_CODE_DIGITS; length++) {

@@ -8,6 +8,7 @@ import com.google.i18n.phonenumbers.NumberParseException;
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberType;
 import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -28,6 +29,9 @@ final class Dialling {
   private static final LoadingCache<Head, String> EXIT_CODES =
       CacheBuilder.newBuilder().maximumSize(20_000).build(CacheLoader.from(Head::exitCode));
 
+  private static final LoadingCache<String, String> USUAL_EXIT_CODES =
+      CacheBuilder.newBuilder().build(CacheLoader.from(Dialling::usualExitCode));
+
   /** 011, 0011, 010 and 810, where the country is not stated or a spreadsheet dropped the zeros. */
   private static final Pattern AFTER_USUAL_EXIT_CODE =
       Pattern.compile("(?:11|8?10)([1-9]\\d{10,12})");
@@ -38,9 +42,27 @@ final class Dialling {
    */
   private static final List<OtherForm> OTHER_FORMS =
       List.of(
-          new OtherForm("MX", "52", Pattern.compile("(?:1|4[45])([2-9]\\d{9})"), "$1"),
-          new OtherForm("AR", "54", Pattern.compile("([1-3]\\d{9})"), "9$1"),
-          new OtherForm("BR", "55", Pattern.compile("(?<a>[1-9]{2})([6-9]\\d{7})"), "${a}9$2"));
+          new OtherForm(
+              "MX",
+              "52",
+              Pattern.compile("(?:1|4[45])([2-9]\\d{9})"),
+              "$1",
+              Pattern.compile("\\d{10}"),
+              List.of("521$0", "44$0")),
+          new OtherForm(
+              "AR",
+              "54",
+              Pattern.compile("([1-3]\\d{9})"),
+              "9$1",
+              Pattern.compile("9(\\d{10})"),
+              List.of("54$1")),
+          new OtherForm(
+              "BR",
+              "55",
+              Pattern.compile("(?<a>[1-9]{2})([6-9]\\d{7})"),
+              "${a}9$2",
+              Pattern.compile("(\\d\\d)9([6-9]\\d{7})"),
+              List.of("55$1$2")));
 
   private static final int TAIL_DIGITS = 4;
 
@@ -50,7 +72,21 @@ final class Dialling {
           .maximumSize(100_000)
           .build(CacheLoader.from(Head::beginsValidBlock));
 
-  private record OtherForm(String country, String code, Pattern national, String current) {
+  /** {@code national} becomes {@code current}, and {@code back} becomes each of {@code others}. */
+  private record OtherForm(
+      String country,
+      String code,
+      Pattern national,
+      String current,
+      Pattern back,
+      List<String> others) {
+    void addOthers(String digits, List<String> to) {
+      Matcher match = back.matcher(digits);
+      if (match.matches()) {
+        others.forEach(other -> to.add(match.replaceFirst(other)));
+      }
+    }
+
     Optional<String> international(String digits) {
       Matcher match = national.matcher(digits);
       return match.matches() ? Optional.of(code + match.replaceFirst(current)) : Optional.empty();
@@ -112,6 +148,33 @@ final class Dialling {
       }
     }
     return digits;
+  }
+
+  /**
+   * The forms that these rules join to a number, and the first rules may keep apart. Takes its
+   * {@link #current} digits, with a code if it is not of that country.
+   */
+  static List<String> otherForms(String digits, String country) {
+    List<String> others = new ArrayList<>();
+    for (OtherForm form : OTHER_FORMS) {
+      if (digits.startsWith(form.code)) {
+        form.addOthers(digits.substring(form.code.length()), others);
+      }
+      if (country.equals(form.country)) {
+        form.addOthers(digits, others);
+      }
+    }
+    if (!country.isEmpty() && CountryCodes.national(digits, false).isPresent()) {
+      others.add(USUAL_EXIT_CODES.getUnchecked(country) + digits);
+    }
+    return others;
+  }
+
+  private static String usualExitCode(String country) {
+    PhoneNumber abroad = parse("+" + ABROAD, "").orElseThrow();
+    String dialled =
+        Spellings.DIGIT.retainFrom(NUMBERS.formatOutOfCountryCallingNumber(abroad, country));
+    return dialled.endsWith(ABROAD) ? dialled.replace(ABROAD, "") : "";
   }
 
   /** Whether the library lists a number, in this form or its {@link #current} one. */

@@ -81,7 +81,9 @@ public final class Feed implements AutoCloseable {
     this.loop = loop;
     parameters = settings.parameters();
     epochs = parameters.epochs();
-    names = new OptOutCheck(new PhoneHash(phoneKey, parameters.country()));
+    PhoneHash hash = new PhoneHash(phoneKey, parameters.country());
+    // A proxy must keep nothing of a request's phones.
+    names = run.origin().request() ? new OptOutCheck(hash) : OptOutCheck.shared(hash);
     listener = new GuardedListener(verdicts);
     session = new FeedSession(run, settings, loop, network, listener);
     filter = new ReportFilter(parameters, listener, session);

@@ -1,19 +1,39 @@
 package throng.client;
 
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /** Hashes a feed's names, in such a way that each hash can be checked against its opt-outs. */
 final class OptOutCheck {
+  private static final int HEAP_PARTS = 3;
+
+  /** A caller may keep hashes when it connects anew. They are keyed, so clusters can't clash. */
+  private static final PhoneMap OF_PROCESS = new PhoneMap(HEAP_PARTS);
+
   final PhoneHash hash;
-  private final PhoneAliases aliases = new PhoneAliases();
   private final List<Supplier<OptOutNames>> lists = new CopyOnWriteArrayList<>();
 
+  /**
+   * A caller may keep a hash, and the phone may opt out later. So this has the {@linkplain
+   * PhoneHash#alias alias} of each hash that was handed out, and under the numbers after the hash,
+   * its {@linkplain PhoneHash#national national} ones.
+   */
+  private final PhoneMap others;
+
   OptOutCheck(PhoneHash hash) {
+    this(hash, new PhoneMap(HEAP_PARTS));
+  }
+
+  private OptOutCheck(PhoneHash hash, PhoneMap others) {
     this.hash = hash;
+    this.others = others;
+  }
+
+  /** One that can also check the hashes that others of its kind have handed out. */
+  static OptOutCheck shared(PhoneHash hash) {
+    return new OptOutCheck(hash, OF_PROCESS);
   }
 
   /**
@@ -24,11 +44,25 @@ final class OptOutCheck {
    */
   LongPredicate add(Supplier<OptOutNames> latest, Supplier<OptOutNames> current) {
     lists.add(latest);
-    return phone -> {
-      OptOutNames names = current.get();
-      long alias = aliases.of(phone);
-      return names.excludes(alias) || (alias != phone && names.excludes(phone));
-    };
+    return phone -> excludes(current.get(), phone);
+  }
+
+  private boolean excludes(OptOutNames names, long phone) {
+    long alias = others.getOrDefault(phone, phone);
+    if (names.excludes(alias) || (alias != phone && names.excludes(phone))) {
+      return true;
+    }
+    for (int i = 1; i <= NationalForms.MOST; i++) {
+      long national = others.getOrDefault(phone + i, phone);
+      if (national == phone) {
+        break;
+      }
+      // Two numbers that differ only in their codes are two phones, so aliases don't count.
+      if (names.phones.contains(national)) {
+        return names.excludes(national);
+      }
+    }
+    return false;
   }
 
   /** See {@link Feed#phone}. */
@@ -40,35 +74,34 @@ final class OptOutCheck {
     if (lists.isEmpty()) {
       return phone;
     }
-    long alias = alias(name, phone);
+    long alias = hash.alias(name, phone);
     if (alias != phone) {
-      aliases.put(phone, alias);
+      others.keepFirst(phone, alias);
+    }
+    for (long national : hash.national(name)) {
+      // Another spelling with the same hash may have taken a place.
+      int i = 1;
+      while (i <= NationalForms.MOST && others.keepFirst(phone + i, national) != national) {
+        i++;
+      }
     }
     return canCheck(name) || isListed(phone) || isListed(alias) ? phone : Feed.NO_PHONE;
   }
 
-  private long alias(String name, long phone) {
-    OptionalLong national = hash.national(name);
-    // Two numbers that differ only in their countries' codes are two phones, so aliases don't
-    // count.
-    return national.isPresent()
-            && lists.stream().anyMatch(list -> list.get().phones.placeOf(national.getAsLong()) >= 0)
-        ? national.getAsLong()
-        : hash.alias(name, phone);
-  }
-
   /** Whether a phone that has opted out would be listed under this very name. */
   private boolean canCheck(String name) {
-    long listed = 0;
-    for (Supplier<OptOutNames> list : lists) {
-      listed |= list.get().kinds;
-    }
-    if (listed == 0) {
-      return true;
-    }
     long kinds = NameKinds.of(name, hash.country);
-    if ((kinds & listed) == 0) {
-      return false;
+    long listed = 0;
+    boolean covered = false;
+    boolean empty = true;
+    for (Supplier<OptOutNames> list : lists) {
+      ListedKinds its = list.get().kinds;
+      listed |= its.bits();
+      covered |= its.covers(name, kinds);
+      empty &= its.isEmpty();
+    }
+    if (!covered) {
+      return empty;
     }
     // A text around a listed number may be a spelling that the rules don't know.
     return (kinds & NameKinds.TEXT) == 0

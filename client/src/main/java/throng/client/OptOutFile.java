@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
@@ -18,13 +19,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * One reading of a list of opt-outs. Each line is a remark, or {@linkplain OptOutLine one name}.
  *
- * @param aliases the {@linkplain PhoneHash#listedAlias other hashes} of its names, and those of the
- *     other numbers that its lines may mean
- * @param kinds the {@link NameKinds} of its names, apart from words that head the others
+ * @param aliases the {@linkplain PhoneHash#listedAliases other hashes} of its names, and those of
+ *     the other numbers that its lines may mean
+ * @param kinds which names can be checked against it
  * @param whole whether it has the line {@link #END}, and no name after that
  */
-record OptOutFile(PhoneSet phones, PhoneSet aliases, long kinds, boolean whole) {
+record OptOutFile(PhoneSet phones, PhoneSet aliases, ListedKinds kinds, boolean whole) {
   static final String END = "# end";
+
+  /** Says that any text can be checked against the list, whatever else it has. */
+  private static final String ANY_TEXT = "# any text";
 
   /** So much text is hashed at a time, and no line may be longer. */
   private static final int BLOCK_BYTES = 1 << 18;
@@ -80,14 +84,15 @@ record OptOutFile(PhoneSet phones, PhoneSet aliases, long kinds, boolean whole) 
                 .formatted(maxNames));
       }
     }
-    long kinds = blocks.stream().mapToLong(block -> block.kinds).reduce(0, (a, b) -> a | b);
-    if ((kinds & NameKinds.ANY_NUMBER) != 0) {
+    ListedKinds.Builder kinds = new ListedKinds.Builder(true);
+    blocks.forEach(block -> kinds.addAll(block.kinds));
+    if (blocks.stream().anyMatch(block -> block.hasNumber)) {
       refuseDoubtfulLines(blocks);
     }
     return new OptOutFile(
         new PhoneSet(blocks.stream().map(block -> block.phones).toList()),
         new PhoneSet(blocks.stream().map(block -> block.aliases).toList()),
-        (kinds & ~NameKinds.WORD) == 0 ? kinds | blocks.get(0).headingKinds : kinds,
+        kinds.build(),
         blocks.stream()
             .filter(block -> block.ended || block.phones.length + block.aliases.length > 0)
             .map(block -> block.whole)
@@ -137,19 +142,15 @@ record OptOutFile(PhoneSet phones, PhoneSet aliases, long kinds, boolean whole) 
     final long[] phones;
     final long[] aliases;
     final DoubtfulLines doubtful = new DoubtfulLines();
+    final ListedKinds.Builder kinds;
     int lines;
-    long kinds;
-
-    /** Whether the list has had only words with no digit so far. */
-    boolean heading;
-
-    long headingKinds;
+    boolean hasNumber;
     boolean ended;
     boolean whole;
     @Nullable String fault;
 
     Block(String text, PhoneHash hash, boolean first) {
-      heading = first;
+      kinds = new ListedKinds.Builder(first);
       Hashes found = new Hashes(LongStream.builder(), LongStream.builder());
       text.lines()
           .takeWhile(line -> fault == null)
@@ -166,6 +167,8 @@ record OptOutFile(PhoneSet phones, PhoneSet aliases, long kinds, boolean whole) 
       if (Ascii.equalsIgnoreCase(name, END)) {
         whole = true;
         ended = true;
+      } else if (Ascii.equalsIgnoreCase(name, ANY_TEXT)) {
+        kinds.addAnyText();
       } else if (line.startsWith("# ") || CharMatcher.is('#').matchesAllOf(line)) {
         if (JOINED_TO_END.matcher(line).matches()) {
           fault = "has more after '# end'; put a line break between them";
@@ -178,31 +181,23 @@ record OptOutFile(PhoneSet phones, PhoneSet aliases, long kinds, boolean whole) 
 
     private void takeName(String name, boolean quoted, PhoneHash hash, Hashes found) {
       long kind = NameKinds.of(name, hash.country);
-      boolean word = (kind & NameKinds.WORD) != 0 && Spellings.DIGIT.matchesNoneOf(name);
       whole = false;
       if ((kind & NameKinds.TEXT) != 0 && TITLE.matcher(name).matches()) {
         // A phone that really has this name stays out all the same.
-        found.aliases.add(hash.of(name));
+        found.aliases.add(hash.listed(name));
         return;
       }
       fault = OptOutLine.fault(name, kind, quoted, hash.country).orElse(null);
-      heading &= word;
-      if (heading) {
-        headingKinds |= kind;
-      } else {
-        kinds |= word ? NameKinds.WORD : kind;
-      }
+      kinds.add(name, kind);
+      hasNumber |= (kind & NameKinds.ANY_NUMBER) != 0;
       if (!quoted) {
         doubtful.add(lines, name, kind, hash.country);
       }
       long listed = hash.listed(name);
       found.phones.add(listed);
-      long alias = hash.listedAlias(name, listed);
-      if (alias != listed) {
-        found.aliases.add(alias);
-      }
+      hash.listedAliases(name, listed, found.aliases);
       if ((kind & NameKinds.ANY_NUMBER) != 0 && fault == null) {
-        hash.national(name).ifPresent(found.aliases);
+        Arrays.stream(hash.national(name)).forEach(found.aliases);
         OptOutLine.shorterReadings(name, hash.country).stream()
             .mapToLong(hash::listed)
             .filter(shorter -> shorter != listed)

@@ -226,7 +226,7 @@ public final class OptOutList {
         new OptOutNames(
             list.phones().with(dropped),
             list.aliases().with(droppedAliases),
-            list.kinds() | (dropped.length == 0 ? 0 : latest().kinds));
+            dropped.length == 0 ? list.kinds() : list.kinds().plus(latest().kinds));
     Optional.ofNullable(names).ifPresent(next::keepMatchesOf);
     names = next;
     notes.accept(

@@ -6,20 +6,19 @@ import java.util.stream.IntStream;
 public final class OptOutNames {
   /** Why a report is invalid whose name is of a kind that no list has. */
   public static final String UNCHECKABLE =
-      "can't be checked against the opt-out list, which has no name of this kind; list phones as reports name them";
+      "can't be checked against the opt-out list, which has no name of this kind; list phones as reports name them, and add the line '# any text' if the list has both numbers and other ids";
 
   final PhoneSet phones;
 
   /** Other hashes of the same phones. */
   final PhoneSet aliases;
 
-  /** The {@link NameKinds} of all its names. */
-  final long kinds;
+  final ListedKinds kinds;
 
   /** By its place in the sets, whether a phone has reported. A late write only delays a note. */
   private final boolean[] matched;
 
-  OptOutNames(PhoneSet phones, PhoneSet aliases, long kinds) {
+  OptOutNames(PhoneSet phones, PhoneSet aliases, ListedKinds kinds) {
     this.phones = phones;
     this.aliases = aliases;
     this.kinds = kinds;

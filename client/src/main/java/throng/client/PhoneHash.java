@@ -1,10 +1,15 @@
 package throng.client;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.OptionalLong;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
 import throng.net.tls.PhoneKey;
 
 /**
@@ -12,9 +17,14 @@ import throng.net.tls.PhoneKey;
  * method takes a name in which {@link PhoneNames#problem} finds none.
  */
 public final class PhoneHash {
+  private static final int HEAP_PARTS = 8;
+
   final String country;
   private final HashFunction function;
   private final boolean firstRules;
+
+  /** Under the first rules: by its {@link #listed} hash, the hash that a phone is sent by. */
+  private final PhoneMap firstSent = new PhoneMap(HEAP_PARTS);
 
   /** The country may be empty. */
   public PhoneHash(byte[] key, String country) {
@@ -24,9 +34,19 @@ public final class PhoneHash {
     this.country = country;
   }
 
-  /** The hash that is sent. It goes by the rules that the key states. */
+  /**
+   * The hash that is sent. It goes by the rules that the key states. Where the first rules keep two
+   * spellings apart, both get the hash of the one that came first. So a phone with one spelling
+   * keeps the hash that earlier releases give it.
+   */
   long of(String name) {
-    return firstRules ? byFirstRules(name) : listed(name);
+    String canonical = Spellings.canonical(name, country);
+    long listed = hash(canonical);
+    if (!firstRules) {
+      return listed;
+    }
+    String first = PhoneNames.canonical(name, country);
+    return firstSent.keepFirst(listed, first.equals(canonical) ? listed : hash(first));
   }
 
   /** The hash in a list of opt-outs. No other process sees it, so it goes by the newest rules. */
@@ -43,23 +63,32 @@ public final class PhoneHash {
   }
 
   /**
-   * The other hash that a list holds for a name; that of {@link #listed} if there is none. A caller
-   * may bring a hash from another feed, whose {@link #alias} this one does not know.
+   * Gives the hashes that a list holds for a name, beside the {@link #listed} one. A caller may
+   * bring a hash from another process, whose {@link #alias} this one does not know.
    */
-  long listedAlias(String name, long listed) {
-    return firstRules ? byFirstRules(name) : alias(name, listed);
+  void listedAliases(String name, long listed, LongConsumer aliases) {
+    LongSet others = new LongArraySet();
+    others.add(firstRules ? byFirstRules(name) : alias(name, listed));
+    String number = firstRules ? Spellings.dialled(Spellings.bare(name)) : null;
+    if (number != null) {
+      // With no country, the canonical form may have lost its code.
+      String digits =
+          country.isEmpty()
+              ? Dialling.current(
+                  CharMatcher.is('0').trimLeadingFrom(Spellings.DIGIT.retainFrom(number)), "")
+              : Spellings.canonical(name, country);
+      Dialling.otherForms(digits, country).forEach(form -> others.add(byFirstRules(form)));
+    }
+    others.remove(listed);
+    others.forEach(aliases);
   }
 
-  /**
-   * With no country, only a listed mobile number loses its country's code. This is the {@link
-   * #listed} hash of any other number without its code, by which it still meets its opt-out.
-   */
-  OptionalLong national(String name) {
-    return country.isEmpty()
-        ? CountryCodes.national(Spellings.canonical(name, "")).stream()
-            .mapToLong(this::listed)
-            .findAny()
-        : OptionalLong.empty();
+  /** The {@link #listed} hashes of a name's {@link NationalForms}. */
+  long[] national(String name) {
+    List<String> forms = country.isEmpty() ? NationalForms.of(name) : List.of();
+    long[] hashes = new long[forms.size()];
+    Arrays.setAll(hashes, i -> hash(forms.get(i)));
+    return hashes;
   }
 
   private long byFirstRules(String name) {

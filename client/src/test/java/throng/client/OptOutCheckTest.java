@@ -112,7 +112,7 @@ class OptOutCheckTest {
   }
 
   @Test
-  @ExpectedToFail("leak-26: under an old key, another feed's hash of an unusual spelling is missed")
+  @ExpectedToFail("leak-26: under an old key, another process's hash of a SIP address is missed")
   void aHashFromAnotherFeedIsExcludedIfAnotherSpellingIsListed() throws IOException {
     PhoneHash hash = new PhoneHash(OLD_KEY, "");
     OptOutNames list = names(NUMBER, hash);
@@ -303,7 +303,6 @@ class OptOutCheckTest {
   }
 
   @Test
-  @ExpectedToFail("leak-26: with no country, some numbers miss their opt-out in another form")
   void aNumberIsExcludedWithAndWithoutItsCountrysCode() throws IOException {
     OptOutCheck check = new OptOutCheck(new PhoneHash(KEY, ""));
     OptOutNames list = names("+49 30 123456\n011 15 2345 6789");
@@ -313,7 +312,6 @@ class OptOutCheckTest {
   }
 
   @Test
-  @ExpectedToFail("leak-26: with no country, a kept hash can miss a later opt-out in national form")
   void soIsAKeptHashThatIsListedLater() throws IOException {
     OptOutCheck check = new OptOutCheck(new PhoneHash(KEY, ""));
     AtomicReference<OptOutNames> list = new AtomicReference<>(names(NUMBER));
@@ -326,9 +324,98 @@ class OptOutCheckTest {
   }
 
   @Test
-  @ExpectedToFail("leak-25: a footer with a digit passes for a text name")
   void norDoesAFooterWithADigitVouchForAnId() throws IOException {
     assertThat(check(NUMBER + "\nRecords:1").phone("u17")).isEqualTo(Feed.NO_PHONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Records:1", "T000001", "v2.1", "09.01.27", "Zeilen=1", "1"})
+  void noHeadingOrFooterVouchesForAnotherKindWhereverItStands(String line) throws IOException {
+    for (String name : List.of(NUMBER, "222011234567890", new UUID(-1, -2).toString())) {
+      for (String form : List.of("N\nL", "L\nN", "Export7\nN\nL\nN\nL", "\"N\"\n\"L\"")) {
+        OptOutCheck check = check(form.replace("N", name).replace("L", line));
+
+        assertThat(check.phone("sub-x1")).isEqualTo(Feed.NO_PHONE);
+        assertThat(check.phone("+393481234567") != Feed.NO_PHONE).isEqualTo(name.equals(NUMBER));
+      }
+    }
+  }
+
+  @Test
+  void aListOfNumbersAndTextsChecksBoth() throws IOException {
+    Supplier<String> id = () -> Base64.getEncoder().encodeToString(bytes(16));
+    String many = Stream.generate(id).limit(20).collect(joining("\n"));
+
+    assertThat(
+            List.of(
+                check(NUMBER + "\nu5").phone("u1700"),
+                check("u5\n17").phone("1700"),
+                check(NUMBER + "\n# any text").phone(id.get()),
+                check(NUMBER + "\n" + many).phone(id.get())))
+        .doesNotContain(Feed.NO_PHONE);
+  }
+
+  @Test
+  void everyCountrysNumbersMeetTheirOptOutsInEitherFormWithNoCountry() throws IOException {
+    PhoneNumberUtil library = PhoneNumberUtil.getInstance();
+    List<String> counted = new ArrayList<>();
+    for (String country : library.getSupportedRegions()) {
+      for (PhoneNumberType type : List.of(PhoneNumberType.MOBILE, PhoneNumberType.FIXED_LINE)) {
+        PhoneNumber number = library.getExampleNumberForType(country, type);
+        if (number == null) {
+          continue;
+        }
+        List<String> forms =
+            List.of(
+                library.format(number, PhoneNumberFormat.E164),
+                Spellings.DIGIT.retainFrom(library.format(number, PhoneNumberFormat.NATIONAL)));
+        for (byte[] key : List.of(OLD_KEY, KEY)) {
+          for (int listed = 0; listed < 2; listed++) {
+            OptOutCheck check = new OptOutCheck(new PhoneHash(key, ""));
+            AtomicReference<OptOutNames> list = new AtomicReference<>(names(""));
+            LongPredicate excluded = check.add(list::get, list::get);
+            long kept = check.phone(forms.get(1 - listed));
+            list.set(names(forms.get(listed), check.hash));
+            if (!excluded.test(kept)) {
+              counted.add(country + " " + forms.get(listed));
+            }
+          }
+        }
+      }
+    }
+    assertThat(counted).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MX, 55 1234 5601, +5215512345601",
+    "MX, +525512345601, 044 55 1234 5601",
+    "'', +525512345601, 5215512345601",
+    "AR, 011 15 2345 6789, +541123456789",
+    "'', +5491123456789, 541123456789",
+    "US, +55 31 96123 4567, +553161234567",
+    "AU, +44 7400 123401, 0011 44 7400 123401"
+  })
+  void aHashFromAnotherProcessIsExcludedInAnyDiallingForm(String country, String line, String name)
+      throws IOException {
+    PhoneHash hash = new PhoneHash(OLD_KEY, country);
+    OptOutNames list = names(line, hash);
+
+    assertThat(new OptOutCheck(hash).add(() -> list, () -> list))
+        .accepts(new PhoneHash(OLD_KEY, country).of(name));
+  }
+
+  @Test
+  void aHashThatIsKeptOverAReconnectIsExcludedInAnySpelling() throws IOException {
+    OptOutCheck first = OptOutCheck.shared(new PhoneHash(OLD_KEY, ""));
+    OptOutNames empty = names("");
+    first.add(() -> empty, () -> empty);
+    OptOutCheck second = OptOutCheck.shared(new PhoneHash(OLD_KEY, ""));
+    OptOutNames list = names(NUMBER + "\n07700 900001", second.hash);
+
+    assertThat(second.add(() -> list, () -> list))
+        .accepts(first.phone("sip:393471234567@ims"), first.phone("+447700900001"))
+        .rejects(first.phone("sip:393471234568@ims"), first.phone("+447700900002"));
   }
 
   private byte[] bytes(int length) {

@@ -140,12 +140,29 @@ class SpellingsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "leak-26: an older key keeps the first rules",
-      withExceptions = AssertionError.class)
   void twoSpellingsAreOnePhoneUnderAnOlderKeyToo() {
     PhoneHash hash = new PhoneHash(OLD_KEY, "MX");
     assertThat(hash.of("+5215512345601")).isEqualTo(hash.of("+525512345601"));
+  }
+
+  @Test
+  void underAnOlderKeyAPhoneKeepsTheHashOfItsFirstSpelling() {
+    List<String> spellings = List.of("+393471234567", "sip:393471234567@a", "393471234567@b");
+    for (String first : spellings) {
+      PhoneHash hash = new PhoneHash(OLD_KEY, "");
+      long sent = hash.of(first);
+
+      assertThat(spellings).map(hash::of).containsOnly(sent);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "leak-26: under an older key, two feeds that each see one spelling send two phones",
+      withExceptions = AssertionError.class)
+  void twoSpellingsInTwoFeedsAreOnePhoneUnderAnOlderKey() {
+    assertThat(new PhoneHash(OLD_KEY, "MX").of("+5215512345601"))
+        .isEqualTo(new PhoneHash(OLD_KEY, "MX").of("+525512345601"));
   }
 
   @Test
