@@ -245,5 +245,13 @@ Time is in doubt where a quarter of the phones stop like that, or start like tha
 
 **What no rule can see.** Over 98% of the clocks fast by one amount are also under 2% that are slow. And in a file with a new name in each row, as many fast phones as right ones, ahead by just its length, are a recording of twice that length.
 
-**Still open.** The tester's own file still asks for the printed command, and loses nothing. Its 25 fast phones are under 1% of the names, but 5% of each epoch, which passes for busy.
-`ThinCrowdTest.aSmallFleetOfFastClocksBesideRidersNeedsNoOption` is expected to fail.
+## A small fleet beside riders
+
+The tester's own file still asked for the printed command. Its 25 fast phones were under 1% of the names, but 5% of each epoch, which passed for busy.
+
+**Fix.** The 4% of phones with the most reports have no say in whether a step is busy. They still count where a fading crowd is followed, and where k phones prove a longer recording.
+Trimming the last 2% of the names would cut a long file's true end if its crowd halves there; that is reasoned, not run.
+
+**Tests.** In `ThinCrowdTest`, `aSmallFleetOfFastClocksBesideRidersNeedsNoOption` and `norDoesAnyFleetOfUpToTwoPhonesInAHundred` failed first. `aNightShiftThatOutlastsAFadingCrowdIsCounted` guards true files.
+
+**Cost.** If a crowd stops at once, and a fleet of under 2% of the phones that joined late goes on, the fleet's later rows are taken for wrong clocks. Before, `feed` asked.

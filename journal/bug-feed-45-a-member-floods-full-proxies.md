@@ -25,5 +25,13 @@ On a real broker, once each, the tester's backlog had no record `overloaded`, an
 **Cost.** Fresh records wait behind a backlog that is spread over several epochs. A member that starts in a lasting overload falls behind for 24 s before it gives way to shedding.
 Two topics whose backlogs begin in the same second, or that share a source, can still overfill an epoch. Proxies of 0.5.0 state no room, so nothing waits for them.
 
-**Still open: uneven partitions.** A model tester gave a second member the one busy partition, at 75% of the limit. It got half of the room, fell 9 s behind, and then sent all at once: 22,500 phones read 15,864, with `complete: false`.
-The waiting itself adds to that backlog. Sharing the room by how fast each partition's end moves should mend it, and was not tried. `UnevenPartitionsTest` is expected to fail.
+## Uneven partitions
+
+A model tester gave a second member the one busy partition, at 75% of the limit. It got half of the room, fell 9 s behind, and then sent all at once: 22,500 phones read 15,864, with `complete: false`.
+
+**Fix.** Every member sees how fast each partition's end moves (`Inflow`). It takes the room that its own partitions' new records need, and a share of what is spare.
+If the topic grows faster than the room, it takes what the others leave, or its share of the partitions if that is more.
+
+Sharing all room by inflow would starve an idle partition's backlog, and let a flush into one partition take the room of the others' live records. That is reasoned, not run.
+
+**Tests.** `BackPressureTest.aBusyPartAndIdleOnesAllGainOnTheirBacklogsWithNoRowShed` fails without the rule. `UnevenPartitionsTest` checks what a member measures.

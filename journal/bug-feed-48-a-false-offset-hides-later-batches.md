@@ -11,9 +11,19 @@ or if a record can be read inside the gap. The batch is then [skipped as damage]
 
 **Cost.** One more fetch for a poll with such a gap, as after an aborted transaction.
 
-**Still open.** `SkippingTest` has a marked test for each.
+## Small errors, and a first batch
 
-- An offset that is too low hides its own batch. One that is too high by less than about two batches hides that many records. On a real broker, three such flips lost 101 records.
-  A compacted topic or an aborted transaction leaves the same gap, so declaring every gap would make those topics incomplete for good.
-  Not tried: reading `cleanup.policy`, which needs more than `Read` on the topic, and looking for aborted records with a second probe.
-- A leap in a member's first batch is followed, if the fetch ends there and the false offset is inside the log. The member does not yet know its position. Not tried: asking for the committed offset first.
+An offset that is too low hides its own batch. One that is too high by less than about two batches hides that many records. On a real broker, three such flips lost 101 records.
+A leap in a member's first batch was followed too, since the member did not yet know its position.
+
+**Fix.** No partition is read before its position is known. Every gap before a report that can count goes to `Gaps`, which asks the broker in the background.
+If the topic's `cleanup.policy` is `delete`, and the partition has no transactional producer, a sound log has no gaps. So the gap is named, and declared as lost.
+A fetch that ends with a lowered batch no longer takes the member back.
+
+**Tests.** `aBatchWithALoweredOffsetIsDeclared` and `aFalseOffsetInTheFirstFetchHidesNothing` were marked, and pass. `whicheverBitOfAnOffsetFlipsEachRecordIsReadOnceOrDeclared` has 288 cases.
+`RealBrokerIT` has a false offset beside an aborted transaction.
+
+**Cost.** One more Kafka client in each member, and up to three small calls a second on a topic with gaps. A takeover starts one poll later.
+
+**What is left.** On a compacted or transactional topic, or if the broker won't say, Kafka's consumer gives the same records for such damage as for a sound log.
+The batches' own headers would show the overlap, but only a second, hand-made fetcher could read them, at every transaction's end. That was not built.

@@ -165,16 +165,8 @@ class RealBrokerIT {
     produce("damaged", Format.Kind.JSON, PHONES, 0);
     produce("damaged", Format.Kind.JSON, 10 * PHONES, 0);
     produce("damaged", Format.Kind.JSON, PHONES, 0);
-    int[] places = {100, 8};
-    for (int partition = 0; partition < places.length; partition++) {
-      Path log = home.resolve("broker/data/damaged-%d/%020d.log".formatted(partition, 0));
-      try (RandomAccessFile file = new RandomAccessFile(log.toFile(), "rw")) {
-        file.seek(places[partition]);
-        int sound = file.read();
-        file.seek(places[partition]);
-        file.write(sound ^ 0x80);
-      }
-    }
+    flip("damaged", 0, 100, 0x80);
+    flip("damaged", 1, 8, 0x80);
 
     Reader reader = new Reader("damaged", "");
     await(
@@ -188,6 +180,26 @@ class RealBrokerIT {
         .anyMatch(note -> note.matches("partition 0, offsets 0 to (1?\\d?|2[0-4])\\d .*"));
     assertThat(reader.notes).noneMatch(note -> note.matches("partition [23].*"));
     assertThat(committed("damaged")).isEqualTo(12 * PHONES);
+  }
+
+  @Test
+  void aSlightlyFalseOffsetIsDeclaredAndATransactionsGapIsNot() throws Exception {
+    broker.createTopic("gaps", PARTITIONS);
+    produce("gaps", Format.Kind.JSON, PHONES, 0);
+    try (KafkaProducer<byte[], byte[]> producer = inATransaction("gaps")) {
+      producer.send(new ProducerRecord<>("gaps", 1, null, new byte[1])).get();
+      producer.abortTransaction();
+    }
+    produce("gaps", Format.Kind.JSON, PHONES, 0);
+    flip("gaps", 0, Long.BYTES - 1, 4);
+
+    Reader reader = new Reader("gaps", "");
+    await(() -> reader.read.get() + reader.feed.skipped() >= 2 * PHONES);
+    reader.stop();
+
+    assertThat(reader.read).hasValue(2 * PHONES - 4);
+    assertThat(reader.feed.skipped()).isEqualTo(4);
+    assertThat(reader.notes).anyMatch(note -> note.startsWith("partition 0, offsets 0 to 3 "));
   }
 
   @Test
@@ -216,18 +228,7 @@ class RealBrokerIT {
   @Test
   void anOpenTransactionIsNamed() throws Exception {
     broker.createTopic("held", 1);
-    Map<String, Object> settings =
-        Map.of(
-            "bootstrap.servers",
-            broker.address(),
-            "transactional.id",
-            "t",
-            "transaction.timeout.ms",
-            "600000");
-    try (KafkaProducer<byte[], byte[]> producer =
-        new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
-      producer.initTransactions();
-      producer.beginTransaction();
+    try (KafkaProducer<byte[], byte[]> producer = inATransaction("t")) {
       producer.send(new ProducerRecord<>("held", new byte[1])).get();
       Reader reader = new Reader("held", "");
       await(() -> reader.notes.stream().anyMatch(note -> note.contains("open transaction")));
@@ -242,6 +243,32 @@ class RealBrokerIT {
       reader.stop();
       assertThat(reader.verdicts).isEmpty();
     }
+  }
+
+  private static void flip(String topic, int partition, int place, int bit) throws IOException {
+    Path log = home.resolve("broker/data/%s-%d/%020d.log".formatted(topic, partition, 0));
+    try (RandomAccessFile file = new RandomAccessFile(log.toFile(), "rw")) {
+      file.seek(place);
+      int sound = file.read();
+      file.seek(place);
+      file.write(sound ^ bit);
+    }
+  }
+
+  private static KafkaProducer<byte[], byte[]> inATransaction(String id) {
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            broker.address(),
+            "transactional.id",
+            id,
+            "transaction.timeout.ms",
+            "600000");
+    KafkaProducer<byte[], byte[]> producer =
+        new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    producer.initTransactions();
+    producer.beginTransaction();
+    return producer;
   }
 
   private static void produce(String topic, Format.Kind format, int phones, long ageMillis)

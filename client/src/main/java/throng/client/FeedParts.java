@@ -46,6 +46,14 @@ public final class FeedParts {
   }
 
   /**
+   * Says how many records a second the held parts get, and all parts. Until then, {@link
+   * #isTooFast} takes the parts to be equally busy.
+   */
+  public void inflow(double held, double all) {
+    session.room.inflow = new ProxyRoom.Inflow(held, all);
+  }
+
+  /**
    * Whether the feed is ahead of the pace at which its parts' share of the proxies' room lasts for
    * the open epoch. More rows may be shed, so a backlog should wait in the log.
    */

@@ -202,7 +202,7 @@ final class FeedSession {
       // A stall earns nothing, since it may have begun in another epoch.
       long millis = Math.min(loop.elapsedMillis() - earnedAt, LINGER_MILLIS);
       earnedAt = loop.elapsedMillis();
-      room.earn(firstOpen, share * millis / parameters.epochMillis(), proxies.room());
+      room.earn(firstOpen, share, millis, parameters.epochMillis(), proxies.room());
     }
     long now = proxies.nowMillis();
     boolean linger =

@@ -19,6 +19,8 @@ final class ProxyRoom {
   /** Phones fall unevenly on the proxies, and a reader looks only between its batches. */
   private static final double USED = 0.95;
 
+  volatile Inflow inflow = new Inflow(0, 0);
+
   private long epoch = Epochs.NONE;
   private double earned;
   private volatile double rows = Double.POSITIVE_INFINITY;
@@ -28,12 +30,27 @@ final class ProxyRoom {
     return rows;
   }
 
-  /**
-   * @param part of the epoch's room: the share of the parts that is held, times that of the epoch
-   *     for which it is
-   */
-  void earn(long open, double part, double room) {
-    earned = part + (open == epoch ? earned : 0);
+  /** The rows a second that come to the held parts, and to all. */
+  record Inflow(double held, double all) {
+    /**
+     * The held parts get the room that their new rows need, and some of what is spare. A backlog is
+     * likeliest in a busy part, but may be in any.
+     */
+    double shareOf(double roomASecond, double shareOfParts) {
+      double spare = 1 - all / roomASecond;
+      if (all == 0 || roomASecond == 0) {
+        return shareOfParts;
+      } else if (spare < 0) {
+        return Math.max(shareOfParts, held / roomASecond + spare);
+      }
+      return held / roomASecond + spare * (shareOfParts + held / all) / 2;
+    }
+  }
+
+  /** Notes that a share of the parts was held for so long. The room is that of a whole epoch. */
+  void earn(long open, double shareOfParts, long millis, long epochMillis, double room) {
+    double share = inflow.shareOf(USED * room * 1000 / epochMillis, shareOfParts);
+    earned = share * millis / epochMillis + (open == epoch ? earned : 0);
     epoch = open;
     rows = Double.isInfinite(room) ? room : USED * earned * room;
   }

@@ -59,6 +59,11 @@ final class FeedSink implements Sink {
   }
 
   @Override
+  public void inflow(double held, double all) {
+    parts.inflow(held, all);
+  }
+
+  @Override
   public long epochMillis() {
     return feed.parameters().epochMillis();
   }

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -21,7 +20,6 @@ import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
@@ -41,9 +39,6 @@ final class GroupMember implements ConsumerRebalanceListener {
   private static final Duration PAUSE = Duration.ofMillis(10);
   private static final Duration TICK = Duration.ofMillis(100);
 
-  /** No partition is read during a search, and it can be made again. */
-  private static final Duration SEARCH = Duration.ofSeconds(1);
-
   /** After a stall, a feed takes a moment to learn the time again. */
   private static final long LEAVE_MILLIS = 1000;
 
@@ -51,7 +46,7 @@ final class GroupMember implements ConsumerRebalanceListener {
   private static final long STALL_MILLIS = 6000;
 
   private final Consumer<byte[], byte[]> consumer;
-  private final LogProbe probe;
+  private final Gaps gaps;
   private final String topic;
   private final Sink sink;
   private final Checkpoints checkpoints;
@@ -59,7 +54,9 @@ final class GroupMember implements ConsumerRebalanceListener {
   private final LongSupplier clock;
   private final Committer committer;
   private final Quarantine quarantine;
+  private final BacklogSkipper backlogs;
   private final CatchUp catchUp = new CatchUp();
+  private final Inflow inflow = new Inflow();
   private final Map<TopicPartition, Partition> held = new HashMap<>();
 
   /** What it held when it left the group. Its lag is then of these. */
@@ -102,19 +99,21 @@ final class GroupMember implements ConsumerRebalanceListener {
   GroupMember(
       Consumer<byte[], byte[]> consumer,
       LogProbe probe,
+      Gaps gaps,
       String topic,
       Sink sink,
       Checkpoints checkpoints,
       Supplier<TopicWatch.Ends> ends,
       LongSupplier clock) {
     this.consumer = consumer;
-    this.probe = probe;
+    this.gaps = gaps;
     this.topic = topic;
     this.sink = sink;
     this.checkpoints = checkpoints;
     committer = new Committer(consumer, checkpoints);
     this.ends = ends;
     this.clock = clock;
+    backlogs = new BacklogSkipper(consumer, probe, sink, clock, this::skipTo);
     quarantine = new Quarantine(consumer, probe, sink, held.values(), clock, this::skipTo);
   }
 
@@ -186,11 +185,12 @@ final class GroupMember implements ConsumerRebalanceListener {
   }
 
   private void poll(boolean wanted, long oldestMillis) {
+    boolean found = findPositions();
     // Polling must go on while nothing is wanted, or the group would drop this member.
     if (!wanted) {
       consumer.pause(held.keySet());
-    } else if (paused) {
-      consumer.resume(Maps.filterValues(held, each -> !quarantine.holds(each)).keySet());
+    } else if (paused || found) {
+      consumer.resume(readable().keySet());
     }
     paused = !wanted;
     ConsumerRecords<byte[], byte[]> records;
@@ -201,7 +201,6 @@ final class GroupMember implements ConsumerRebalanceListener {
         throw e;
       }
       long began = clock.getAsLong();
-      findPositions();
       quarantine.onFailure(e);
       polledAt += clock.getAsLong() - began;
       return;
@@ -222,29 +221,42 @@ final class GroupMember implements ConsumerRebalanceListener {
         long end = ends.get().offsets().getOrDefault(partition.id, 0L);
         read(partition, quarantine.screen(partition, given, next, end), oldestMillis);
       }
-      advance(partition, quarantine.holds(partition) ? partition.position : next);
+      if (quarantine.holds(partition)) {
+        next = partition.position;
+      } else if (next < partition.position) {
+        // The fetch ended with a batch whose offset is too low.
+        next = partition.position;
+        consumer.seek(id, next);
+      }
+      advance(partition, next);
     }
   }
 
   /**
-   * A partition that was blocked before it was assigned gives no record to tell its position by.
+   * Returns whether it found a new one. No partition is read before its position is known, since
+   * its first record's offset may be false.
    */
-  private void findPositions() {
-    try {
-      for (Partition partition : held.values()) {
+  private boolean findPositions() {
+    boolean found = false;
+    for (Partition partition : held.values()) {
+      try {
         if (partition.position == Partition.UNKNOWN) {
           partition.position = consumer.position(partition.id, Duration.ZERO);
+          found = true;
         }
+      } catch (RetriableException e) {
+        // The consumer has yet to fetch the group's offsets, and the next step asks again.
       }
-    } catch (RetriableException e) {
-      // The consumer has yet to fetch the group's offsets, and the next tick asks again.
     }
+    return found;
   }
 
   private void read(
       Partition partition, List<ConsumerRecord<byte[], byte[]>> records, long oldestMillis) {
     sink.turnTo(partition.id.partition());
     for (ConsumerRecord<byte[], byte[]> record : records) {
+      long expected = partition.position;
+      partition.position = record.offset() + 1;
       if (record.value() == null && record.key() != null) {
         // A tombstone deletes its key from a compacted topic, and was never a report.
         continue;
@@ -255,6 +267,9 @@ final class GroupMember implements ConsumerRebalanceListener {
       time = time == Sink.NO_TIME ? record.timestamp() : time;
       if (time >= oldestMillis) {
         partition.backlog.useful();
+        if (record.offset() > expected) {
+          gaps.add(partition, expected, record.offset());
+        }
       } else {
         partition.backlog.useless(time, record.timestamp());
       }
@@ -279,12 +294,14 @@ final class GroupMember implements ConsumerRebalanceListener {
     if (known.offsets().size() != partitionCount) {
       declare();
     }
-    findPositions();
-    sink.oldestUsefulMillis().ifPresent(oldest -> skipBacklogs(oldest, known));
+    inflow.follow(known);
+    sink.inflow(inflow.aSecond(held.keySet()), inflow.aSecond());
+    sink.oldestUsefulMillis().ifPresent(oldest -> backlogs.skip(readable(), oldest, known));
     if (!paused) {
       quarantine.checkForStuck();
     }
     quarantine.search();
+    gaps.judge(now, this::declareLost);
     committer.commit(now, member, held.keySet());
     long lagRecords = 0;
     long lagMillis = 0;
@@ -310,64 +327,24 @@ final class GroupMember implements ConsumerRebalanceListener {
             member && !assigned ? now - joiningSince : 0);
   }
 
-  /** Since {@code known} is from before the search, no record before those ends escapes it. */
-  private void skipBacklogs(long oldestMillis, TopicWatch.Ends known) {
-    Map<TopicPartition, Long> targets = new HashMap<>();
-    for (Partition partition : held.values()) {
-      if (partition.backlog.isFound() && !quarantine.holds(partition)) {
-        targets.put(partition.id, partition.backlog.search(oldestMillis, sink.usefulForMillis()));
-      }
-    }
-    if (targets.isEmpty()) {
-      return;
-    }
-    consumer.resume(targets.keySet());
-    Map<TopicPartition, OffsetAndTimestamp> found = Backlog.firstStamped(consumer, targets, SEARCH);
-    long began = clock.getAsLong();
-    BooleanSupplier hasTime = () -> clock.getAsLong() - began < LogProbe.TURN_MILLIS;
-    try {
-      for (Map.Entry<TopicPartition, Long> target : targets.entrySet()) {
-        Partition partition = partition(target.getKey());
-        OffsetAndTimestamp first = found.get(partition.id);
-        long end = known.offsets().getOrDefault(partition.id, 0L);
-        long offset = first == null ? end : first.offset();
-        long expired = partition.expiredUpTo(began, sink);
-        if (offset < partition.position && expired > partition.position) {
-          offset =
-              partition.backlog.isTooSlow(oldestMillis, sink.usefulForMillis()) ? end : expired;
-        }
-        if (offset > partition.position) {
-          partition.backlog.skipped(oldestMillis);
-          skipTo(partition, offset);
-        } else if (partition.position < end && hasTime.getAsBoolean()) {
-          scan(partition, target.getValue(), hasTime);
-        }
-      }
-    } catch (RetriableException e) {
-      // The backlog's next records will bring another search.
-    }
-  }
-
-  /** Kafka's search is of no use once a newly stamped record lies behind the reader. */
-  private void scan(Partition partition, long stampMillis, BooleanSupplier hasTime) {
-    if (partition.backlog.isMixedAt(partition.position)) {
-      return;
-    }
-    long offset = probe.firstStamped(partition.id, partition.position, stampMillis, hasTime);
-    if (hasTime.getAsBoolean() || offset - partition.position <= LogProbe.SAMPLE_RECORDS) {
-      partition.backlog.scanned(partition.position, offset);
-    }
-    if (offset > partition.position) {
-      skipTo(partition, offset);
-    }
-  }
-
   private void skipTo(Partition partition, long offset) {
     consumer.seek(partition.id, offset);
-    sink.turnTo(partition.id.partition());
-    sink.skipped(offset - partition.position);
-    skipped += offset - partition.position;
+    declareSkipped(partition, offset - partition.position);
     advance(partition, offset);
+  }
+
+  /** A partition that has changed hands meanwhile is read again, from before its gap. */
+  private void declareLost(Gaps.Gap gap) {
+    if (held.containsValue(gap.partition())) {
+      sink.damaged(gap.partition().id.partition(), gap.from(), gap.to());
+      declareSkipped(gap.partition(), gap.to() - gap.from());
+    }
+  }
+
+  private void declareSkipped(Partition partition, long records) {
+    sink.turnTo(partition.id.partition());
+    sink.skipped(records);
+    skipped += records;
   }
 
   @Override
@@ -379,9 +356,7 @@ final class GroupMember implements ConsumerRebalanceListener {
     if (!partitions.isEmpty()) {
       catchUp.onAssigned(clock.getAsLong());
     }
-    if (paused) {
-      consumer.pause(partitions);
-    }
+    consumer.pause(partitions);
     declare();
   }
 
@@ -412,6 +387,10 @@ final class GroupMember implements ConsumerRebalanceListener {
         partitionCount,
         Origin.MAX_PARTS);
     sink.hold(indexes, partitionCount);
+  }
+
+  private Map<TopicPartition, Partition> readable() {
+    return Maps.filterValues(held, quarantine::mayRead);
   }
 
   private Partition partition(TopicPartition id) {

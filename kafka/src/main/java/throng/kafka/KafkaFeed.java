@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
@@ -108,10 +109,13 @@ public final class KafkaFeed implements AutoCloseable {
       watch = resources.register(new TopicWatch(settings, source, this::elapsedMillis));
       KafkaConsumer<byte[], byte[]> probing = settings.open(settings.probe(source));
       resources.register(() -> probing.close(CloseOptions.timeout(Duration.ZERO)));
+      Admin admin = settings.openAdmin(source);
+      resources.register(() -> admin.close(Duration.ZERO));
       member =
           new GroupMember(
               consumer,
               new LogProbe(probing),
+              new Gaps(new BrokerWitness(admin, settings.topic())),
               settings.topic(),
               new FeedSink(feed, parser, counting, notes),
               checkpoints,

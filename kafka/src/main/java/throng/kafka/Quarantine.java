@@ -1,7 +1,6 @@
 package throng.kafka;
 
 import com.google.common.base.Splitter;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,12 +8,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 import throng.kafka.LogProbe.Reading;
@@ -26,7 +23,6 @@ import throng.kafka.LogProbe.Reading;
  */
 final class Quarantine {
   private static final Splitter WORDS = Splitter.onPattern("\\.? |=");
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final long STUCK_MILLIS = 5000;
 
   /** Transactions' markers and compaction leave such gaps too often for each to be checked. */
@@ -79,6 +75,10 @@ final class Quarantine {
     return suspect != null && suspect.paused;
   }
 
+  boolean mayRead(Partition partition) {
+    return partition.position != Partition.UNKNOWN && !holds(partition);
+  }
+
   /**
    * Kafka's consumer fails every poll until it is moved past a damaged batch. Only the failure's
    * text may name the partition, so that just says where to look first. Any other failure is
@@ -88,7 +88,7 @@ final class Quarantine {
     List<String> words = WORDS.splitToList(KafkaErrors.describe(failure));
     List<Partition> read =
         held.stream()
-            .filter(each -> each.position != Partition.UNKNOWN && !holds(each))
+            .filter(this::mayRead)
             .sorted(Comparator.comparing(each -> !words.contains(each.id.toString())))
             .toList();
     // A poll that fails may drop sound records which it had gathered.
@@ -122,8 +122,7 @@ final class Quarantine {
       Partition partition, List<ConsumerRecord<byte[], byte[]>> records, long next, long knownEnd) {
     int leap = -1;
     long widest = USUAL_GAP;
-    long expected =
-        partition.position == Partition.UNKNOWN ? records.get(0).offset() : partition.position;
+    long expected = partition.position;
     for (int i = 0; i < records.size(); i++) {
       long offset = records.get(i).offset();
       if (offset - expected > widest) {
@@ -132,19 +131,12 @@ final class Quarantine {
       }
       expected = offset + 1;
     }
-    int sound = Math.max(0, leap);
-    long claimed = records.get(sound).offset();
+    if (leap < 0) {
+      return records;
+    }
+    long claimed = records.get(leap).offset();
     try {
-      if (leap >= 0 && isFalse(partition, claimed, next, knownEnd)) {
-        partition.position = claimed - widest;
-      } else if (leap < 0
-          && partition.position == Partition.UNKNOWN
-          && isBeyondTheLog(partition, claimed, next, knownEnd)) {
-        OffsetAndMetadata start =
-            consumer.committed(Set.of(partition.id), TIMEOUT).get(partition.id);
-        partition.position =
-            Math.max(probe.beginning(partition.id), start == null ? 0 : start.offset());
-      } else {
+      if (!isFalse(partition, claimed, next, knownEnd)) {
         return records;
       }
     } catch (RetriableException e) {
@@ -152,7 +144,7 @@ final class Quarantine {
       return records;
     }
     admit(partition, claimed);
-    return records.subList(0, sound);
+    return records.subList(0, leap);
   }
 
   private boolean isFalse(Partition partition, long claimed, long next, long knownEnd) {

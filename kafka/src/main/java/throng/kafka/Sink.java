@@ -24,6 +24,9 @@ interface Sink {
   /** As {@link throng.client.FeedParts#isTooFast}. */
   boolean isTooFast();
 
+  /** As {@link throng.client.FeedParts#inflow}. */
+  void inflow(double held, double all);
+
   /** Says which partitions are held from now on, and how many the topic has. */
   void hold(Set<Integer> partitions, int count);
 

@@ -18,9 +18,11 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -183,8 +185,20 @@ public final class TopicSettings {
 
   KafkaConsumer<byte[], byte[]> open(Map<String, Object> consumer, ByteArrayDeserializer values)
       throws IOException {
+    return start(() -> new KafkaConsumer<>(consumer, new ByteArrayDeserializer(), values));
+  }
+
+  Admin openAdmin(String source) throws IOException {
+    Map<String, Object> all = consumer(source);
+    all.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (name, id) -> id + "-gaps");
+    // Unlike a consumer, it refuses a value that is under the timeout of a request.
+    all.remove(ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG);
+    return start(() -> Admin.create(all));
+  }
+
+  private <T> T start(Supplier<T> client) throws IOException {
     try {
-      return new KafkaConsumer<>(consumer, new ByteArrayDeserializer(), values);
+      return client.get();
     } catch (KafkaException e) {
       String cause = file + ": " + KafkaErrors.describe(e);
       // systemd does not restart a feed whose settings are wrong.

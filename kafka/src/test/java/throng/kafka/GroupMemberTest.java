@@ -36,7 +36,9 @@ class GroupMemberTest extends MemberOnATopic {
   @ValueSource(longs = {0, -120_000})
   void aBacklogIsSkippedAndDeclaredAndNothingUsefulIsLostByASlowProducersClock(long error) {
     stampError = error;
-    now = 600_000;
+    now = 599_900;
+    // The member learns its partitions in this step, and their positions in the next.
+    run(100);
     run(3000);
 
     List<Sent> first = sent.stream().filter(row -> row.partition() == 0).toList();

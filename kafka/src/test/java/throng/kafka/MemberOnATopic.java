@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -48,6 +50,7 @@ abstract class MemberOnATopic {
   boolean inTouch = true;
   boolean room = true;
   int roomInEpoch = Integer.MAX_VALUE;
+  BiConsumer<Double, Double> onInflow = (ofHeld, ofAll) -> {};
   final Multiset<Long> sentIn = HashMultiset.create();
   LongUnaryOperator timeOf = offset -> offset * 10;
   long stampError;
@@ -78,6 +81,7 @@ abstract class MemberOnATopic {
       new GroupMember(
           topic,
           new LogProbe(new Topic()),
+          new Gaps(this::gaplessFrom),
           "t",
           new Recorder(),
           checkpoints,
@@ -101,6 +105,11 @@ abstract class MemberOnATopic {
 
   TopicWatch.Ends ends() {
     return new TopicWatch.Ends(allAt(stable()), allAt(now / 10), now);
+  }
+
+  private CompletableFuture<Map<TopicPartition, Long>> gaplessFrom(Set<TopicPartition> asked) {
+    boolean compacts = LongStream.range(0, stable()).anyMatch(compacted);
+    return CompletableFuture.completedFuture(compacts ? Map.of() : Maps.toMap(asked, id -> 0L));
   }
 
   long stable() {
@@ -145,20 +154,23 @@ abstract class MemberOnATopic {
       Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> all = new HashMap<>();
       Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>();
       for (TopicPartition id : Sets.difference(assignment(), paused())) {
-        List<ConsumerRecord<byte[], byte[]>> records = fetch(id);
+        List<ConsumerRecord<byte[], byte[]>> records = fetch(id, next);
         if (!records.isEmpty()) {
           all.put(id, records);
-          next.put(id, new OffsetAndMetadata(position(id)));
         }
       }
+      next.keySet().retainAll(all.keySet());
       return new ConsumerRecords<>(all, next);
     }
 
     /** Like Kafka's consumer, it drops a record whose offset is below an earlier one's. */
-    private List<ConsumerRecord<byte[], byte[]>> fetch(TopicPartition id) {
+    private List<ConsumerRecord<byte[], byte[]>> fetch(
+        TopicPartition id, Map<TopicPartition, OffsetAndMetadata> nextOffsets) {
       boolean second = id.partition() == 1;
       List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
-      long least = position(id);
+      long from = position(id);
+      long least = from;
+      long next = from;
       int fetched = 0;
       for (long offset = least; offset < stable() && fetched < mostInAPoll; offset++) {
         if (second && (damagedInSecond.test(offset) || withheldInSecond.test(offset))) {
@@ -166,9 +178,13 @@ abstract class MemberOnATopic {
         } else if (compacted.test(offset)) {
           continue;
         }
-        fetched++;
         long number = second ? numberInSecond.applyAsLong(offset) : offset;
-        seek(id, number + 1);
+        if (fetched == 0 && number < from) {
+          // A broker starts at the first batch that claims to reach the position.
+          continue;
+        }
+        fetched++;
+        next = number + 1;
         if (number >= least) {
           least = number + 1;
           records.add(
@@ -186,6 +202,8 @@ abstract class MemberOnATopic {
                   Optional.empty()));
         }
       }
+      nextOffsets.put(id, new OffsetAndMetadata(next));
+      seek(id, Math.max(from, next));
       return records;
     }
 
@@ -264,6 +282,11 @@ abstract class MemberOnATopic {
     @Override
     public boolean isTooFast() {
       return sentIn.count(now / 10_000) >= roomInEpoch * (now % 10_000 + 100) / 10_000;
+    }
+
+    @Override
+    public void inflow(double ofHeld, double ofAll) {
+      onInflow.accept(ofHeld, ofAll);
     }
 
     @Override

@@ -12,7 +12,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member skips nothing that it could have counted, and declares what it skips. */
 class SkippingTest extends MemberOnATopic {
@@ -126,7 +125,6 @@ class SkippingTest extends MemberOnATopic {
   }
 
   @Test
-  @ExpectedToFail("feed-48: a batch whose offset is too low is lost without a word")
   void aBatchWithALoweredOffsetIsDeclared() {
     numberInSecond = offset -> offset - (offset >= 300 && offset < 350 ? 256 : 0);
     now = 10_000;
@@ -136,7 +134,6 @@ class SkippingTest extends MemberOnATopic {
   }
 
   @Test
-  @ExpectedToFail("feed-48: a leap in a member's first batch is followed if its fetch ends there")
   void aFalseOffsetInTheFirstFetchHidesNothing() {
     numberInSecond = offset -> offset + (offset < 50 ? 256 : 0);
     mostInAPoll = 50;
@@ -144,6 +141,29 @@ class SkippingTest extends MemberOnATopic {
     run(3000);
 
     assertThat(sent.size() + skipped[1]).isEqualTo(2600);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 100, 200, 350})
+  void whicheverBitOfAnOffsetFlipsEachRecordIsReadOnceOrDeclared(int fetchRecords) {
+    for (int batch : new int[] {0, 50, 300, 650, 950, 1250}) {
+      for (int bit = 0; bit < 12; bit++) {
+        MemberOnATopic each = new MemberOnATopic() {};
+        long error = (batch ^ (1L << bit)) - batch;
+        each.numberInSecond = at -> at + (at >= batch && at < batch + 50 ? error : 0);
+        each.mostInAPoll = fetchRecords;
+        each.now = 13_000;
+        each.openTransaction = 1300;
+        each.run(3000);
+        each.openTransaction = Long.MAX_VALUE;
+        each.run(5000);
+
+        assertThat(each.sent.size() + each.skipped[1])
+            .as("the batch at %d, off by %d", batch, error)
+            .isEqualTo(4200);
+        assertThat(each.skipped[1]).isBetween(1L, 100L);
+      }
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,6 +77,38 @@ class BackPressureTest {
     feeds.forEach(cluster::finish);
 
     assertThat(cluster.totals()).doesNotContainKey(Verdict.OVERLOADED);
+  }
+
+  /** One of eight parts brings nearly all of a load that takes three quarters of the room. */
+  @Test
+  void aBusyPartAndIdleOnesAllGainOnTheirBacklogsWithNoRowShed() {
+    ProxyCluster cluster = ProxyCluster.withAnHoursCarry("abc", 10_000, 1000, 1 << 26);
+    FeedSource topic = FeedSource.named("topic").shared();
+    List<Feed> feeds = List.of(cluster.feed("busy", topic), cluster.feed("idle", topic));
+    feeds.get(0).parts().hold(Set.of(0), 8);
+    feeds.get(1).parts().hold(Set.of(1, 2, 3, 4, 5, 6, 7), 8);
+    int[] aSecond = {105, 5};
+    int[] sent = new int[2];
+    for (int i = 0; i < 2; i++) {
+      feeds.get(i).parts().turnTo(i);
+      feeds.get(i).parts().inflow(aSecond[i], 110);
+    }
+    cluster.world.runFor(30_000);
+
+    for (int millis = 0, row = 0; millis < 40_000; millis++) {
+      int i = millis % 2;
+      if (!feeds.get(i).parts().isTooFast()) {
+        long time = cluster.world.nowMillis() - 13_000;
+        cluster.send(feeds.get(i), new Report("p" + row++ % PHONES, time, 45.0005, 10.0005, 0, 0));
+        sent[i]++;
+      }
+      cluster.world.runFor(1);
+    }
+    feeds.forEach(cluster::finish);
+
+    assertThat(cluster.totals()).doesNotContainKey(Verdict.OVERLOADED);
+    assertThat(sent[0]).isGreaterThan(44 * aSecond[0]);
+    assertThat(sent[1]).isGreaterThan(44 * aSecond[1]);
   }
 
   /** Lets time pass, while each of another source's phones reports once an epoch. */

@@ -2,6 +2,7 @@ package throng.cli.feed;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -58,8 +59,8 @@ final class Timeline {
   private long end(long vouched) {
     long step = usualStep();
     Attendance inWindow = new Attendance(tracks, window);
-    // A few phones that report often can fill an epoch, and rare bad times of many can fill a step.
-    Attendance inStep = new Attendance(tracks, step);
+    // A few phones that report much can fill an epoch, and rare bad times of many can fill a step.
+    Attendance inStep = new Attendance(withoutTheBusiest(), step);
     int fewInStep = inStep.peak() / STRAY_ONE_IN;
     // An epoch in which every phone reports at once says nothing of the crowd's usual rate.
     long fewInEpoch = Math.min(inEpoch.peak(), inWindow.peak() / step) / STRAY_ONE_IN;
@@ -92,6 +93,14 @@ final class Timeline {
       }
     }
     return false;
+  }
+
+  /** The wrong clocks may be just those with the most reports, such as a fleet's among riders. */
+  private List<Track> withoutTheBusiest() {
+    return tracks.stream()
+        .sorted(Comparator.comparingInt(each -> each.epochs().length))
+        .limit(tracks.size() - tracks.size() / STRAY_ONE_IN)
+        .toList();
   }
 
   private long usualStep() {

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Epochs;
 
 /** True rows that are few beside a recording's busiest time are not taken for wrong clocks. */
@@ -174,7 +173,6 @@ class ThinCrowdTest extends Recordings {
   }
 
   @Test
-  @ExpectedToFail("feed-2: 1% of wrong clocks that are 5% of each epoch put time in doubt")
   void aSmallFleetOfFastClocksBesideRidersNeedsNoOption() {
     trips(500, 0, 600);
     for (int row = 0; row < 25 * 60; row++) {
@@ -183,6 +181,43 @@ class ThinCrowdTest extends Recordings {
     send();
 
     assertCovers(600);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesAnyFleetOfUpToTwoPhonesInAHundred(boolean mixed) throws TimeInDoubt {
+    int[] errors = {40, 120, 500, 3600, 86_400, YEAR, -40, -120, -500, -3600, -86_400, -YEAR};
+    for (int error : errors) {
+      reports.clear();
+      names = 0;
+      int seconds = 300 * random.nextInt(2, 5);
+      trips(random.nextInt(300, 800), 0, seconds);
+      for (long phone = 1; phone <= names / 50; phone++) {
+        double first = (mixed && phone % 2 == 0 ? -error : error) + random.nextDouble(10);
+        for (int at = 0; at < seconds; at += 10) {
+          reports.add(new Report(first + at, -phone));
+        }
+      }
+      Survey survey = new Cluster(Epochs.NONE, Replay.WINDOW_ROWS).survey;
+      reports.forEach(each -> survey.add(row(0, each)));
+
+      assertThat(survey.span(Epochs.NONE))
+          .as("off by %d s", error)
+          .isEqualTo(new Span(NOW, NOW + seconds / 10 - 1));
+    }
+  }
+
+  @Test
+  void aNightShiftThatOutlastsAFadingCrowdIsCounted() {
+    for (int until = 300; until <= 1500; until += 5) {
+      trips(3, 0, until);
+    }
+    for (int from = 600; from < 1200; from += 10) {
+      steady(1, from, 2100, 10);
+    }
+    send();
+
+    assertCovers(2100);
   }
 
   @Test
