@@ -51,6 +51,15 @@ final class PlaceIds {
     }
     String owner =
         (byName ? nameOwners : idOwners).getOrDefault(place.name(), idOwners.get(normal));
+    if (owner == null && byName) {
+      // An id comes before a name, so this one would take that place's questions.
+      owner =
+          known.find(id).stream()
+              .filter(old -> !Place.normalName(old.publicId()).equals(normal))
+              .map(old -> "earlier the place with the id " + old.publicId())
+              .findFirst()
+              .orElse(null);
+    }
     if (owner != null) {
       throw new IllegalArgumentException(
           "two places are named '%s': this, and %s. Rename one, or give each an id"
@@ -69,7 +78,8 @@ final class PlaceIds {
   }
 
   /**
-   * The place that this draws again: it had this name as its id, or this id or name on this ground.
+   * The place that this draws again: it had this name and one of them has no id of its own, or it
+   * had this id or name on this ground.
    */
   private Optional<Place> earlier(Named place, Geometry shape) {
     return known.find(place.id()).stream()
@@ -81,7 +91,7 @@ final class PlaceIds {
                 known.find(place.name()).stream()
                     .filter(old -> isRetired(old) && names.count(place.name()) == 1)
                     .filter(
-                        old -> old.code().isEmpty() || place.id().isEmpty() || overlaps(old, shape))
+                        old -> old.code().isEmpty() || !isFree(place.id()) || overlaps(old, shape))
                     .findFirst());
   }
 

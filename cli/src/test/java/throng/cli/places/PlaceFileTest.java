@@ -298,6 +298,25 @@ class PlaceFileTest {
     assertThat(add(again.replace("Hall", "New Hall")).keySet()).containsExactly("Park", "2", "3");
   }
 
+  @Test
+  void aMovedPlaceWhoseNewIdIsTakenKeepsItsOldOne() throws IOException {
+    add("id,name,lat,lon\n1,Harbour,45,10\n2,Market,45,10.1\n");
+    known.set(1, known.get(1).retiredAt(5));
+
+    assertThat(add("id,name,lat,lon\n1,Market,45,10.2\n").keySet()).containsExactly("2");
+  }
+
+  @Test
+  void aPlacesFormerNameNeverBecomesAnothersId() throws IOException {
+    add("id,name,lat,lon\n2,Market,45,10.1\n");
+    known.replaceAll(place -> place.retiredAt(5));
+    add("id,name,lat,lon\n2,Old Market,45,10.1\n");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> add("name,lat,lon\nMarket,45,10.2\n"))
+        .withMessageContaining("the place with the id 2");
+  }
+
   private Map<String, PlaceDefinition> add(String text, String... options) throws IOException {
     var places = read(Files.writeString(folder.resolve("places"), text), options);
     places.forEach((id, place) -> known.add(place.toPlace(known.size() + 1, id, 0)));
