@@ -12,5 +12,20 @@ Committing the topic's id with each offset was weighed. It needs an admin client
 
 **Tests.** `GroupFaultsTest.aRecreatedTopicGetsNoOffsetOfTheOldOne` and `noLeaderEpochIsCommitted`. On a real broker, the tester's 10,000 phones read 10,000 a minute later, and again with a new member.
 
-**Cost.** A new member can't see that an unclean leader election has cut the log since the last commit. If the log has already grown past that offset, the records between are not read.
-A group that 0.5.0 has already stalled needs its offsets deleted, or a new `group.id`.
+**Cost.** A group that 0.5.0 has already stalled needs its offsets deleted, or a new `group.id`.
+
+## A new topic that has passed the old position
+
+Another model tester made a young topic again at once, and sent a burst. The new log passed the old position before the consumer noticed, so 9,000 phones read 6,392, with `complete: true`.
+
+`TopicWatch` now asks for the topic's id each second, and a member that sees a new one reads its partitions from their start. Records that it had read meanwhile are `duplicate`.
+`SkippingTest.aNewTopicThatHasAlreadyPassedTheOldOnesPositionIsReadFromItsStart` failed first.
+
+## A log that lost its tail
+
+The first fix caused this. With no leader epoch in its commit, a member could not see that the log had been cut. The same tester cut 200 kB from a killed broker's segment, and 4,600 phones read 3,478, with `complete: true`.
+
+Each commit now names the last record that was read, by its offset and timestamp (`Bookmarks`). The next reader starts at that record. If it is another, the partition is read from its start, and what is too old is skipped and declared.
+Seeking with the leader epoch, once the topic's id matches, would bring the stall back whenever that id is a second old; that is reasoned, not run.
+
+`SkippingTest.whatWasReadIsReadAgainOnlyIfTheLogWasCutAndHasGrownBack` failed first. A takeover costs two more calls to Kafka. If they take over a second, the check is left out.

@@ -55,6 +55,7 @@ final class GroupMember implements ConsumerRebalanceListener {
   private final Committer committer;
   private final Quarantine quarantine;
   private final BacklogSkipper backlogs;
+  private final Bookmarks bookmarks;
   private final CatchUp catchUp = new CatchUp();
   private final Inflow inflow = new Inflow();
   private final Map<TopicPartition, Partition> held = new HashMap<>();
@@ -71,6 +72,7 @@ final class GroupMember implements ConsumerRebalanceListener {
   private boolean retired;
   private boolean paused;
   private int partitionCount;
+  private int remade;
 
   /** Whether the last record of any partition had a key. */
   private boolean keyed;
@@ -114,6 +116,7 @@ final class GroupMember implements ConsumerRebalanceListener {
     this.ends = ends;
     this.clock = clock;
     backlogs = new BacklogSkipper(consumer, probe, sink, clock, this::skipTo);
+    bookmarks = new Bookmarks(consumer);
     quarantine = new Quarantine(consumer, probe, sink, held.values(), clock, this::skipTo);
   }
 
@@ -201,7 +204,10 @@ final class GroupMember implements ConsumerRebalanceListener {
         throw e;
       }
       long began = clock.getAsLong();
-      quarantine.onFailure(e);
+      // The damage may be in a record that an earlier member has read.
+      if (!bookmarks.close(readable().values())) {
+        quarantine.onFailure(e);
+      }
       polledAt += clock.getAsLong() - began;
       return;
     }
@@ -212,24 +218,37 @@ final class GroupMember implements ConsumerRebalanceListener {
     }
     polledAt = now;
     for (TopicPartition id : Sets.union(records.partitions(), records.nextOffsets().keySet())) {
-      Partition partition = partition(id);
       List<ConsumerRecord<byte[], byte[]>> given = records.records(id);
       // An older interceptor leaves the next offsets out.
       OffsetAndMetadata told = records.nextOffsets().get(id);
       long next = told == null ? Iterables.getLast(given).offset() + 1 : told.offset();
-      if (!given.isEmpty()) {
-        long end = ends.get().offsets().getOrDefault(partition.id, 0L);
-        read(partition, quarantine.screen(partition, given, next, end), oldestMillis);
+      if (Bookmarks.isAnotherLog(partition(id), given)) {
+        LOG.warn("{} has lost records that were read, so it is read again", id);
+        startOver(id);
+      } else {
+        take(partition(id), Bookmarks.passOver(partition(id), given), next, oldestMillis);
       }
-      if (quarantine.holds(partition)) {
-        next = partition.position;
-      } else if (next < partition.position) {
-        // The fetch ended with a batch whose offset is too low.
-        next = partition.position;
-        consumer.seek(id, next);
-      }
-      advance(partition, next);
     }
+  }
+
+  private void take(
+      Partition partition,
+      List<ConsumerRecord<byte[], byte[]>> given,
+      long next,
+      long oldestMillis) {
+    if (!given.isEmpty()) {
+      long end = ends.get().offsets().getOrDefault(partition.id, 0L);
+      read(partition, quarantine.screen(partition, given, next, end), oldestMillis);
+    }
+    if (quarantine.holds(partition)) {
+      advance(partition, partition.position);
+      return;
+    }
+    if (next < partition.position) {
+      // The fetch ended with a batch whose offset is too low.
+      consumer.seek(partition.id, partition.position);
+    }
+    advance(partition, Math.max(next, partition.position));
   }
 
   /**
@@ -237,18 +256,21 @@ final class GroupMember implements ConsumerRebalanceListener {
    * its first record's offset may be false.
    */
   private boolean findPositions() {
-    boolean found = false;
+    Map<TopicPartition, Partition> found = new HashMap<>();
     for (Partition partition : held.values()) {
       try {
         if (partition.position == Partition.UNKNOWN) {
           partition.position = consumer.position(partition.id, Duration.ZERO);
-          found = true;
+          found.put(partition.id, partition);
         }
       } catch (RetriableException e) {
         // The consumer has yet to fetch the group's offsets, and the next step asks again.
       }
     }
-    return found;
+    if (!found.isEmpty()) {
+      bookmarks.open(found);
+    }
+    return !found.isEmpty();
   }
 
   private void read(
@@ -274,6 +296,9 @@ final class GroupMember implements ConsumerRebalanceListener {
         partition.backlog.useless(time, record.timestamp());
       }
     }
+    if (!records.isEmpty()) {
+      partition.bookmark = Bookmarks.of(Iterables.getLast(records));
+    }
     if (partition.backlog.isFound() && !partition.backlog.isMixedAt(partition.position)) {
       // The next tick searches all such partitions in one call.
       consumer.pause(List.of(partition.id));
@@ -286,11 +311,16 @@ final class GroupMember implements ConsumerRebalanceListener {
    */
   private void advance(Partition partition, long offset) {
     partition.position = offset;
-    checkpoints.reached(partition.id, new OffsetAndMetadata(offset));
+    checkpoints.reached(partition.id, new OffsetAndMetadata(offset, partition.bookmark));
   }
 
   private void tick(long now) {
     TopicWatch.Ends known = ends.get();
+    if (known.remade() != remade) {
+      remade = known.remade();
+      checkpoints.clear();
+      List.copyOf(held.keySet()).forEach(this::startOver);
+    }
     if (known.offsets().size() != partitionCount) {
       declare();
     }
@@ -327,8 +357,14 @@ final class GroupMember implements ConsumerRebalanceListener {
             member && !assigned ? now - joiningSince : 0);
   }
 
+  private void startOver(TopicPartition id) {
+    consumer.seekToBeginning(List.of(id));
+    onPartitionsAssigned(List.of(id));
+  }
+
   private void skipTo(Partition partition, long offset) {
     consumer.seek(partition.id, offset);
+    partition.bookmark = "";
     declareSkipped(partition, offset - partition.position);
     advance(partition, offset);
   }

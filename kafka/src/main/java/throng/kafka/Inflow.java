@@ -12,7 +12,7 @@ final class Inflow {
 
   private final Map<TopicPartition, Double> records = new HashMap<>();
   private double millis;
-  private TopicWatch.Ends last = new TopicWatch.Ends(Map.of(), Map.of(), 0);
+  private TopicWatch.Ends last = new TopicWatch.Ends(Map.of(), Map.of(), 0, 0);
 
   void follow(TopicWatch.Ends ends) {
     long passed = ends.askedMillis() - last.askedMillis();
@@ -24,7 +24,9 @@ final class Inflow {
           .forEach(
               (id, end) ->
                   records.merge(
-                      id, Math.max(0.0, end - last.written().getOrDefault(id, end)), Double::sum));
+                      id,
+                      (double) Math.max(0, end - last.written().getOrDefault(id, end)),
+                      Double::sum));
     }
     last = ends;
   }

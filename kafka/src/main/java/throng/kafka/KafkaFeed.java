@@ -106,11 +106,11 @@ public final class KafkaFeed implements AutoCloseable {
               counting);
       KafkaConsumer<byte[], byte[]> consumer = settings.open(settings.consumer(source));
       resources.register(() -> consumer.close(CloseOptions.timeout(Duration.ofSeconds(1))));
-      watch = resources.register(new TopicWatch(settings, source, this::elapsedMillis));
-      KafkaConsumer<byte[], byte[]> probing = settings.open(settings.probe(source));
-      resources.register(() -> probing.close(CloseOptions.timeout(Duration.ZERO)));
       Admin admin = settings.openAdmin(source);
       resources.register(() -> admin.close(Duration.ZERO));
+      watch = resources.register(new TopicWatch(settings, source, admin, this::elapsedMillis));
+      KafkaConsumer<byte[], byte[]> probing = settings.open(settings.probe(source));
+      resources.register(() -> probing.close(CloseOptions.timeout(Duration.ZERO)));
       member =
           new GroupMember(
               consumer,

@@ -20,6 +20,12 @@ final class Partition {
   /** The offset of the next record. */
   long position = UNKNOWN;
 
+  /** Names the last record that was read, for {@link Bookmarks}; empty after a skip. */
+  String bookmark = "";
+
+  /** Whether the consumer is about to give that record again. */
+  boolean atBookmark;
+
   /** The offset after its last record that no transaction holds back, a moment ago. */
   long readableEnd;
 

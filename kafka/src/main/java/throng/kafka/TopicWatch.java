@@ -10,10 +10,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.ClusterResource;
@@ -21,6 +25,7 @@ import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -40,12 +45,14 @@ final class TopicWatch implements Closeable {
   /** It also sees the records that an open transaction holds back. */
   private final KafkaConsumer<byte[], byte[]> uncommitted;
 
+  private final Admin admin;
   private final String topic;
+  private final Set<Uuid> ids = ConcurrentHashMap.newKeySet();
   private final String servers;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("watch-topic").build());
-  private volatile Ends ends = new Ends(Map.of(), Map.of(), 0);
+  private volatile Ends ends = new Ends(Map.of(), Map.of(), 0, 0);
   private volatile @Nullable String problem;
   private volatile @Nullable String refusal;
   private volatile @Nullable String clusterId;
@@ -62,11 +69,18 @@ final class TopicWatch implements Closeable {
   /**
    * The offsets after each partition's last readable record and its last of all, and when they were
    * asked.
+   *
+   * @param remade how often the topic has been seen to be deleted and made again
    */
   record Ends(
-      Map<TopicPartition, Long> offsets, Map<TopicPartition, Long> written, long askedMillis) {}
+      Map<TopicPartition, Long> offsets,
+      Map<TopicPartition, Long> written,
+      long askedMillis,
+      int remade) {}
 
-  TopicWatch(TopicSettings settings, String source, LongSupplier clock) throws IOException {
+  TopicWatch(TopicSettings settings, String source, Admin admin, LongSupplier clock)
+      throws IOException {
+    this.admin = admin;
     topic = settings.topic();
     Map<String, Object> properties = settings.consumer(source);
     properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
@@ -107,7 +121,22 @@ final class TopicWatch implements Closeable {
     return found;
   }
 
+  /** A consumer never tells a topic's id, and reads a new topic from the old one's position. */
+  private void askForId() {
+    admin
+        .describeTopics(List.of(topic))
+        .allTopicNames()
+        .toCompletionStage()
+        .thenAccept(
+            all ->
+                all.values().stream()
+                    .map(TopicDescription::topicId)
+                    .filter(id -> !Uuid.ZERO_UUID.equals(id))
+                    .forEach(ids::add));
+  }
+
   private void ask(long nowMillis) {
+    askForId();
     try {
       // A consumer answers from its cache, which only its own calls to Kafka refresh.
       List<PartitionInfo> all = uncommitted.partitionsFor(topic, TIMEOUT);
@@ -128,7 +157,9 @@ final class TopicWatch implements Closeable {
       // In this order, only a transaction can put the first beyond the second.
       Map<TopicPartition, Long> written = uncommitted.endOffsets(led, TIMEOUT);
       offsets.putAll(consumer.endOffsets(led, TIMEOUT));
-      ends = new Ends(Map.copyOf(offsets), Map.copyOf(written), nowMillis);
+      ends =
+          new Ends(
+              Map.copyOf(offsets), Map.copyOf(written), nowMillis, Math.max(0, ids.size() - 1));
       problem = led.size() == all.size() ? null : "some of the topic's partitions have no leader";
     } catch (RetriableException | WakeupException e) {
       problem = silence();

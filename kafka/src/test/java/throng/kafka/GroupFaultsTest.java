@@ -42,7 +42,7 @@ class GroupFaultsTest {
           "t",
           takingAll(),
           checkpoints,
-          () -> new TopicWatch.Ends(Map.of(ONLY, now), Map.of(ONLY, now), now),
+          () -> new TopicWatch.Ends(Map.of(ONLY, now), Map.of(ONLY, now), now, 0),
           () -> now);
 
   @Test

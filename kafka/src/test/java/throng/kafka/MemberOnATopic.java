@@ -46,6 +46,7 @@ abstract class MemberOnATopic {
 
   long now;
   int topicPartitions = 2;
+  int remade;
   int mostInAPoll = 200;
   boolean inTouch = true;
   boolean room = true;
@@ -104,7 +105,7 @@ abstract class MemberOnATopic {
   }
 
   TopicWatch.Ends ends() {
-    return new TopicWatch.Ends(allAt(stable()), allAt(now / 10), now);
+    return new TopicWatch.Ends(allAt(stable()), allAt(now / 10), now, remade);
   }
 
   private CompletableFuture<Map<TopicPartition, Long>> gaplessFrom(Set<TopicPartition> asked) {
@@ -125,9 +126,11 @@ abstract class MemberOnATopic {
   final class Topic extends MockConsumer<byte[], byte[]> {
     boolean evicted;
     private int fetches;
+    private final Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
 
     Topic() {
       super("earliest");
+      updateBeginningOffsets(allAt(0));
     }
 
     @Override
@@ -247,9 +250,15 @@ abstract class MemberOnATopic {
     }
 
     @Override
+    public synchronized Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> ids) {
+      return Maps.filterKeys(commits, ids::contains);
+    }
+
+    @Override
     public synchronized void commitAsync(
         Map<TopicPartition, OffsetAndMetadata> offsets, OffsetCommitCallback callback) {
       if (!evicted) {
+        commits.putAll(offsets);
         offsets.forEach((id, offset) -> committed.put(id.partition(), offset.offset()));
       }
       super.commitAsync(offsets, callback);

@@ -167,6 +167,50 @@ class SkippingTest extends MemberOnATopic {
   }
 
   @Test
+  void aNewTopicThatHasAlreadyPassedTheOldOnesPositionIsReadFromItsStart() {
+    run(3000);
+    sent.clear();
+    remade++;
+    run(1000);
+
+    assertThat(sent.stream().map(row -> List.of(row.partition(), row.offset())).distinct())
+        .hasSize(800);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatWasReadIsReadAgainOnlyIfTheLogWasCutAndHasGrownBack(boolean cut) {
+    run(3000);
+    answer(row -> true);
+    room = false;
+    run(1000);
+    inTouch = false;
+    run(2000);
+    stampOf = offset -> offset * 10 + (cut && offset >= 200 ? 4000 : 0);
+    room = true;
+    inTouch = true;
+    run(1000);
+
+    assertThat(sent).hasSize(cut ? 1400 : 800);
+  }
+
+  @Test
+  void damageToTheLastRecordThatWasReadStopsNoMember() {
+    run(3000);
+    answer(row -> true);
+    room = false;
+    run(1000);
+    inTouch = false;
+    run(2000);
+    damagedInSecond = offset -> offset == 299;
+    room = true;
+    inTouch = true;
+    run(1000);
+
+    assertThat(sent).hasSize(800);
+  }
+
+  @Test
   void theGapsOfACompactedTopicAreNoDamage() {
     compacted = offset -> offset % 250 < 200;
     now = 10_000;

@@ -43,7 +43,7 @@ final class AvroDecoder implements Decoder {
   private final Step root;
   private BinaryDecoder in = DecoderFactory.get().binaryDecoder(new byte[0], null);
 
-  /** How many more bytes or items the record may claim. None can have more than its own length. */
+  /** How many more bytes and items the record may claim. It has at most its length of each. */
   private long budget;
 
   private interface Step {
@@ -70,7 +70,7 @@ final class AvroDecoder implements Decoder {
   @Override
   public void decode(byte[] bytes, int from) {
     in = DecoderFactory.get().binaryDecoder(bytes, from, bytes.length - from, in);
-    budget = bytes.length;
+    budget = 2L * bytes.length;
     boolean fits;
     try {
       root.read();

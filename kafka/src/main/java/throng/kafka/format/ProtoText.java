@@ -22,6 +22,7 @@ final class ProtoText {
           Pattern.DOTALL);
   private static final Pattern UNPARSED =
       Pattern.compile("^edition = | group [A-Z]\\w* = \\w+ [\\[{]");
+  private static final Pattern EXPONENTS_PLUS = Pattern.compile("(?<=[\\d.][eE])\\+(?=\\d)");
   private static final Set<String> EDITIONS = Set.of("2023", "2024");
   private static final Set<String> LABELS = Set.of("optional", "required", "repeated");
 
@@ -32,7 +33,7 @@ final class ProtoText {
     this.tokens = tokens.iterator();
   }
 
-  /** Any other file is returned as it is. */
+  /** Any other file only loses its exponents' plus signs, which Wire refuses too. */
   static String forWire(String text) {
     List<String> tokens =
         TOKEN
@@ -45,7 +46,7 @@ final class ProtoText {
     String syntax = "syntax = \"proto%d\";\n".formatted(tokens.contains("IMPLICIT") ? 3 : 2);
     return UNPARSED.matcher(String.join(" ", tokens)).find()
         ? syntax + new ProtoText(tokens).block(Scope.FILE, new StringBuilder())
-        : text;
+        : EXPONENTS_PLUS.matcher(text).replaceAll("");
   }
 
   private enum Scope {

@@ -153,6 +153,37 @@ class SchemaTypesTest {
     assertReads(Kind.PROTOBUF, "syntax = 'proto3'; import 'o.proto'; " + marked, INDEXED);
   }
 
+  @Test
+  void anUnusedArrayThatIsMostOfARecordChangesNothing() throws IOException {
+    BinaryEncoder out = avro(false);
+    out.writeLong(POSITION.length);
+    for (double each : POSITION) {
+      out.writeDouble(each);
+    }
+    out.writeLong(0);
+    out.writeLong(400);
+    out.writeFixed(new byte[400 * 6]);
+    out.writeLong(0);
+    String schema =
+        """
+        {"type": "record", "name": "R", "fields": [
+          {"name": "phone", "type": "string"}, {"name": "time", "type": "long"},
+          {"name": "at", "type": {"type": "array", "items": "double"}},
+          {"name": "wifi", "type": {"type": "array", "items": {"type": "fixed", "name": "Mac", "size": 6}}}]}
+        """;
+
+    assertReads(Kind.AVRO, schema, INDEXED);
+  }
+
+  @Test
+  void anOptionMayHaveASignedExponent() throws IOException {
+    protobuf(true);
+    String option =
+        "import 'google/protobuf/descriptor.proto'; extend google.protobuf.FileOptions { double most = 50001; } option (most) = 1.8e+2; ";
+
+    assertReads(Kind.PROTOBUF, "syntax = 'proto3'; " + option + MESSAGE, INDEXED);
+  }
+
   private BinaryEncoder avro(boolean sizedBlocks) throws IOException {
     BinaryEncoder out =
         sizedBlocks
