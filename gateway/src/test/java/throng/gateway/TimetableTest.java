@@ -11,7 +11,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import throng.model.Completeness;
@@ -127,7 +126,6 @@ class TimetableTest {
   }
 
   @Test
-  @ExpectedToFail("est-71: a drawn area stops awaiting the day's last train at the hour's end")
   void aDrawnAreaAwaitsItsLastTrainIntoTheNextHour() {
     for (long start : new long[] {0, WEEK}) {
       publishTrain(start, 336);

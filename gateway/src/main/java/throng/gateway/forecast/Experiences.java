@@ -138,6 +138,11 @@ final class Experiences {
     }
   }
 
+  /** Completes once the reading that is under way has ended. */
+  CompletableFuture<?> idle() {
+    return CompletableFuture.allOf(lanes.toArray(CompletableFuture<?>[]::new));
+  }
+
   static boolean usesTiles(Subject subject, TrainingSet training) {
     return subject.suitsTiles() && !training.precedents.ofEvents();
   }
@@ -180,36 +185,14 @@ final class Experiences {
         .thenCompose(people -> learn(subject, key, people, newest, background));
   }
 
-  /**
-   * A train from before the hour may still be awaited. That half hour is dear to read for a drawn
-   * area, so it is read only if the hours after it have trains.
-   */
-  private CompletableFuture<Experience> learn(
-      Subject subject, Key key, LongToDoubleFunction atMarks, long newest, QuestionWorker worker) {
-    boolean isPlace = subject.place() != null;
-    return learn(subject, key, atMarks, newest, worker, isPlace)
-        .thenCompose(
-            learned ->
-                !isPlace && learned.hasTrains()
-                    ? learn(subject, key, atMarks, newest, worker, /* withEarlier= */ true)
-                    : completedFuture(learned));
-  }
-
   /** The marks tell which days have data, and so are worth reading in full. */
   private CompletableFuture<Experience> learn(
-      Subject subject,
-      Key key,
-      LongToDoubleFunction atMarks,
-      long newest,
-      QuestionWorker worker,
-      boolean withEarlier) {
+      Subject subject, Key key, LongToDoubleFunction atMarks, long newest, QuestionWorker worker) {
     TrainingSet training = key.training;
     List<Long> inFull =
         training.betweenMarks
             ? slots.hours(
-                Experience.slotsInFull(
-                    epochs, training.hour, training.precedents, atMarks, withEarlier),
-                newest)
+                Experience.slotsInFull(epochs, training.hour, training.precedents, atMarks), newest)
             : List.of();
     return slots
         .read(subject, inFull, 1, newest, TIMEOUTS, worker)

@@ -89,20 +89,13 @@ public final class Experience {
     return precedents.timesRead().stream().map(ago -> slots(first - ago, ROW_LENGTH)).toList();
   }
 
-  /**
-   * Those of which it reads every epoch. Takes the people in those first epochs, or NaN, and
-   * whether a train from before the hour could be awaited.
-   */
+  /** Those of which it reads every epoch. Takes the people in those first epochs, or NaN. */
   public static List<Range<Long>> slotsInFull(
-      Epochs epochs,
-      Instant hour,
-      Precedents precedents,
-      LongToDoubleFunction people,
-      boolean withEarlier) {
+      Epochs epochs, Instant hour, Precedents precedents, LongToDoubleFunction people) {
     LongFunction<double[]> rows = rows(epochs, hour, people);
     return Timetable.Times.of(precedents, ago -> hasData(rows.apply(ago)))
         .all()
-        .map(ago -> Ripple.slots(hour, ago, withEarlier ? Train.AWAITED_SLOTS : 0))
+        .map(ago -> Ripple.slots(hour, ago))
         .toList();
   }
 
@@ -235,11 +228,6 @@ public final class Experience {
 
   boolean isOfEvents() {
     return others.week() == 1;
-  }
-
-  /** Whether crowds usually come and go within minutes, at about this time of day. */
-  public boolean hasTrains() {
-    return !timetable.trains().isEmpty();
   }
 
   /**

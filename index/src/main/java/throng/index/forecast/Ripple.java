@@ -55,12 +55,11 @@ final class Ripple {
     aboves = Floats.max(over) > 0 ? over : new float[0];
   }
 
-  /**
-   * The slots whose every epoch is read, as a closed range. It may begin so many before the hour.
-   */
-  static Range<Long> slots(Instant hour, long millisAgo, int before) {
+  /** The slots whose every epoch is read. A train from before the hour may still be awaited. */
+  static Range<Long> slots(Instant hour, long millisAgo) {
     return Experience.slots(
-        hour.toEpochMilli() - millisAgo - before * Epochs.SLOT_MILLIS, before + SLOTS);
+        hour.toEpochMilli() - millisAgo - Train.AWAITED_SLOTS * Epochs.SLOT_MILLIS,
+        Train.AWAITED_SLOTS + SLOTS);
   }
 
   /** In order of time. */
