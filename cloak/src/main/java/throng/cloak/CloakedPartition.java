@@ -7,8 +7,8 @@ import throng.model.CloakedObjects;
 import throng.model.Grid;
 
 /**
- * One partition of a cloaked epoch. {@code phones}, {@code inBlankTiles} and {@code denseTiles} are
- * exact, and must not leave the trusted side.
+ * One partition of a cloaked epoch. {@code phones}, {@code inBlankTiles}, {@code denseTiles} and
+ * {@code thin} are exact, and must not leave the trusted side.
  *
  * @param phones the users in its tallies
  * @param inBlankTiles those of them whose tiles released nothing
@@ -23,14 +23,16 @@ public record CloakedPartition(
     long weight,
     ImmutableIntArray denseTiles,
     int releasedTiles,
-    List<DoubtedRegion> doubted) {
+    List<DoubtedRegion> doubted,
+    List<ThinTiles> thin) {
   static CloakedPartition of(
       Grid grid,
       CloakedObjects objects,
       long phones,
       int inBlankTiles,
       ImmutableIntArray denseTiles,
-      List<DoubtedRegion> doubted) {
+      List<DoubtedRegion> doubted,
+      List<ThinTiles> thin) {
     long weight = 0;
     int tiles = 0;
     int last = -1;
@@ -40,7 +42,8 @@ public record CloakedPartition(
       tiles += tile == last ? 0 : 1;
       last = tile;
     }
-    return new CloakedPartition(objects, phones, inBlankTiles, weight, denseTiles, tiles, doubted);
+    return new CloakedPartition(
+        objects, phones, inBlankTiles, weight, denseTiles, tiles, doubted, thin);
   }
 
   /** Gives one group to the {@link RestObject}, from the first of the widest objects. */
@@ -59,6 +62,6 @@ public record CloakedPartition(
         left.add(objects.keys().get(i), kept);
       }
     }
-    return of(grid, left.build(), phones, inBlankTiles, denseTiles, doubted);
+    return of(grid, left.build(), phones, inBlankTiles, denseTiles, doubted, thin);
   }
 }

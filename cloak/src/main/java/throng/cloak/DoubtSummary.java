@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.ManifestPart;
@@ -23,24 +24,29 @@ import throng.model.PositionDoubt.Square;
 /** Makes an epoch's {@link PositionDoubt} from its tiles, whose numbers are held back already. */
 public final class DoubtSummary {
   /** Under one position in so many is what any GPS feed has in doubt. It changes no range. */
-  private static final int NEGLIGIBLE_ONE_IN = 50;
+  static final int NEGLIGIBLE_ONE_IN = 50;
 
   /** Networks size their cells by the usual load, so one with so many times that has a crowd. */
   private static final double CROWDED = 3;
 
   private DoubtSummary() {}
 
-  /** Nothing is stated if no tile has enough positions in doubt. */
-  public static EpochTotals.V2 state(EpochTotals.V2 totals, Grid grid, List<DoubtedRegion> all) {
+  /**
+   * Nothing is stated if no ground has enough positions in doubt.
+   *
+   * @param thin from {@link ThinTiles#heldBack}; they count only in their squares
+   */
+  public static EpochTotals.V2 state(
+      EpochTotals.V2 totals, Grid grid, List<DoubtedRegion> all, List<DoubtedRegion> thin) {
     List<DoubtedRegion> regions =
         all.stream().filter(each -> each.phones() > each.weight() / NEGLIGIBLE_ONE_IN).toList();
     List<DoubtedRegion> tiles =
         regions.stream().filter(each -> grid.level(each.region()) == grid.topLevel()).toList();
-    if (tiles.isEmpty()) {
+    if (tiles.isEmpty() && thin.isEmpty()) {
       return totals;
     }
     Map<Integer, List<DoubtedRegion>> bySquare =
-        tiles.stream()
+        Stream.concat(tiles.stream(), thin.stream())
             .collect(
                 groupingBy(
                     tile -> grid.quarterPatch(grid.tile(tile.region())), HashMap::new, toList()));

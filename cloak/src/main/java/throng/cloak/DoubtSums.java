@@ -19,6 +19,7 @@ final class DoubtSums {
   private final Sum[] sums;
 
   private final Sum whole = new Sum();
+  private boolean tileShows;
 
   private static final class Sum {
     int weight;
@@ -69,7 +70,7 @@ final class DoubtSums {
 
   /** Adds those of the tile's regions that have enough positions in doubt to show. */
   void state(int tile, boolean withheld, List<DoubtedRegion> regions) {
-    state(grid.region(tile, grid.topLevel(), 0), whole, withheld, regions);
+    tileShows = state(grid.region(tile, grid.topLevel(), 0), whole, withheld, regions);
     for (int index = 0; index < sums.length && level < grid.topLevel(); index++) {
       if (sums[index].weight >= CROWDED_WEIGHT) {
         state(grid.region(tile, level, index), sums[index], false, regions);
@@ -77,20 +78,43 @@ final class DoubtSums {
     }
   }
 
-  void clear() {
+  /** Adds a square's thin tiles, if they have enough to show together. */
+  void state(ThinTiles square, List<DoubtedRegion> regions) {
+    int tile = Grid.tileOfPatch(square.patch());
+    long key = grid.globalTile(tile);
+    int part = 3 * grid.regionsPerTile();
+    int shown = shown(square.phones(), key, part);
+    if (shown > 0) {
+      int blurred = (shown + lead(square.blurred(), square.phones(), key, part + 2)) / 2;
+      long first = grid.region(tile, grid.topLevel(), 0);
+      regions.add(new DoubtedRegion(first, square.weight(), shown, 0, blurred, false));
+    }
+  }
+
+  /** Ends a tile, and adds it to the thin ones if it showed nothing. */
+  void finish(int tile, List<ThinTiles> thin) {
+    if (!tileShows) {
+      thin.add(new ThinTiles(grid.quarterPatch(tile), whole.weight, whole.phones, whole.blurred));
+    }
+    tileShows = false;
     whole.clear();
     Arrays.stream(sums).forEach(Sum::clear);
   }
 
-  private void state(long region, Sum sum, boolean withheld, List<DoubtedRegion> regions) {
+  private boolean state(long region, Sum sum, boolean withheld, List<DoubtedRegion> regions) {
     long key = grid.globalTile(grid.tile(region));
     int part = 3 * (int) (region % grid.regionsPerTile());
-    int shown = sum.phones < k ? 0 : VagueCloak.shown(sum.phones - noise.draw(key, part), k, noise);
+    int shown = shown(sum.phones, key, part);
     if (shown > 0) {
       int recent = (shown + lead(sum.recent, sum.phones, key, part + 1)) / 2;
       int blurred = (shown + lead(sum.blurred, sum.phones, key, part + 2)) / 2;
       regions.add(new DoubtedRegion(region, sum.weight, shown, recent, blurred, withheld));
     }
+    return shown > 0;
+  }
+
+  private int shown(int phones, long key, int part) {
+    return phones < k ? 0 : VagueCloak.shown(phones - noise.draw(key, part), k, noise);
   }
 
   /**

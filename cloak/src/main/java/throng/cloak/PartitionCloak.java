@@ -60,12 +60,18 @@ public final class PartitionCloak {
         denseTiles.add(tile);
         inBlankTiles += cloak.release(tile, objects) ? 0 : users;
       } else {
-        cloak.skip();
+        cloak.skip(tile);
         inBlankTiles += users;
       }
     }
     return CloakedPartition.of(
-        grid, objects.build(), phones, inBlankTiles, denseTiles.build(), cloak.doubtedRegions);
+        grid,
+        objects.build(),
+        phones,
+        inBlankTiles,
+        denseTiles.build(),
+        cloak.doubtedRegions,
+        cloak.thinTiles);
   }
 
   private static long lowestKey(CellTally.Cursor[] cursors) {

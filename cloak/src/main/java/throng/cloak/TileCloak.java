@@ -60,6 +60,7 @@ final class TileCloak {
   private final Witnesses doubted;
   private final DoubtSums doubtSums;
   final List<DoubtedRegion> doubtedRegions = new ArrayList<>();
+  final List<ThinTiles> thinTiles = new ArrayList<>();
   private long globalTile;
 
   TileCloak(Grid grid, MotionRule rule, int k, Holdback holdback, long epoch) {
@@ -111,12 +112,12 @@ final class TileCloak {
     if (!doubtSums.isEmpty()) {
       doubtSums.state(tile, doubted.withheld, doubtedRegions);
     }
-    skip();
+    skip(tile);
     return any;
   }
 
   /** As {@link #release}, for a tile that is too sparse to release anything. */
-  void skip() {
+  void skip(int tile) {
     for (; classes != 0; classes &= classes - 1) {
       Arrays.fill(pools[Long.numberOfTrailingZeros(classes)], 0);
     }
@@ -124,7 +125,7 @@ final class TileCloak {
     released.clear();
     if (!doubtSums.isEmpty()) {
       doubted.clear();
-      doubtSums.clear();
+      doubtSums.finish(tile, thinTiles);
     }
   }
 

@@ -3,6 +3,8 @@ package throng.cloak;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.collect.Iterables;
+import com.google.common.math.Stats;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -134,6 +136,35 @@ class WitnessesTest {
     assertThat(changes).hasSize(2).allMatch(age -> Doubt.nextStepMillis(age) == age + 1);
   }
 
+  @Test
+  void tilesThatShowNothingAloneAreStatedTogetherAndHeldBack() {
+    addToEachTileOfASquare(40, 2500, 0);
+
+    List<PositionDoubt.Square> squares =
+        IntStream.range(0, 50)
+            .mapToObj(secret -> Iterables.getOnlyElement(stated(secret).squares().values()))
+            .toList();
+
+    Stats phones = Stats.of(squares.stream().mapToInt(PositionDoubt.Square::phones));
+    assertThat(phones.mean()).isBetween(625.0, 655.0);
+    assertThat(phones.sampleStandardDeviation()).isBetween(22.0, 38.0);
+    assertThat(squares).allMatch(square -> Math.abs(square.blurMetres() - 2500) < 1500);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 6400, 0", "40, 0, 1000000"})
+  void butNotIfTheyAreFewOrOnlyOld(int phones, int accuracy, int age) {
+    addToEachTileOfASquare(phones, accuracy, age);
+
+    assertThat(IntStream.range(0, 50).mapToObj(this::stated)).containsOnly(PositionDoubt.NONE);
+  }
+
+  private void addToEachTileOfASquare(int phones, int accuracy, int age) {
+    IntStream.range(0, GRID.tiles())
+        .filter(tile -> GRID.quarterPatch(tile) == GRID.quarterPatch((int) (HERE >> 8)))
+        .forEach(tile -> add(phones, (long) tile << 8, (long) tile << 8, accuracy, age));
+  }
+
   private void add(int phones, long stated, long cell, int accuracy, int age) {
     for (int i = 0; i < phones; i++) {
       keys.add(
@@ -167,10 +198,22 @@ class WitnessesTest {
   }
 
   private PositionDoubt stated() {
+    return stated(0);
+  }
+
+  private PositionDoubt stated(int secret) {
+    List<CloakedPartition> cloaked = cloak(secret);
+    EpochTotals.V2 totals = EpochTotals.V2.ofGap(RULES);
     return PositionDoubt.of(
         DoubtSummary.state(
-            EpochTotals.V2.ofGap(RULES),
+            totals,
             GRID,
-            cloak(0).stream().flatMap(each -> each.doubted().stream()).toList()));
+            cloaked.stream().flatMap(each -> each.doubted().stream()).toList(),
+            ThinTiles.heldBack(
+                cloaked.stream().flatMap(each -> each.thin().stream()).toList(),
+                totals,
+                GRID,
+                new Holdback(new byte[] {(byte) secret}, 1),
+                1)));
   }
 }

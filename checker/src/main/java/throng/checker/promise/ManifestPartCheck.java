@@ -198,8 +198,34 @@ public final class ManifestPartCheck {
     }
 
     private void checkSquare(PositionDoubt.Square square, Census doubted, IntPredicate tiles) {
-      checkSum("a square's positions in doubt", square.phones(), doubted, tiles);
+      String kind = "a square's positions in doubt";
+      if (stored.summary().totals().estimator() < 2) {
+        checkSum(kind, square.phones(), doubted, tiles);
+      } else if (square.phones() != 0) {
+        checkWithThinTiles(kind, square.phones(), doubted, tiles);
+      }
       checkSum("a square's withheld positions", square.withheld(), doubted, tiles);
+    }
+
+    /** Each square has one more term, of its tiles that show nothing alone. It needs k too. */
+    private void checkWithThinTiles(String kind, int stated, Census census, IntPredicate tiles) {
+      int[] all = IntStream.range(0, grid.tiles()).filter(tiles).toArray();
+      Long2IntOpenHashMap bySquare = new Long2IntOpenHashMap();
+      for (int tile : all) {
+        bySquare.addTo(grid.quarterPatch(tile), census.inTile(tile).most);
+      }
+      IntPredicate inFullSquare = tile -> bySquare.get(grid.quarterPatch(tile)) >= k;
+      long terms =
+          IntStream.of(all)
+              .filter(inFullSquare.and(tile -> census.inTile(tile).most > 0))
+              .map(
+                  tile ->
+                      census.inTile(tile).most >= k
+                          ? Grid.tilePatch(tile)
+                          : grid.quarterPatch(tile))
+              .distinct()
+              .count();
+      checkNumber(kind, stated, census.inTiles(tiles.and(inFullSquare)), terms);
     }
 
     /** Naming some ground, or its blur, says that somebody is there. */

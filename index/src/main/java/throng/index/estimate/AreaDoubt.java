@@ -1,5 +1,6 @@
 package throng.index.estimate;
 
+import com.google.common.primitives.Doubles;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -89,11 +90,7 @@ public record AreaDoubt(
         .map(
             stated ->
                 inSquares(stated, grid, squares.get())
-                    .near(
-                        stated,
-                        grid,
-                        shape,
-                        totals.estimator() < 2 ? Strays.NONE : strays(stated, grid, shape)))
+                    .near(stated, grid, shape, strays(totals, stated, grid, shape)))
         .orElse(NONE);
   }
 
@@ -188,9 +185,12 @@ public record AreaDoubt(
         : new AreaDoubt(share, most, blurMetres, withheld, near, unnamedChange, around);
   }
 
-  private static Strays strays(PositionDoubt stated, Grid grid, Shape shape) {
+  private static Strays strays(EpochTotals totals, PositionDoubt stated, Grid grid, Shape shape) {
+    if (!(totals instanceof EpochTotals.V2 second) || totals.estimator() < 2) {
+      return Strays.NONE;
+    }
     return Strays.of(
-        stated,
+        second,
         grid,
         shape,
         withinReach(stated, grid, shape.envelope(), PositionDoubt.MAX_BLUR_METRES)
@@ -275,11 +275,14 @@ public record AreaDoubt(
       return counted;
     }
     double doubted = Math.min(most, share * counted.value());
-    double blurred = Math.max(blurMetres, blurOf(crowds)) / figure.breadth();
+    double blurred =
+        Doubles.max(blurMetres, blurOf(crowds), strays.worstBlurMetres()) / figure.breadth();
     double factor =
         StrictMath.exp(Approximation.REACH * ERROR * Math.sqrt(1000 / figure.breadth()));
     // The same positions come of an even spread, and of one crowd in the area's middle.
-    double above = Math.min(most, doubted * (Math.max(factor, ifGathered(blurred)) - 1));
+    double above =
+        Math.min(
+            Math.max(most, strays.most()), doubted * (Math.max(factor, ifGathered(blurred)) - 1));
     Approximation wide =
         counted
             .plus(new Approximation(0, doubted * (1 - 1 / factor), above))

@@ -1,49 +1,68 @@
 package throng.index.estimate;
 
+import com.google.common.primitives.Doubles;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import throng.index.counts.Approximation;
 import throng.index.geometry.Figure;
 import throng.index.geometry.Rectangle;
 import throng.index.geometry.Shape;
 import throng.index.geometry.Share;
 import throng.model.Box;
+import throng.model.EpochTotals;
 import throng.model.Grid;
+import throng.model.HoldbackSpec;
 import throng.model.PositionDoubt;
 import throng.model.PositionDoubt.Crowd;
 import throng.model.PositionDoubt.Square;
+import throng.model.VaguePhones;
 
 /**
  * The coarse positions around an area whose phones may really be in it. A network puts all of a
  * cell's phones at one point, so a crowd near a cell's edge may have no position in its own area.
  *
- * @param most all that are in the squares of tiles within their accuracy of it
+ * @param most all that may be in the squares of tiles that reach it, and in the blank ones around
  * @param density the sum of such squares' for each square metre, since a crowd may use several
  *     cells
  * @param blurMetres their typical accuracy
+ * @param worstBlurMetres the same, if the holdback has lowered it
  * @param inCrowds those of the named crowds beside it, that are within their own accuracy of it
  */
-public record Strays(double most, double density, double blurMetres, double inCrowds) {
-  static final Strays NONE = new Strays(0, 0, 0, 0);
+public record Strays(
+    double most, double density, double blurMetres, double worstBlurMetres, double inCrowds) {
+  static final Strays NONE = new Strays(0, 0, 0, 0, 0);
 
   /** A square's positions may all be in a quarter of it. */
   private static final double MOST_CONCENTRATED = 4;
 
+  /** In accuracies. A cell's point errs and is then spread, and 95% of positions end so near. */
+  private static final double REACH = 2.3;
+
+  /** A crowd at a corner may be too thin to show in three of its four squares. */
+  private static final double UNSTATED_SQUARES = 3;
+
   private static final double TILES_ACROSS = 4;
 
   /** Takes the crowds that are within their accuracy of the shape. */
-  static Strays of(PositionDoubt stated, Grid grid, Shape shape, List<Crowd> crowds) {
+  static Strays of(EpochTotals.V2 totals, Grid grid, Shape shape, List<Crowd> crowds) {
+    PositionDoubt stated = PositionDoubt.of(totals);
+    HoldbackSpec holdback = VaguePhones.HOLDBACK.scaled(totals.rules().holdback());
+    // Every position in doubt is also among those with no velocity.
+    double unstated = VaguePhones.of(totals).withoutVelocity() + 2 * holdback.sd();
     Rectangle area = shape.envelope();
     int tile = grid.nearestTile(area.west(), area.south());
     double side = TILES_ACROSS * (grid.minCell() << grid.topLevel());
     double most = 0;
     double phones = 0;
     double blur = 0;
+    double worstBlur = 0;
     for (Map.Entry<Integer, Square> listed : stated.squares().entrySet()) {
       Square square = listed.getValue();
       Box box = grid.patchBox(listed.getKey());
-      double east = square.blurMetres() * grid.unitsPerMetreEast(tile);
-      double north = square.blurMetres() * grid.unitsPerMetreNorth(tile);
+      double worst = worstBlur(square, holdback);
+      double east = REACH * square.blurMetres() * grid.unitsPerMetreEast(tile);
+      double north = REACH * square.blurMetres() * grid.unitsPerMetreNorth(tile);
       double inReach =
           overlap(box.west(), box.east(), area.west() - east, area.east() + east)
               * overlap(box.south(), box.north(), area.south() - north, area.north() + north);
@@ -51,9 +70,27 @@ public record Strays(double most, double density, double blurMetres, double inCr
       most += inReach > 0 ? square.phones() : 0;
       phones += near;
       blur += near * square.blurMetres();
+      worstBlur += near * worst;
+      unstated -= square.phones();
     }
     return new Strays(
-        most, phones / (side * side), blur / Math.max(1, phones), outside(crowds, grid, shape));
+        most + Doubles.constrainToRange(unstated, 0, UNSTATED_SQUARES * most),
+        phones / (side * side),
+        blur / Math.max(1, phones),
+        worstBlur / Math.max(1, phones),
+        outside(crowds, grid, shape));
+  }
+
+  /**
+   * A blur is the square of a share of marked phones, and each tile's marks have their own noise.
+   */
+  private static double worstBlur(Square square, HoldbackSpec holdback) {
+    double phones = Math.max(1, square.phones());
+    double tiles = Math.min(TILES_ACROSS * TILES_ACROSS, phones / holdback.mean());
+    double share =
+        Math.sqrt((double) square.blurMetres() / PositionDoubt.MAX_BLUR_METRES)
+            + Approximation.REACH * holdback.sd() * Math.sqrt(tiles) / phones;
+    return share * share * PositionDoubt.MAX_BLUR_METRES;
   }
 
   /** The share of one stretch that lies in another. */
@@ -80,6 +117,6 @@ public record Strays(double most, double density, double blurMetres, double inCr
     double even = density * area.squareMetres();
     return most == 0
         ? 0
-        : Math.min(most, even * (AreaDoubt.ifGathered(blurMetres / area.breadth()) - 1));
+        : Math.min(most, even * (AreaDoubt.ifGathered(worstBlurMetres / area.breadth()) - 1));
   }
 }

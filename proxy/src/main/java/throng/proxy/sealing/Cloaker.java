@@ -18,6 +18,7 @@ import throng.cloak.Doubt;
 import throng.cloak.DoubtedRegion;
 import throng.cloak.Holdback;
 import throng.cloak.PartitionCloak;
+import throng.cloak.ThinTiles;
 import throng.model.Block;
 import throng.model.Grid;
 import throng.model.Parameters;
@@ -142,6 +143,7 @@ public final class Cloaker {
     Holdback holdback = secret.holdback(rules);
     List<CloakedBlock> blocks = new ArrayList<>();
     List<DoubtedRegion> doubted = new ArrayList<>();
+    List<ThinTiles> thin = new ArrayList<>();
     PlotCounts.Builder present = new PlotCounts.Builder();
     for (int partition : task.partitions()) {
       if (Partitions.holdsPlaces(partition)) {
@@ -170,6 +172,7 @@ public final class Cloaker {
               cells,
               (cell, motion, users) -> present.add(grid, cell, Doubt.isStill(motion), users));
       doubted.addAll(cloaked.doubted());
+      thin.addAll(cloaked.thin());
       if (task.takeBack()) {
         cloaked = cloaked.takeBack(grid, rules.k());
       }
@@ -184,6 +187,6 @@ public final class Cloaker {
               cloaked.inBlankTiles(),
               cloaked.denseTiles().toArray()));
     }
-    return new Cloaked(blocks, present.build(), doubted);
+    return new Cloaked(blocks, present.build(), doubted, ThinTiles.merged(thin));
   }
 }

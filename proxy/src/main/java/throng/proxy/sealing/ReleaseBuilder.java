@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import throng.cloak.DoubtSummary;
 import throng.cloak.Holdback;
 import throng.cloak.RestObject;
+import throng.cloak.ThinTiles;
 import throng.cloak.VagueCloak;
 import throng.model.Completeness;
 import throng.model.Digest;
@@ -152,6 +153,18 @@ final class ReleaseBuilder {
         draft.epoch());
   }
 
+  private EpochTotals.V2 withDoubt(EpochTotals.V2 totals, List<Cloaked> cloaked) {
+    List<ThinTiles> thin =
+        EpochTotals.estimatorUnder(draft.catalog()) < 2
+            ? List.of()
+            : cloaked.stream().flatMap(some -> some.thin().stream()).toList();
+    return DoubtSummary.state(
+        totals,
+        geography.grid(),
+        cloaked.stream().flatMap(some -> some.doubted().stream()).toList(),
+        ThinTiles.heldBack(thin, totals, geography.grid(), holdback, draft.epoch()));
+  }
+
   private Release release(
       SortedMap<Integer, CloakedBlock> blocks,
       List<Cloaked> cloaked,
@@ -164,16 +177,12 @@ final class ReleaseBuilder {
     EpochTotals.V2 totals =
         EpochTotals.V2.of(
             draft.rules(), HoldbackSecret.VERSION, restWeight, releasingTiles, completeness);
-    totals =
-        DoubtSummary.state(
-            totals,
-            geography.grid(),
-            cloaked.stream().flatMap(some -> some.doubted().stream()).toList());
+    totals = withDoubt(withVaguePhones(totals, cloaked), cloaked);
     if (draft.excludesGround()) {
       int inBlankTiles = blocks.values().stream().mapToInt(CloakedBlock::inBlankTiles).sum();
       totals = VagueCloak.stateBlankTiles(totals, inBlankTiles, holdback, draft.epoch());
     }
-    Manifest manifest = draft.manifest(digests, withVaguePhones(totals, cloaked));
+    Manifest manifest = draft.manifest(digests, totals);
     ImmutableIntArray dense =
         ImmutableIntArray.copyOf(
             blocks.values().stream()

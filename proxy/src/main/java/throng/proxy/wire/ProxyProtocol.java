@@ -1,5 +1,7 @@
 package throng.proxy.wire;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +13,7 @@ import throng.client.wire.FeedProtocol.Ruling;
 import throng.client.wire.FeedProtocol.Rulings;
 import throng.client.wire.Receipt;
 import throng.cloak.DoubtedRegion;
+import throng.cloak.ThinTiles;
 import throng.model.Role;
 import throng.model.Rules;
 import throng.model.VaguePhones;
@@ -213,7 +216,10 @@ public final class ProxyProtocol {
       int[] denseTiles) {}
 
   public record Cloaked(
-      List<CloakedBlock> blocks, PlotCounts present, List<DoubtedRegion> doubted) {}
+      List<CloakedBlock> blocks,
+      PlotCounts present,
+      List<DoubtedRegion> doubted,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<ThinTiles> thin) {}
 
   public static final RpcMethod<CloakTask, Cloaked> CLOAK =
       cbor(124, "cloak", CloakTask.class, Cloaked.class);

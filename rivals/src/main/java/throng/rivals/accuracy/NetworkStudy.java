@@ -111,7 +111,7 @@ public final class NetworkStudy {
     for (int minute = 0; minute < minutes; minute++) {
       NetworkRun.Look look = run.next();
       if (minute % every == 0) {
-        EpochSnapshot release = pipeline.release(look.epoch(), look.keys(), 0);
+        EpochSnapshot release = pipeline.release(look.epoch(), look.keys(), 0, look.keys().length);
         judgeRegions(look, release);
         judgeAreas(look, release);
       }

@@ -12,6 +12,7 @@ import throng.cloak.DoubtSummary;
 import throng.cloak.DoubtedRegion;
 import throng.cloak.Holdback;
 import throng.cloak.PartitionCloak;
+import throng.cloak.ThinTiles;
 import throng.cloak.VagueCloak;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.AnswerBuilder;
@@ -71,14 +72,19 @@ final class Pipeline {
     return release(census.epoch, census.keys, census.nowhere);
   }
 
-  /** A city's rest is never under k, so no group is taken back. */
   EpochSnapshot release(long epoch, long[] keys, long nowhere) {
+    return release(epoch, keys, nowhere, 0);
+  }
+
+  /** A city's rest is never under k, so no group is taken back. */
+  EpochSnapshot release(long epoch, long[] keys, long nowhere, int withoutVelocity) {
     Map<Integer, CellTally> tallies = CellTally.byPartition(frame.grid(), keys, keys.length);
     List<Integer> partitions = Partitions.cells(frame.grid());
     List<Block> blocks = new ArrayList<>();
     long rest = keys.length + nowhere;
     int tiles = 0;
     List<DoubtedRegion> doubted = new ArrayList<>();
+    List<ThinTiles> thin = new ArrayList<>();
     for (int partition : partitions) {
       List<CellTally> its = Optional.ofNullable(tallies.get(partition)).stream().toList();
       CloakedPartition cloaked =
@@ -86,6 +92,7 @@ final class Pipeline {
               parameters, frame.rules(), frame.grid(), holdback, epoch, partition, its);
       blocks.add(new Block(epoch, partition, cloaked.objects()));
       doubted.addAll(cloaked.doubted());
+      thin.addAll(cloaked.thin());
       rest -= cloaked.weight();
       tiles += cloaked.releasedTiles();
     }
@@ -93,12 +100,18 @@ final class Pipeline {
         VagueCloak.state(
             new EpochTotals.V2(frame.rules(), 0, (int) rest, tiles, EpochCoverage.FULL)
                 .with(ManifestPart.ESTIMATOR, EpochTotals.CURRENT_ESTIMATOR),
-            new VaguePhones((int) (keys.length + nowhere), (int) nowhere, 0),
+            new VaguePhones((int) (keys.length + nowhere), (int) nowhere, withoutVelocity),
             holdback,
             epoch);
+    totals =
+        DoubtSummary.state(
+            totals,
+            frame.grid(),
+            doubted,
+            ThinTiles.heldBack(thin, totals, frame.grid(), holdback, epoch));
     return new EpochSnapshot(
         frame,
-        new EpochSummary(epoch, partitions, DoubtSummary.state(totals, frame.grid(), doubted)),
+        new EpochSummary(epoch, partitions, totals),
         blocks,
         new DualSpaceIndex(frame, epoch, blocks));
   }

@@ -1,0 +1,169 @@
+package throng.rivals.accuracy;
+
+import static java.util.Objects.requireNonNull;
+import static throng.rivals.accuracy.OutlineTrial.metresFrom;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.Random;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.util.AffineTransformation;
+import throng.cloak.Doubt;
+import throng.gateway.answer.Estimate;
+import throng.gateway.read.SpanCounts;
+import throng.model.Bounds;
+import throng.model.Grid;
+import throng.model.Parameters;
+import throng.rivals.FixReducer;
+
+/**
+ * Asks about circles around a standing crowd whose phones report the points of one to three network
+ * cells. Two such points in three are within the stated accuracy of it.
+ */
+final class CellTrial {
+  private static final List<Integer> METRES_ACROSS = List.of(300, 700, 1400, 3000);
+  private static final long EPOCH = Population.epoch("17:00");
+
+  /** An accuracy is so many deviations on each axis. */
+  private static final double DEVIATIONS = 1.51;
+
+  /** The neighbours live up to so far each way, in metres. */
+  private static final double SURROUNDINGS = 6000;
+
+  /** Those who live evenly around the crowd. */
+  enum Neighbours {
+    NOBODY(0, false),
+    WITH_GPS(300, false),
+    FEW_ON_THE_NETWORK(50, true),
+    MANY_ON_THE_NETWORK(500, true);
+
+    private final int phonesASquareKm;
+    private final boolean coarse;
+
+    Neighbours(int phonesASquareKm, boolean coarse) {
+      this.phonesASquareKm = phonesASquareKm;
+      this.coarse = coarse;
+    }
+  }
+
+  private final Bounds bounds;
+  private final Pipeline pipeline;
+  private final Samples<AccuracyMeasure> samples;
+  private final Random random;
+  private long epoch = EPOCH;
+
+  CellTrial(Population population, Samples<AccuracyMeasure> samples) {
+    this.samples = samples;
+    bounds = population.city().bounds();
+    pipeline = new Pipeline(population, Parameters.MAX_CARRY_MILLIS);
+    random = new Random(31 * population.seed() + population.city().name().hashCode());
+  }
+
+  /**
+   * Files the ranges of some crowds of 700 to 10,000, and the share that have one. An answer that
+   * there are too few to count is a miss. One that says that it can't tell has no range to judge.
+   */
+  void run(String group, Neighbours neighbours, int accuracy, int crowds) {
+    for (int i = 0; i < crowds; i++) {
+      double longitude =
+          bounds.west() + random.nextDouble(0.35, 0.65) * (bounds.east() - bounds.west());
+      double latitude =
+          bounds.south() + random.nextDouble(0.35, 0.65) * (bounds.north() - bounds.south());
+      Scene scene = new Scene(metresFrom(longitude, latitude), accuracy);
+      scene.addCrowd((int) (700 * Math.pow(10_000 / 700.0, random.nextDouble())));
+      scene.add(neighbours);
+      epoch += Population.EPOCHS.perSlot();
+      List<SpanCounts> stored =
+          StoredSpan.counts(
+              pipeline.release(epoch, scene.keys.toLongArray(), 0, scene.coarse),
+              METRES_ACROSS.stream()
+                  .map(
+                      across ->
+                          Zone.circle(longitude, latitude, across).asked().apply(pipeline.frame))
+                  .toList());
+      for (int circle = 0; circle < stored.size(); circle++) {
+        Estimate estimate = requireNonNull(Pipeline.people(stored.get(circle)).estimate());
+        boolean judged = !estimate.equals(Estimate.UNKNOWN);
+        AccuracyMeasure.addRatio(samples, group, judged ? 1 : 0, 1);
+        if (judged) {
+          AccuracyMeasure.addRange(samples, group, estimate, scene.truth[circle]);
+        }
+      }
+    }
+  }
+
+  /** One epoch's phones. Positions are in metres from the crowd. */
+  private final class Scene {
+    final LongArrayList keys = new LongArrayList();
+    final int[] truth = new int[METRES_ACROSS.size()];
+    int coarse;
+
+    private final AffineTransformation site;
+    private final int accuracy;
+
+    Scene(AffineTransformation site, int accuracy) {
+      this.site = site;
+      this.accuracy = accuracy;
+    }
+
+    void addCrowd(int phones) {
+      Coordinate middle = new Coordinate(0, 0);
+      List<Coordinate> points = List.of(off(middle), off(middle), off(middle));
+      int cells = 1 + random.nextInt(points.size());
+      for (int phone = 0; phone < phones; phone++) {
+        addCoarse(middle, points.get(phone % cells));
+      }
+    }
+
+    void add(Neighbours neighbours) {
+      double squareKm = 4e-6 * SURROUNDINGS * SURROUNDINGS;
+      for (int phone = 0; phone < neighbours.phonesASquareKm * squareKm; phone++) {
+        Coordinate at =
+            new Coordinate(
+                random.nextDouble(-SURROUNDINGS, SURROUNDINGS),
+                random.nextDouble(-SURROUNDINGS, SURROUNDINGS));
+        if (neighbours.coarse) {
+          addCoarse(at, off(at));
+        } else {
+          count(at);
+          keys.add(OutlineTrial.report(pipeline, random, site.transform(at, at), 0, 0));
+        }
+      }
+    }
+
+    private void addCoarse(Coordinate at, Coordinate point) {
+      count(at);
+      coarse++;
+      keys.add(
+          Doubt.key(
+              pipeline.frame.grid(),
+              random.nextLong(),
+              cell(point),
+              cell(off(point)),
+              accuracy,
+              0,
+              Parameters.MAX_CARRY_MILLIS));
+    }
+
+    private void count(Coordinate at) {
+      double across = 2 * Math.sqrt(at.x * at.x + at.y * at.y);
+      for (int circle = 0; circle < truth.length; circle++) {
+        truth[circle] += across <= METRES_ACROSS.get(circle) ? 1 : 0;
+      }
+    }
+
+    /** Like a proxy's spread, it stays in the service area. */
+    private Coordinate off(Coordinate from) {
+      double sd = accuracy / DEVIATIONS;
+      Coordinate to =
+          new Coordinate(random.nextGaussian(from.x, sd), random.nextGaussian(from.y, sd));
+      return cell(to) < 0 ? from : to;
+    }
+
+    private long cell(Coordinate at) {
+      Grid grid = pipeline.frame.grid();
+      Coordinate degrees = site.transform(at, new Coordinate());
+      return grid.cellAt(FixReducer.units(degrees.x), FixReducer.units(degrees.y));
+    }
+  }
+}
