@@ -29,3 +29,14 @@ The last mark shows the lag, unless the history is shorter than the retention. F
 **An option that lost.** Bounding the jump by the history that is held fails if the clock went ahead first, since the skipped days pass for history. Before version 6 that is all there is.
 
 **Cost.** A manifest's part of a few bytes, for a sixth as long as an outage lasted, and only while a longer retention fills.
+
+## Recordings that are days apart
+
+**Found by** a model tester. Under the feed clock, four hours after `retention=2h` came into force, data of 28 hours before was still stored and answered. Every night between two recordings had passed for a wrong clock.
+
+**Fix.** A replay's skip of up to a day adds no lag; `feed` goes that far unasked. A shorter retention ends the lag of earlier leaps.
+With no lag at all under the feed clock, one wrong `--to` would empty the history.
+
+**Tests.** `aReplayOfAnHourADayKeepsOnlyItsRetention` and `aReplaysLongLeapExpiresNothingUntilAnOperatorShortensTheRetention` failed first.
+
+**Cost.** A recording whose times are all up to a day ahead expires that much early.

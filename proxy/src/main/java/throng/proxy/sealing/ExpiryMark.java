@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import org.jspecify.annotations.Nullable;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
+import throng.model.ClockSource;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Manifest;
@@ -76,7 +77,14 @@ record ExpiryMark(Parameters parameters, Catalog catalog, long least) {
       shown -= owedAfter(last.epoch());
     }
     long before = Math.max(shown, last.totals().parts().get(ManifestPart.EXPIRY_LAG).orElse(0));
-    return Math.max(0, before + (epoch - last.epoch() - 1) - gain());
+    long skipped = epoch - last.epoch() - 1;
+    if (parameters.clock() == ClockSource.FEED) {
+      // Recordings often pause for a night. And an operator who shortens the retention is shown
+      // the replay's time, which no other clock can correct.
+      skipped = skipped <= 24 * hour() ? 0 : skipped;
+      before = retentionMillis(epoch) < retentionMillis(last.epoch()) ? 0 : before;
+    }
+    return Math.max(0, before + skipped - gain());
   }
 
   /** The least that such a release still had to make up, of the falls that have counted by then. */

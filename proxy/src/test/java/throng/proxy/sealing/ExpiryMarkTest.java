@@ -29,7 +29,7 @@ class ExpiryMarkTest {
   private static final long DAY = 24 * HOUR;
   private static final long START = 500_000 * HOUR;
 
-  private final Parameters parameters =
+  private Parameters parameters =
       Parameters.defaults(new Bounds(10, 45, 10.02, 45.01), ClockSource.WALL);
   private List<RuleChange> changes = List.of();
   private LedgerState state = LedgerState.NOTHING;
@@ -109,6 +109,33 @@ class ExpiryMarkTest {
     seal(START, START + 2 * HOUR);
 
     assertThat(seal(START + 8 * HOUR, START + 11 * HOUR + 1)).isEqualTo(START + 9 * HOUR + 1);
+  }
+
+  @Test
+  void aReplayOfAnHourADayKeepsOnlyItsRetention() {
+    parameters = Parameters.defaults(parameters.bounds(), ClockSource.FEED);
+    seal(START, START + HOUR);
+
+    assertThat(seal(START + DAY, START + DAY + 1)).isEqualTo(START + 1 - 91 * DAY);
+  }
+
+  @Test
+  void aReplaysLongLeapExpiresNothingUntilAnOperatorShortensTheRetention() {
+    parameters = Parameters.defaults(parameters.bounds(), ClockSource.FEED);
+    long mark = seal(START, START + 1);
+    long later = START + 40 * DAY;
+    assertThat(seal(later, later + 1)).isEqualTo(mark + 7);
+
+    keep(2 * HOUR, later + HOUR);
+
+    assertThat(seal(later + 1, later + 2 * HOUR + 1)).isEqualTo(later + 1);
+  }
+
+  @Test
+  void aLeapThatFollowsTheOperatorsChangeIsNotVouchedForByIt() {
+    parameters = Parameters.defaults(parameters.bounds(), ClockSource.FEED);
+
+    aClockThatIsAheadAsTheRetentionFallsGainsOnlyAMinuteAnEpoch();
   }
 
   private void sealedByAnEarlierRelease(long epoch, long mark) {
