@@ -201,6 +201,14 @@ final class NodeCommands {
             "Instead, confirm that its settings.json has the cluster's last change, if status asks.")
     private boolean settings;
 
+    @Option(
+        names = "--without",
+        paramLabel = "PROXY",
+        split = "\\s*,\\s*",
+        splitSynopsisLabel = ",",
+        description = "Proxies that are lost for good, and so are not waited for.")
+    private String[] without = {};
+
     @Override
     public void run() throws IOException {
       if (settings) {
@@ -208,8 +216,10 @@ final class NodeCommands {
         System.out.println(name + " will give the ledger the catalog in its settings");
         return;
       }
-      LedgerRecovery.request(dir(), name);
-      System.out.println(name + " will restart the ledger once a majority of the voters run");
+      LedgerRecovery.request(dir(), name, without);
+      System.out.println(
+          name
+              + " will restart the ledger once a majority of the voters run; 'throng status' says whom it waits for");
     }
   }
 }

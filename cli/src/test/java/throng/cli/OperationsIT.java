@@ -210,7 +210,7 @@ class OperationsIT {
     throng.ok("node", "start", "proxy-2", "--dir", DIR);
     assertThat(throng.ok("status", "--dir", DIR).out()).contains("NOT READY");
 
-    throng.ok("node", "recover", "proxy-1", "--dir", DIR);
+    throng.ok("node", "recover", "proxy-1", "--without", "proxy-3", "--dir", DIR);
     Installed.await(
         "it is ready", () -> !throng.ok("status", "--dir", DIR).out().contains("NOT READY"));
     throng.ok("node", "add", "proxy", "--dir", DIR);

@@ -60,6 +60,9 @@ public interface Ledger extends AutoCloseable {
    */
   void members(List<Node> proxies);
 
+  /** Names the proxies of a catalog that the ledger has lost, so that a recovery asks them too. */
+  default void hearOf(List<Node> proxies) {}
+
   /**
    * The proxies whose votes the ledger needs, or is about to: the catalog only says which should
    * vote. Only the leader's answer is sure to be whole.

@@ -41,7 +41,7 @@ class RecoveryTest {
       eventually(() -> assertThat(survivor.problems()).isNotEmpty());
       RatisLedger.recover(Files.createDirectories(cluster.all().get(asked).folder()));
 
-      assertNothingLost(cluster);
+      assertNothingLost(cluster, survivor);
     }
   }
 
@@ -71,7 +71,7 @@ class RecoveryTest {
       eventually(() -> assertThat(voter.problems()).contains("throng node recover"));
       RatisLedger.recover(voter.folder());
 
-      assertNothingLost(cluster);
+      assertNothingLost(cluster, listener);
     }
   }
 
@@ -94,13 +94,36 @@ class RecoveryTest {
       Thread.sleep(4000);
       listener.start();
 
-      assertNothingLost(cluster);
+      assertNothingLost(cluster, listener);
     }
   }
 
-  private static void assertNothingLost(LedgerCluster cluster) {
+  @Test
+  void andOneThatIsSlowerToStartThanTheEmptyVoters(@TempDir Path home) throws Exception {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 0)) {
+      Proxy survivor = cluster.leader();
+      survivor.stop();
+      List<Proxy> lost = cluster.votersBut(survivor);
+      for (Proxy proxy : lost) {
+        proxy.wipe();
+      }
+      RatisLedger.recover(Files.createDirectories(lost.get(0).folder()));
+      cluster.start(lost);
+      eventually(
+          () ->
+              assertThat(lost)
+                  .map(Proxy::problems)
+                  .allMatch(said -> said.isEmpty() || said.contains("--without")));
+      survivor.start();
+
+      assertNothingLost(cluster, survivor);
+    }
+  }
+
+  private static void assertNothingLost(LedgerCluster cluster, Proxy survivor) {
     cluster.commit("afresh");
     assertThat(cluster.leader().replica().lines()).contains("first", RecordingReplica.RECOVERED);
     cluster.awaitAgreement();
+    assertThat(survivor.folder().resolve("set-aside")).doesNotExist();
   }
 }

@@ -16,8 +16,8 @@ public final class LedgerRecovery {
    * Marks one proxy, running or not. {@code dir} is its folder or its cluster's. Any proxy will do,
    * since only the newest log knows who votes.
    */
-  public static void request(Path dir, String name) throws IOException {
-    RatisLedger.recover(DurableFiles.createFolders(dataOf(dir, name).resolve("ledger")));
+  public static void request(Path dir, String name, String... without) throws IOException {
+    RatisLedger.recover(DurableFiles.createFolders(dataOf(dir, name).resolve("ledger")), without);
   }
 
   /** Leaves a {@link SettingsConfirmation} with one proxy, running or not. */

@@ -1,6 +1,8 @@
 package throng.ledger.gate;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import java.util.Objects;
+import java.util.Set;
 import throng.ledger.log.LogPosition;
 import throng.ledger.log.MemberConfiguration;
 
@@ -10,10 +12,29 @@ import throng.ledger.log.MemberConfiguration;
  * @param term the highest term that it has seen or promised
  * @param last the end of its log, or its gate's floor if that is higher
  * @param roster the members as of {@code last}
+ * @param givenUp the members that an operator has told it to recover without
+ * @param carried the last entry of its log from before the latest recovery, if it still has that
  */
 @JsonIgnoreProperties(ignoreUnknown = true)
 public record MemberStatus(
-    String name, State state, long term, LogPosition last, MemberConfiguration roster) {
+    String name,
+    State state,
+    long term,
+    LogPosition last,
+    MemberConfiguration roster,
+    Set<String> givenUp,
+    LogPosition carried) {
+  /** Release 0.5.0 tells neither of the last two. */
+  public MemberStatus {
+    givenUp = Objects.requireNonNullElse(givenUp, Set.of());
+    carried = Objects.requireNonNullElse(carried, LogPosition.NONE);
+  }
+
+  public MemberStatus(
+      String name, State state, long term, LogPosition last, MemberConfiguration roster) {
+    this(name, state, term, last, roster, Set.of(), LogPosition.NONE);
+  }
+
   public enum State {
     /** At the gate, with no history on its disk. */
     BLANK,

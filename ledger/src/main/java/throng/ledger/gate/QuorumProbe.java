@@ -108,20 +108,13 @@ public final class QuorumProbe {
     return recovering() && configuration().votes(self.name()) && !canElect ? holders : List.of();
   }
 
-  /** Whether going on would give up the log that a member showed in an earlier round. */
-  public boolean wouldLose(MemberStatus earlier) {
-    return lacks(earlier) && (recovering() || newest.last().equals(LogPosition.NONE));
+  /** This member, and those that answered. */
+  List<MemberStatus> present() {
+    return withSelf(answers).toList();
   }
 
-  /** Whether a member is silent now, and nobody has as new a log as it had. */
-  public boolean lacks(MemberStatus earlier) {
-    return newest.last().before(earlier.last())
-        && withSelf(answers).noneMatch(member -> member.name().equals(earlier.name()));
-  }
-
-  /** The member with the newest log. */
-  public MemberStatus newest() {
-    return newest;
+  LogPosition newestLog() {
+    return newest.last();
   }
 
   /** Why these answers are too few; empty if they are enough. */
@@ -186,7 +179,7 @@ public final class QuorumProbe {
         && voters.stream().noneMatch(voter -> voter.state().open());
   }
 
-  private boolean recovering() {
+  boolean recovering() {
     return forced || recoveryUnderWay();
   }
 

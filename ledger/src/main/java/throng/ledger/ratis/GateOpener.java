@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import throng.ledger.gate.Absentees;
 import throng.ledger.gate.MemberStatus;
 import throng.ledger.gate.QuorumProbe;
 import throng.ledger.gate.StartGate;
@@ -18,29 +18,27 @@ final class GateOpener {
   /** Long enough for a member that has its log to be elected, if it can be. */
   private static final Duration LOST_FOR = Duration.ofSeconds(3);
 
-  /** How long the member with the newest log is waited for, once it falls silent. */
-  private static final Duration SILENT_FOR = Duration.ofMinutes(1);
-
   private final StartGate gate;
   private final LedgerFiles folder;
   private final MemberClient peers;
+  private final Absentees absentees;
   private final FaultLatch faults;
   private final Supplier<MemberStatus> self;
 
   private final long startedNanos = System.nanoTime();
   private long hopefulNanos = System.nanoTime();
-  private @Nullable MemberStatus newest;
-  private long newestNanos;
 
   GateOpener(
       StartGate gate,
       LedgerFiles folder,
       MemberClient peers,
+      Absentees absentees,
       FaultLatch faults,
       Supplier<MemberStatus> self) {
     this.folder = folder;
     this.gate = gate;
     this.peers = peers;
+    this.absentees = absentees;
     this.faults = faults;
     this.self = self;
   }
@@ -54,7 +52,7 @@ final class GateOpener {
       faults.stop(FaultLatch.FOREIGN_LOG, FaultLatch.Remedy.FORGET);
       return Optional.of(RaftMember.STARTING);
     }
-    Optional<String> silent = awaitedBy(probe);
+    Optional<String> silent = absentees.after(probe);
     if (silent.isPresent()) {
       return silent;
     }
@@ -76,15 +74,15 @@ final class GateOpener {
     }
     // An election that this member voted in just before it stopped may still be open, with only its
     // candidate aware of it. The others' answers are sure to show its term only after its time-out.
-    int stretch = probe.allAnswered() ? 1 : ElectionTimeout.MAX_STRETCH;
-    if (waitedNanos < stretch * RatisSettings.ELECTION_MAX.toNanos()) {
+    Duration election = probe.allAnswered() ? RatisSettings.ELECTION_MAX : ElectionDeadline.LONGEST;
+    if (waitedNanos < election.toNanos()) {
       return Optional.of(RaftMember.STARTING);
     }
     long fence = probe.fence(Instant.now());
     if (fence > 0) {
       probe = probe(fence);
     }
-    silent = awaitedBy(probe);
+    silent = absentees.after(probe);
     if (silent.isPresent()) {
       return silent;
     }
@@ -101,21 +99,6 @@ final class GateOpener {
       gate.open(probe);
     }
     return probe.shortfall();
-  }
-
-  /** One late answer must not cost the only log that is left. */
-  private Optional<String> awaitedBy(QuorumProbe probe) {
-    if (newest != null
-        && probe.wouldLose(newest)
-        && System.nanoTime() - newestNanos < SILENT_FOR.toNanos()) {
-      return Optional.of(
-          "waits up to a minute for " + newest.name() + ", which had the newest log");
-    }
-    if (newest == null || !probe.lacks(newest)) {
-      newest = probe.newest();
-      newestNanos = System.nanoTime();
-    }
-    return Optional.empty();
   }
 
   private QuorumProbe probe(long fence) {

@@ -1,5 +1,6 @@
 package throng.ledger.ratis;
 
+import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
@@ -41,6 +42,7 @@ final class GatedTransport implements ServerFactory, RaftServerRpc {
   private final RaftCallFilter filter;
   private final FaultLatch faults;
   private final Map<RaftPeerId, LogReplicator> replicators = new ConcurrentHashMap<>();
+  private final ElectionDeadline election = new ElectionDeadline(Ticker.systemTicker());
   private volatile @Nullable GrpcServicesImpl grpc;
 
   GatedTransport(
@@ -114,7 +116,15 @@ final class GatedTransport implements ServerFactory, RaftServerRpc {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     // A candidate votes for itself, so its own gate must admit it too.
-    return filter.admits(request) ? send(request) : filter.refuse(request);
+    if (!filter.admits(request)) {
+      return filter.refuse(request);
+    }
+    if (request.getPreVote()) {
+      return send(request);
+    }
+    election.asking(request.getCandidateTerm());
+    RequestVoteReplyProto reply = send(request);
+    return election.isOpen(request.getCandidateTerm()) ? reply : filter.refuse(request);
   }
 
   RequestVoteReplyProto send(RequestVoteRequestProto request) throws IOException {

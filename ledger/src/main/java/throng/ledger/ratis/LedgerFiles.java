@@ -1,5 +1,6 @@
 package throng.ledger.ratis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
@@ -32,7 +34,8 @@ import throng.net.DurableFiles;
  * raft/       Ratis's log, term and vote, and the snapshot
  * copy/       another member's raft/, about to replace this one's
  * set-aside/  the last raft/ that could not be used, kept for an operator to look at
- * recover     an operator's word that a majority of the disks is lost
+ * recover     an operator's word that a majority of the disks is lost, with a line for each member
+ *             that is not to be waited for
  * </pre>
  */
 final class LedgerFiles {
@@ -54,17 +57,26 @@ final class LedgerFiles {
     this.group = raft().resolve(RaftMember.GROUP.getUuid().toString());
   }
 
-  static void askForRecovery(Path root) throws IOException {
-    DurableFiles.write(root.resolve(RECOVER), new byte[0]);
+  static void askForRecovery(Path root, Set<String> without) throws IOException {
+    DurableFiles.write(root.resolve(RECOVER), String.join("\n", without).getBytes(UTF_8));
   }
 
   void askForRecovery() throws IOException {
     LOG.warn("Most voters have had to set their logs aside, so the ledger recovers from the rest");
-    askForRecovery(root);
+    askForRecovery(root, givenUp());
   }
 
   boolean recoveryAsked() {
     return Files.exists(root.resolve(RECOVER));
+  }
+
+  /** The members that a recovery is to go on without. */
+  Set<String> givenUp() {
+    try {
+      return Set.copyOf(Files.readAllLines(root.resolve(RECOVER)));
+    } catch (IOException notAsked) {
+      return Set.of();
+    }
   }
 
   void recoveryDone() throws IOException {

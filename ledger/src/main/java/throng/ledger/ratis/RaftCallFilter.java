@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -32,6 +33,7 @@ final class RaftCallFilter {
 
   private final StartGate gate;
   private final LedgerFiles folder;
+  private final MemberClient peers;
   private final FaultLatch faults;
   private final FollowerProgress progress;
   private final ElectionTimeout timeout;
@@ -44,12 +46,14 @@ final class RaftCallFilter {
   RaftCallFilter(
       StartGate gate,
       LedgerFiles folder,
+      MemberClient peers,
       FaultLatch faults,
       FollowerProgress progress,
       ElectionTimeout timeout) {
     this.timeout = timeout;
     this.gate = gate;
     this.folder = folder;
+    this.peers = peers;
     this.faults = faults;
     this.progress = progress;
   }
@@ -185,8 +189,8 @@ final class RaftCallFilter {
 
   /**
    * A log from before a recovery may hold committed entries that the new generation lacks. It is
-   * known not to only if this member voted for the leader that carries it over, or has all of it
-   * from that leader.
+   * known not to only if this member voted for the leader that carries it over, has all of it from
+   * that leader, or is told by the leader that it carried as new a log over.
    */
   private void checkGeneration(RaftServer.Division division, RaftRpcRequestProto call, long term)
       throws IOException {
@@ -198,8 +202,24 @@ final class RaftCallFilter {
     boolean endorsed =
         term == endorsedTerm && call.getRequestorId().toStringUtf8().equals(endorsedLeader);
     if (last.generation() < LogPosition.generationOf(term) && !endorsed) {
-      throw forget("its log is from before a recovery");
+      String leader = call.getRequestorId().toStringUtf8();
+      LogPosition carried = statusOf(leader, term).carried();
+      if (carried.generation() != last.generation() || carried.before(last)) {
+        throw forget("its log is from before a recovery");
+      }
+      endorsedTerm = term;
+      endorsedLeader = leader;
     }
+  }
+
+  /** The others are asked too, since only they may know where the leader is. */
+  private MemberStatus statusOf(String leader, long term) throws IOException {
+    List<MemberStatus> answers = peers.askAll(0);
+    answers.forEach(answer -> peers.learn(answer.roster()));
+    return answers.stream()
+        .filter(answer -> answer.name().equals(leader) && answer.term() == term)
+        .findFirst()
+        .orElseThrow(() -> new IOException(leader + " has yet to say which log it recovered"));
   }
 
   /**

@@ -32,6 +32,7 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
+import throng.ledger.gate.Absentees;
 import throng.ledger.gate.MemberStatus;
 import throng.ledger.gate.MemberStatus.State;
 import throng.ledger.gate.StartGate;
@@ -70,6 +71,7 @@ final class RaftMember implements Closeable {
   private final String name;
   private final LedgerFiles folder;
   private final MemberClient peers;
+  private final Absentees absentees;
   private final FaultLatch faults = new FaultLatch();
   private final StartGate gate = new StartGate();
   private final FollowerProgress progress = new FollowerProgress();
@@ -94,15 +96,17 @@ final class RaftMember implements Closeable {
       Settings settings,
       LedgerFiles folder,
       MemberClient peers,
+      Absentees absentees,
       EntryApplier applier,
       Function<byte[], CompletableFuture<?>> submit)
       throws IOException {
     this.name = settings.name();
     this.folder = folder;
     this.peers = peers;
-    this.opener = new GateOpener(gate, folder, peers, faults, this::status);
+    this.absentees = absentees;
+    this.opener = new GateOpener(gate, folder, peers, absentees, faults, this::status);
     this.machine = new LedgerStateMachine(applier, folder, faults);
-    this.filter = new RaftCallFilter(gate, folder, faults, progress, timeout);
+    this.filter = new RaftCallFilter(gate, folder, peers, faults, progress, timeout);
     this.transport =
         new GatedTransport(
             peers, MemberService.of(this::answer, this::meet, this::copy, submit), filter, faults);
@@ -195,6 +199,9 @@ final class RaftMember implements Closeable {
     }
     Optional<String> problem = problem();
     following = problem.isEmpty();
+    if (following) {
+      absentees.clear();
+    }
     watch(problem);
     if (problem.filter(FollowerProgress.NO_LEADER::equals).isPresent()
         && leaderlessTicks++ % INTRODUCTION_TICKS == 0) {
@@ -357,6 +364,7 @@ final class RaftMember implements Closeable {
   private void meet(MemberConfiguration caller) {
     if (!gate.isOpen()) {
       peers.learn(caller);
+      absentees.calledBy(caller.everyone().keySet());
     }
   }
 
@@ -390,9 +398,33 @@ final class RaftMember implements Closeable {
     // A leader that has promised a later term does not speak for that term.
     State claimed = state == State.LEADING && promised > term ? State.OPEN : state;
     StartGate.Floor floor = gate.floor();
-    return floor != null && last.before(floor.last())
-        ? new MemberStatus(name, claimed, promised, floor.last(), floor.roster())
-        : new MemberStatus(name, claimed, promised, last, configuration());
+    StartGate.Floor end =
+        floor != null && last.before(floor.last())
+            ? floor
+            : new StartGate.Floor(last, configuration());
+    return new MemberStatus(
+        name, claimed, promised, end.last(), end.roster(), folder.givenUp(), carriedInto(term));
+  }
+
+  /** The last entry of a generation before a term's, found by bisection. */
+  private LogPosition carriedInto(long term) {
+    long generation = LogPosition.generationOf(term);
+    RaftLog log = division.getRaftLog();
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    LogPosition covered = LogPosition.of(snapshot == null ? null : snapshot.getTermIndex());
+    LogPosition found = covered.generation() < generation ? covered : LogPosition.NONE;
+    long low = Math.max(0, log.getStartIndex());
+    for (long high = generation == 0 ? 0 : log.getNextIndex(); low < high; ) {
+      long middle = (low + high) >>> 1;
+      LogPosition at = LogPosition.of(log.getTermIndex(middle));
+      if (at.generation() < generation) {
+        found = Comparators.max(found, at);
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return found;
   }
 
   @Override

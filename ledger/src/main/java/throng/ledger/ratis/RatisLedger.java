@@ -1,6 +1,8 @@
 package throng.ledger.ratis;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.ledger.Ledger;
+import throng.ledger.gate.Absentees;
 import throng.ledger.log.EntryApplier;
+import throng.ledger.log.MemberConfiguration;
 import throng.ledger.ratis.FaultLatch.Fault;
 import throng.ledger.ratis.FaultLatch.Remedy;
 import throng.model.Node;
@@ -44,6 +48,7 @@ public final class RatisLedger implements Ledger {
   private final Settings settings;
   private final LedgerFiles folder;
   private final MemberClient peers;
+  private final Absentees absentees;
   private final EntryApplier applier;
   private final AppendForwarder forwarder;
   private final MembershipReconciler membership;
@@ -59,6 +64,7 @@ public final class RatisLedger implements Ledger {
     this.settings = settings;
     this.applier = new EntryApplier(replica);
     this.peers = new MemberClient(settings, credentials);
+    this.absentees = new Absentees(peers::isRevoked, Ticker.systemTicker());
     this.folder = new LedgerFiles(folder);
     this.forwarder = new AppendForwarder(settings.name(), this::member, peers);
     this.membership = new MembershipReconciler(settings.name(), peers);
@@ -88,9 +94,11 @@ public final class RatisLedger implements Ledger {
    * finds a leader, the member in this folder, running now or started later, then restarts the
    * ledger from the newest log among any majority that answers, empty disks included. Committed
    * entries may be lost, and every replica is told so by {@link Replica#recovered}.
+   *
+   * @param without the {@link Absentees} that it is not to wait for
    */
-  public static void recover(Path folder) throws IOException {
-    LedgerFiles.askForRecovery(folder);
+  public static void recover(Path folder, String... without) throws IOException {
+    LedgerFiles.askForRecovery(folder, ImmutableSet.copyOf(without));
   }
 
   @Override
@@ -140,6 +148,14 @@ public final class RatisLedger implements Ledger {
   @Override
   public void members(List<Node> proxies) {
     membership.want(proxies);
+    hearOf(proxies);
+  }
+
+  @Override
+  public void hearOf(List<Node> proxies) {
+    MemberConfiguration named = MemberConfiguration.of(proxies);
+    peers.learn(named);
+    absentees.expect(named.everyone().keySet());
   }
 
   @Override
@@ -206,7 +222,7 @@ public final class RatisLedger implements Ledger {
       }
       Fault fault;
       try (RaftMember started =
-          new RaftMember(settings, folder, peers, applier, forwarder::submit)) {
+          new RaftMember(settings, folder, peers, absentees, applier, forwarder::submit)) {
         fault = run(started);
       }
       if (fault != null && fault.remedy() == Remedy.FORGET) {

@@ -299,7 +299,7 @@ class StartGateTest {
           () -> assertThat(survivor.problems()).contains(replaced.name() + " (has lost its log)"));
       throughout(A_WHILE, () -> assertThat(survivor.problems()).contains("waits to hear"));
 
-      RatisLedger.recover(survivor.folder());
+      RatisLedger.recover(survivor.folder(), lost.name());
       cluster.commit("afresh");
       lost.start();
       for (Proxy proxy : cluster.all()) {

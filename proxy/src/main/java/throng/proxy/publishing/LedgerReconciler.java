@@ -340,6 +340,7 @@ public final class LedgerReconciler {
       boolean rival = catalogs.show(server.name(), shown, ledgerClient.catalog());
       if (!catalog().equals(before)) {
         context.onCatalog().accept(catalog());
+        ledgerClient.ledger().hearOf(catalog().nodes(Role.PROXY));
       }
       if (rival && survey.heardEnough()) {
         // The choice between two catalogs goes by what the servers hold now.
