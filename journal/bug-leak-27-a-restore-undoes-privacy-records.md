@@ -40,9 +40,22 @@ A model tester then broke it:
 
 **Cost.** An exclusion that comes back costs the whole service area a gap of up to five minutes and four epochs.
 
-**Still open.** Before `upgrade finish`, the catalog can't state the pause, so the ground is counted for up to five minutes. `PrivacyRecordsTest.andSoBeforeTheUpgradeIsFinished` is expected to fail.
-A removed proxy that can't be spared, or whose removal only an old disk shows, is named by `status` but still gets reports. `RevocationTest.aProxyThatWasRemovedBeforeARestoreIsGivenNoReports` is expected to fail.
-Refusing all reports until it is removed was not tried.
+## Two records that came back too late
+
+Each is now stated by a line in the audit trail (`RestoreNotes`), which a catalog of any version can carry. The proxies write it when a disk shows the record, and an operator's command when its folder does.
+
+| Part | The line makes the proxies | Test |
+|---|---|---|
+| Before `upgrade finish`, ground whose exclusion came back was counted for up to five minutes. | Decide those epochs as gaps | `PrivacyRecordsTest.andSoBeforeTheUpgradeIsFinished` |
+| A removed proxy that the restored cluster had again got reports. | Leave it out of the list that feeds get, send it no copy, and refuse its calls. It keeps its vote, and hands the lead on. If the rest can't hold two copies, all refuse reports. | `RevocationTest` |
+
+| Option that lost, on paper | Why |
+|---|---|
+| Refuse all reports until the proxy is out | One old disk would stop a cluster that can count without that proxy. |
+| Mark it as draining | It would still stand in for a slow proxy. |
+| Have only the leader remember the pause | The next leader would count the ground. |
+
+**Cost.** Until it is removed, the cluster has one proxy fewer for reports. Proxies that still run 0.5.0 heed neither line.
 
 ## What no cluster can know
 

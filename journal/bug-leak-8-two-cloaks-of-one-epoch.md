@@ -60,7 +60,7 @@ Under the feed clock each proxy now notes the newest published epoch in `/dev/sh
 
 **Cost.** `reopen` after all proxies' machines have restarted, under the feed clock only. One small file for each proxy stays in memory until then.
 
-**What is left.** Release 0.4.0 kept no note, so its disks are believed without one, or every upgrade would need `reopen`. And a snapshot of the proxies' machines with their memory is no restart at all.
+**What is left.** A snapshot of the proxies' machines with their memory is no restart at all.
 
 Nor can anything check the time that `reopen` is given once every note is gone. `LostHistoryTest.tooEarlyAReopenCloaksNoEpochTwice` shows storage getting the second cloak then, and is expected to fail.
 
@@ -71,4 +71,10 @@ Each proxy now leaves a copy that is named by the public signing key, which late
 `LostHistoryTest.aRotationDoesNotHideWhatTheMachinesRememberFromTooEarlyAReopen` shows it. On real processes with emptied disks and rotated keys, 0.5.0 took the old epochs again, and `reopen` now closes them. It costs a second small file in memory, under the feed clock only.
 
 With every note gone, the marked test gives the proxies the same disks and the same command as `aColdStartNeedsTheOperatorOnlyIfNoMachineRemembersAndCostsNoEpoch`, which must count later epochs. No rule passes both.
-Disks of 0.4.0 that are put back are likewise the input of a first upgrade. Asking for `reopen` there would stop every such upgrade, for an answer that nothing can check.
+
+## Disks of 0.4.0
+
+That release kept no note, so its disks were believed without one, and putting them back broke the promise with nobody asked. They are the input of a first upgrade too, but one refusal serves both.
+Every cold start with no note now waits for `reopen`. `RollbackGuardTest` shows it.
+
+**Cost.** Under the feed clock, an upgrade from 0.4.0 or earlier needs one `reopen`, which makes no gap.

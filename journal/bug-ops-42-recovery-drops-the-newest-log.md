@@ -19,10 +19,21 @@ The new tests found the last two.
 
 **Cost.** One more call between members, and a field at the end of another, which 0.5.0 ignores. A copy is held in memory, up to 1 GiB. A survivor that runs 0.5.0 neither calls nor gives a copy, so upgrade it first.
 
-**On busy cores,** the tester's script once more found the survivor's log set aside. Its logs were not kept, and two causes fit:
+## A survivor that was passed over
 
-- The voters copied the log, and elected one of themselves without the survivor's vote. The entries live on in the copies, and this is not changed.
-  An attempt failed: a member kept a log whose last entry the leader showed it, and a listener still set its own aside. Its copies had a torn end, which was not explained; no committed entry was missing.
-- The survivor missed one round of questions, and the empty voters went on without it. They now wait a minute for a member that has shown them the newest log (`RecoveryTest.andOneThatFallsSilentForAMoment`).
+On busy cores, the tester's script once more found the survivor's log set aside. Its logs were not kept. Two causes fit, and tests showed both.
 
-**Left.** A proxy that is down or cut off for all of the recovery is not heard. If most of a log's voters are revoked, the recovery still starts from nothing.
+| Cause | Fix | Test |
+|---|---|---|
+| The recovery went on once most voters answered. A survivor that was slower to start, or to answer, lost every entry. | It waits for every proxy that may have the newest log (`Absentees`), those that only storage's catalog names too. `node recover --without` gives one up. | `RecoveryTest.andOneThatIsSlowerToStartThanTheEmptyVoters`, `AbsenteesTest` |
+| A member set its log aside unless it had voted for the new leader, though the voters had copied that log. | The leader says which entry it carried over last. A member whose log is no newer keeps it. | Each case of `RecoveryTest`; three failed so |
+
+A proxy that has called, or shown a newer log, is waited for without end. One with no sign of life gets a minute, since the manual's recovery must still end by itself beside a dead machine.
+
+**Attempts that failed.** A minute's wait for a member that had shown its log did nothing for one that had yet to start.
+Keeping a log whose last entry the leader sent did not help a listener. Its copies seemed torn, but Ratis's reader had only tripped on the zeros after the last entry.
+
+**Cost.** Beside a dead proxy, a recovery takes a minute longer, unless `--without` names it. Two more fields in a member's status, which 0.5.0 ignores.
+
+**Left.** A proxy that gives no sign of life for that minute is the same input as a dead one. If most of a log's voters are revoked, the recovery starts from nothing.
+A survivor that is away until the leader has purged the carried entries sets its files aside, and gets those entries back in the snapshot.

@@ -21,4 +21,7 @@ The check once passed 20 s after [a follower was starved](bug-core-45-a-follower
 - A slow proxy is named at its second late tally, and then in each of 150 s (`SlowTallyTest`). One late tally is what a pause gives too, and with 10 s epochs the second can take over 20 s to come.
 - A link to a distant site that turns thin is named after 10 to 15 s (`SlowNodeTest`).
 
-Nothing was changed for these. A link that only padding can measure keeps its proof for a minute, and one too fast for 32 MiB of padding is not judged. Neither was shown to pass wrongly.
+A link that only padding can measure kept its proof for a minute, so a check just after it turned thin passed. A check that would pass now has each proxy measure its links again (`MEASURE_LINKS`).
+In `MeasuredLinksTest.aCheckDoesNotRestOnTheProofFromBefore`, the statuses are healthy a second after the fault, and name the link once that call returns.
+
+**Cost.** While reports flow, such a check sends padding and takes some seconds longer, 30 at most. A link that is too fast for 32 MiB of padding is not judged.

@@ -7,13 +7,20 @@
 **Cause.** A gateway believes only the current key, and the proxies sign the newest manifest anew only once they run.
 If the ledger is lost too, they take the old key's newest manifest from storage, so a thief with most servers could pass off a false past.
 
-**Options weighed on paper.** None was built.
+**Two attempts failed.** Each changed what the gateway believes, and ran against real storage servers in virtual time, with no proxy. Six epochs were published, and the keys rotated.
 
-| Option | Why not |
-|---|---|
-| Believe the old key where most servers agree | A thief with that key and most of storage gives a gateway the same input, and could forge the past or add a partner's key. |
-| `status` notes the newest manifest, and `cert rotate` signs it | The gateway needs the newest catalog too, for its revocations. The rotating folder may lack that, which is [leak-27](bug-leak-27-a-restore-undoes-privacy-records.md), and only the proxies can tell. |
+| The gateway also believes | The operator saw the last epoch | One more came before the stop | A thief added that one |
+|---|---|---|---|
+| Nothing, as now | 503 | 503 | 503 |
+| The old key up to the rotation, where most servers agree | 200 | 200 | **200, for the forged epoch** |
+| The one manifest that the operator saw | 200 | **503** | 503 |
+
+The last two columns are one run: the gateway is shown the same bytes, and only the ledger knows who made them. Under the wall clock, epochs go on until the proxies stop, so that is the usual case.
+No rule can answer the last window in one and refuse it in the other.
+
+**Not built.** A gateway could answer only the windows up to what the operator saw. It could not say that it is ready, since it would refuse the newest. And it would need that operator to have seen every revocation, which only the proxies can tell.
 
 A rotation stops every node, so what is lost is the time between the gateways' start and the proxies'.
 
 **Test.** `StolenSigningKeyTest.afterARotationClosedWindowsNeedNoProxy` is expected to fail.
+`anEpochThatAThiefAddedBeforeTheRotationIsNotAnswered` is its twin.

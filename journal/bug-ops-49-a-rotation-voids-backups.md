@@ -44,4 +44,15 @@ while that operator's `status` still announced it.
 **Test.** `RestoreAfterRotationTest`.
 
 **Cost.** If the two folders are on different machines, the operator copies one over.
-A model tester found that proxies then waited for a voter which that folder had removed, since their settings were copied out before the restore. `restore` and the manual now say to copy them again.
+
+## A voter that the restored catalog had removed
+
+**Found by** a model tester. The proxies' settings were copied out before the restore, so their empty ledgers waited for a voter that was gone.
+
+**Cause.** An empty log always began with the members in the settings.
+
+**Fix.** If one of those voters is revoked, it begins with the proxies of the catalog that storage shows (`Founders`).
+
+**Test.** `MembershipTest.emptyDisksWaitForNoVoterThatStorageShowsRemoved`.
+
+**Cost.** Such a member goes to its gate twice.

@@ -26,6 +26,7 @@ import throng.model.CatalogPart;
 import throng.model.Epochs;
 import throng.model.Json;
 import throng.model.Parameters;
+import throng.model.RestoreNotes;
 import throng.model.Role;
 import throng.model.SourceStatus;
 import throng.net.node.NodeStatus;
@@ -79,6 +80,7 @@ final class StatusCommand extends ClusterCommand {
     if (scrub || (check && status.healthy())) {
       StorageScrub.run(admin);
       ledgerDamage = ProxyScrub.run(admin);
+      ProxyScrub.measureLinks(admin);
       status = ask.run();
     }
     return status;
@@ -185,7 +187,7 @@ final class StatusCommand extends ClusterCommand {
                       + ": "
                       + SetCommand.text(change))
           .forEach(notes::add);
-      long countsFrom = catalog.get(CatalogPart.COUNTS_FROM_SLOT);
+      long countsFrom = RestoreNotes.countsFrom(catalog);
       if (countsFrom > parameters.epochs().slot(next)) {
         notes.add(
             "reports are refused until %s, when an exclusion that a restore had lost begins again"

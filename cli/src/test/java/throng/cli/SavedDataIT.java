@@ -88,10 +88,8 @@ class SavedDataIT {
 
         assertSameBytes(fixture, partner);
         otherFilesOpen(saved, cluster);
-        // From version 5, proxies on a machine that has no memory of them doubt their disks.
-        if (answers.findValues("complete").stream().anyMatch(JsonNode::isBoolean)) {
-          throng.ok("reopen", "--dir", dir, "--after", Crowd.epoch(5));
-        }
+        // Proxies on a machine that has no memory of them doubt their disks.
+        throng.ok("reopen", "--dir", dir, "--after", Crowd.epoch(5));
         goesOnInTheSameHour(throng, dir, partner);
         if (!fixture.bodies().isEmpty()) {
           throng.ok("upgrade", "finish", "--dir", dir);

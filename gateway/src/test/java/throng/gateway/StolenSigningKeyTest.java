@@ -53,6 +53,25 @@ class StolenSigningKeyTest {
     assertThat(cluster.gateways.get(0).service().status().ready()).isTrue();
   }
 
+  /**
+   * The twin of the test above. The proxies stopped an epoch sooner, and a thief with their key and
+   * the servers' disks added the last one. The gateway is shown the very same bytes.
+   */
+  @Test
+  void anEpochThatAThiefAddedBeforeTheRotationIsNotAnswered() throws GeneralSecurityException {
+    GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
+    cluster.publisher.publish(START - 6, START - 1);
+    FakePublisher thief = cluster.publisher;
+    thief.publish(START - 1);
+
+    cluster.world.rotate(KeyPairGenerator.getInstance(Signed.ALGORITHM).generateKeyPair(), START);
+    cluster.gateways.forEach(SimMachine::restart);
+    cluster.world.runFor(4000);
+
+    String question = GatewayCluster.question(GatewayCluster.STATION, START - 1, START, "");
+    assertThat(cluster.count(question).response().status()).isEqualTo(503);
+  }
+
   @Test
   void aGatewayBelievesNoRetiredKeyEvenAboutAnEpochBeforeTheRotation()
       throws GeneralSecurityException {

@@ -15,6 +15,7 @@ import throng.ledger.log.MemberConfiguration;
 import throng.ledger.ratis.RatisLedger;
 import throng.model.Catalog;
 import throng.model.Node;
+import throng.model.Revocations;
 
 class MembershipTest {
   @Test
@@ -81,6 +82,24 @@ class MembershipTest {
       cluster.start(rest);
 
       RatisLedger.recover(rest.get(0).folder());
+
+      cluster.commit("afresh");
+      cluster.awaitAgreement();
+    }
+  }
+
+  @Test
+  void emptyDisksWaitForNoVoterThatStorageShowsRemoved(@TempDir Path home) throws Exception {
+    try (LedgerCluster cluster = new LedgerCluster(home, 3, 1)) {
+      List<Proxy> rest = cluster.all().subList(1, 4);
+      List<Node> nodes = IntStream.range(1, 4).mapToObj(i -> cluster.node(i, true)).toList();
+      cluster.start(rest);
+
+      for (Proxy proxy : rest) {
+        proxy.credentials.setRevoked(
+            Revocations.of(new Catalog(2, nodes, List.of(), List.of(), List.of("p0"))));
+        proxy.ledger().hearOf(nodes);
+      }
 
       cluster.commit("afresh");
       cluster.awaitAgreement();

@@ -52,11 +52,26 @@ public record PrivacyRecords(
         .with(
             CatalogPart.EXCLUSIONS,
             Stream.concat(catalog.get(CatalogPart.EXCLUSIONS).stream(), renewed).toList())
-        .with(CatalogPart.COUNTS_FROM_SLOT, countsFrom(catalog, freeSlot))
+        .with(
+            CatalogPart.COUNTS_FROM_SLOT,
+            hasPartForPause(catalog) && mustPause(catalog, freeSlot)
+                ? freeSlot
+                : catalog.get(CatalogPart.COUNTS_FROM_SLOT))
         .with(CatalogPart.AUDIT, trailWith(catalog));
   }
 
-  private long countsFrom(Catalog catalog, long freeSlot) {
+  /** The line that must stop the counting instead, in a catalog that has no part for that. */
+  public Optional<String> pauseNoteFor(Catalog catalog, long freeSlot) {
+    return !hasPartForPause(catalog) && mustPause(catalog, freeSlot)
+        ? Optional.of(RestoreNotes.pauseUntil(freeSlot))
+        : Optional.empty();
+  }
+
+  private static boolean hasPartForPause(Catalog catalog) {
+    return catalog.get(CatalogPart.CLUSTER_VERSION) >= FIRST_VERSION_WITH_PAUSE;
+  }
+
+  private boolean mustPause(Catalog catalog, long freeSlot) {
     Set<String> excluded =
         catalog.get(CatalogPart.EXCLUSIONS).stream()
             .filter(each -> each.holdsIn(freeSlot - 1))
@@ -65,10 +80,7 @@ public record PrivacyRecords(
     boolean overdue =
         lackedBy(catalog).stream()
             .anyMatch(each -> each.fromSlot() < freeSlot && !excluded.contains(each.shape()));
-    long stated = catalog.get(CatalogPart.COUNTS_FROM_SLOT);
-    return overdue && catalog.get(CatalogPart.CLUSTER_VERSION) >= FIRST_VERSION_WITH_PAUSE
-        ? Math.max(stated, freeSlot)
-        : stated;
+    return overdue && RestoreNotes.countsFrom(catalog) < freeSlot;
   }
 
   /** What the audit trail must say before these are proposed to a catalog, if anything. */

@@ -81,5 +81,9 @@ public final class InventoryProtocol {
   public static final RpcMethod<Empty, LedgerDamage> SCRUB_LEDGER =
       RpcMethod.of(73, "scrub-ledger", Empty.class, LedgerDamage.class, Role.OPERATOR);
 
+  /** Has a proxy measure its links to the others afresh. Its status then has the result. */
+  public static final RpcMethod<Empty, Empty> MEASURE_LINKS =
+      RpcMethod.of(74, "measure-links", Empty.class, Empty.class, Role.OPERATOR);
+
   private InventoryProtocol() {}
 }

@@ -396,7 +396,7 @@ public final class ProxyService implements Service {
   private void adopt(Catalog catalog) {
     if (!catalog.equals(adopted)) {
       adopted = catalog;
-      peers.adopt(catalog.nodes(Role.PROXY));
+      peers.adopt(admission.adopt(catalog));
       clock.voters(peers.all().stream().filter(Node::voter).map(Node::name).toList());
       ledgerClient.ledger().members(catalog.nodes(Role.PROXY));
       context.onCatalog().accept(catalog);

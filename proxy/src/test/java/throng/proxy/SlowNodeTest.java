@@ -31,7 +31,7 @@ class SlowNodeTest {
   private static final int PHONES = 20_000;
 
   /** What the feed sends. */
-  private static final long LOAD_BYTES_PER_SECOND = PHONES * 24 / 10;
+  static final long LOAD_BYTES_PER_SECOND = PHONES * 24 / 10;
 
   private static final int SITES_APART_MILLIS = 25;
   private static final int SEEDS = Integer.getInteger("seeds", 2);
@@ -381,7 +381,7 @@ class SlowNodeTest {
   }
 
   /** Five epochs of steady reports, and their verdicts. */
-  private static void load(ProxyCluster cluster, Feed feed) {
+  static void load(ProxyCluster cluster, Feed feed) {
     load(cluster, feed, 5, () -> {});
   }
 
@@ -398,7 +398,7 @@ class SlowNodeTest {
     cluster.finish(feed);
   }
 
-  private static void spreadSites(World world) {
+  static void spreadSites(World world) {
     for (Node one : world.catalog().nodes()) {
       for (Node other : world.catalog().nodes()) {
         if (!one.rack().equals(other.rack())) {
@@ -416,7 +416,7 @@ class SlowNodeTest {
     };
   }
 
-  private static String follower(ProxyCluster cluster, String except) {
+  static String follower(ProxyCluster cluster, String except) {
     return cluster.proxies.stream()
         .map(SimMachine::name)
         .filter(name -> !name.equals(cluster.ledger.leader()) && !name.equals(except))

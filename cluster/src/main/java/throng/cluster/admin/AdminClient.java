@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.cluster.folder.ClusterFolder;
@@ -31,6 +32,7 @@ import throng.model.Node;
 import throng.model.OperatorChange;
 import throng.model.Parameters;
 import throng.model.PrivacyRecords;
+import throng.model.RestoreNotes;
 import throng.model.Revocations;
 import throng.model.Role;
 import throng.net.CallException;
@@ -129,7 +131,19 @@ public final class AdminClient implements Closeable {
           records.revokeIn(current.catalog()).withVersion(current.catalog().version() + 1);
       current = insist(Member::ready, AdminProtocol.PROPOSE, next);
     }
-    return learn(withPrivacyRecords(records.privacy(), current));
+    return learn(
+        withPrivacyRecords(records.privacy(), withRemovals(records.revocations(), current)));
+  }
+
+  /** A removed proxy may be needed for a while, but must get no more reports. */
+  private Current withRemovals(Revocations revocations, Current found) throws IOException {
+    List<String> notes = RestoreNotes.ofRemovals(revocations, found.catalog());
+    if (notes.isEmpty()) {
+      return found;
+    }
+    Note note = new Note(found.catalog().version() + 1, notes.get(0));
+    return withRemovals(
+        revocations, insist(proxy -> proxy.answer() != null, AdminProtocol.NOTE, note));
   }
 
   private FolderRecords records() {
@@ -166,7 +180,8 @@ public final class AdminClient implements Closeable {
         return current;
       }
       long version = next.version() + 1;
-      Optional<String> note = records.noteFor(current.catalog());
+      Optional<String> pause = records.pauseNoteFor(current.catalog(), current.firstFreeSlot());
+      Optional<String> note = pause.isPresent() ? pause : records.noteFor(current.catalog());
       current =
           note.isPresent() && !note.equals(lastActIn(current.catalog()))
               ? insist(Member::ready, AdminProtocol.NOTE, new Note(version, note.get()))
@@ -187,7 +202,12 @@ public final class AdminClient implements Closeable {
   private Current learn(Current current) throws IOException {
     Catalog catalog = current.catalog();
     live = catalog;
-    returnedNodes = records().revocations().nodesIn(catalog);
+    returnedNodes =
+        Stream.concat(
+                records().revocations().nodesIn(catalog).stream(),
+                RestoreNotes.shunned(catalog).stream())
+            .distinct()
+            .toList();
     Catalog before = known.getAndUpdate(old -> old.version() < catalog.version() ? catalog : old);
     if (before.version() < catalog.version()) {
       ClusterFolder.remember(dir, catalog);

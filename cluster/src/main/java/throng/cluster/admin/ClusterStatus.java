@@ -56,7 +56,10 @@ public record ClusterStatus(List<Member> nodes) {
 
     Member withProblem(String problem) {
       return new Member(
-          node, state, answer, Stream.concat(problems.stream(), Stream.of(problem)).toList());
+          node,
+          state,
+          answer,
+          Stream.concat(problems.stream(), Stream.of(problem)).distinct().toList());
     }
 
     public String name() {

@@ -3,6 +3,7 @@ package throng.cluster.admin;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import throng.model.Node;
 import throng.model.Role;
 import throng.net.CallException;
@@ -10,7 +11,7 @@ import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
 import throng.protocol.InventoryProtocol;
 
-/** Has every proxy that answers read its ledger's files back. */
+/** Has every proxy that answers read its ledger's files back, and measure its links. */
 public final class ProxyScrub {
   private static final long CALL_MILLIS = 60_000;
 
@@ -30,6 +31,21 @@ public final class ProxyScrub {
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns once the proxies' statuses rest on no older measure of a link. */
+  public static void measureLinks(AdminClient admin) throws IOException {
+    Network network = admin.endpoint().network();
+    List<CompletableFuture<Empty>> calls =
+        admin.liveCatalog().nodes(Role.PROXY).stream()
+            .map(
+                proxy ->
+                    network.call(proxy, InventoryProtocol.MEASURE_LINKS, Empty.VALUE, CALL_MILLIS))
+            .toList();
+    for (CompletableFuture<Empty> call : calls) {
+      // A proxy of 0.5.0 lacks the call, and one that is down is named by its status.
+      AdminClient.await(call.exceptionally(failure -> Empty.VALUE));
+    }
   }
 
   private static List<String> damage(AdminClient admin, Node proxy) throws IOException {

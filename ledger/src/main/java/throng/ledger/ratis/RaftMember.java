@@ -40,7 +40,6 @@ import throng.ledger.log.EntryApplier;
 import throng.ledger.log.LogPosition;
 import throng.ledger.log.MemberConfiguration;
 import throng.model.Node;
-import throng.model.Role;
 import throng.net.Settings;
 
 /** One run of a Ratis server, from its start gate to its first fault. */
@@ -72,6 +71,8 @@ final class RaftMember implements Closeable {
   private final LedgerFiles folder;
   private final MemberClient peers;
   private final Absentees absentees;
+  private final Founders founders;
+  private final MemberConfiguration founded;
   private final FaultLatch faults = new FaultLatch();
   private final StartGate gate = new StartGate();
   private final FollowerProgress progress = new FollowerProgress();
@@ -97,6 +98,7 @@ final class RaftMember implements Closeable {
       LedgerFiles folder,
       MemberClient peers,
       Absentees absentees,
+      Founders founders,
       EntryApplier applier,
       Function<byte[], CompletableFuture<?>> submit)
       throws IOException {
@@ -104,14 +106,14 @@ final class RaftMember implements Closeable {
     this.folder = folder;
     this.peers = peers;
     this.absentees = absentees;
+    this.founders = founders;
     this.opener = new GateOpener(gate, folder, peers, absentees, faults, this::status);
     this.machine = new LedgerStateMachine(applier, folder, faults);
     this.filter = new RaftCallFilter(gate, folder, peers, faults, progress, timeout);
     this.transport =
         new GatedTransport(
             peers, MemberService.of(this::answer, this::meet, this::copy, submit), filter, faults);
-    MemberConfiguration configuration =
-        MemberConfiguration.of(settings.catalog().nodes(Role.PROXY));
+    this.founded = founders.get();
     Node self = settings.catalog().node(name).orElseThrow();
     String host = settings.listen().isEmpty() ? self.host() : settings.listen();
     this.server =
@@ -121,8 +123,8 @@ final class RaftMember implements Closeable {
                 RaftGroup.valueOf(
                     GROUP,
                     Iterables.concat(
-                        configuration.peers(RaftPeerRole.FOLLOWER),
-                        configuration.peers(RaftPeerRole.LISTENER))))
+                        founded.peers(RaftPeerRole.FOLLOWER),
+                        founded.peers(RaftPeerRole.LISTENER))))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setProperties(
                 RatisSettings.properties(
@@ -183,6 +185,10 @@ final class RaftMember implements Closeable {
     // Before the gate opens, since the leader's first call may already be the promotion.
     if (division.getInfo().isListener()) {
       ListenerPromotionFix.stopTimer(division);
+    }
+    if (lastOf(division).equals(LogPosition.NONE) && !founders.get().equals(founded)) {
+      faults.stop("takes its members from a newer catalog", FaultLatch.Remedy.RESTART);
+      return Optional.of(STARTING);
     }
     boolean recoveryAsked = folder.recoveryAsked();
     if (!gate.isOpen()) {

@@ -49,6 +49,7 @@ public final class RatisLedger implements Ledger {
   private final LedgerFiles folder;
   private final MemberClient peers;
   private final Absentees absentees;
+  private final Founders founders;
   private final EntryApplier applier;
   private final AppendForwarder forwarder;
   private final MembershipReconciler membership;
@@ -65,6 +66,11 @@ public final class RatisLedger implements Ledger {
     this.applier = new EntryApplier(replica);
     this.peers = new MemberClient(settings, credentials);
     this.absentees = new Absentees(peers::isRevoked, Ticker.systemTicker());
+    this.founders =
+        new Founders(
+            settings.name(),
+            MemberConfiguration.of(settings.catalog().nodes(Role.PROXY)),
+            peers::isRevoked);
     this.folder = new LedgerFiles(folder);
     this.forwarder = new AppendForwarder(settings.name(), this::member, peers);
     this.membership = new MembershipReconciler(settings.name(), peers);
@@ -155,6 +161,7 @@ public final class RatisLedger implements Ledger {
   public void hearOf(List<Node> proxies) {
     MemberConfiguration named = MemberConfiguration.of(proxies);
     peers.learn(named);
+    founders.hearOf(named);
     absentees.expect(named.everyone().keySet());
   }
 
@@ -222,7 +229,8 @@ public final class RatisLedger implements Ledger {
       }
       Fault fault;
       try (RaftMember started =
-          new RaftMember(settings, folder, peers, absentees, applier, forwarder::submit)) {
+          new RaftMember(
+              settings, folder, peers, absentees, founders, applier, forwarder::submit)) {
         fault = run(started);
       }
       if (fault != null && fault.remedy() == Remedy.FORGET) {

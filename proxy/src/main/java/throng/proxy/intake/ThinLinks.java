@@ -13,6 +13,7 @@ import throng.model.Node;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.net.rpc.Empty;
+import throng.protocol.InventoryProtocol;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.Padding;
@@ -33,6 +34,9 @@ final class ThinLinks {
 
   /** Padding costs traffic, so its proof stands for longer. */
   private static final int PADDED_SAMPLES = 60;
+
+  /** An operator who asks for a new proof waits for no more than so many. */
+  private static final int MEASURING_SAMPLES = 30;
 
   /** A busy machine can only make a sample slower, so it takes so many, and no proof between. */
   private static final int FAILURES = 3;
@@ -57,6 +61,8 @@ final class ThinLinks {
   private final Map<Node, Link> links = new LinkedHashMap<>();
   private final Queue<Long> sentBytes = EvictingQueue.create(SAMPLES);
   private long bytesNow;
+  private CompletableFuture<Empty> measured = CompletableFuture.completedFuture(Empty.VALUE);
+  private int measuringFor;
 
   private record Sample(long bytes, long millis, boolean padded) {
     static final Sample NONE = new Sample(0, 0, false);
@@ -78,6 +84,17 @@ final class ThinLinks {
 
     double bestRate() {
       return rates.isEmpty() ? 0 : Collections.max(rates);
+    }
+
+    void forgetProof() {
+      provenFor = 0;
+      restsFor = 0;
+      failures = 0;
+      rates.clear();
+    }
+
+    boolean isJudged() {
+      return provenFor > 0 || failures >= FAILURES || (restsFor > SAMPLES && !padding);
     }
 
     void judge(double neededRate) {
@@ -107,6 +124,17 @@ final class ThinLinks {
       loop.repeat(SAMPLE_MILLIS, this::tick);
       context.router().answer(ProxyProtocol.PAD, padding -> Empty.VALUE);
     }
+    context.router().on(InventoryProtocol.MEASURE_LINKS, empty -> measure());
+  }
+
+  /** Drops every proof, and completes once each link has been judged again, or can't be. */
+  private CompletableFuture<Empty> measure() {
+    if (measured.isDone() && !links.isEmpty()) {
+      measured = new CompletableFuture<>();
+      measuringFor = MEASURING_SAMPLES;
+      links.values().forEach(Link::forgetProof);
+    }
+    return measured.copy();
   }
 
   /** Times a copy that has just been sent. */
@@ -153,6 +181,10 @@ final class ThinLinks {
             / (SAMPLES * SAMPLE_MILLIS);
     links.keySet().retainAll(neededRate == 0 ? Set.of() : peers.apart());
     links.forEach((holder, link) -> tick(holder, link, neededRate));
+    if (!measured.isDone()
+        && (--measuringFor == 0 || links.values().stream().allMatch(Link::isJudged))) {
+      measured.complete(Empty.VALUE);
+    }
   }
 
   private void tick(Node holder, Link link, double neededRate) {

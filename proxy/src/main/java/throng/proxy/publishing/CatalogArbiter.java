@@ -23,6 +23,7 @@ import throng.model.Manifest;
 import throng.model.Node;
 import throng.model.Place;
 import throng.model.PrivacyRecords;
+import throng.model.RestoreNotes;
 import throng.model.Revocations;
 import throng.model.Role;
 import throng.net.node.NodeContext;
@@ -139,7 +140,10 @@ final class CatalogArbiter {
 
   /** Names the nodes of a catalog that another has revoked, and unproven records that it lacks. */
   List<String> warnings(Catalog catalog) {
-    Stream<String> nodes = revocations.nodesIn(catalog).stream().map(Revocations::adviceFor);
+    Stream<String> nodes =
+        Stream.concat(revocations.nodesIn(catalog).stream(), RestoreNotes.shunned(catalog).stream())
+            .distinct()
+            .map(Revocations::adviceFor);
     return Stream.concat(nodes, unproven.warnings(catalog).stream()).toList();
   }
 
@@ -180,7 +184,7 @@ final class CatalogArbiter {
     }
     long freeSlot =
         question.head == null ? Place.ALWAYS : epochs.slot(question.head.epoch() + OPEN_EPOCHS) + 1;
-    Catalog next = above(records.applyTo(withRevocations(live.get()), freeSlot), rivals);
+    Catalog next = above(withRecords(withRevocations(live.get()), freeSlot), rivals);
     Optional<String> doubt = doubtAbout(next, question);
     hasUnproven = doubt.isPresent();
     if (hasUnproven && !settingsConfirmed) {
@@ -192,6 +196,13 @@ final class CatalogArbiter {
     }
     return new Ruling(
         Optional.of(next).filter(each -> each.version() > ledgers.version()), Optional.empty());
+  }
+
+  private Catalog withRecords(Catalog live, long freeSlot) {
+    Catalog next = records.applyTo(live, freeSlot);
+    List<String> notes = new ArrayList<>(RestoreNotes.ofRemovals(revocations, next));
+    records.pauseNoteFor(live, freeSlot).ifPresent(notes::add);
+    return RestoreNotes.addTo(next, notes, context.loop().wallMillis());
   }
 
   /** While another server is down, the cluster may need a revoked one. */

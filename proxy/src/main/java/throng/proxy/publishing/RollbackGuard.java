@@ -102,15 +102,13 @@ public final class RollbackGuard {
   }
 
   /**
-   * Whether later epochs may have left than the disks know of. Earlier releases kept no note, so
-   * their epochs need none.
+   * Whether later epochs may have left than the disks know of.
    *
    * @param last the ledger's newest manifest
    * @param onDisks the newest epoch that the ledger or storage knows of
    */
   boolean doubts(@Nullable Manifest last, long onDisks) {
-    return remembered.epoch() > onDisks
-        || (!remembered.known() && last != null && last.stamp().isPresent());
+    return remembered.epoch() > onDisks || (!remembered.known() && last != null);
   }
 
   long remembered() {

@@ -16,6 +16,7 @@ import throng.model.ManifestId;
 import throng.model.ManifestPart;
 import throng.model.Parameters;
 import throng.model.Placement;
+import throng.model.RestoreNotes;
 import throng.model.Rules;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerEntry.Release;
@@ -139,7 +140,7 @@ record EpochDraft(
   }
 
   boolean awaitsExclusion() {
-    return parameters.epochs().slot(epoch) < catalog.get(CatalogPart.COUNTS_FROM_SLOT);
+    return parameters.epochs().slot(epoch) < RestoreNotes.countsFrom(catalog);
   }
 
   boolean excludesGround() {

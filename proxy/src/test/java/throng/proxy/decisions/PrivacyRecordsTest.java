@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Verdict;
 import throng.model.Catalog;
@@ -21,6 +20,7 @@ import throng.model.Exclusion;
 import throng.model.Node;
 import throng.model.OperatorChange;
 import throng.model.Place;
+import throng.model.RestoreNotes;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.rpc.Empty;
@@ -62,7 +62,8 @@ class PrivacyRecordsTest {
 
     Catalog live = live();
     assertThat(live.get(CatalogPart.JSON_OPT_OUT)).isEqualTo(OPT_OUT);
-    assertThat(live.get(CatalogPart.AUDIT)).containsExactly(LINE);
+    assertThat(live.get(CatalogPart.AUDIT)).startsWith(LINE).hasSize(2);
+    assertThat(RestoreNotes.countsFrom(live)).isEqualTo(epochs.slot(LATER + 4) + 1);
     assertThat(live.get(CatalogPart.EXCLUSIONS))
         .containsExactly(clinic.withSlots(epochs.slot(LATER + 4) + 1, Place.FOREVER));
     assertCounts(cluster, (LATER + 90) * 10_000);
@@ -109,10 +110,6 @@ class PrivacyRecordsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "leak-27: before 'upgrade finish', an exclusion that comes back holds only from the next slot",
-      withExceptions = AssertionError.class)
   void andSoBeforeTheUpgradeIsFinished() {
     assertNobodyIsCountedUntilItBegins(5);
   }

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.codec.http.EmptyHttpHeaders;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Verdict;
 import throng.client.wire.FeedProtocol;
@@ -32,6 +32,7 @@ import throng.protocol.PublishProtocol.Tip;
 import throng.proxy.ProxyCluster;
 import throng.proxy.ProxyCluster.Sent;
 import throng.proxy.ProxyService;
+import throng.proxy.wire.ProxyProtocol;
 import throng.testkit.SimMachine;
 
 /** Whatever catalogs a restore, a recovery or an old disk leaves, a revocation is for good. */
@@ -138,16 +139,47 @@ class RevocationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "leak-27: a removed proxy that a restore brought back takes reports until it is removed again",
-      withExceptions = AssertionError.class)
   void aProxyThatWasRemovedBeforeARestoreIsGivenNoReports() {
     Network edge = cluster.world.client("edge", Role.FEED).network();
     claim(1, catalog(5, List.of("proxy-1")));
     cluster.world.runFor(20_000);
 
     assertThat(letsIn(cluster.world.machine("proxy-1"), edge)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void theOthersCountWithoutItEvenAfterARestart(int which) {
+    String removed = cluster.proxies.get(which).name();
+    Feed feed = cluster.feed("feed");
+    cluster.sendCrowd(feed, 300, cluster.world.nowMillis());
+    claim(1, catalog(5, List.of(removed)));
+    cluster.world.runFor(20_000);
+    claim(1, catalog(2, List.of()));
+    cluster.proxies.forEach(SimMachine::restart);
+    cluster.world.runFor(20_000);
+    List<String> holders = new ArrayList<>();
+    cluster.world.tap(
+        call -> {
+          if (List.of(FeedProtocol.SUBMIT, ProxyProtocol.HOLD).contains(call.method())) {
+            holders.add(call.to());
+          }
+        });
+
+    List<Sent> sent = cluster.sendCrowd(feed, 300, cluster.world.nowMillis());
+    cluster.finish(feed);
+
+    assertThat(sent).map(each -> each.verdict).containsOnly(Verdict.COUNTED);
+    assertThat(holders).isNotEmpty().doesNotContain(removed);
+  }
+
+  @Test
+  void nobodyTakesReportsIfTooFewOthersAreLeft() {
+    Network edge = cluster.world.client("edge", Role.FEED).network();
+    claim(1, catalog(5, cluster.proxies.stream().skip(1).map(SimMachine::name).toList()));
+    cluster.world.runFor(20_000);
+
+    assertThat(cluster.proxies).noneMatch(proxy -> letsIn(proxy, edge));
   }
 
   @Test
