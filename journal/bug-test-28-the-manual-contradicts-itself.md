@@ -8,6 +8,20 @@
 a withheld row in CSV, visitors that fall, an area's id, the cold start, and the forecast's error. In those the product was right. `status --check` now reads every file, as its promise needs.
 
 **These are still open.** The promises say "always" of a single cloak, of k real users, of opt-outs and excluded ground, and of counting again with no operator. Other pages give exceptions to each.
-Nobody has gone through the 50 weaker promises.
+
+## The 50 weaker promises
+
+A developer, a model, went through them for 0.6.0, mostly by reading.
+
+| The promise lost | Now |
+|---|---|
+| Ranges around small crowds; late counts and needless shedding under overload; fast clocks in recordings; second cloaks; counting again unaided; removed nodes after a restore | Bugs. Each is fixed, or in the [known issues](../README.md#known-issues). |
+| Habits and repeated visits; a room inside a named place; regions of under k real phones; two names of one phone; a cut CSV; a crowd's first leaving; losses that nobody can see; answers that earlier releases changed | [Limits](../docs/limits.md), or [given up](review-of-limits-for-0.6.0.md) |
+| `coverage` to 0.02 in every large area | Still weaker. It is part of [test-25](bug-test-25-tests-looser-than-in-0.4.0.md). |
+| Power cuts, and planted bugs | Tested again, in CI |
+| Sparse positions that are carried; coarse positions, and their bounds and velocities; estimates and cells that are not exact; visitors only at named places; what is lost beyond the fault budget; gateways outside it; expiry that lags a leap | Designs that the manual states. [The earlier list](weakened-promises.md) has the reasons for several. |
+| Closed feeds that stay expected; strict CSV; CAMARA's tokens and hours; base maps; `ok-to-stop`; parameters from 0.3.0; the upgrade to 0.5.0 | Changes that the changelog gave with their releases. The upgrade to 0.6.0 is a rolling one again. |
+| The size of the benchmarks | Not measured again |
+| Details that the manual had dropped | Three are back, of unwritable output, `up`'s options and the page's key. A drain that would stop the cluster is still refused. The others were not checked. |
 
 **Test.** None.

@@ -167,8 +167,8 @@ class LibraryFeed(ProcessFeed):
 class JsonFeed(Feed):
     """Posts twice a second, to each proxy in turn.
 
-    As the manual says, it sends the body to another proxy if the connection breaks or gets 429 or
-    503; also if it can't connect in 0.7 s, or times out.
+    As the manual says, it sends the body to another proxy if the connection breaks, or it gets 429,
+    503 or `unknown`; also if it can't connect in 0.7 s, or times out.
     """
 
     def __init__(self, name, run):
@@ -209,10 +209,11 @@ class JsonFeed(Feed):
             status, reply = self.post(self.cluster.json_ports[at], body)
             problem = "" if status == 200 else reply.decode()[:200]
             self.run.posts.append((began, time.time(), proxies[at], status, len(ids), problem))
-            if status == 200:
+            unknown = status == 200 and b'"unknown"' in reply and attempt + 1 < len(proxies)
+            if status == 200 and not unknown:
                 self.read(ids, json.loads(reply)["verdicts"])
                 return
-            if status in ("broken", "timeout"):
+            if unknown or status in ("broken", "timeout"):
                 self.run.hidden.extend(ids)
             if (attempt + 1) % len(proxies) == 0:
                 time.sleep(1)

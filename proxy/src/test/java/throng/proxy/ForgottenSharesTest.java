@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.proxy.decisions.LedgerState;
@@ -35,6 +36,34 @@ class ForgottenSharesTest {
     }
 
     assertThat(phonesAfterReportsFrom(left - 3000)).isEqualTo(CROWD);
+  }
+
+  @Test
+  @ExpectedToFail("core-59: once a phone's holders have both died, its older report is counted")
+  void norIsOneWhoseNewerReportDiedWithTheProxies() {
+    runEpochs(2);
+    long left = cluster.world.nowMillis();
+    send("q", 200, left, OUTSIDE);
+    restartAllAtOnce();
+
+    assertThat(phonesAfterReportsFrom(left - 3000)).isEqualTo(CROWD);
+  }
+
+  /** After the restart, the proxies get the same input as above. */
+  @Test
+  void aBacklogFromBeforeTheyDiedIsCounted() {
+    runEpochs(2);
+    long left = cluster.world.nowMillis();
+    send("other", 200, left, OUTSIDE);
+    restartAllAtOnce();
+
+    assertThat(phonesAfterReportsFrom(left - 3000)).isEqualTo(CROWD + 200);
+  }
+
+  private void restartAllAtOnce() {
+    runEpochs(2);
+    cluster.proxies.forEach(SimMachine::restart);
+    runEpochs(4);
   }
 
   /** Returns when the phones reported from outside. */
