@@ -34,9 +34,10 @@ The last mark shows the lag, unless the history is shorter than the retention. F
 
 **Found by** a model tester. Under the feed clock, four hours after `retention=2h` came into force, data of 28 hours before was still stored and answered. Every night between two recordings had passed for a wrong clock.
 
-**Fix.** A replay's skip of up to a day adds no lag; `feed` goes that far unasked. A shorter retention ends the lag of earlier leaps.
+**Fix.** A replay's skip of up to a day, or the retention, adds no lag; `feed` crosses such a hole unasked. The first fix allowed only a day, and a tester's weekends defeated it.
+A shorter retention ends the lag of earlier leaps.
 With no lag at all under the feed clock, one wrong `--to` would empty the history.
 
-**Tests.** `aReplayOfAnHourADayKeepsOnlyItsRetention` and `aReplaysLongLeapExpiresNothingUntilAnOperatorShortensTheRetention` failed first.
+**Tests.** `aReplayThatSkipsAWeekendKeepsOnlyItsRetention` and `aReplaysLongLeapExpiresNothingUntilAnOperatorShortensTheRetention` failed first.
 
-**Cost.** A recording whose times are all up to a day ahead expires that much early.
+**Cost.** A recording whose times are all ahead, by up to the retention, expires that much early.

@@ -79,9 +79,9 @@ record ExpiryMark(Parameters parameters, Catalog catalog, long least) {
     long before = Math.max(shown, last.totals().parts().get(ManifestPart.EXPIRY_LAG).orElse(0));
     long skipped = epoch - last.epoch() - 1;
     if (parameters.clock() == ClockSource.FEED) {
-      // Recordings often pause for a night. And an operator who shortens the retention is shown
+      // Recordings often pause for days. And an operator who shortens the retention is shown
       // the replay's time, which no other clock can correct.
-      skipped = skipped <= 24 * hour() ? 0 : skipped;
+      skipped = skipped <= Math.max(24 * hour(), epoch - due(epoch)) ? 0 : skipped;
       before = retentionMillis(epoch) < retentionMillis(last.epoch()) ? 0 : before;
     }
     return Math.max(0, before + skipped - gain());

@@ -112,18 +112,18 @@ class ExpiryMarkTest {
   }
 
   @Test
-  void aReplayOfAnHourADayKeepsOnlyItsRetention() {
+  void aReplayThatSkipsAWeekendKeepsOnlyItsRetention() {
     parameters = Parameters.defaults(parameters.bounds(), ClockSource.FEED);
     seal(START, START + HOUR);
 
-    assertThat(seal(START + DAY, START + DAY + 1)).isEqualTo(START + 1 - 91 * DAY);
+    assertThat(seal(START + 3 * DAY, START + 3 * DAY + 1)).isEqualTo(START + 1 - 89 * DAY);
   }
 
   @Test
   void aReplaysLongLeapExpiresNothingUntilAnOperatorShortensTheRetention() {
     parameters = Parameters.defaults(parameters.bounds(), ClockSource.FEED);
     long mark = seal(START, START + 1);
-    long later = START + 40 * DAY;
+    long later = START + 400 * DAY;
     assertThat(seal(later, later + 1)).isEqualTo(mark + 7);
 
     keep(2 * HOUR, later + HOUR);
@@ -134,8 +134,10 @@ class ExpiryMarkTest {
   @Test
   void aLeapThatFollowsTheOperatorsChangeIsNotVouchedForByIt() {
     parameters = Parameters.defaults(parameters.bounds(), ClockSource.FEED);
+    keep(30 * DAY, START + HOUR);
+    seal(START, START + 1);
 
-    aClockThatIsAheadAsTheRetentionFallsGainsOnlyAMinuteAnEpoch();
+    assertThat(seal(START + 40 * DAY, START + 40 * DAY + 1)).isEqualTo(START + 1 - 30 * DAY + 7);
   }
 
   private void sealedByAnEarlierRelease(long epoch, long mark) {
