@@ -35,3 +35,4 @@ If the topic grows faster than the room, it takes what the others leave, or its 
 Sharing all room by inflow would starve an idle partition's backlog, and let a flush into one partition take the room of the others' live records. That is reasoned, not run.
 
 **Tests.** `BackPressureTest.aBusyPartAndIdleOnesAllGainOnTheirBacklogsWithNoRowShed` fails without the rule. `UnevenPartitionsTest` checks what a member measures.
+On a real broker, another model tester's repeat of the case read 22,500, complete, in all eight epochs.

@@ -25,5 +25,8 @@ A fetch that ends with a lowered batch no longer takes the member back.
 
 **Cost.** One more Kafka client in each member, and up to three small calls a second on a topic with gaps. A takeover starts one poll later.
 
+**A reset is no damage.** With `auto.offset.reset=latest`, a position that retention had passed looked like a false offset, and a model tester's partition was not read for a carry.
+What such a reset passes over is now only declared. `aResetBeyondTheLogsStartIsDeclaredAndStallsNothing` failed first.
+
 **What is left.** On a compacted or transactional topic, or if the broker won't say, Kafka's consumer gives the same records for such damage as for a sound log.
 The batches' own headers would show the overlap, but only a second, hand-made fetcher could read them, at every transaction's end. That was not built.

@@ -24,7 +24,8 @@ final class Gaps {
     CompletableFuture<Map<TopicPartition, Long>> gaplessFrom(Set<TopicPartition> partitions);
   }
 
-  record Gap(Partition partition, long from, long to) {}
+  /** One that is not {@code damaged} is where the consumer was reset. */
+  record Gap(Partition partition, long from, long to, boolean damaged) {}
 
   private final Witness witness;
   private List<Gap> waiting = new ArrayList<>();
@@ -39,19 +40,22 @@ final class Gaps {
 
   void add(Partition partition, long from, long to) {
     if (waiting.size() < MAX_WAITING) {
-      waiting.add(new Gap(partition, from, to));
+      waiting.add(new Gap(partition, from, to, true));
     }
   }
 
-  /** Gives the gaps that have turned out to be damage. It waits for nothing. */
-  void judge(long nowMillis, Consumer<Gap> damage) {
+  /** Gives the gaps that have turned out to hold records. It waits for nothing. */
+  void judge(long nowMillis, Consumer<Gap> lost) {
     if (!answer.isDone()) {
       return;
     }
-    // Retention deletes what is before a log's first offset.
-    asked.stream()
-        .filter(gap -> gap.to > answer.join().getOrDefault(gap.partition.id, Long.MAX_VALUE))
-        .forEach(damage);
+    for (Gap gap : asked) {
+      // Retention deletes what is before a log's first offset.
+      long first = answer.join().getOrDefault(gap.partition.id, Long.MAX_VALUE);
+      if (gap.to > first) {
+        lost.accept(new Gap(gap.partition, Math.max(first, gap.from), gap.to, gap.from >= first));
+      }
+    }
     asked = List.of();
     if (!waiting.isEmpty() && nowMillis >= asksAt) {
       asked = waiting;

@@ -372,7 +372,9 @@ final class GroupMember implements ConsumerRebalanceListener {
   /** A partition that has changed hands meanwhile is read again, from before its gap. */
   private void declareLost(Gaps.Gap gap) {
     if (held.containsValue(gap.partition())) {
-      sink.damaged(gap.partition().id.partition(), gap.from(), gap.to());
+      if (gap.damaged()) {
+        sink.damaged(gap.partition().id.partition(), gap.from(), gap.to());
+      }
       declareSkipped(gap.partition(), gap.to() - gap.from());
     }
   }

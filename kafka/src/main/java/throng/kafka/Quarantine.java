@@ -148,8 +148,10 @@ final class Quarantine {
   }
 
   private boolean isFalse(Partition partition, long claimed, long next, long knownEnd) {
+    // Once retention has passed its position, the consumer goes where auto.offset.reset says.
     return isBeyondTheLog(partition, claimed, next, knownEnd)
-        || probe.firstRecord(partition.id, claimed - USUAL_GAP / 5).orElse(claimed) < claimed;
+        || (probe.firstRecord(partition.id, claimed - USUAL_GAP / 5).orElse(claimed) < claimed
+            && partition.position >= probe.beginning(partition.id));
   }
 
   private boolean isBeyondTheLog(Partition partition, long claimed, long next, long knownEnd) {

@@ -47,6 +47,7 @@ abstract class MemberOnATopic {
   long now;
   int topicPartitions = 2;
   int remade;
+  long logStart;
   int mostInAPoll = 200;
   boolean inTouch = true;
   boolean room = true;
@@ -110,7 +111,8 @@ abstract class MemberOnATopic {
 
   private CompletableFuture<Map<TopicPartition, Long>> gaplessFrom(Set<TopicPartition> asked) {
     boolean compacts = LongStream.range(0, stable()).anyMatch(compacted);
-    return CompletableFuture.completedFuture(compacts ? Map.of() : Maps.toMap(asked, id -> 0L));
+    return CompletableFuture.completedFuture(
+        compacts ? Map.of() : Maps.toMap(asked, id -> logStart));
   }
 
   long stable() {
@@ -241,7 +243,7 @@ abstract class MemberOnATopic {
 
     @Override
     public synchronized Map<TopicPartition, Long> beginningOffsets(Collection<TopicPartition> ids) {
-      return allAt(0);
+      return allAt(logStart);
     }
 
     @Override

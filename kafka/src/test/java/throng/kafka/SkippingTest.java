@@ -210,6 +210,20 @@ class SkippingTest extends MemberOnATopic {
     assertThat(sent).hasSize(800);
   }
 
+  /** As with auto.offset.reset=latest, once retention has passed the position. */
+  @Test
+  void aResetBeyondTheLogsStartIsDeclaredAndStallsNothing() {
+    run(1000);
+    now = 5000;
+    logStart = 300;
+    BOTH.forEach(id -> topic.seek(id, 500));
+    run(2000);
+
+    assertThat(sent).hasSize(600);
+    assertThat(skipped).containsOnly(200);
+    assertThat(damage).isEmpty();
+  }
+
   @Test
   void theGapsOfACompactedTopicAreNoDamage() {
     compacted = offset -> offset % 250 < 200;
