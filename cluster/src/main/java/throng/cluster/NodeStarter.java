@@ -142,6 +142,7 @@ final class NodeStarter {
     Polling.until(Duration.ofSeconds(2), () -> needPorts.stream().allMatch(LocalPorts::free));
     checkPorts(needPorts);
     for (NodeProcess node : stopped) {
+      LocalPorts.keep(node.node(), node.folder());
       node.start();
     }
     return stopped;

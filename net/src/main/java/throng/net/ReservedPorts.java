@@ -26,14 +26,15 @@ import org.jspecify.annotations.Nullable;
  * they are closed or this one ends, so a node can be killed and started again on the same ports.
  *
  * <p>A cluster can outlive the process that asked, and its ports look free while it is stopped. So
- * ports are given out in turn, and none is offered again before all the others have been.
+ * ports are given out in turn, and none is offered again before all the others have been. Even
+ * then, those that are {@linkplain #keep kept} are passed over while others are free.
  */
 public final class ReservedPorts implements AutoCloseable {
   private static final Path OUTGOING_RANGE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
   private static final int USUAL_FIRST_OUTGOING = 32_768;
 
   /** Ports are picked among this many, just below the outgoing ones. */
-  private static final int CHOICE = 12_000;
+  static final int CHOICE = 12_000;
 
   private static final int ATTEMPTS = 1000;
 
@@ -54,25 +55,47 @@ public final class ReservedPorts implements AutoCloseable {
 
   public static synchronized ReservedPorts reserve(int count) throws IOException {
     if (claims == null) {
-      String name = "throng-ports-" + System.getProperty("user.name");
-      claims =
-          FileChannel.open(
-              Path.of(System.getProperty("java.io.tmpdir"), name), CREATE, READ, WRITE);
+      claims = FileChannel.open(sharedFile("throng-ports-"), CREATE, READ, WRITE);
     }
     ByteBuffer offered = claims.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES);
     int until = firstOutgoing();
-    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+    int oneRound = CHOICE / count;
+    for (int attempt = 0; attempt < oneRound + ATTEMPTS; attempt++) {
       long turn = (long) LONG.getAndAdd(offered, 0, (long) count);
       int first = until - CHOICE + Math.floorMod(turn, CHOICE);
       FileLock claim = first + count <= until ? tryClaim(claims, first, count) : null;
       if (claim != null) {
-        if (areFree(first, count)) {
+        if ((attempt > oneRound || !anyIsKept(first, count)) && areFree(first, count)) {
           return new ReservedPorts(claim);
         }
         claim.release();
       }
     }
     throw new IOException("found no " + count + " free ports in a row");
+  }
+
+  /** Keeps a port for as long as a folder exists. That is only a courtesy, so it never fails. */
+  public static void keep(int port, Path folder) {
+    try {
+      Path link = keeperOf(port);
+      Files.createDirectories(link.getParent());
+      Files.deleteIfExists(link);
+      Files.createSymbolicLink(link, folder.toAbsolutePath());
+    } catch (IOException | UnsupportedOperationException e) {
+      // The port is then only given out in its turn.
+    }
+  }
+
+  private static boolean anyIsKept(int first, int count) {
+    return IntStream.range(first, first + count).anyMatch(port -> Files.exists(keeperOf(port)));
+  }
+
+  private static Path keeperOf(int port) {
+    return sharedFile("throng-kept-ports-").resolve("port-" + port);
+  }
+
+  private static Path sharedFile(String prefix) {
+    return Path.of(System.getProperty("java.io.tmpdir"), prefix + System.getProperty("user.name"));
   }
 
   public int first() {

@@ -171,6 +171,7 @@ class CallsTest extends AbstractNetTest {
     Network network = fixture.endpoint("p1", Role.PROXY, relay.routes()).network();
     echo(network, node, 1).join();
     relay.delay(20);
+    relay.stall(200, Duration.ofSeconds(2));
     assertThat(network.call(node, OTHER, new byte[2 << 20], TIMEOUT_MILLIS).join()).isEmpty();
   }
 

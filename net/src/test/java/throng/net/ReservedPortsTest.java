@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 
 class ReservedPortsTest {
   private static final int PROCESSES = 50;
@@ -24,6 +26,20 @@ class ReservedPortsTest {
         for (int port = ports.first(); port < ports.first() + 24; port++) {
           assertThat(given.add(port)).as("port %d is new", port).isTrue();
         }
+      }
+    }
+  }
+
+  @Test
+  void norAreTheyOnceAllOthersHaveBeen(@TempDir Path cluster) throws Exception {
+    int kept;
+    try (ReservedPorts ports = ReservedPorts.reserve(1)) {
+      kept = ports.first();
+      ReservedPorts.keep(kept, cluster);
+    }
+    for (int other = 0; other <= ReservedPorts.CHOICE / 24; other++) {
+      try (ReservedPorts ports = ReservedPorts.reserve(24)) {
+        assertThat(kept - ports.first()).matches(offset -> offset < 0 || offset >= 24);
       }
     }
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import throng.model.Node;
@@ -25,6 +26,11 @@ public final class LocalPorts {
     boolean clash =
         nodes.stream().anyMatch(n -> n.port() < first + count && first < n.port() + Node.PORTS);
     return clash ? claim(count, nodes) : first;
+  }
+
+  /** Has other clusters leave a node's ports alone while it is stopped, until its folder goes. */
+  public static void keep(Node node, Path folder) {
+    IntStream.range(0, Node.PORTS).forEach(i -> ReservedPorts.keep(node.port() + i, folder));
   }
 
   /** Whether a node's port turns connections away. A paused process's does not. */

@@ -12,11 +12,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import throng.net.loop.NettyLoop;
 
-/** On real threads, since a simulated loop never runs out of them. */
+/** On real threads, since a simulated loop never runs out of them, but in the test's own time. */
 @Timeout(60)
 class CopyDiskTest {
   private final NettyLoop loop = new NettyLoop(0, Throwable::printStackTrace);
-  private final CopyDisk disk = new CopyDisk(loop);
+  private final HandTimedLoop timed = new HandTimedLoop(loop);
+  private final CopyDisk disk = new CopyDisk(timed);
 
   @Test
   void aHungDiskHoldsUpNoQuestionAndNoOtherWorkAndIsUsedAgainWhenItAnswers()
@@ -28,11 +29,13 @@ class CopyDiskTest {
               .limit(20)
               .toList();
 
+      timed.pass(1999);
+      assertThat(reads).noneMatch(CompletableFuture::isDone);
+      timed.pass(1);
       assertThat(reads).allMatch(read -> read.join().isEmpty());
       assertThat(loop.offload(() -> "other").join()).isEqualTo("other");
-      while (CompletableFuture.supplyAsync(disk::problem, loop).join().isEmpty()) {
-        Thread.sleep(50);
-      }
+      timed.pass(3000);
+      assertThat(CompletableFuture.supplyAsync(disk::problem, loop).join()).isPresent();
 
       hung.countDown();
       while (CompletableFuture.supplyAsync(disk::isStalled, loop).join()) {
