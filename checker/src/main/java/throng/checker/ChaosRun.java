@@ -154,7 +154,7 @@ public final class ChaosRun {
         traffic.replay(received);
       }
     }
-    return SeedOutcome.of(plan, folder, findings, SeedOutcome.neededBy(plan, schedule));
+    return SeedOutcome.of(plan, folder, findings, SeedOutcome.neededBy(schedule));
   }
 
   /** A running cluster takes none for the present slot, so they go into the nodes' settings. */

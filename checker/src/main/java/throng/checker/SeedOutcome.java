@@ -58,7 +58,11 @@ public record SeedOutcome(
   /** What some faults are for. */
   private static final ImmutableSetMultimap<FaultKind, String> PURPOSES =
       ImmutableSetMultimap.<FaultKind, String>builder()
-          .putAll(FaultKind.DEAD_FEED, "short_counts_checked", "coverages_checked_under_1")
+          .putAll(
+              FaultKind.DEAD_FEED,
+              "short_counts_checked",
+              "coverages_checked_under_1",
+              "coverages_demanded")
           .put(FaultKind.OVERLOAD, "coverages_demanded")
           .put(FaultKind.TAKEOVER, "coverages_checked_under_1")
           .put(FaultKind.CLOSED_FEED, "short_counts_checked")
@@ -70,7 +74,7 @@ public record SeedOutcome(
   /**
    * A fault that strikes only once must serve its purpose. One drawn at random may be too brief.
    */
-  static Set<String> neededBy(LoadPlan plan, Schedule schedule) {
+  static Set<String> neededBy(Schedule schedule) {
     Set<String> needed = new HashSet<>(SERVICE);
     PURPOSES.forEach(
         (kind, figure) -> {
@@ -78,10 +82,6 @@ public record SeedOutcome(
             needed.add(figure);
           }
         });
-    // The unruly feeds keep the whole area from being complete, and only then is it owed a number.
-    if (schedule.isOnceEach() && schedule.uses(FaultKind.DEAD_FEED) && !plan.unruly()) {
-      needed.add("coverages_demanded");
-    }
     return needed;
   }
 

@@ -36,9 +36,7 @@ class SeedOutcomeTest {
   @Test
   void aDeadFeedsRunPassesOnlyOnceACoverageWasDemanded() {
     LoadPlan plan = new LoadPlan(1, Scenario.RUSH, 1, Duration.ZERO, Duration.ofSeconds(15));
-    Set<String> needed =
-        SeedOutcome.neededBy(
-            plan.withoutUnrulyFeeds(), Schedule.onceEach(1, Set.of(FaultKind.DEAD_FEED)));
+    Set<String> needed = SeedOutcome.neededBy(Schedule.onceEach(1, Set.of(FaultKind.DEAD_FEED)));
     Findings findings = new Findings();
     SeedOutcome.SERVICE.forEach(figure -> findings.count(figure, 1));
     findings.count("short_counts_checked", 1);

@@ -13,6 +13,9 @@ public record FeedSpec(
   /** Begins every phone's name. It must never turn up on a server. */
   public static final String PHONE_PREFIX = "chaos-phone-";
 
+  /** The source of most phones. */
+  public static final String MAIN = "main-feed";
+
   /** The name of the feed that posts JSON, about twice an epoch. */
   public static final String JSON = "json";
 
@@ -24,6 +27,11 @@ public record FeedSpec(
   /** What the run's files and figures call it. */
   public String name() {
     return parts == 0 ? source : source + "-" + (part + 1);
+  }
+
+  /** Whether it takes a far smaller error than the default, as each second part does. */
+  public boolean isStrict() {
+    return part % 2 == 1;
   }
 
   /** One more than the last phone. */

@@ -47,6 +47,7 @@ public final class ReportSheet {
   /** In metres. */
   private static final double POOR_ACCURACY = 30_000;
 
+  private static final double POOR_IF_STRICT = 10_000;
   private static final double COARSE_ACCURACY = 300;
 
   private static final int STEPS = 256;
@@ -156,7 +157,10 @@ public final class ReportSheet {
 
   /** What the report claims, in metres. */
   public double accuracy(int phone) {
-    return poor(phone) ? POOR_ACCURACY : coarse(phone) ? COARSE_ACCURACY : 1;
+    if (poor(phone)) {
+      return lane.isStrict() ? POOR_IF_STRICT : POOR_ACCURACY;
+    }
+    return coarse(phone) ? COARSE_ACCURACY : 1;
   }
 
   /** When the report was taken. */

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import throng.checker.evidence.FaultTimes;
+import throng.checker.evidence.FeedSpec;
 import throng.checker.evidence.RunClock;
 import throng.checker.evidence.TimeInterval;
 import throng.checker.promise.Findings;
@@ -134,19 +135,19 @@ public final class Nemesis {
   private void awaitCarry(long firstEpoch) throws IOException {
     long sealed = epochs.endMillis(firstEpoch + 2) + cluster.parameters().carryMillis();
     clock.sleep(Math.max(0, sealed - clock.now()));
-    // A coverage is owed only for a source that was complete. With some limits it never is.
-    while (!westIsComplete() && clock.now() < sealed + SETTLING_MILLIS) {
+    // A coverage is owed only where all sources were complete. With some limits one never is.
+    while (!sourcesAreComplete() && clock.now() < sealed + SETTLING_MILLIS) {
       clock.sleep(POLL_MILLIS);
     }
   }
 
-  private boolean westIsComplete() throws IOException {
+  private boolean sourcesAreComplete() throws IOException {
     return new SourceAdmin(cluster.admin())
         .list(cluster.status().nodes(Role.PROXY)).stream()
-            .anyMatch(
-                source ->
-                    source.name().equals(TestBed.WESTERN_FEED)
-                        && Boolean.TRUE.equals(source.complete()));
+            .filter(source -> Boolean.TRUE.equals(source.complete()))
+            .map(source -> source.name())
+            .toList()
+            .containsAll(List.of(FeedSpec.MAIN, TestBed.WESTERN_FEED));
   }
 
   /** Keeps each disk as it is now. That pauses every node in turn, which is beyond the budget. */

@@ -11,6 +11,9 @@ import throng.client.FeedSource;
 
 /** Sends reports through the feed library. */
 public final class FeedReportSender implements ReportSender {
+  /** In metres. It still takes a network's cells. */
+  private static final double STRICT_MAX_ERROR = 300;
+
   private final Feed feed;
   private final long[] ids;
 
@@ -23,6 +26,9 @@ public final class FeedReportSender implements ReportSender {
             folder,
             source(lane),
             (tag, epoch, verdict, sent, answered) -> listener.hear(tag, epoch, verdict));
+    if (lane.isStrict()) {
+      feed.setMaxError(STRICT_MAX_ERROR);
+    }
     if (optOuts.isPresent()) {
       feed.optOut(optOuts.get(), note -> {});
     }

@@ -32,7 +32,6 @@ import throng.model.Parameters;
  * has a feed of its own, so that a dead feed costs each area another share.
  */
 public final class Population {
-  private static final String MAIN = "main-feed";
   private static final int PHONES_PER_FEED = 1_000_000;
 
   /** Of the first so many phones, one in three is in each crowd. */
@@ -105,7 +104,7 @@ public final class Population {
     for (int part = 0; part < parts; part++) {
       int first = part * each;
       feeds.put(
-          new FeedSpec(MAIN, part, parts, first, Math.min(each, phones - first), false),
+          new FeedSpec(FeedSpec.MAIN, part, parts, first, Math.min(each, phones - first), false),
           new Regular(false));
     }
     return feeds;

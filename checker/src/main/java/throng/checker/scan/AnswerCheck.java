@@ -82,10 +82,12 @@ public final class AnswerCheck {
     for (JsonNode estimate : answer.findValues("estimate")) {
       double value = estimate.path("value").asDouble(Double.NaN);
       double least = estimate.path("low").asDouble(Double.NaN);
-      // Only a count that is not complete may have no upper limit.
+      // Only an incomplete count, or one after a sudden fall, may have no upper limit.
       boolean open =
           estimate.path("high").isNull()
-              && (!answer.path("complete").asBoolean(true) || answer.path("coverage").isNull());
+              && (!answer.path("complete").asBoolean(true)
+                  || (answer.path("coverage").isNull()
+                      && (low.mayHaveFallen() || high.mayHaveFallen())));
       double most = open ? Double.POSITIVE_INFINITY : estimate.path("high").asDouble(Double.NaN);
       if (estimate.isObject() && !(0 <= least && least <= value && value <= most)) {
         differences.add("the estimate " + estimate + " is outside its own range");

@@ -102,6 +102,16 @@ final class Expectation {
         : inflow * INFLOW_DOUBT;
   }
 
+  /** Whether a sudden fall meets the window. Only manifests can rule one out. */
+  boolean mayHaveFallen() {
+    return !history.hasManifests()
+        || present.keySet().stream().anyMatch(epoch -> coverage(epoch).fallen());
+  }
+
+  private ScanCoverage coverage(long epoch) {
+    return scan.coverageAndDoubt(Math.min(epoch, window.newest()));
+  }
+
   private void checkWindow() {
     OptionalLong from = instant("from");
     OptionalLong to = instant("to");
@@ -256,7 +266,7 @@ final class Expectation {
     if (history.hasManifests()) {
       ScanCoverage lowest =
           LongStream.of(used)
-              .mapToObj(epoch -> scan.coverageAndDoubt(Math.min(epoch, window.newest())))
+              .mapToObj(this::coverage)
               .reduce(ScanCoverage::and)
               .orElse(ScanCoverage.NONE);
       numbers.add(

@@ -130,7 +130,7 @@ final class PatchScan {
           false, Math.min(MOST_IF_SHORT, kept * (1 - loss)), asWhole ? 0 : doubt(peopled, loss));
     }
     if (worst == State.FALLEN) {
-      return ScanCoverage.NONE;
+      return ScanCoverage.FALLEN;
     }
     return new ScanCoverage(worst == State.UNDECLARED ? null : true, 1, 0);
   }

@@ -9,10 +9,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.checker.evidence.Exchange;
 import throng.checker.evidence.Route;
+import throng.checker.scan.AnswerCheck;
 import throng.model.Completeness;
+import throng.model.Completeness.State;
 import throng.model.Json;
 
 class CountCheckTest {
@@ -38,6 +41,25 @@ class CountCheckTest {
 
     assertThat(broken(run, LEARNED)).doesNotContain(Promise.P4);
     assertThat(broken(run, other)).contains(Promise.P4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FALLEN, true", "COMPLETE, false", "UNDECLARED, false"})
+  void aRangeMayBeOpenWithNoFaultOnlyAfterASuddenFall(
+      State state, boolean allowed, @TempDir Path folder) throws IOException {
+    SmallRun run = new SmallRun(folder, 1, 1);
+    run.publish(0, 1_000, Completeness.everywhere(state));
+    Exchange open =
+        forecast(
+            """
+            "complete": null, "coverage": null,
+            "mean": {"estimate": {"value": 200, "low": 100, "high": null}}""");
+
+    assertThat(
+            new AnswerCheck(run.history(), List.of(), open.question())
+                .differences(open.question(), open.answer()))
+        .filteredOn(line -> line.endsWith("outside its own range"))
+        .hasSize(allowed ? 0 : 1);
   }
 
   private static Set<Promise> broken(SmallRun run, String second) throws IOException {
