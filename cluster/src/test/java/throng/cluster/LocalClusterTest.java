@@ -16,11 +16,14 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.ClusterSpec;
 import throng.cluster.folder.LocalPorts;
 import throng.cluster.folder.PlaceDefinition;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.Json;
 import throng.model.Node;
@@ -123,14 +126,16 @@ class LocalClusterTest {
     }
   }
 
-  @Test
-  void aNewCatalogLeavesTheRestOfAnOlderReleasesSettingsAsItIs() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void aNewCatalogLeavesTheRestOfAnOlderReleasesSettingsAsItIs(int version) throws IOException {
     try (LocalCluster cluster = LocalCluster.create(dir, SPEC)) {
       Path file = dir.resolve("feed").resolve(Settings.FILE);
       ObjectNode old = (ObjectNode) Json.MAPPER.readTree(file.toFile());
       assertThat(old.withObject("/parameters").remove("carryMillis")).isNotNull();
       Files.write(file, Json.write(old));
-      Catalog next = cluster.admin().knownCatalog().withVersion(2);
+      Catalog next =
+          cluster.admin().knownCatalog().withVersion(2).with(CatalogPart.CLUSTER_VERSION, version);
 
       ClusterFolder.remember(dir, next);
 
@@ -138,7 +143,8 @@ class LocalClusterTest {
           .isEqualTo(old.get("parameters"));
       // From cluster version 6, a feed is given only what an old one can read.
       assertThat(Settings.read(dir.resolve("feed")).catalog())
-          .isEqualTo(new Catalog(2, next.nodes(), List.of(), List.of(), List.of()));
+          .isEqualTo(
+              version == 5 ? next : new Catalog(2, next.nodes(), List.of(), List.of(), List.of()));
     }
   }
 }

@@ -104,6 +104,19 @@ public final class ModelLedger {
     snapshots.clear();
   }
 
+  /** Makes the newest decision as one of release 0.4.0 is read. Every proxy must be down. */
+  public void dropNewestMemory() {
+    snapshots.clear();
+    long newest = Epochs.NONE;
+    for (int i = log.size() - 1; i >= 0; i--) {
+      if (LedgerEntry.decode(log.get(i)) instanceof Release release
+          && release.decision().epoch() >= newest) {
+        newest = release.decision().epoch();
+        log.set(i, new Release(release.decision().withoutMemory(), release.blocks()).encode());
+      }
+    }
+  }
+
   /** Loses what the members that are cut off lack, as when the others come back with old disks. */
   public void forgetAllThatTheCutOffLack() {
     keepFirst(cutOff.stream().mapToInt(name -> members.get(name).applied).max().orElseThrow());

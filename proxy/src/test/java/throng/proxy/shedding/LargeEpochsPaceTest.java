@@ -71,7 +71,8 @@ class LargeEpochsPaceTest {
     assertThat(epochs.subList(RISE, FALL))
         .extracting(epoch -> epoch.counted() / BEST)
         .allMatch(part -> part > 0.8 && part < 1.1);
-    assertThat(epochs.subList(FALL - 4, END)).allMatch(epoch -> epoch.lateMillis <= 2000);
+    assertThat(epochs.get(RISE).lateMillis).isLessThanOrEqualTo(4000);
+    assertThat(epochs.subList(RISE + 1, END)).allMatch(epoch -> epoch.lateMillis <= 2000);
     assertWhole(FALL + 2);
   }
 

@@ -299,19 +299,24 @@ class BadRowsTest extends TwoTowns {
     assertThat(failed("west")).isEmpty();
   }
 
-  @Test
-  void thatTownIsRememberedWhileHalfOfItsSourceSwitchesOff() {
+  @ParameterizedTest
+  @ValueSource(ints = {14, 50})
+  void thatTownIsRememberedWhileMuchOfItsSourceSwitchesOff(int percent) {
     west = town(Town.WEST, 10 * PHONES, cluster.feed("west"));
     east = town(Town.EAST, 70, west.feed);
     east.periodMillis = 90_000;
     run(180_000);
     before = released().size();
     unseen = lastEpochs(before);
-    west.phones /= 2;
+    west.phones -= west.phones * percent / 100;
     run(120_000);
 
     assertThat(since(east)).noneMatch(Reading::whole);
-    assertCompleteUntilFallen(west, "west");
+    if (percent > 15) {
+      assertCompleteUntilFallen(west, "west");
+    } else {
+      assertCompleteThroughout(west);
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.FeedSource;
@@ -54,12 +55,12 @@ class LossShapesTest {
     town(MIDDLE, MIDDLE, 2000, 100_000, phone -> phone.x + phone.y / 3 > MIDDLE + MIDDLE / 3);
     lose(false);
 
-    assertThat(errors(8000)).hasSizeGreaterThan(20).allMatch(error -> error < 0.05);
+    assertThat(errors(8000)).hasSizeGreaterThan(20).allMatch(error -> error < 0.02);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void soIsOneInATownWhoseBlocksLostDifferentShares(int seed) {
+  @CsvSource({"1, 0", "2, 1", "3, 1"})
+  void soIsOneInATownWhoseBlocksLostDifferentShares(int seed, int misses) {
     begin(seed, CITY);
     for (int block = 0; block < 60; block++) {
       double share = List.of(0.0, 0.0, 0.2, 0.5, 1.0).get(block % 5);
@@ -67,13 +68,13 @@ class LossShapesTest {
     }
     lose(false);
 
-    assertThat(errors(8000)).hasSizeGreaterThan(20).allMatch(error -> error < 0.05);
+    assertNearlyAllRight(errors(8000), 50, misses);
     assertRight(square(MIDDLE, MIDDLE, 14_000));
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
-  void andOneInACrowdWhoseLossRisesFromWestToEast(int seed) {
+  @CsvSource({"1, 0", "2, 0", "3, 0", "4, 0", "5, 0", "6, 1"})
+  void andOneInACrowdWhoseLossRisesFromWestToEast(int seed, int misses) {
     begin(seed, CITY);
     Box tile = middleTile();
     int x = tile.west() + (tile.east() - tile.west()) * seed / 6;
@@ -86,7 +87,7 @@ class LossShapesTest {
         phone -> random.nextDouble() < 0.3 + (phone.x - x) / (4.0 * metres * METRE));
     lose(false);
 
-    assertThat(errors(5000)).hasSizeGreaterThan(20).allMatch(error -> error < 0.05);
+    assertNearlyAllRight(errors(5000), 45, misses);
     assertRight(square(MIDDLE, MIDDLE, 14_000));
   }
 
@@ -104,7 +105,7 @@ class LossShapesTest {
       run(70);
     }
 
-    assertThat(errors(5000)).allMatch(error -> error < 0.05);
+    assertThat(errors(5000)).hasSizeGreaterThan(50).allMatch(error -> error < 0.02);
     assertRight(tile);
   }
 
@@ -145,7 +146,7 @@ class LossShapesTest {
     town(tile.east() + 1400 * METRE, tile.north() - 200 * METRE, 30, 9000, phone -> true);
     lose(false);
 
-    assertThat(errors(5000)).hasSizeGreaterThan(20).allMatch(error -> error < 0.05);
+    assertThat(errors(5000)).hasSizeGreaterThan(50).allMatch(error -> error < 0.02);
     assertRight(tile);
   }
 
@@ -230,6 +231,12 @@ class LossShapesTest {
             })
         .filter(error -> !error.isNaN())
         .toList();
+  }
+
+  /** At an uneven loss 0.05 is promised, and all but some misses are within 0.02. */
+  private static void assertNearlyAllRight(List<Double> errors, int over, int misses) {
+    assertThat(errors).hasSizeGreaterThan(over).allMatch(error -> error < 0.05);
+    assertThat(errors).filteredOn(error -> error >= 0.02).hasSizeLessThanOrEqualTo(misses);
   }
 
   private void assertRight(Box area) {

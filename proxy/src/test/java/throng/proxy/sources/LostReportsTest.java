@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.Feed;
 import throng.model.ClockSource;
 import throng.proxy.ProxyCluster;
 import throng.proxy.sources.Scenario.Reading;
@@ -37,6 +38,43 @@ class LostReportsTest extends TwoTowns {
     run(40_000);
 
     assertThat(sinceEverywhere()).anyMatch(each -> each.counted() < 0.7);
+  }
+
+  @Test
+  void aSplitThatMayHideNewPhonesOfAClientThatDeclaresNothingLeavesNoCoverage() {
+    startWithNoCarry(1, 5, 10_000);
+    Feed brief = cluster.mute("brief");
+    for (SimMachine<?> proxy : cluster.proxies.subList(0, 2)) {
+      sever("west", proxy.name());
+      sever("east", proxy.name());
+    }
+    split();
+    run(2000);
+    long epoch = sendOnce(brief, 2 * PHONES);
+    run(25_000);
+
+    assertThat(sinceEverywhere())
+        .filteredOn(each -> each.epoch() == epoch)
+        .singleElement()
+        .matches(each -> each.counted() < 0.85 && !each.whole() && !each.numbered());
+  }
+
+  /** These faults are beyond the budget, so the epoch need not be complete. */
+  @Test
+  void oneReportOfSuchAClientPutsNoCoverageInDoubt() {
+    startWithNoCarry(1, 3, 10_000);
+    long epoch = sendOnce(cluster.mute("brief"), 1);
+    run(1500);
+    cluster.proxies.subList(0, 2).forEach(SimMachine::restart);
+    run(5000);
+    cluster.proxies.get(2).pause();
+    cluster.world.schedule(3500, cluster.proxies.get(2)::resume);
+    run(25_000);
+
+    assertThat(sinceEverywhere())
+        .filteredOn(each -> each.epoch() == epoch)
+        .singleElement()
+        .matches(each -> each.said().share() > 0.999);
   }
 
   @Test
@@ -143,6 +181,16 @@ class LostReportsTest extends TwoTowns {
     run(4 * epochMillis - cluster.world.nowMillis() % epochMillis);
     assertWholeNow();
     before = released().size();
+  }
+
+  /** Has some new phones report once, through a feed that then ends, and gives their epoch. */
+  private long sendOnce(Feed feed, int phones) {
+    Town passing = town(Town.EAST + 1e-5, phones, feed);
+    passing.periodMillis = Town.STEP_MILLIS;
+    run(Town.STEP_MILLIS);
+    passing.phones = 0;
+    close(passing);
+    return cluster.parameters.epochs().at(cluster.world.nowMillis());
   }
 
   /** Cuts two proxies off from the other three. Feeds still reach them all. */

@@ -31,6 +31,7 @@ class SwitchedOffPhonesTest extends TwoTowns {
   void howeverFastTheyGo(int graceMillis) {
     use(ProxyCluster.withGrace(1, graceMillis));
     start(cluster.feed("east"));
+    long first = cluster.parameters.epochs().at(cluster.world.nowMillis());
     for (int epoch = 0; epoch < 10; epoch++) {
       east.phones = east.phones * 94 / 100;
       run(10_000);
@@ -39,6 +40,25 @@ class SwitchedOffPhonesTest extends TwoTowns {
     run(70_000);
 
     assertCompleteUntilFallen(east, "east");
+    // The third step takes them past 15%, once most of its phones have run out, two epochs later.
+    assertThat(since(east))
+        .filteredOn(each -> each.epoch() < first + 4)
+        .allMatch(each -> each.said().equals(Coverage.COMPLETE));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 500", "true, 500", "false, 3000"})
+  void andFourteenPercentAtOnceLeaveNoDoubt(boolean polled, int batchMillis) {
+    build(cluster.feed("east"));
+    east.phones = 5 * PHONES;
+    east.polled = polled;
+    east.batchMillis = batchMillis;
+    run(40_000);
+    settle();
+    east.phones = east.phones * 86 / 100;
+    run(100_000);
+
+    assertCompleteThroughout(east);
   }
 
   @ParameterizedTest
