@@ -28,6 +28,9 @@ final class Analogues {
   private static final int WEEKS_IN_PROFILE = 4;
   private static final int DAYS_IN_PROFILE = 7;
 
+  /** Among fewer, two are likely to be of one day. */
+  private static final int FEWEST_TO_REPEAT = 10;
+
   private static final double LEAST_SPREAD = 0.3;
   private static final double SPREAD_OF_MISMATCH = 0.2;
 
@@ -106,9 +109,10 @@ final class Analogues {
    *
    * @param spread the size of error to expect, up to a factor that past errors give; NaN if no
    *     analogue reaches that far
+   * @param repeated the greatest change that two of them reached; minus infinity if they are few
    */
   @SuppressWarnings("ArrayRecordComponent") // Nobody compares these.
-  record Outlook(double[] signals, double spread) {}
+  record Outlook(double[] signals, double spread, double repeated) {}
 
   private final Others others;
   private final Moment moment;
@@ -181,7 +185,11 @@ final class Analogues {
     int known = changes(slots);
     double median = Rows.median(scratch, known);
     double disagreement = 0;
+    double greatest = Double.NEGATIVE_INFINITY;
+    double second = Double.NEGATIVE_INFINITY;
     for (int i = 0; i < known; i++) {
+      second = Math.max(second, Math.min(greatest, scratch[i]));
+      greatest = Math.max(greatest, scratch[i]);
       disagreement += Math.abs(scratch[i] - median) / known;
     }
     double weekly = Rows.at(others.weekly, moment.position());
@@ -202,7 +210,8 @@ final class Analogues {
         signals,
         known == 0
             ? Double.NaN
-            : LEAST_SPREAD + disagreement + SPREAD_OF_MISMATCH * Math.sqrt(slots / 3.0) * mismatch);
+            : LEAST_SPREAD + disagreement + SPREAD_OF_MISMATCH * Math.sqrt(slots / 3.0) * mismatch,
+        known < FEWEST_TO_REPEAT ? Double.NEGATIVE_INFINITY : second);
   }
 
   /**

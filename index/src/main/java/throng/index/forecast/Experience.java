@@ -52,13 +52,17 @@ public final class Experience {
   /** A rise of so much in roots is half sure to be a crowd, and no ordinary day's. */
   private static final double CROWD = 9;
 
+  /** A blank's estimate is this share of the fewest that surely show, or a little under. */
+  private static final double BLANK = 0.4;
+
   public static final Experience NONE =
       new Experience(
           0,
           Analogues.Others.of(0, new Days(List.of()), WEEK, 0),
           UNFITTED,
           () -> UNFITTED,
-          Timetable.NONE);
+          Timetable.NONE,
+          0);
 
   /** When the rows begin, had they been of today. */
   private final long firstMillis;
@@ -67,9 +71,16 @@ public final class Experience {
   private final Fit near;
   private final Supplier<Fit> far;
   private final Timetable timetable;
+  private final double fewest;
 
   private Experience(
-      long firstMillis, Analogues.Others others, Fit near, Supplier<Fit> far, Timetable timetable) {
+      long firstMillis,
+      Analogues.Others others,
+      Fit near,
+      Supplier<Fit> far,
+      Timetable timetable,
+      double fewest) {
+    this.fewest = fewest;
     this.timetable = timetable;
     this.firstMillis = firstMillis;
     this.others = others;
@@ -173,7 +184,8 @@ public final class Experience {
             .read(
                 epochs,
                 ago -> new Ripple(epochs, hour, ago, rows.apply(ago), people, above),
-                ago -> new Ripple(epochs, hour, ago, clearRows.apply(ago), clear, above)));
+                ago -> new Ripple(epochs, hour, ago, clearRows.apply(ago), clear, above)),
+        fewest);
   }
 
   /**
@@ -208,7 +220,8 @@ public final class Experience {
             Analogues.Others.of(0, new Days(days), precedents.ofEvents() ? 1 : WEEK, 0),
             UNFITTED,
             () -> UNFITTED,
-            Timetable.NONE);
+            Timetable.NONE,
+            0);
   }
 
   /** Straight between the first epochs of the slots around a time. */
@@ -238,6 +251,11 @@ public final class Experience {
         .filter(each -> each.isDue(newest, epochs.perSlot()))
         .mapToLong(each -> each.first() - epochs.perSlot())
         .min();
+  }
+
+  /** Whether so few on its earlier days may have stood for nobody. */
+  boolean mayBeNobody(double people) {
+    return people < BLANK * fewest;
   }
 
   Timetable timetable() {

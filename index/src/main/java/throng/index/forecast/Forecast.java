@@ -3,6 +3,7 @@ package throng.index.forecast;
 import static throng.index.forecast.Rows.between;
 import static throng.index.forecast.Rows.square;
 
+import com.google.common.primitives.Doubles;
 import java.util.List;
 import throng.index.counts.Approximation;
 
@@ -29,8 +30,20 @@ public final class Forecast {
   /** Too few days to disagree can't show how far a change varies, so it errs by this share. */
   private static final double SIZE_ERROR = 0.25;
 
+  /** A place that has begun to fill may go on so many times as fast. */
+  private static final double QUICKENING = 2.5;
+
+  /**
+   * In roots a quarter of an hour. One that is faster is in full flow, and its trend shows that.
+   */
+  private static final double FASTEST = 5;
+
   private final boolean isPattern;
   private final double chance;
+
+  /** In roots a quarter of an hour, how a change that no earlier day had may outlast its trend. */
+  private final double lasting;
+
   private final Today today;
   private final Experience experience;
   private final Expectation learned;
@@ -53,6 +66,10 @@ public final class Forecast {
     momentum = new Momentum(today, vectors, leaving);
     isPattern = experience.precedents() >= FEWEST_FOR_A_PATTERN;
     chance = experience.isOfEvents() ? Math.max(CHANCE, NOISES * today.noise()) : CHANCE;
+    lasting =
+        QUICKENING
+            * Doubles.constrainToRange(today.lastingChange(), -FASTEST, FASTEST)
+            * square(1 - learned.familiarity());
     swings = today.swings();
     awaited =
         experience.timetable().byDay().stream()
@@ -88,7 +105,10 @@ public final class Forecast {
               between(then.low(), usual.low(), familiarity),
               value,
               between(then.high(), usual.high(), familiarity));
+      then = experience.mayBeNobody(usual.low()) ? then.holding(0) : then;
     }
+    double ifLasting = lasting * Math.max(0, slots / Vectors.FAR - 1);
+    then = then.holding(square(Math.max(0, Math.sqrt(then.value()) + ifLasting)));
     // A blank may stand for nobody, and so may a forecast that stays within one.
     boolean staysBlank = present.low() <= 0 && then.value() <= present.high();
     if (!isPattern || familiarity < 0.5 || staysBlank) {

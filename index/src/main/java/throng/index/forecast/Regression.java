@@ -30,6 +30,9 @@ record Regression(double[] weights, double below, double above) {
 
   private static final double LEAST_ERROR = 0.5;
 
+  /** A count's root moves so far by chance. */
+  private static final double CHANCE = 1;
+
   /** A past moment's outlook, and the change that followed. */
   record Example(Analogues.Outlook outlook, double change) {
     double error(double[] weights) {
@@ -58,10 +61,16 @@ record Regression(double[] weights, double below, double above) {
         Rows.between(PRIOR.above, Math.max(0, requireNonNull(ends.get(95))), own));
   }
 
-  /** The change to expect, in roots. */
+  /**
+   * The change to expect, in roots. A crowd that comes on only a few days is too rare for the
+   * errors to show, so the range also holds what followed two of the analogues.
+   */
   Approximation apply(Analogues.Outlook outlook) {
-    return new Approximation(
-        sum(weights, outlook.signals()), below * outlook.spread(), above * outlook.spread());
+    Approximation usual =
+        new Approximation(
+            sum(weights, outlook.signals()), below * outlook.spread(), above * outlook.spread());
+    double beyond = Math.max(0, outlook.repeated() - usual.high());
+    return usual.plusAlike(new Approximation(0, 0, beyond * Course.belief(beyond, CHANCE)));
   }
 
   private static double[] ridge(List<Example> examples, double[] last, boolean reweighted) {

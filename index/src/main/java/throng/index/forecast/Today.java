@@ -2,6 +2,7 @@ package throng.index.forecast;
 
 import static throng.index.forecast.Rows.square;
 
+import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +32,9 @@ public final class Today {
 
   /** Chance moves a count of n about as it would n + this many, because of the holdback. */
   private static final double NOISE_PHONES = 500;
+
+  /** A change of so much in roots, beside its largest step, is half believed to last. */
+  private static final double LASTING = 1.5;
 
   private final Epochs epochs;
   private final long newest;
@@ -185,6 +189,26 @@ public final class Today {
   double tide() {
     double tide = new Course(slot -> row[(int) -slot]).trend(-Vectors.FAR, 0);
     return tide * trend > 0 ? Math.abs(tide) : 0;
+  }
+
+  /**
+   * The last quarter of an hour's change in roots, as far as the last half hour bears it out. It
+   * may be uneven, but a single step counts for nothing.
+   */
+  double lastingChange() {
+    double intoSlot = (double) Math.floorMod(newest, epochs.perSlot()) / epochs.perSlot();
+    double level = Math.sqrt(present.value());
+    double change = Rows.orZero(level - Rows.at(row, Vectors.FAR - intoSlot));
+    double way = Math.signum(change);
+    double all = 0;
+    double largest = 0;
+    for (int ago = 0; ago < 2 * Vectors.FAR; ago++) {
+      double step = Rows.orZero(way * ((ago == 0 ? level : row[ago - 1]) - row[ago]));
+      all += step;
+      largest = Math.max(largest, step);
+    }
+    return change
+        * Course.belief(Doubles.constrainToRange(all - largest, 0, way * change), LASTING);
   }
 
   /** From 0 to 1, how sure it is that the trend was growth, and has just ended. */

@@ -245,6 +245,43 @@ class ForecastTest {
         .isCloseTo(11_000, withinPercentage(10));
   }
 
+  /** It had 150 half an hour ago, has 300, and grows ever faster. */
+  @Test
+  void theRangeHoldsAFirstFillGoingOnForAnHour() {
+    LongToDoubleFunction filling =
+        at -> at < -720 ? Double.NaN : Math.max(150, 300 * Math.pow(2, at / 180.0));
+
+    assertThat(later(360, filling).high()).isBetween(1200.0, 2400.0);
+  }
+
+  @Test
+  void aStepIsNoFill() {
+    assertThat(later(360, at -> at < -720 ? Double.NaN : at < -45 ? 300 : 1200).high())
+        .isLessThan(3500);
+  }
+
+  /** Two of 84 days had a match, both on this weekday. Nobody has declared them. */
+  @Test
+  void theRangeHoldsACrowdThatFollowedAFewLikeMoments() {
+    LongToDoubleFunction fortnightly =
+        at -> {
+          long day = Math.floorDiv(at, DAY);
+          long since = Math.floorMod(at, DAY);
+          return 300 + ((day == -14 || day == -28) && since > 300 && since < 1000 ? 3000 : 0);
+        };
+
+    Approximation then = later(360, fortnightly);
+
+    assertThat(then.value()).isLessThan(600);
+    assertThat(then.high()).isGreaterThan(3200);
+  }
+
+  /** A blank place's estimate is 43, and so it has been an hour from now on every day. */
+  @Test
+  void aPlaceThatWillBeBlankMayBeEmpty() {
+    assertThat(later(360, at -> Math.floorMod(at - 180, DAY) > DAY / 2 ? 500 : 43).low()).isZero();
+  }
+
   private static Approximation miss(double truth) {
     return new Approximation(-truth, 0, 0);
   }

@@ -82,6 +82,7 @@ public final class SeriesStudy {
           trials,
           trial -> trial.onDays(days[0], days[1]));
     }
+    add(name, "filling, on day 1", trials, Trial::firstFilling);
     Path declared = file.resolveSibling(name + "-events.csv");
     if (Files.exists(declared)) {
       List<Event> events =
@@ -168,6 +169,18 @@ public final class SeriesStudy {
           },
           LIFE_DAYS * DAY_MILLIS,
           now -> Optional.empty());
+    }
+
+    /** Every day is taken as a first. In roots, it rose by 2 in 15 minutes and by 3 in 30. */
+    List<Asked> firstFilling() {
+      return ask(
+          time -> rise(time, 15) > 2 && rise(time, 30) > 3, DAY_MILLIS, now -> Optional.empty());
+    }
+
+    private double rise(long time, int minutes) {
+      long newest = EPOCHS.at(time) - 1;
+      return Math.sqrt(series.people(newest))
+          - Math.sqrt(series.people(newest - (long) minutes * EPOCHS_A_MINUTE));
     }
 
     /** Takes how many of the earlier ones are declared. */
