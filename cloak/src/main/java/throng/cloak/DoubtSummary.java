@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import throng.model.EpochTotals;
 import throng.model.Grid;
@@ -24,7 +25,7 @@ import throng.model.PositionDoubt.Square;
 /** Makes an epoch's {@link PositionDoubt} from its tiles, whose numbers are held back already. */
 public final class DoubtSummary {
   /** Under one position in so many is what any GPS feed has in doubt. It changes no range. */
-  static final int NEGLIGIBLE_ONE_IN = 50;
+  private static final int NEGLIGIBLE_ONE_IN = 50;
 
   /** Networks size their cells by the usual load, so one with so many times that has a crowd. */
   private static final double CROWDED = 3;
@@ -34,14 +35,17 @@ public final class DoubtSummary {
   /**
    * Nothing is stated if no ground has enough positions in doubt.
    *
-   * @param thin from {@link ThinTiles#heldBack}; they count only in their squares
+   * @param allThin from {@link ThinTiles#heldBack}; they count only in their squares
    */
   public static EpochTotals.V2 state(
-      EpochTotals.V2 totals, Grid grid, List<DoubtedRegion> all, List<DoubtedRegion> thin) {
-    List<DoubtedRegion> regions =
-        all.stream().filter(each -> each.phones() > each.weight() / NEGLIGIBLE_ONE_IN).toList();
-    List<DoubtedRegion> tiles =
-        regions.stream().filter(each -> grid.level(each.region()) == grid.topLevel()).toList();
+      EpochTotals.V2 totals, Grid grid, List<DoubtedRegion> all, List<DoubtedRegion> allThin) {
+    Predicate<DoubtedRegion> matters = each -> each.phones() > each.weight() / NEGLIGIBLE_ONE_IN;
+    List<DoubtedRegion> regions = all.stream().filter(matters).toList();
+    List<DoubtedRegion> allTiles =
+        all.stream().filter(each -> grid.level(each.region()) == grid.topLevel()).toList();
+    List<DoubtedRegion> tiles = allTiles.stream().filter(matters).toList();
+    List<DoubtedRegion> thin =
+        ThinTiles.worthStating(allThin, allTiles, totals).stream().filter(matters).toList();
     if (tiles.isEmpty() && thin.isEmpty()) {
       return totals;
     }

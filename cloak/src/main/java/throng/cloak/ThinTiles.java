@@ -1,12 +1,13 @@
 package throng.cloak;
 
-import com.google.common.primitives.Doubles;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import throng.model.EpochTotals;
 import throng.model.Grid;
+import throng.model.HoldbackSpec;
 import throng.model.VaguePhones;
 
 /**
@@ -20,11 +21,13 @@ public record ThinTiles(int patch, int weight, int phones, int blurred) {
   /** In deviations of the holdback. Noise gives so many marks to one square in thousands. */
   private static final double SURELY_BLURRED = 4;
 
-  /**
-   * Any GPS feed falls back on cells now and then, and its other fixes show where its crowds are.
-   * Up to this share, a square must therefore have far more such positions than the rest have.
-   */
-  private static final double MOST_FALLBACKS = 0.1;
+  /** Over this share of positions in doubt, the fine fixes no longer show where crowds are. */
+  private static final double MOST_FALLBACKS = 0.2;
+
+  /** A square stands out with so many times its share of all marks, and two deviations more. */
+  private static final double STANDS_OUT = 1.25;
+
+  private static final int TILES_OF_SQUARE = 16;
 
   /** One for each square. */
   public static List<ThinTiles> merged(List<ThinTiles> some) {
@@ -34,22 +37,39 @@ public record ThinTiles(int patch, int weight, int phones, int blurred) {
   }
 
   /**
-   * The squares that have clearly many coarse positions, each held back like a tile and given as
-   * its first tile. Takes totals that {@link VagueCloak#state} gave.
+   * The squares that have enough to show, each held back like a tile and given as its first tile.
    */
   public static List<DoubtedRegion> heldBack(
       List<ThinTiles> all, EpochTotals.V2 totals, Grid grid, Holdback holdback, long epoch) {
     DoubtSums sums = new DoubtSums(grid, totals.rules().k(), holdback, epoch);
-    double fewestMarks = SURELY_BLURRED * VaguePhones.HOLDBACK.scaled(holdback.scale()).sd();
-    double usual =
-        Doubles.constrainToRange(
-            VaguePhones.of(totals).mostWithoutVelocity(),
-            1.0 / DoubtSummary.NEGLIGIBLE_ONE_IN,
-            MOST_FALLBACKS);
     List<DoubtedRegion> shown = new ArrayList<>();
     merged(all).forEach(square -> sums.state(square, shown));
-    shown.removeIf(each -> each.blurred() <= fewestMarks || each.phones() <= usual * each.weight());
     return shown;
+  }
+
+  /**
+   * Those of the squares that may hide a crowd. Any GPS feed falls back on cells now and then,
+   * about as often everywhere, and that must widen no range.
+   *
+   * @param tiles those that show alone
+   * @param totals as {@link VagueCloak#state} gave them
+   */
+  static List<DoubtedRegion> worthStating(
+      List<DoubtedRegion> squares, List<DoubtedRegion> tiles, EpochTotals.V2 totals) {
+    double everyone = VaguePhones.of(totals).placed();
+    double doubted = 0;
+    double marked = 0;
+    for (DoubtedRegion each : Iterables.concat(squares, tiles)) {
+      doubted += each.phones();
+      marked += each.blurred();
+    }
+    double usual = doubted > MOST_FALLBACKS * everyone ? 0 : marked / everyone;
+    double sd = VaguePhones.HOLDBACK.scaled(totals.rules().holdback()).sd();
+    double leftOver = TILES_OF_SQUARE * HoldbackSpec.STILL.scaled(totals.rules().holdback()).mean();
+    return squares.stream()
+        .filter(each -> each.blurred() > SURELY_BLURRED * sd)
+        .filter(each -> each.blurred() > STANDS_OUT * usual * (each.weight() + leftOver) + 2 * sd)
+        .toList();
   }
 
   private ThinTiles plus(ThinTiles other) {

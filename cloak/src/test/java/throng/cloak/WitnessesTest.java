@@ -19,10 +19,12 @@ import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.model.EpochTotals;
 import throng.model.Grid;
+import throng.model.ManifestPart;
 import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.PositionDoubt;
 import throng.model.Rules;
+import throng.model.VaguePhones;
 
 /** Where the cloak puts old and coarse positions, and what it states of them. */
 class WitnessesTest {
@@ -159,9 +161,36 @@ class WitnessesTest {
     assertThat(IntStream.range(0, 50).mapToObj(this::stated)).containsOnly(PositionDoubt.NONE);
   }
 
+  @Test
+  void norIfTheyAreTheFallbacksThatAGpsFeedHasEverywhere() {
+    addToEachTileOfASquare(26, 1000, 0);
+    tilesOfTheSquare().forEach(tile -> addFine(300, tile));
+
+    assertThat(IntStream.range(0, 50).mapToObj(this::stated))
+        .filteredOn(PositionDoubt.NONE::equals)
+        .hasSizeGreaterThan(47);
+  }
+
+  @Test
+  void aSmallShareIsStatedIfOtherGroundHasNone() {
+    addToEachTileOfASquare(40, 2500, 0);
+    tilesOfTheSquare().forEach(tile -> addFine(1000, tile));
+    addFine(30_000, 0);
+
+    assertThat(stated().squares()).hasSize(1);
+  }
+
+  private void addFine(int phones, int tile) {
+    keys.addAll(Collections.nCopies(phones, CellTally.key((long) tile << 8, Motions.STILL)));
+  }
+
+  private static IntStream tilesOfTheSquare() {
+    return IntStream.range(0, GRID.tiles())
+        .filter(tile -> GRID.quarterPatch(tile) == GRID.quarterPatch((int) (HERE >> 8)));
+  }
+
   private void addToEachTileOfASquare(int phones, int accuracy, int age) {
-    IntStream.range(0, GRID.tiles())
-        .filter(tile -> GRID.quarterPatch(tile) == GRID.quarterPatch((int) (HERE >> 8)))
+    tilesOfTheSquare()
         .forEach(tile -> add(phones, (long) tile << 8, (long) tile << 8, accuracy, age));
   }
 
@@ -203,7 +232,10 @@ class WitnessesTest {
 
   private PositionDoubt stated(int secret) {
     List<CloakedPartition> cloaked = cloak(secret);
-    EpochTotals.V2 totals = EpochTotals.V2.ofGap(RULES);
+    EpochTotals.V2 totals =
+        EpochTotals.V2
+            .ofGap(RULES)
+            .with(ManifestPart.VAGUE_PHONES, new VaguePhones(keys.size(), 0, keys.size()));
     return PositionDoubt.of(
         DoubtSummary.state(
             totals,
