@@ -3,6 +3,7 @@ package throng.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static throng.gateway.GatewayCluster.START;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import org.junit.jupiter.api.Test;
 import throng.gateway.answer.Estimate;
 import throng.model.Box;
@@ -73,6 +74,30 @@ class LoneCrowdTest {
 
     StationCrowds.assertHolds(
         cluster.count(circle.formatted(longitude, latitude)).json().get("people"), 330);
+  }
+
+  /** The circle has a fifth of the walkers' region, and nobody else is near. */
+  @Test
+  void soItDoesThatNobodyWasOnTheEmptyGroundBesideACrowd() {
+    long region = grid.region(tile, 2, 3);
+    for (long epoch = START + 1; epoch <= START + 31; epoch++) {
+      CloakedObjects.Builder objects = new CloakedObjects.Builder();
+      for (int heading = 1; heading <= Motions.HEADINGS; heading++) {
+        objects.add(CloakedObjects.key(region, heading), 20);
+      }
+      cluster.publisher.publish(epoch, objects.build(), () -> new Rest(grid.extent(), 90));
+    }
+    Box box = grid.box(region);
+    String circle =
+        "{'area':{'type':'Circle','center':[%s,%s],'radius':500},'from':'-5m','to':'now'}"
+            .formatted(
+                grid.longitude(2.0 * box.east() - box.west()),
+                grid.latitude((box.south() + box.north()) / 2.0));
+
+    JsonNode visits = cluster.count(circle).json().at("/people/estimate");
+
+    assertThat(visits.get("value").asInt()).isPositive();
+    assertThat(visits.get("low").asDouble()).isZero();
   }
 
   private String devicesWithin(int metres) {

@@ -169,9 +169,8 @@ final class PeopleSum {
     Approximation came = entries.entries();
     double fewest = Math.max(0, visits.low()) + Math.max(0, came.low());
     visits = visits.plus(came);
-    if (grounds.estimator() >= 2) {
-      // A crowd beside the area raises both numbers, so they may both be too high.
-      visits = visits.holding(fewest);
+    if (entries.borrowed() > 0) {
+      visits = visits.holding(visits.low() + entries.borrowed() * (fewest - visits.low()));
     }
     Approximation least = whole.estimates().peak();
     for (int i = 0; i < places.size(); i++) {

@@ -43,7 +43,7 @@ public final class AreaEstimator {
   private static final double CLEAR_LEAN = 2;
 
   /** The variance was fitted to errors that the spill now explains, up to this share of a reach. */
-  private static final double EXPLAINED = 0.25;
+  private static final double EXPLAINED = 0.2;
 
   /** No fit is believed of an area up to so many cells broad, and all of it so much above that. */
   private static final double STRIP_CELLS = 0.65;
@@ -90,6 +90,7 @@ public final class AreaEstimator {
   private final double leftOverVariance;
 
   private final double hidden;
+  private final double chance;
 
   private final int releasingTiles;
   private final int blankTiles;
@@ -126,6 +127,7 @@ public final class AreaEstimator {
     leftOver = OpenGroundRest.leftOver(rules);
     leftOverVariance = leftOverVariance(rules);
     hidden = hidden(rules);
+    chance = Spills.chance(rules);
     releasingTiles = totals.releasingTiles();
     blankTiles = tiles - releasingTiles;
     vague = VaguePhones.of(totals);
@@ -245,8 +247,10 @@ public final class AreaEstimator {
   private Approximation withSpill(Approximation even, Evidence area, Figure figure, double fine) {
     double others =
         Math.sqrt(Math.max(0, square(even.below()) - square(Approximation.REACH) * area.variance));
-    double fewer = fine * area.spill.mayBeOutside(figure.breadth());
-    double more = fine * area.spill.mayBeInside(figure.breadth(), Math.min(inBlank, hidden));
+    double fewer =
+        fine * area.spill.mayBeOutside(figure.breadth(), even.value() - area.users, chance);
+    double more =
+        fine * area.spill.mayBeInside(figure.breadth(), Math.min(inBlank, hidden), chance);
     return new Approximation(
         even.value(),
         reach(even.below(), others, fewer),

@@ -28,15 +28,26 @@ public final class EntryEstimator {
   /** A crowd that crosses the outline may bring so many more for each that its regions show. */
   private static final double IF_CROWD_CROSSES = 2;
 
-  /** At this {@link Spill#narrowContrast}, the range half allows for a crowd that never enters. */
-  private static final double MAY_PASS_BY = 0.13;
+  /** From this {@link Spill#narrowContrast}, the range holds a crowd that never enters. */
+  private static final double MAY_PASS_BY = 0.22;
 
-  /** At this one, for a crowd that all crosses the outline. */
+  /** At this one, it half allows for a crowd that all crosses the outline. */
   private static final double MAY_CROSS = 0.27;
+
+  /** A quiet area's vectors are of wide regions, whose one road may miss it. This share errs. */
+  private static final double ROAD_OUTSIDE = 0.55;
+
+  /** The same if it has the road, and a sliver of its regions: the share outside, to this power. */
+  private static final double ROAD_INSIDE = 1.3;
+
+  private static final double SLIVER = 6;
 
   /** The other errors, by the estimator's version: closed answers must stay as they are. */
   private static final List<Errors> ERRORS =
-      List.of(new Errors(0.17, 0.3, 21, 12.5), new Errors(0.22, 0.6, 25, 20));
+      List.of(
+          new Errors(0.17, 0.3, 21, 12.5),
+          new Errors(0.22, 0.6, 25, 20),
+          new Errors(0.22, 0.6, 25, 18));
 
   /**
    * Each has a size for either side of the range.
@@ -59,6 +70,8 @@ public final class EntryEstimator {
   private double entries;
   private double idleDrift;
   private double contrasts;
+  private double outside;
+  private double quiet;
   private long slot;
   private double driftInSlot;
   private int outlineCells = 1;
@@ -100,6 +113,8 @@ public final class EntryEstimator {
       drift = at(drifts, i);
       idleDrift += at(idle, i);
       contrasts += at(terms.column(EntryTerms.CONTRAST), i);
+      outside += at(terms.column(EntryTerms.OUTSIDE), i);
+      quiet += at(terms.column(EntryTerms.QUIET), i);
     }
     outlineCells = terms.outlineCells();
     errors = ERRORS.get(Math.min(terms.estimator(), ERRORS.size() - 1));
@@ -122,13 +137,37 @@ public final class EntryEstimator {
     Approximation even =
         Approximation.normal(all, all * ENTRY_ERROR)
             .plus(new Approximation(0, below, above).times(Approximation.REACH));
+    // Adding nothing could change the last bit of a closed answer.
+    if (quiet + outside > 0) {
+      double sliver = StrictMath.pow(mean(outside), SLIVER);
+      even =
+          even.plus(
+              new Approximation(0, ROAD_OUTSIDE * mean(quiet), ROAD_INSIDE * sliver)
+                  .times(Approximation.REACH * all));
+    }
     // A crowd's vectors cross any outline in its regions, whether none of its people do or all.
-    double contrast = contrasts / Math.max(1, epochs);
-    double fewer = Course.belief(contrast, MAY_PASS_BY) * Math.max(0, even.low());
-    double more = Course.belief(contrast, MAY_CROSS) * IF_CROWD_CROSSES * all;
+    double fewer = passingBy() * Math.max(0, even.low());
+    double more = Course.belief(mean(contrasts), MAY_CROSS) * IF_CROWD_CROSSES * all;
     return even.plusAlike(new Approximation(0, fewer, more))
         .holding(Math.max(all, ifWalking))
         .plusAlike(new Approximation(0, 0, ifDriving));
+  }
+
+  /**
+   * From 0 to 1, how far the entries and those present may both be too high, because both were
+   * taken from a crowd or a road beside the area. It is 0 under estimators 0 and 1.
+   */
+  public double borrowed() {
+    return Math.max(passingBy(), mean(quiet));
+  }
+
+  private double passingBy() {
+    double clear = Math.min(1, mean(contrasts) / MAY_PASS_BY);
+    return clear * clear;
+  }
+
+  private double mean(double sum) {
+    return sum / Math.max(1, epochs);
   }
 
   /** The entries in so many epochs, at the rate of those that were added. */

@@ -5,6 +5,7 @@ import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.counts.OpenGroundRest;
 import throng.index.counts.Total;
+import throng.index.forecast.Course;
 import throng.index.geometry.Figure;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.EpochTotals;
@@ -32,6 +33,15 @@ public final class EntryTerms {
   /** {@link Spill#narrowContrast}, or 0 under estimators 0 and 1. */
   static final int CONTRAST = 5;
 
+  /** The share of the area's and the cut regions' users that is outside it; 0 likewise. */
+  static final int OUTSIDE = 6;
+
+  /** From 0 to 1, how far it has too few people for narrow regions of its own; 0 likewise. */
+  static final int QUIET = 7;
+
+  /** An area is half quiet with so many times the crowd that one holdback hides. */
+  private static final double QUIET_CROWDS = 4.3;
+
   /** In metres a second. People who walk every way cross a line as if at 1 / π of it. */
   private static final double WALKING = 1.4;
 
@@ -53,7 +63,7 @@ public final class EntryTerms {
 
   /** With room for so many epochs. */
   public EntryTerms(int epochs) {
-    columns = new double[CONTRAST + 1][];
+    columns = new double[QUIET + 1][];
     Arrays.setAll(columns, column -> new double[epochs]);
     slots = new byte[epochs];
   }
@@ -75,8 +85,14 @@ public final class EntryTerms {
     columns[INFLOW][size] = total.inflow() / admitted;
     columns[DRIFT][size] = (total.drift() - idle) / admitted;
     columns[IDLE_DRIFT][size] = idle / admitted;
-    columns[CONTRAST][size] =
-        totals.needsSpills() ? area.evidence(counts, epoch).spill().narrowContrast() : 0;
+    if (totals.needsSpills()) {
+      Spill spill = area.evidence(counts, epoch).spill();
+      columns[CONTRAST][size] = spill.narrowContrast();
+      columns[OUTSIDE][size] =
+          spill.outerUsers() / Math.max(1, spill.outerUsers() + present * admitted);
+      columns[QUIET][size] =
+          Course.belief(QUIET_CROWDS * AreaEstimator.hidden(frame.rules()), present * admitted);
+    }
     long slot = frame.epochs().slot(epoch);
     firstSlot = size == 0 ? slot : firstSlot;
     slots[size++] = (byte) (slot - firstSlot);

@@ -30,11 +30,14 @@ public record Spill(
    */
   private record Side(double perExcess, double packed) {}
 
-  private static final Side BELOW = new Side(1.3, 4);
-  private static final Side ABOVE = new Side(1.75, 0.9);
+  private static final Side BELOW = new Side(1.7, 5);
+  private static final Side ABOVE = new Side(1.75, 1.2);
 
   /** Roads run unseen through the riders' narrowest regions, so this share of those is in doubt. */
-  private static final double ON_ROADS = 0.26;
+  private static final double ON_ROADS = 0.24;
+
+  /** Some of an outline's regions are heavy by chance, and together by so many times that. */
+  private static final double BY_CHANCE = 1.3;
 
   /** The gains are for an area of this breadth. Along a broader one, more of the errors cancel. */
   private static final double USUAL_METRES = 900;
@@ -42,8 +45,11 @@ public record Spill(
   private static final double BLUR_METRES = 100;
   private static final double CANCELLING = 0.8;
 
-  /** A crowd is alone only if nearly all is excess, so the excess's share has this power. */
-  private static final double ALONE = 7;
+  /**
+   * A crowd is alone only if nearly all is excess, so the excess's share has this power. It falls
+   * with the area's size, since riders from a small one show only faintly, in their whole tile.
+   */
+  private static final double ALONE = 6;
 
   static Spill of(OutlineSums sums, int row) {
     return new Spill(
@@ -57,9 +63,14 @@ public record Spill(
         sums.get(OutlineSum.RIDERS_USERS, row));
   }
 
-  /** How many of those inside an area of this breadth may belong beside it. */
-  double mayBeOutside(double metres) {
-    return Math.min(innerUsers, misplaced(BELOW, innerUsers, metres));
+  /**
+   * How many of those inside an area of this breadth may belong beside it.
+   *
+   * @param leftOver its part of the rest object, which may be of the same crowd
+   * @param chance {@link Spills#chance}
+   */
+  double mayBeOutside(double metres, double leftOver, double chance) {
+    return Math.min(innerUsers + leftOver, misplaced(BELOW, innerUsers, metres, chance));
   }
 
   /**
@@ -68,13 +79,13 @@ public record Spill(
    *
    * @param inBlankTiles those whom the edge of a crowd may have in tiles that released nothing
    */
-  double mayBeInside(double metres, double inBlankTiles) {
+  double mayBeInside(double metres, double inBlankTiles, double chance) {
     double outside = outerUsers > 0 ? outerUsers + inBlankTiles : 0;
     double contrast =
         outerCompared > 0 ? Doubles.constrainToRange(outerExcess / outerCompared, 0, 1) : 1;
     double ifAlone =
-        outside * StrictMath.pow(contrast, ALONE * relative(metres) * Math.sqrt(relative(metres)));
-    return Math.min(outside, StrictMath.hypot(ifAlone, misplaced(ABOVE, outside, metres)));
+        outside * StrictMath.pow(contrast, ALONE * relative(metres) * relative(metres));
+    return Math.min(outside, StrictMath.hypot(ifAlone, misplaced(ABOVE, outside, metres, chance)));
   }
 
   /** The share of the narrow regions' users that is excess. */
@@ -82,11 +93,12 @@ public record Spill(
     return narrowUsers > 0 ? narrowExcess / narrowUsers : 0;
   }
 
-  private double misplaced(Side side, double users, double metres) {
+  private double misplaced(Side side, double users, double metres, double chance) {
+    double clear = Math.max(0, excess - BY_CHANCE * chance * relative(metres));
     double contrast = narrowContrast();
     return StrictMath.hypot(
         side.packed * users * contrast * contrast,
-        StrictMath.hypot(side.perExcess * excess, ON_ROADS * ridersUsers)
+        StrictMath.hypot(side.perExcess * clear, ON_ROADS * ridersUsers)
             / StrictMath.pow(relative(metres), CANCELLING));
   }
 

@@ -13,14 +13,18 @@ final class Spills {
   private final MoverLevels movers;
   private final Function<OutlineSum, double[]> sums;
 
-  /** The holdbacks alone make a region differ from its neighbours by about so many. */
   private final double chance;
 
   /** Takes the arrays to add to. */
   Spills(Rules rules, MoverLevels movers, Function<OutlineSum, double[]> sums) {
     this.movers = movers;
     this.sums = sums;
-    chance = Math.sqrt(LEFTOVERS * AreaEstimator.leftOverVariance(rules));
+    chance = chance(rules);
+  }
+
+  /** The holdbacks alone make a region differ from its neighbours by about so many. */
+  static double chance(Rules rules) {
+    return Math.sqrt(LEFTOVERS * AreaEstimator.leftOverVariance(rules));
   }
 
   /** Adds some users, of whom a share was put inside. */

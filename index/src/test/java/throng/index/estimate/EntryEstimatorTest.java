@@ -45,6 +45,14 @@ class EntryEstimatorTest {
     assertThat(entries(0, 66, epoch -> 200).high()).isCloseTo(547, withinPercentage(1));
   }
 
+  @Test
+  void theRangeHoldsThatItsTilesRoadMissesAQuietArea() {
+    Approximation now = entries(EpochTotals.CURRENT_ESTIMATOR, 66, epoch -> 1000);
+
+    assertThat(now.low()).isLessThan(now.value() / 10);
+    assertThat(entries(1, 66, epoch -> 1000).low()).isGreaterThan(now.value() / 3);
+  }
+
   private static double entries(int epochs, IntUnaryOperator mixed) {
     return entries(0, epochs, mixed).value();
   }
