@@ -62,9 +62,23 @@ public final class Feed implements AutoCloseable {
       Loop loop,
       Network network,
       VerdictListener verdicts) {
+    this(run, source, settings, FormerProxies.unsaved(), phoneKey, loop, network, verdicts);
+  }
+
+  /** As the form above, for a feed whose folder keeps the proxies that have left. */
+  public Feed(
+      int run,
+      FeedSource source,
+      Settings settings,
+      FormerProxies former,
+      byte[] phoneKey,
+      Loop loop,
+      Network network,
+      VerdictListener verdicts) {
     this(
         Run.of(source.origin(settings.name()), run, source.index()),
         settings,
+        former,
         phoneKey,
         loop,
         network,
@@ -74,6 +88,7 @@ public final class Feed implements AutoCloseable {
   private Feed(
       Run run,
       Settings settings,
+      FormerProxies former,
       byte[] phoneKey,
       Loop loop,
       Network network,
@@ -85,7 +100,7 @@ public final class Feed implements AutoCloseable {
     // A proxy must keep nothing of a request's phones.
     names = run.origin().request() ? new OptOutCheck(hash) : OptOutCheck.shared(hash);
     listener = new GuardedListener(verdicts);
-    session = new FeedSession(run, settings, loop, network, listener);
+    session = new FeedSession(run, settings, former, loop, network, listener);
     filter = new ReportFilter(parameters, listener, session);
   }
 
@@ -104,7 +119,14 @@ public final class Feed implements AutoCloseable {
       Loop loop,
       Network network,
       VerdictListener verdicts) {
-    return new Feed(Run.of(origin, run, part), settings, phoneKey, loop, network, verdicts);
+    return new Feed(
+        Run.of(origin, run, part),
+        settings,
+        FormerProxies.unsaved(),
+        phoneKey,
+        loop,
+        network,
+        verdicts);
   }
 
   /** As the form below, for the source that is named after the feed's certificate. */
@@ -126,6 +148,7 @@ public final class Feed implements AutoCloseable {
               new SecureRandom().nextInt(),
               source,
               endpoint.settings(),
+              FormerProxies.of(folder, endpoint.settings()),
               endpoint.credentials().phoneKey(),
               endpoint.loop(),
               endpoint.network(),

@@ -105,7 +105,13 @@ final class FeedSession {
   }
 
   @SuppressWarnings("NullAway.Init") // The callbacks first run on the loop, after start().
-  FeedSession(Run run, Settings settings, Loop loop, Network network, GuardedListener listener) {
+  FeedSession(
+      Run run,
+      Settings settings,
+      FormerProxies former,
+      Loop loop,
+      Network network,
+      GuardedListener listener) {
     this.loop = loop;
     long feed = run.id();
     shared = run.part() == FeedSource.NO_PART;
@@ -114,7 +120,7 @@ final class FeedSession {
     feedClock = parameters.clock() == ClockSource.FEED;
     proxies =
         new ProxyMetadata(
-            settings, run.origin().source(), loop, network, this::flush, this::restarted);
+            settings, former, run.origin().source(), loop, network, this::flush, this::restarted);
     HeldParts parts =
         new HeldParts(run.origin(), run.part(), parameters, proxies.rules(), proxies.exclusions);
     accumulator = new ReportAccumulator(loop, parameters, parts, this::early, this::flush);

@@ -76,6 +76,10 @@ record ProxyMembership(long version, List<Node> proxies) {
                     .filter(membership -> names(proxies).equals(names(view.proxies()))));
   }
 
+  Set<String> names() {
+    return names(proxies);
+  }
+
   private static Set<String> names(List<Node> nodes) {
     return nodes.stream().map(Node::name).collect(toSet());
   }

@@ -12,7 +12,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.client.wire.FeedProtocol;
@@ -44,12 +43,6 @@ final class ProxyMetadata {
   private static final long CALL_MILLIS = 5000;
   private static final long REDIAL_MILLIS = 250;
 
-  /** A proxy that keeps being late with batches is picked last for this long. */
-  private static final long SLOW_MILLIS = 10_000;
-
-  /** Batches that are late within this time of each other had one cause, such as a pause. */
-  private static final long HICCUP_MILLIS = 1000;
-
   /** The cluster follows a step of its clocks by one part in twenty, and this is a little more. */
   private static final int DRIFT_ONE_IN = 18;
 
@@ -64,11 +57,12 @@ final class ProxyMetadata {
   final ExclusionFollower exclusions;
   private final Loop loop;
   private final Network network;
+  private final FormerProxies former;
   private final boolean feedClock;
   private final long timeoutMillis;
   private final Runnable onPublished;
   private final Consumer<String> onRestart;
-  private final Map<Address, Link> links = new HashMap<>();
+  private final Map<Address, ProxyLink> links = new HashMap<>();
   private final CompletableFuture<Void> reached = new CompletableFuture<>();
 
   private ProxyMembership membership;
@@ -78,6 +72,7 @@ final class ProxyMetadata {
   private long heardAt;
   private long timeHeardAt;
   private volatile String lastFailure = "no answer";
+  private volatile String unheeded = "";
   private boolean warned;
   private boolean closed;
   private boolean waiting;
@@ -103,31 +98,9 @@ final class ProxyMetadata {
     }
   }
 
-  private static final class Link {
-    /** Its last answer, while it answers. */
-    @Nullable View view;
-
-    boolean believed;
-    int owed;
-    int batches;
-    long quietSince;
-    boolean failed;
-    boolean tried;
-    long avoidUntil = Long.MIN_VALUE;
-    long slowUntil = Long.MIN_VALUE;
-    long lateAt = Long.MIN_VALUE / 2;
-    long boot;
-
-    void late(long now) {
-      if (now - lateAt >= HICCUP_MILLIS) {
-        slowUntil = now - lateAt < 2 * SLOW_MILLIS ? now + SLOW_MILLIS : slowUntil;
-        lateAt = now;
-      }
-    }
-  }
-
   ProxyMetadata(
       Settings settings,
+      FormerProxies former,
       String sourceName,
       Loop loop,
       Network network,
@@ -137,6 +110,7 @@ final class ProxyMetadata {
     exclusions = new ExclusionFollower(settings.parameters(), loop, network);
     this.loop = loop;
     this.network = network;
+    this.former = former;
     this.onPublished = onPublished;
     this.onRestart = onRestart;
     feedClock = settings.parameters().clock() == ClockSource.FEED;
@@ -163,7 +137,7 @@ final class ProxyMetadata {
   }
 
   String lastFailure() {
-    return lastFailure;
+    return lastFailure + (reached.isDone() ? "" : unheeded);
   }
 
   List<Node> all() {
@@ -249,7 +223,7 @@ final class ProxyMetadata {
   }
 
   boolean answers(Node proxy) {
-    Link link = links.get(new Address(proxy));
+    ProxyLink link = links.get(new Address(proxy));
     return link != null
         && !link.failed
         && loop.runningMillis() >= link.avoidUntil
@@ -263,7 +237,7 @@ final class ProxyMetadata {
 
   /** Makes a call that should be answered promptly. */
   <Q, R> CompletableFuture<R> call(Node proxy, RpcMethod<Q, R> method, Q request) {
-    Link link = link(proxy);
+    ProxyLink link = link(proxy);
     if (link.owed++ == 0) {
       link.quietSince = loop.runningMillis();
     }
@@ -289,8 +263,8 @@ final class ProxyMetadata {
     closed = true;
   }
 
-  private Link link(Node proxy) {
-    return links.getOrDefault(new Address(proxy), new Link());
+  private ProxyLink link(Node proxy) {
+    return links.getOrDefault(new Address(proxy), new ProxyLink());
   }
 
   /** Watches the proxies of the membership, and those in any newer list that one of them gives. */
@@ -303,7 +277,7 @@ final class ProxyMetadata {
     }
     links.keySet().retainAll(wanted.stream().map(Address::new).collect(Collectors.toSet()));
     for (Node proxy : wanted) {
-      Link link = new Link();
+      ProxyLink link = new ProxyLink();
       link.failed = true;
       if (links.putIfAbsent(new Address(proxy), link) == null) {
         watch(proxy, link, Epochs.NONE, true);
@@ -311,7 +285,7 @@ final class ProxyMetadata {
     }
   }
 
-  private void watch(Node proxy, Link link, long seen, boolean immediately) {
+  private void watch(Node proxy, ProxyLink link, long seen, boolean immediately) {
     if (closed || !link.equals(links.get(new Address(proxy)))) {
       return;
     }
@@ -325,6 +299,7 @@ final class ProxyMetadata {
           boolean stale = stalledSince(stalledBefore);
           if (!stale) {
             heldUpMillis = Math.max(0, loop.elapsedMillis() - due);
+            noteIfFormer(proxy);
             learn(link, view);
           }
           watch(proxy, link, view.published(), stale);
@@ -332,7 +307,7 @@ final class ProxyMetadata {
         failure -> redial(proxy, link, failure));
   }
 
-  private void redial(Node proxy, Link link, CallException failure) {
+  private void redial(Node proxy, ProxyLink link, CallException failure) {
     link.failed = true;
     link.view = null;
     String name = proxy.name() + ": ";
@@ -341,14 +316,22 @@ final class ProxyMetadata {
     loop.schedule(REDIAL_MILLIS, () -> watch(proxy, link, Epochs.NONE, true));
   }
 
-  private void learn(Link link, View view) {
+  private void noteIfFormer(Node proxy) {
+    if (former.contains(proxy.name())) {
+      unheeded =
+          "; %s answers, but has left the cluster. Copy the newest settings.json into the feed's folder, and then delete its %s"
+              .formatted(proxy.name(), FormerProxies.FILE);
+    }
+  }
+
+  private void learn(ProxyLink link, View view) {
     link.failed = false;
     link.view = view;
     link.believed = false;
     review(link);
   }
 
-  private void believe(Node proxy, Link link, View view) {
+  private void believe(Node proxy, ProxyLink link, View view) {
     heardAt = loop.runningMillis();
     link.believed = true;
     if (link.boot != 0 && link.boot != view.boot()) {
@@ -397,7 +380,7 @@ final class ProxyMetadata {
     admitted = Map.copyOf(least);
   }
 
-  private void review(Link tried) {
+  private void review(ProxyLink tried) {
     tried.tried = true;
     review();
   }
@@ -407,7 +390,7 @@ final class ProxyMetadata {
     Map<String, View> views = new HashMap<>();
     links.forEach(
         (address, link) -> {
-          if (link.view != null) {
+          if (link.view != null && !former.contains(address.name())) {
             views.put(address.name(), link.view);
           }
         });
@@ -418,10 +401,11 @@ final class ProxyMetadata {
     Optional<ProxyMembership> agreed =
         membership.agreed(
             views.values(), links.values().stream().allMatch(link -> link.tried), waited);
+    agreed.ifPresent(next -> former.follow(membership, next, loop));
     agreed.filter(next -> !next.equals(membership)).ifPresent(this::adopt);
     if (agreed.isPresent() || reached.isDone()) {
       for (Node proxy : membership.proxies()) {
-        Link link = link(proxy);
+        ProxyLink link = link(proxy);
         if (link.view != null && !link.believed) {
           believe(proxy, link, link.view);
         }

@@ -27,6 +27,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import throng.client.Feed;
 import throng.client.FeedSource;
+import throng.client.FormerProxies;
 import throng.client.Verdict;
 import throng.client.VerdictListener;
 import throng.client.input.RowParser;
@@ -100,6 +101,7 @@ public final class KafkaFeed implements AutoCloseable {
               new SecureRandom().nextInt(),
               FeedSource.named(source).shared(),
               endpoint.settings(),
+              FormerProxies.of(folder, endpoint.settings()),
               endpoint.credentials().phoneKey(),
               endpoint.loop(),
               endpoint.network(),

@@ -2,14 +2,20 @@ package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
+import throng.client.FeedSource;
+import throng.client.FormerProxies;
 import throng.client.Verdict;
 import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol;
@@ -20,8 +26,10 @@ import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Role;
+import throng.net.node.NodeContext;
 import throng.net.rpc.Network;
 import throng.net.rpc.Router;
+import throng.net.tls.Credentials;
 import throng.protocol.AdminProtocol;
 import throng.testkit.SimMachine;
 
@@ -111,10 +119,80 @@ class StolenKeyTest {
 
   @Test
   @ExpectedToFail(
-      value = "leak-17: two thieves win a feed with old settings that reaches no other proxy",
+      value =
+          "leak-17: two thieves win a feed that never heard of the theft, and reaches no other proxy",
       withExceptions = AssertionError.class)
   void twoThievesWhoAreNotOutnumberedGetNoReport() {
     assertCountsOnceTheHonestAreBack(withTwoThieves());
+  }
+
+  @Test
+  void aFeedThatHadHeardOfTheTheftRemembersItAfterARestart(@TempDir Path folder)
+      throws IOException {
+    cluster.world.setCatalog(withTwoThieves());
+    cluster.world.await(feedIn(folder, "a").connected());
+    cluster.world.runFor(1000);
+    cluster.world.machine("a").crash();
+
+    cluster.proxies.forEach(SimMachine::crash);
+    Feed again = feedIn(folder, "b");
+    cluster.world.runFor(10_000);
+    assertThat(again.connected()).isNotDone();
+
+    cluster.world.setCatalog(current);
+    cluster.proxies.subList(0, 2).forEach(SimMachine::start);
+    cluster.world.await(again.connected());
+    assertThat(again.catalogVersion()).isEqualTo(current.version());
+  }
+
+  @Test
+  void oneThiefTakesNoHonestProxysVoice(@TempDir Path folder) throws IOException {
+    steal(STOLEN, FAR_AHEAD, STOLEN);
+    cluster.proxies.get(2).crash();
+    cluster.world.setCatalog(naming(STOLEN, honest.get(0), honest.get(1)));
+
+    for (String run : List.of("a", "b")) {
+      Feed feed = feedIn(folder, run);
+      cluster.world.runFor(10_000);
+      assertThat(feed.connected()).isCompleted();
+      assertThat(feed.catalogVersion()).isEqualTo(current.version());
+    }
+  }
+
+  @Test
+  void newSettingsMendAFeedThatTwoThievesHadMisled(@TempDir Path folder) throws IOException {
+    cluster.world.setCatalog(withTwoThieves());
+    cluster.proxies.get(0).crash();
+    Feed misled = feedIn(folder, "a");
+    cluster.world.runFor(10_000);
+    assertThat(misled.catalogVersion()).isEqualTo(FAR_AHEAD);
+    cluster.world.machine("a").crash();
+
+    cluster.world.setCatalog(current);
+    cluster.proxies.get(0).start();
+    cluster.awaitReady();
+    cluster.world.await(feedIn(folder, "b").connected());
+    cluster.world.runFor(1000);
+
+    // The proxy that the thieves had left out has its voice again.
+    cluster.proxies.get(1).crash();
+    Feed last = feedIn(folder, "c");
+    cluster.world.runFor(10_000);
+    assertThat(last.connected()).isCompleted();
+  }
+
+  private Feed feedIn(Path folder, String machine) throws IOException {
+    Files.writeString(folder.resolve(Credentials.AUTHORITY_FILE), "the authority");
+    NodeContext context = cluster.world.client(machine, Role.FEED).context();
+    return new Feed(
+        1,
+        FeedSource.DEFAULT,
+        context.settings(),
+        FormerProxies.of(folder, context.settings()),
+        new byte[16],
+        context.loop(),
+        context.network(),
+        (tag, epoch, verdict, sent, answered) -> {});
   }
 
   /** Settings in which only one proxy of three is still honest. */

@@ -1,0 +1,34 @@
+package throng.client;
+
+import org.jspecify.annotations.Nullable;
+import throng.client.wire.FeedProtocol.View;
+
+/** How one proxy has been answering a feed. */
+final class ProxyLink {
+  /** A proxy that keeps being late with batches is picked last for this long. */
+  private static final long SLOW_MILLIS = 10_000;
+
+  /** Batches that are late within this time of each other had one cause, such as a pause. */
+  private static final long HICCUP_MILLIS = 1000;
+
+  /** Its last answer, while it answers. */
+  @Nullable View view;
+
+  boolean believed;
+  int owed;
+  int batches;
+  long quietSince;
+  boolean failed;
+  boolean tried;
+  long avoidUntil = Long.MIN_VALUE;
+  long slowUntil = Long.MIN_VALUE;
+  long lateAt = Long.MIN_VALUE / 2;
+  long boot;
+
+  void late(long now) {
+    if (now - lateAt >= HICCUP_MILLIS) {
+      slowUntil = now - lateAt < 2 * SLOW_MILLIS ? now + SLOW_MILLIS : slowUntil;
+      lateAt = now;
+    }
+  }
+}
