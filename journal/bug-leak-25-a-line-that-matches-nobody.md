@@ -34,7 +34,7 @@ IMSIs and IMEIs are one kind, and so are two schemes of pseudonyms. For those, f
 
 ## What the first fix broke or missed
 
-A model tester found these on real clusters. Each has a test in `OptOutCheckTest`.
+A model tester found these on real clusters. Each has a test in `OptOutCheckTest` or `ListedKindsTest`.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -83,14 +83,16 @@ A model tester found that a footer such as `Records:1` let all text names pass a
 
 **Cause.** One line vouched for its whole kind, and only known footers were left out.
 
-**Fix.** `ListedKinds` needs no list of footers. Among names of another kind, a text or a number of under seven digits vouches only for names that differ from it in their digits.
-Ten such shapes are taken for ids, and vouch for all text. So does the line `# any text`.
+**Fix.** `ListedKinds` needs no list of footers. A line vouches only for names of its own shape. A whole kind takes most of the list, ten shapes, a sure phone number, or the line `# any text`.
+At first only texts and short numbers were doubted. Another model tester then passed 300 of 300 names with a date, a padded count or a checksum.
 
 | Weighed | Why not |
 |---|---|
 | Ignore the first and last lines | Joined lists have footers in the middle. |
+| Trust a kind that has many lines | Twelve joined lists have twelve dates. |
 | Let quotes vouch | Some programs quote every cell, and others every text. |
 
-**Tests.** `OptOutCheckTest.norDoesAFooterWithADigitVouchForAnId`, `noHeadingOrFooterVouchesForAnotherKindWhereverItStands` and `aListOfNumbersAndTextsChecksBoth`.
+**Tests.** `ListedKindsTest.norDoesAFooterWithADigitVouchForAnId`, `noHeadingOrFooterVouchesForAnotherKindWhereverItStands`, `noDateCountOrChecksumVouchesForAnotherKind` and `aListOfNumbersAndTextsChecksBoth`.
 
-**Cost.** A list with numbers and only a few random text ids needs `# any text`. Until then other such ids are `invalid`, and the message names that line.
+**Cost.** A list with a few names of a second kind needs one of each shape, or `# any text`. Until then the others are `invalid`, and the message says so.
+A footer with the very shape of the reports' names, such as `20270109` for Danish numbers, is the same input as such a name.

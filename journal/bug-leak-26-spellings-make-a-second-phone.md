@@ -58,6 +58,14 @@ A model tester found the first three, and [the review](review-of-limits-for-0.6.
 
 Of 239,187 random mobile numbers from all regions, each now meets its national form. So does each without its plus, but for five islands' numbers, which have only 8 digits with their code.
 
+## A network's own forms
+
+A model tester had five forms of listed phones counted: an IMEI with no check digit, a spare 0 or a software version, an IMSI in a network access identifier, and a number as TBCD bytes.
+`Spellings` now takes the IMSI out. `SignallingForms` gives the others a common hash in lists and checks. `OptOutCheckTest.anIdMeetsItsOptOutInTheFormsThatNetworksSignal` shows it.
+
+Those others stay two phones towards k, if one network sends both forms. Fifteen digits may be an IMSI, whose last digit tells phones apart, and any bytes may be a pseudonym.
+So only numbers that begin as IMEIs do are read as one. An IMSI that begins with 35, as a few Caribbean ones do, takes up to nine neighbours out with it.
+
 ## Two spellings under an older key
 
 `PhoneHash` remembers the hash that each phone was first sent by, and sends that for its other spellings too. A phone with one spelling keeps its hash, so an upgrade makes no phone two.

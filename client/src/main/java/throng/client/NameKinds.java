@@ -29,13 +29,15 @@ final class NameKinds {
    */
   private static final int FIRST_WIDTH = 5;
 
+  static final long WIDTHS = -1L << FIRST_WIDTH;
+
   /** So many digits are a long international number, or an IMEI without its check digit. */
   private static final int EITHER_NUMBER = 14;
 
   /** Shorter texts, such as c1234567, are often hexadecimal by chance. */
   private static final int SURELY_HEXADECIMAL = 12;
 
-  private static final CharMatcher HEX = CharMatcher.anyOf("0123456789abcdefABCDEF").precomputed();
+  static final CharMatcher HEX = CharMatcher.anyOf("0123456789abcdefABCDEF").precomputed();
   private static final CharMatcher HEX_LETTER = HEX.and(PhoneNames.LETTER).precomputed();
   private static final CharMatcher MARK = CharMatcher.anyOf("xX-:.").precomputed();
   private static final Pattern MARKED_HEX =
@@ -69,8 +71,12 @@ final class NameKinds {
     }
     String canonical = Spellings.canonical(text, country);
     if (Spellings.DIGIT.matchesAllOf(canonical)) {
+      boolean imei =
+          canonical.length() == EITHER_NUMBER
+              && !name.contains("+")
+              && SignallingForms.mayBeImei(canonical);
       return kinds
-          | (canonical.length() <= EITHER_NUMBER ? NUMBER : 0)
+          | (canonical.length() <= EITHER_NUMBER && !imei ? NUMBER : 0)
           | (canonical.length() >= EITHER_NUMBER ? LONG_NUMBER : 0);
     }
     // Half of all random 64-bit ids are negative.

@@ -9,6 +9,12 @@ import java.util.function.Supplier;
 final class OptOutCheck {
   private static final int HEAP_PARTS = 3;
 
+  /** How far after a hash its other forms are kept. */
+  private static final int NATIONAL = 1;
+
+  private static final int SIGNALLED = NATIONAL + NationalForms.MOST;
+  private static final int END = SIGNALLED + SignallingForms.MOST;
+
   /** A caller may keep hashes when it connects anew. They are keyed, so clusters can't clash. */
   private static final PhoneMap OF_PROCESS = new PhoneMap(HEAP_PARTS);
 
@@ -18,7 +24,8 @@ final class OptOutCheck {
   /**
    * A caller may keep a hash, and the phone may opt out later. So this has the {@linkplain
    * PhoneHash#alias alias} of each hash that was handed out, and under the numbers after the hash,
-   * its {@linkplain PhoneHash#national national} ones.
+   * its {@linkplain PhoneHash#national national} and {@linkplain PhoneHash#signalled signalled}
+   * ones.
    */
   private final PhoneMap others;
 
@@ -49,20 +56,35 @@ final class OptOutCheck {
 
   private boolean excludes(OptOutNames names, long phone) {
     long alias = others.getOrDefault(phone, phone);
-    if (names.excludes(alias) || (alias != phone && names.excludes(phone))) {
-      return true;
-    }
-    for (int i = 1; i <= NationalForms.MOST; i++) {
-      long national = others.getOrDefault(phone + i, phone);
-      if (national == phone) {
-        break;
+    return names.excludes(alias)
+        || (alias != phone && names.excludes(phone))
+        // Two numbers that differ only in their codes are two phones, so aliases don't count.
+        || anyKept(
+            phone, NATIONAL, SIGNALLED, form -> names.phones.contains(form) && names.excludes(form))
+        || anyKept(phone, SIGNALLED, END, names::excludes);
+  }
+
+  private boolean anyKept(long phone, int from, int until, LongPredicate test) {
+    for (int i = from; i < until; i++) {
+      long form = others.getOrDefault(phone + i, Feed.NO_PHONE);
+      if (form == Feed.NO_PHONE) {
+        return false;
       }
-      // Two numbers that differ only in their codes are two phones, so aliases don't count.
-      if (names.phones.contains(national)) {
-        return names.excludes(national);
+      if (test.test(form)) {
+        return true;
       }
     }
     return false;
+  }
+
+  private void keep(long phone, int from, int until, long[] forms) {
+    for (long form : forms) {
+      // Another spelling with the same hash may have taken a place.
+      int i = from;
+      while (i < until && others.keepFirst(phone + i, form) != form) {
+        i++;
+      }
+    }
   }
 
   /** See {@link Feed#phone}. */
@@ -78,26 +100,23 @@ final class OptOutCheck {
     if (alias != phone) {
       others.keepFirst(phone, alias);
     }
-    for (long national : hash.national(name)) {
-      // Another spelling with the same hash may have taken a place.
-      int i = 1;
-      while (i <= NationalForms.MOST && others.keepFirst(phone + i, national) != national) {
-        i++;
-      }
-    }
-    return canCheck(name) || isListed(phone) || isListed(alias) ? phone : Feed.NO_PHONE;
+    keep(phone, NATIONAL, SIGNALLED, hash.national(name));
+    keep(phone, SIGNALLED, END, hash.signalled(name));
+    return canCheck(name) || lists.stream().anyMatch(list -> excludes(list.get(), phone))
+        ? phone
+        : Feed.NO_PHONE;
   }
 
   /** Whether a phone that has opted out would be listed under this very name. */
   private boolean canCheck(String name) {
     long kinds = NameKinds.of(name, hash.country);
-    long listed = 0;
+    boolean hasNumber = false;
     boolean covered = false;
     boolean empty = true;
     for (Supplier<OptOutNames> list : lists) {
       ListedKinds its = list.get().kinds;
-      listed |= its.bits();
-      covered |= its.covers(name, kinds);
+      hasNumber |= its.hasNumber();
+      covered |= its.covers(name, kinds, hash.country);
       empty &= its.isEmpty();
     }
     if (!covered) {
@@ -105,7 +124,7 @@ final class OptOutCheck {
     }
     // A text around a listed number may be a spelling that the rules don't know.
     return (kinds & NameKinds.TEXT) == 0
-        || (listed & NameKinds.ANY_NUMBER) == 0
+        || !hasNumber
         || OptOutLine.numbersIn(Spellings.bare(name)).stream()
             .noneMatch(number -> isListed(hash.listed(number)));
   }

@@ -84,15 +84,16 @@ record OptOutFile(PhoneSet phones, PhoneSet aliases, ListedKinds kinds, boolean 
                 .formatted(maxNames));
       }
     }
-    ListedKinds.Builder kinds = new ListedKinds.Builder(true);
-    blocks.forEach(block -> kinds.addAll(block.kinds));
-    if (blocks.stream().anyMatch(block -> block.hasNumber)) {
+    ListedKinds.Builder all = new ListedKinds.Builder(true);
+    blocks.forEach(block -> all.addAll(block.kinds));
+    ListedKinds kinds = all.build();
+    if (kinds.hasNumber()) {
       refuseDoubtfulLines(blocks);
     }
     return new OptOutFile(
         new PhoneSet(blocks.stream().map(block -> block.phones).toList()),
         new PhoneSet(blocks.stream().map(block -> block.aliases).toList()),
-        kinds.build(),
+        kinds,
         blocks.stream()
             .filter(block -> block.ended || block.phones.length + block.aliases.length > 0)
             .map(block -> block.whole)
@@ -144,7 +145,6 @@ record OptOutFile(PhoneSet phones, PhoneSet aliases, ListedKinds kinds, boolean 
     final DoubtfulLines doubtful = new DoubtfulLines();
     final ListedKinds.Builder kinds;
     int lines;
-    boolean hasNumber;
     boolean ended;
     boolean whole;
     @Nullable String fault;
@@ -188,15 +188,18 @@ record OptOutFile(PhoneSet phones, PhoneSet aliases, ListedKinds kinds, boolean 
         return;
       }
       fault = OptOutLine.fault(name, kind, quoted, hash.country).orElse(null);
-      kinds.add(name, kind);
-      hasNumber |= (kind & NameKinds.ANY_NUMBER) != 0;
+      if (fault != null) {
+        return;
+      }
+      kinds.add(name, kind, hash.country);
       if (!quoted) {
         doubtful.add(lines, name, kind, hash.country);
       }
       long listed = hash.listed(name);
       found.phones.add(listed);
       hash.listedAliases(name, listed, found.aliases);
-      if ((kind & NameKinds.ANY_NUMBER) != 0 && fault == null) {
+      Arrays.stream(hash.signalled(name)).forEach(found.aliases);
+      if ((kind & NameKinds.ANY_NUMBER) != 0) {
         Arrays.stream(hash.national(name)).forEach(found.aliases);
         OptOutLine.shorterReadings(name, hash.country).stream()
             .mapToLong(hash::listed)

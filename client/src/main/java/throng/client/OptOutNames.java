@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 public final class OptOutNames {
   /** Why a report is invalid whose name is of a kind that no list has. */
   public static final String UNCHECKABLE =
-      "can't be checked against the opt-out list, which has no name of this kind; list phones as reports name them, and add the line '# any text' if the list has both numbers and other ids";
+      "can't be checked against the opt-out list, which has no name of this kind; list phones as reports name them. Beside other kinds, list a made-up name like this one, or for text the line '# any text'";
 
   final PhoneSet phones;
 
@@ -39,7 +39,8 @@ public final class OptOutNames {
   }
 
   long matches() {
-    return matchedPlaces().count();
+    // One phone may have matched in several forms.
+    return Math.min(matchedPlaces().count(), phones.size());
   }
 
   void keepMatchesOf(OptOutNames earlier) {

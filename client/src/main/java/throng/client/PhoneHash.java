@@ -85,7 +85,15 @@ public final class PhoneHash {
 
   /** The {@link #listed} hashes of a name's {@link NationalForms}. */
   long[] national(String name) {
-    List<String> forms = country.isEmpty() ? NationalForms.of(name) : List.of();
+    return hashes(country.isEmpty() ? NationalForms.of(name) : List.of());
+  }
+
+  /** Those of its {@link SignallingForms}. */
+  long[] signalled(String name) {
+    return hashes(SignallingForms.of(name, country));
+  }
+
+  private long[] hashes(List<String> forms) {
     long[] hashes = new long[forms.size()];
     Arrays.setAll(hashes, i -> hash(forms.get(i)));
     return hashes;

@@ -39,6 +39,10 @@ final class Spellings {
 
   private static final Pattern CONTEXT = Pattern.compile("(?i);phone-context=(\\+[\\d.-]+)");
 
+  /** In a network access identifier, a digit before the IMSI names the way to authenticate. */
+  private static final Pattern ACCESS_ID =
+      Pattern.compile("(?i)[016](\\d{15})@(?:nai|wlan)\\.[\\w.]+\\.3gppnetwork\\.org");
+
   /** An IPv4 address, and a whole number with a decimal point. */
   private static final Pattern NOT_DIALLED =
       Pattern.compile("[1-9]\\d{0,2}(\\.\\d{1,3}){3}|\\+?\\d+\\.0+");
@@ -104,6 +108,10 @@ final class Spellings {
         || (digits >= FEWEST_UNMARKED_DIGITS
             && DIGIT_OR_SPACE.matchesAllOf(typed.substring(typed.startsWith("+") ? 1 : 0)))) {
       return typed;
+    }
+    Matcher access = ACCESS_ID.matcher(typed);
+    if (access.matches()) {
+      return access.group(1);
     }
     Matcher parts = WRAPPED.matcher(typed);
     if (!parts.matches()) {

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OptOutCheckTest {
-  private static final String NUMBER = "+393471234567";
+  static final String NUMBER = "+393471234567";
   private final Random random = new Random(1);
 
   @ParameterizedTest
@@ -212,29 +212,6 @@ class OptOutCheckTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"# exported 2027-01-09\nMSISDN", "\nphone", "sep=,\nNumber"})
-  void aListWithOnlyATitleStopsNoReport(String list) throws IOException {
-    assertThat(check(list).phone(NUMBER)).isNotEqualTo(Feed.NO_PHONE);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"Number", "# today\nRufnummer", "sep=,\nphone", "Export\n\nNumero"})
-  void aHeadingIsNoKindOfName(String heading) throws IOException {
-    assertThat(check(heading + "\n" + NUMBER).phone("sub-x1")).isEqualTo(Feed.NO_PHONE);
-  }
-
-  @Test
-  void aFooterIsNoKindOfName() throws IOException {
-    assertThat(check(NUMBER + "\nTotal").phone("sub-x1")).isEqualTo(Feed.NO_PHONE);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"Totale, u17", "-----, u17", "Total:1, u17", "TOTAL, bob", "EOF, bob"})
-  void noFooterVouchesForAnId(String footer, String id) throws IOException {
-    assertThat(check(NUMBER + "\n" + footer).phone(id)).isEqualTo(Feed.NO_PHONE);
-  }
-
   @Test
   void aNumberWithAValueBesideItIsRefusedOrExcludedInEveryCountry() throws IOException {
     PhoneNumberUtil library = PhoneNumberUtil.getInstance();
@@ -285,6 +262,8 @@ class OptOutCheckTest {
     "'', +44 7700 900123, +90 770 090 0123",
     "IT, +1 347 223 4567, 347 223 4567",
     "IT, 001 347 223 4567, 347 223 4567",
+    "IT, 222011234567898, 222011234567890",
+    "IT, 352099001761481, 352099001761499",
     "FI, 040 5012345, 050 12345"
   })
   void aLineLeavesOutNoOtherSubscriber(String country, String line, String other)
@@ -321,38 +300,6 @@ class OptOutCheckTest {
     list.set(names("07700 900001"));
 
     assertThat(listed).accepts(kept);
-  }
-
-  @Test
-  void norDoesAFooterWithADigitVouchForAnId() throws IOException {
-    assertThat(check(NUMBER + "\nRecords:1").phone("u17")).isEqualTo(Feed.NO_PHONE);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"Records:1", "T000001", "v2.1", "09.01.27", "Zeilen=1", "1"})
-  void noHeadingOrFooterVouchesForAnotherKindWhereverItStands(String line) throws IOException {
-    for (String name : List.of(NUMBER, "222011234567890", new UUID(-1, -2).toString())) {
-      for (String form : List.of("N\nL", "L\nN", "Export7\nN\nL\nN\nL", "\"N\"\n\"L\"")) {
-        OptOutCheck check = check(form.replace("N", name).replace("L", line));
-
-        assertThat(check.phone("sub-x1")).isEqualTo(Feed.NO_PHONE);
-        assertThat(check.phone("+393481234567") != Feed.NO_PHONE).isEqualTo(name.equals(NUMBER));
-      }
-    }
-  }
-
-  @Test
-  void aListOfNumbersAndTextsChecksBoth() throws IOException {
-    Supplier<String> id = () -> Base64.getEncoder().encodeToString(bytes(16));
-    String many = Stream.generate(id).limit(20).collect(joining("\n"));
-
-    assertThat(
-            List.of(
-                check(NUMBER + "\nu5").phone("u1700"),
-                check("u5\n17").phone("1700"),
-                check(NUMBER + "\n# any text").phone(id.get()),
-                check(NUMBER + "\n" + many).phone(id.get())))
-        .doesNotContain(Feed.NO_PHONE);
   }
 
   @Test
@@ -418,13 +365,41 @@ class OptOutCheckTest {
         .rejects(first.phone("sip:393471234568@ims"), first.phone("+447700900002"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "490154203237518, 49015420323751",
+    "490154203237518, 490154203237510",
+    "490154203237518, 4901542032375107",
+    "35-209900-176148-1, 3520990017614823",
+    "3520990017614822, 3520990017614823",
+    "013327001234568, 01332700123456",
+    "222011234567890, 6222011234567890@nai.epc.mnc001.mcc222.3gppnetwork.org",
+    "222011234567890, 1222011234567890@wlan.mnc001.mcc222.3gppnetwork.org",
+    "+393471234567, 0x934317325476",
+    "3471234567, 0x91934317325476",
+    "222011234567890, 0x22021132547698f0",
+    "352099001761481, 0x5302990071168432"
+  })
+  void anIdMeetsItsOptOutInTheFormsThatNetworksSignal(String one, String other) throws IOException {
+    for (byte[] key : List.of(OLD_KEY, KEY)) {
+      for (String country : List.of("", "IT")) {
+        for (List<String> pair : List.of(List.of(one, other), List.of(other, one))) {
+          OptOutCheck check = new OptOutCheck(new PhoneHash(key, country));
+          OptOutNames list = names(pair.get(0), check.hash);
+
+          assertThat(check.add(() -> list, () -> list)).accepts(check.phone(pair.get(1)));
+        }
+      }
+    }
+  }
+
   private byte[] bytes(int length) {
     byte[] bytes = new byte[length];
     random.nextBytes(bytes);
     return bytes;
   }
 
-  private static OptOutCheck check(String... lists) throws IOException {
+  static OptOutCheck check(String... lists) throws IOException {
     OptOutCheck check = new OptOutCheck(new PhoneHash(KEY, ""));
     for (String list : lists) {
       OptOutNames names = names(list);
@@ -433,11 +408,11 @@ class OptOutCheckTest {
     return check;
   }
 
-  private static OptOutNames names(String text) throws IOException {
+  static OptOutNames names(String text) throws IOException {
     return names(text, new PhoneHash(KEY, ""));
   }
 
-  private static OptOutNames names(String text, PhoneHash hash) throws IOException {
+  static OptOutNames names(String text, PhoneHash hash) throws IOException {
     OptOutFile file =
         OptOutFile.read(
             new ByteArrayInputStream(text.getBytes(UTF_8)), hash, false, 10_000, () -> {});
