@@ -19,26 +19,32 @@ It can cost a starting gateway a few tenths of a second.
 
 Test: `RestoreTest.aStartingGatewayDoesNotFollowAServerThatRanThroughTheRestore`. No test covers `dump`'s part.
 
-## A notice, no manifest, and a dead server: it must wait
+## A notice, no manifest, and a dead server: fixed from version 6
 
-The ledger is lost between an epoch's notice and its manifest, and one storage server is dead. Two pasts look the same to all who are left:
+The ledger is lost between an epoch's notice and its manifest, and one storage server is dead. Two pasts looked the same to all who were left:
 
 1. No manifest was sent.
 2. It reached the dead server alone, and a gateway answered a closed window from it.
 
-A gap is right for the first, and changes a closed answer in the second. The cloak can't be made again. So while one server's manifest is final, no rule can both go on and keep closed answers.
-The proxies hear the same answers in both pasts, so no change to them can help. Gateways, `dump` and `backup` could all hold every manifest back until a majority has it, and stop handing it on.
-That was not tried: it changes how every answer is read, to save a wait that takes the loss of every ledger disk and a server together.
+A gap is right for the first, and changes a closed answer in the second. So the proxies waited for that server.
 
-A second way was worked out on paper, and not built. The notice could carry the signed manifests. A manifest leaves only once each block has three copies, so a new ledger could publish one whose blocks the live servers all have,
-and make a gap of one that lacks any. It needs a new version of the notice and a call for blocks that no manifest names yet. And it errs if the same disaster has emptied the other two copies' disks, which the wait does not.
+**Fix.** Once the blocks have their copies, most servers store the manifest as *prepared*, where no reader looks. Only then is it published. The notice says that this is so.
+A new ledger that hears a majority then knows (`Preparations`):
 
-A third way would end the wait and keep every answer, so this stays a bug and is no limit. It has not been built. Once the blocks have their copies, the proxy would store the manifest on a majority as *prepared*,
-where no reader looks, and only then publish it. A new ledger that hears a majority then either finds it and publishes it, or knows that it never left. It can't go into the notice, which a proxy that stands in may overwrite with a later one.
-It costs one more synced round to a majority in every epoch, a file on each server, and a call.
-It was weighed again before version 5 was fixed, and left. It needs no room in that version, since [a later one](rolling-upgrades.md) can add the call and the file while the cluster runs.
-And it has a flaw to solve first: a server that was down can return with a prepared manifest whose epoch has since become a gap, so a second lost ledger would need ballots to choose.
+| The servers show | It |
+|---|---|
+| Nothing prepared after their newest manifest | Makes the gap |
+| One manifest that follows it | Prepares that on a majority again, publishes it, and goes on from there |
+| Rivals, from ledgers that were lost in turn; or one whose catalog is lost; or too few notices, since their disks were lost too | Waits for every server, as before |
 
-What did change: `status` names the commands that end the wait, and they now work. Changes of the catalog went only to proxies that were ready, which these are not.
+Waiting in the last case saves the ballots that would otherwise have to choose.
 
-Test: `ReconcilingTest.aLostEpochIsNoGapWhileAServerThatIsDownMayHaveItsManifest` holds the wait, and `LostHistoryTest.removingTheDeadServerAsStatusSaysEndsTheWaitAfterALostLedger` its end. `LostHistoryTest.sealingGoesOnAfterALostLedgerThoughOneServerIsDead` is marked as expected to fail.
+| Option that lost, on paper | Why |
+|---|---|
+| Readers hold every manifest back until a majority has it | It changes how every answer is read. |
+| The notice carries the manifest | A proxy that stands in may overwrite it with a later notice, and it leaves before the blocks have their copies. |
+
+**Tests.** In `LostHistoryTest`: `sealingGoesOnAfterALostLedgerThoughOneServerIsDead`, `aManifestThatOnlyTheDeadServerHasIsPublishedAgain`, and a seeded one that loses eight ledgers in turn.
+`ReconcilingTest.aLostEpochIsNoGapWhileAServerThatIsDownMayHaveItsManifest` holds the wait before `upgrade finish`, when nothing is prepared and the two pasts are still one input.
+
+**Cost.** One more synced round to a majority in every epoch, the file `prepared` on each server, and version 2 of the notice.

@@ -35,6 +35,10 @@ public final class PublishProtocol {
   public static final RpcMethod<Signed, Empty> NOTICE =
       RpcMethod.of(14, "publish-notice", Signed.class, Empty.class, Role.PROXY);
 
+  /** A signed {@link Prepared}, sent to every server. A server keeps the last. */
+  public static final RpcMethod<Signed, Empty> PREPARE =
+      RpcMethod.of(17, "publish-prepare", Signed.class, Empty.class, Role.PROXY);
+
   /** Encoded blocks of one epoch. They are not final until that epoch's manifest says so. */
   public record Blocks(List<byte[]> blocks) {}
 
@@ -53,7 +57,7 @@ public final class PublishProtocol {
       RpcMethod.of(12, "publish-catalog", Signed.class, Empty.class, Role.PROXY);
 
   /**
-   * The newest manifest, catalog and notice that a server has.
+   * The newest manifest, catalog, notice and prepared manifest that a server has.
    *
    * @param catalog {@link #LOST_CATALOG} if it has none, but knows that there was a later one than
    *     the first
@@ -63,7 +67,16 @@ public final class PublishProtocol {
       @Nullable Signed manifest,
       @Nullable Signed catalog,
       @Nullable Signed notice,
-      boolean unconfirmed) {
+      boolean unconfirmed,
+      @Nullable Signed prepared) {
+    public Tip(
+        @Nullable Signed manifest,
+        @Nullable Signed catalog,
+        @Nullable Signed notice,
+        boolean unconfirmed) {
+      this(manifest, catalog, notice, unconfirmed, null);
+    }
+
     public Tip(@Nullable Signed manifest, @Nullable Signed catalog, @Nullable Signed notice) {
       this(manifest, catalog, notice, false);
     }

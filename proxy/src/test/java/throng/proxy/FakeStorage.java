@@ -29,6 +29,7 @@ import throng.net.rpc.Empty;
 import throng.protocol.AdminProtocol;
 import throng.protocol.EpochSummary;
 import throng.protocol.Notice;
+import throng.protocol.Prepared;
 import throng.protocol.PublishProtocol;
 import throng.protocol.ReadProtocol;
 import throng.protocol.Slice;
@@ -43,6 +44,7 @@ public final class FakeStorage {
   private final Map<String, Signed> tips = new HashMap<>();
   private final Map<String, Signed> catalogs = new HashMap<>();
   private final Map<String, Signed> notices = new HashMap<>();
+  private final Map<String, Signed> prepared = new HashMap<>();
 
   private final Map<String, PublishProtocol.Tip> claims = new HashMap<>();
   private boolean refusingNotices;
@@ -71,6 +73,7 @@ public final class FakeStorage {
   public Service serve(NodeContext context) {
     String name = context.self().name();
     context.router().answer(PublishProtocol.NOTICE, signed -> note(name, signed));
+    context.router().answer(PublishProtocol.PREPARE, signed -> prepare(name, signed));
     context.router().answer(PublishProtocol.BLOCKS, sent -> store(name, sent));
     context.router().answer(PublishProtocol.MANIFEST, signed -> store(name, signed));
     context
@@ -158,7 +161,8 @@ public final class FakeStorage {
   }
 
   public PublishProtocol.Tip tip(String server) {
-    return new PublishProtocol.Tip(tips.get(server), catalogs.get(server), notices.get(server));
+    return new PublishProtocol.Tip(
+        tips.get(server), catalogs.get(server), notices.get(server), false, prepared.get(server));
   }
 
   /** Lets another history follow an epoch. A second cloak of any block still fails. */
@@ -242,6 +246,17 @@ public final class FakeStorage {
     return Empty.VALUE;
   }
 
+  private Empty prepare(String server, Signed signed) {
+    Manifest next = Prepared.decode(signed.content()).manifest();
+    checkCopies(next);
+    prepared.merge(
+        server,
+        signed,
+        (old, sent) ->
+            Prepared.decode(old.content()).manifest().previous() < next.epoch() ? sent : old);
+    return Empty.VALUE;
+  }
+
   private static long epochOf(Signed notice) {
     return Notice.decode(notice.content()).epoch();
   }
@@ -270,12 +285,16 @@ public final class FakeStorage {
     return Empty.VALUE;
   }
 
-  private void check(Manifest manifest) {
+  private void checkCopies(Manifest manifest) {
     for (int partition : manifest.blocks().keySet()) {
       Stored block = blocks.get(new Key(manifest.epoch(), partition));
       assertThat(block.servers).as("P1: copies").hasSizeGreaterThanOrEqualTo(Placement.COPIES);
       assertThat(Digest.of(block.bytes)).isEqualTo(manifest.blocks().get(partition));
     }
+  }
+
+  private void check(Manifest manifest) {
+    checkCopies(manifest);
     long newest = manifests.isEmpty() ? Epochs.NONE : manifests.lastKey();
     assertThat(manifest.previous()).as("P4: one unbroken chain").isEqualTo(newest);
     if (newest != Epochs.NONE) {

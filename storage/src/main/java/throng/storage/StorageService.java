@@ -181,6 +181,7 @@ public final class StorageService implements Service {
 
   private void takePublications(Router router) {
     router.on(PublishProtocol.NOTICE, notice -> confirm(store.notices().accept(notice)));
+    router.on(PublishProtocol.PREPARE, manifest -> confirm(store.prepared().accept(manifest)));
     router.answer(
         PublishProtocol.CLOCK, any -> new AdminProtocol.Time(context.loop().wallMillis()));
     router.on(PublishProtocol.BLOCKS, call -> confirm(writes.blocks(call.blocks())));
@@ -197,7 +198,8 @@ public final class StorageService implements Service {
                 store.chain().head(),
                 store.catalogs().forProxies(),
                 store.notices().newest(),
-                !forks.isConfirmed()));
+                !forks.isConfirmed(),
+                store.prepared().newest()));
   }
 
   private PublishProtocol.Fullness makeRoom(PublishProtocol.Expiry expiry) {

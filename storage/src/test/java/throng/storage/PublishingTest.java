@@ -19,6 +19,7 @@ import throng.model.Partitions;
 import throng.model.Signed;
 import throng.net.rpc.Empty;
 import throng.protocol.Notice;
+import throng.protocol.Prepared;
 import throng.protocol.PublishProtocol;
 import throng.protocol.ReadProtocol;
 import throng.protocol.Slice;
@@ -56,6 +57,24 @@ class PublishingTest {
     assertThat(cluster.asProxy(server, PublishProtocol.TIP, Empty.VALUE).notice())
         .usingRecursiveComparison()
         .isEqualTo(highest);
+  }
+
+  @Test
+  void soDoesAPreparedManifestThoughItsParentComesAfterIt() {
+    cluster.publish(2);
+    List<Signed> newestFirst =
+        cluster.releases.all().descendingMap().values().stream()
+            .limit(2)
+            .map(release -> cluster.releases.sign(new Prepared(release.manifest()).encode()))
+            .toList();
+    newestFirst.forEach(each -> cluster.asProxy(server, PublishProtocol.PREPARE, each));
+    server.crash();
+    cluster.device(server).cutPower(server.disk().folder(), cluster.world.random());
+    server.start();
+
+    assertThat(cluster.asProxy(server, PublishProtocol.TIP, Empty.VALUE).prepared())
+        .usingRecursiveComparison()
+        .isEqualTo(newestFirst.get(0));
   }
 
   @Test

@@ -3,6 +3,8 @@ package throng.checker.promise;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Table;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -38,6 +40,7 @@ import throng.net.rpc.RpcMethod;
 import throng.protocol.BlockReader.StoredEpoch;
 import throng.protocol.EpochSummary;
 import throng.protocol.Notice;
+import throng.protocol.Prepared;
 import throng.protocol.PublishProtocol;
 import throng.protocol.ReadProtocol;
 
@@ -69,6 +72,7 @@ public final class TrafficCheck implements Consumer<Message> {
   private final Map<Part, Long> blockMillis = new HashMap<>();
   private final Map<Part, Digest> digests = new HashMap<>();
   private final NavigableMap<Long, Manifest> manifests = new TreeMap<>();
+  private final SetMultimap<Long, Manifest> prepared = HashMultimap.create();
   private final Map<Long, Long> manifestMillis = new HashMap<>();
   private final Map<Long, List<Part>> unanswered = new HashMap<>();
   private final Table<Part, String, Long> syncedMillis = HashBasedTable.create();
@@ -186,6 +190,11 @@ public final class TrafficCheck implements Consumer<Message> {
       Notice notice = Notice.decode(bytes);
       exactly(bytes, notice.encode());
       notices.onNotice(message, notice.epoch());
+    } else if (method == PublishProtocol.PREPARE.id()) {
+      byte[] bytes = request(PublishProtocol.PREPARE, message).content();
+      Prepared prepared = Prepared.decode(bytes);
+      exactly(bytes, prepared.encode());
+      readPrepared(prepared.manifest(), message.millis());
     } else if (method == PublishProtocol.EXPIRY.id()) {
       expiry.onOffer(request(PublishProtocol.EXPIRY, message), message, startMillis);
     } else if (method == PublishProtocol.TIP.id()) {
@@ -243,6 +252,19 @@ public final class TrafficCheck implements Consumer<Message> {
     }
     if (before != null) {
       findings.add(Promise.P6, "epoch %d: storage received two different manifests", epoch);
+    }
+    readPrepared(manifest, millis);
+  }
+
+  /** A manifest that was only prepared may yield to a gap, but to no other cloak. */
+  private void readPrepared(Manifest manifest, long millis) {
+    exactly(manifest.encode(), encodeAnew(manifest));
+    long epoch = manifest.epoch();
+    if (!prepared.put(epoch, manifest)) {
+      return;
+    }
+    if (prepared.get(epoch).stream().filter(each -> !each.gap()).count() > 1) {
+      findings.add(Promise.P6, "epoch %d: storage was shown two cloaks' manifests", epoch);
     }
     if (millis < (epoch + 1) * epochMillis) {
       findings.add(

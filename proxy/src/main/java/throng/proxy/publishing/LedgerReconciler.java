@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import throng.model.Catalog;
 import throng.model.Epochs;
+import throng.model.Manifest;
 import throng.model.Node;
 import throng.model.PrivacyRecords;
 import throng.model.Role;
@@ -164,6 +165,11 @@ public final class LedgerReconciler {
         });
   }
 
+  /** A manifest that this proxy must publish, since a lost ledger may have begun to. */
+  Optional<Manifest> unfinished() {
+    return survey.unfinished().filter(any -> ledgerClient.ledger().leading() && !catalogIsBehind());
+  }
+
   /** Whether the ledger is known to have every catalog and manifest that storage has. */
   public boolean caughtUp() {
     return !survey.isWaiting() && !isBehind();
@@ -245,7 +251,7 @@ public final class LedgerReconciler {
     if (!survey.heardEnough()) {
       return Optional.of("waiting for storage" + survey.lastFailure());
     }
-    if (survey.isWaiting() && dispute().isEmpty()) {
+    if (survey.needsEveryServer() && dispute().isEmpty()) {
       return Optional.of(
           "the ledger is behind storage, and waits for %s, which may have its last manifest; start it, with an empty data/ if its disk is lost, or run 'throng node remove --force'"
               .formatted(String.join(", ", survey.unheard().stream().map(Node::name).toList())));
@@ -253,7 +259,7 @@ public final class LedgerReconciler {
     LedgerState now = ledgerClient.now();
     boolean gapIsDue = noticed() > now.lastEpoch() && !now.recovered() && !awaitsOperator();
     return Optional.of(dispute().orElse("the ledger is behind storage"))
-        .filter(why -> gapIsDue || isBehind());
+        .filter(why -> gapIsDue || !caughtUp());
   }
 
   /** What only an operator can mend, though the proxy does its job meanwhile. */
@@ -332,6 +338,12 @@ public final class LedgerReconciler {
     @Override
     public long lastEpoch() {
       return ledgerClient.now().lastEpoch();
+    }
+
+    @Override
+    public boolean canFollow(Manifest manifest) {
+      return manifest.stamp().filter(stamp -> stamp.version() <= catalog().version()).isPresent()
+          && manifest.fits(catalog(), context.settings().parameters().epochs());
     }
 
     @Override

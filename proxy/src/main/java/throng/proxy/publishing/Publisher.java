@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import throng.model.CatalogPart;
 import throng.model.Epochs;
+import throng.model.Manifest;
 import throng.model.Node;
 import throng.model.Placement;
 import throng.model.Role;
@@ -14,6 +16,7 @@ import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.protocol.Notice;
+import throng.protocol.Prepared;
 import throng.protocol.PublishProtocol;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.LedgerClient;
@@ -118,6 +121,9 @@ public final class Publisher {
       expiryOfferedAt = now;
       offerExpiry();
     }
+    if (now >= notBefore && !publishing) {
+      reconciler.unfinished().ifPresent(this::finish);
+    }
     if (now < notBefore || !reconciler.caughtUp()) {
       return;
     }
@@ -155,10 +161,13 @@ public final class Publisher {
     rehearsed |= !release.blocks().isEmpty();
     Placement placement = new Placement(ledgerClient.catalog(), epochs);
     CompletableFuture<Signed> manifest = sign(release.decision().manifest().encode());
+    CompletableFuture<Signed> prepared = sign(new Prepared(release.decision().manifest()).encode());
     loop.when(
         giveNotice(release)
             .thenCompose(given -> BlockUpload.start(loop, storage, placement, release))
-            .thenCompose(stored -> manifest)
+            .thenCompose(
+                stored -> prepares() ? prepare(prepared) : CompletableFuture.completedFuture(null))
+            .thenCompose(ready -> manifest)
             .thenCompose(signed -> storage.toMajority(PublishProtocol.MANIFEST, signed)),
         done -> {
           publishing = false;
@@ -172,13 +181,44 @@ public final class Publisher {
         });
   }
 
+  private boolean prepares() {
+    return ledgerClient.catalog().get(CatalogPart.CLUSTER_VERSION) >= Prepared.FIRST_VERSION;
+  }
+
+  private CompletableFuture<Void> prepare(CompletableFuture<Signed> prepared) {
+    return prepared.thenCompose(signed -> storage.toMajority(PublishProtocol.PREPARE, signed));
+  }
+
+  /**
+   * Publishes a lost ledger's manifest. The ledger then finds it in storage, and goes on from it.
+   */
+  private void finish(Manifest lost) {
+    publishing = true;
+    loop.when(
+        prepare(sign(new Prepared(lost).encode()))
+            // Any later leader will see it prepared. One that was elected before must not exist.
+            .thenCompose(ready -> ledgerClient.confirmHistory())
+            .thenCompose(confirmed -> sign(lost.encode()))
+            .thenCompose(
+                signed ->
+                    reconciler.unfinished().equals(Optional.of(lost))
+                        ? storage.toMajority(PublishProtocol.MANIFEST, signed)
+                        : CompletableFuture.completedFuture(null))
+            .thenCompose(sent -> reconciler.refresh()),
+        done -> publishing = false,
+        failure -> {
+          publishing = false;
+          backOff(failure);
+        });
+  }
+
   /** One notice covers all that is decided, so releases that queue up share it. */
   private CompletableFuture<Void> giveNotice(Release release) {
     if (release.decision().epoch() <= noticed) {
       return CompletableFuture.completedFuture(null);
     }
     long epoch = ledgerClient.now().lastEpoch();
-    return sign(new Notice(epoch).encode())
+    return sign(new Notice(epoch, prepares()).encode())
         .thenCompose(signed -> storage.toMajority(PublishProtocol.NOTICE, signed))
         // Any later ledger will see the notice. One that began before it must not exist.
         .thenCompose(given -> ledgerClient.confirmHistory())

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,9 @@ final class StorageSurvey {
     /** The ledger's newest epoch. */
     long lastEpoch();
 
+    /** Whether the catalog that a manifest was made under is known. */
+    boolean canFollow(Manifest manifest);
+
     /** Takes each answer's catalog, even from a server whose epochs are not to be believed yet. */
     void onCatalog(Node server, StorageHighWatermark shown);
 
@@ -62,6 +66,9 @@ final class StorageSurvey {
   /** Those that have answered since this proxy was elected, perhaps by voters with old disks. */
   private Set<String> heardSinceElection = new HashSet<>();
 
+  /** What those that have answered in this round have prepared. */
+  private Preparations preparations = new Preparations(this::isMajority);
+
   private @Nullable Verified lastVerified;
   private @Nullable Manifest newest;
   private long noticed = Epochs.NONE;
@@ -84,6 +91,7 @@ final class StorageSurvey {
   /** Begins a round: earlier answers no longer count. */
   void newRound() {
     heard = new HashSet<>();
+    preparations = new Preparations(this::isMajority);
     recount();
   }
 
@@ -134,7 +142,25 @@ final class StorageSurvey {
 
   /** A manifest on a single server is final too, so a lost epoch is a gap only if none has it. */
   boolean isWaiting() {
-    return !heardEnough || (noticed > owner.lastEpoch() && !unheard().isEmpty());
+    return !heardEnough || unfinished().isPresent() || needsEveryServer();
+  }
+
+  boolean needsEveryServer() {
+    return noticed > owner.lastEpoch()
+        && !unheard().isEmpty()
+        && !preparations.noneAfter(settled())
+        && unfinished().isEmpty();
+  }
+
+  /** The manifest that a lost ledger had begun to publish, and that must be published first. */
+  Optional<Manifest> unfinished() {
+    return heardEnough && noticed > owner.lastEpoch()
+        ? preparations.onlyAfter(settled(), newest).filter(owner::canFollow)
+        : Optional.empty();
+  }
+
+  private long settled() {
+    return Math.max(owner.lastEpoch(), newest == null ? Epochs.NONE : newest.epoch());
   }
 
   /** Whether all have answered in this round, or a majority did a while ago. */
@@ -210,11 +236,13 @@ final class StorageSurvey {
 
   private void ask(Node server) {
     List<Set<String>> rounds = List.of(heard, heardSinceElection);
+    Preparations ofThisRound = preparations;
     loop.when(
         read(server),
         shown -> {
           asking.remove(server.name());
           rounds.forEach(round -> round.add(server.name()));
+          ofThisRound.note(server.name(), shown);
           learn(shown);
         },
         failure -> {

@@ -11,6 +11,7 @@ import throng.model.Manifest;
 import throng.model.PublisherKeys;
 import throng.model.Signed;
 import throng.protocol.Notice;
+import throng.protocol.Prepared;
 import throng.protocol.PublishProtocol.Tip;
 
 /**
@@ -19,6 +20,8 @@ import throng.protocol.PublishProtocol.Tip;
  *
  * @param lostCatalog it has none, but knows that there was a later one than the first
  * @param noticed the epoch of the newest {@link Notice}, or {@link Epochs#NONE}
+ * @param prepares whether that notice says so, and what was prepared is believed
+ * @param prepared the last manifest that was about to be published
  * @param unproven what it has that is not believed
  */
 public record StorageHighWatermark(
@@ -26,6 +29,8 @@ public record StorageHighWatermark(
     Optional<Catalog> catalog,
     boolean lostCatalog,
     long noticed,
+    boolean prepares,
+    Optional<Manifest> prepared,
     Unproven unproven) {
 
   /**
@@ -41,14 +46,19 @@ public record StorageHighWatermark(
   public static StorageHighWatermark in(Tip tip, PublisherKeys keys) {
 
     Signed signed = tip.catalog();
-    Optional<Catalog> catalog =
-        genuine(signed, new PublisherKeys(keys.current(), List.of()), Catalog::decode);
+    PublisherKeys current = new PublisherKeys(keys.current(), List.of());
+    Optional<Catalog> catalog = genuine(signed, current, Catalog::decode);
+    Optional<Notice> notice = genuine(tip.notice(), keys, Notice::decode);
+    Optional<Prepared> prepared = genuine(tip.prepared(), current, Prepared::decode);
     Optional<Manifest> manifest = genuine(tip.manifest(), keys, Manifest::decode);
     return new StorageHighWatermark(
         manifest,
         catalog,
         signed != null && catalog.isEmpty() && (signed.content().length == 0 || keys.isOwn(signed)),
-        genuine(tip.notice(), keys, Notice::decode).map(Notice::epoch).orElse(Epochs.NONE),
+        notice.map(Notice::epoch).orElse(Epochs.NONE),
+        notice.filter(Notice::prepares).isPresent()
+            && (tip.prepared() == null || prepared.isPresent()),
+        prepared.map(Prepared::manifest),
         new Unproven(
             keys.readRetired(signed, Catalog::decode),
             keys.readRetired(tip.manifest(), Manifest::decode)
@@ -58,7 +68,8 @@ public record StorageHighWatermark(
   }
 
   public StorageHighWatermark with(Optional<Catalog> other) {
-    return new StorageHighWatermark(manifest, other, lostCatalog, noticed, unproven);
+    return new StorageHighWatermark(
+        manifest, other, lostCatalog, noticed, prepares, prepared, unproven);
   }
 
   /** The manifest's epoch, or {@link Epochs#NONE}. */

@@ -9,14 +9,20 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Verdict;
 import throng.model.Catalog;
 import throng.model.ClockSource;
+import throng.model.Manifest;
 import throng.model.Node;
 import throng.model.Role;
 import throng.model.Signed;
@@ -268,11 +274,8 @@ class LostHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ops-13: it must wait, since the dead server may have the epoch's manifest",
-      withExceptions = AssertionError.class)
   void sealingGoesOnAfterALostLedgerThoughOneServerIsDead() {
-    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.WALL);
     loseTheLedgerAt(PublishProtocol.BLOCKS, cluster, cluster.world.nowMillis());
     cluster.storage.get(0).crash();
     int published = cluster.archive.manifests().size();
@@ -281,6 +284,58 @@ class LostHistoryTest {
     cluster.world.runFor(30_000);
 
     assertThat(cluster.archive.manifests()).hasSizeGreaterThan(published);
+  }
+
+  /** Storage's stand-in fails at a second manifest of an epoch, or a fork of the chain. */
+  @ParameterizedTest
+  @EnumSource(ClockSource.class)
+  void aManifestThatOnlyTheDeadServerHasIsPublishedAgain(ClockSource clock) {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, clock);
+    String only = loseTheLedgerAt(PublishProtocol.MANIFEST, cluster, cluster.world.nowMillis());
+    cluster.world.machine(only).crash();
+    cluster.storage.forEach(server -> cluster.archive.forgetManifests(server.name()));
+    Manifest lost = cluster.archive.manifests().get(0);
+
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.world.runFor(30_000);
+    if (clock == ClockSource.FEED) {
+      cluster.reopen(lost.epoch());
+    }
+
+    assertThat(cluster.archive.manifests()).hasSizeGreaterThan(1).startsWith(lost);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void ledgersThatAreLostInTurnBesideOtherDeadServersMakeOneChain(int seed) {
+    ProxyCluster cluster = ProxyCluster.withDefaults(seed, 3, 10_000, ClockSource.WALL);
+    Random random = new Random(seed);
+    List<RpcMethod<?, ?>> steps =
+        List.of(PublishProtocol.NOTICE, PublishProtocol.PREPARE, PublishProtocol.MANIFEST);
+    AtomicInteger callsLeft = new AtomicInteger();
+    cluster.world.tap(call -> callsLeft.addAndGet(steps.contains(call.method()) ? -1 : 0));
+    cluster.world.runFor(30_000);
+    for (int disaster = 0; disaster < 8; disaster++) {
+      SimMachine<?> dead = cluster.storage.get(random.nextInt(cluster.storage.size()));
+      dead.crash();
+      callsLeft.set(1 + random.nextInt(14));
+      for (int waited = 0; callsLeft.get() > 0 && waited < 20_000; waited++) {
+        cluster.world.runFor(1);
+      }
+      // The calls that are under way reach only some of the servers.
+      cluster.storage.stream().filter(any -> random.nextBoolean()).forEach(SimMachine::crash);
+      ReconcilingTest.loseTheLedger(cluster);
+      cluster.storage.stream().filter(server -> !server.isUp()).forEach(SimMachine::start);
+      cluster.proxies.forEach(SimMachine::start);
+    }
+    int published = cluster.archive.manifests().size();
+    cluster.world.runFor(30_000);
+
+    assertThat(cluster.archive.manifests()).hasSizeGreaterThan(published);
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 10));
   }
 
   /** As if the members that are lost had decided an epoch otherwise, and begun to publish it. */

@@ -64,6 +64,8 @@ class CatalogArbiterTest {
             Optional.of(catalog),
             false,
             Epochs.NONE,
+            false,
+            Optional.empty(),
             StorageHighWatermark.Unproven.NOTHING),
         first);
   }

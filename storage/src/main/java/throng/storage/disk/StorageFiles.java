@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
  * <pre>
  * catalog              the newest signed catalog
  * notice               the newest signed notice
+ * prepared             the last manifest that was about to be published
  * SPAN.manifest-log    manifests as they arrive     then  SPAN.manifests
  * SPAN.block-log       blocks as they arrive        then  SPAN.PARTITION.segment
  * quarantine/N/        files of another history
@@ -39,6 +40,10 @@ public record StorageFiles(Path root) {
 
   public Path notice() {
     return root.resolve("notice");
+  }
+
+  public Path prepared() {
+    return root.resolve("prepared");
   }
 
   /** Where a file is written before it takes its name. Only one is written at a time. */

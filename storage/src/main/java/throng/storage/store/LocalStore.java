@@ -29,6 +29,7 @@ public record LocalStore(
     DiskWriter disk,
     CatalogStore catalogs,
     NoticeStore notices,
+    NoticeStore prepared,
     ManifestChain chain,
     BlockStore blockStore) {
   /** Reads the catalog, the manifests, and the blocks of unfinished spans. */
@@ -57,7 +58,13 @@ public record LocalStore(
         files, ManifestLogs.read(disk, files, damage, context.publisherKeys(), catalogs.after(-1)));
     VersionOneGrid.check(chain, frames, ParameterCheck.isRecorded(context.data()));
     blockStore.recover(files);
-    return new LocalStore(disk, catalogs, new NoticeStore(folder, disk, damage), chain, blockStore);
+    return new LocalStore(
+        disk,
+        catalogs,
+        NoticeStore.ofNotices(folder, disk, damage),
+        NoticeStore.ofPrepared(folder, disk, damage),
+        chain,
+        blockStore);
   }
 
   public ReadProtocol.Seen seen() {

@@ -5,30 +5,58 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import throng.model.Format;
 import throng.model.FormatException;
 import throng.model.Output;
 import throng.model.Signed;
 import throng.protocol.Notice;
+import throng.protocol.Prepared;
 import throng.storage.disk.DamageListener;
 import throng.storage.disk.DiskWriter;
 import throng.storage.disk.StorageFiles;
 
 /**
- * Keeps the newest {@link Notice} for the proxies, who check its signature when they take it back.
+ * Keeps the newest {@link Notice}, or the last {@link Prepared}, for the proxies, who check its
+ * signature when they take it back.
  */
 public final class NoticeStore {
   private static final Format FORMAT = new Format("signed notice", "THSN", 1);
 
   private final Path file;
+  private final ToLongFunction<Signed> epochOf;
+  private final ToLongFunction<Signed> coveredBy;
   private final DiskWriter disk;
   private final DamageListener damage;
   private @Nullable Signed newest;
   private boolean stored;
 
-  NoticeStore(StorageFiles folder, DiskWriter disk, DamageListener damage) {
-    this.file = folder.notice();
+  /** Keeps the one with the highest epoch. */
+  static NoticeStore ofNotices(StorageFiles folder, DiskWriter disk, DamageListener damage) {
+    ToLongFunction<Signed> epoch = signed -> Notice.decode(signed.content()).epoch();
+    return new NoticeStore(folder.notice(), epoch, epoch, disk, damage);
+  }
+
+  /** Keeps the last to arrive, unless the one that it has shows that epoch to be published. */
+  static NoticeStore ofPrepared(StorageFiles folder, DiskWriter disk, DamageListener damage) {
+    return new NoticeStore(
+        folder.prepared(),
+        signed -> Prepared.decode(signed.content()).manifest().epoch(),
+        signed -> Prepared.decode(signed.content()).manifest().previous(),
+        disk,
+        damage);
+  }
+
+  private NoticeStore(
+      Path file,
+      ToLongFunction<Signed> epochOf,
+      ToLongFunction<Signed> coveredBy,
+      DiskWriter disk,
+      DamageListener damage) {
+    this.file = file;
+    this.epochOf = epochOf;
+    this.coveredBy = coveredBy;
     this.disk = disk;
     this.damage = damage;
     try {
@@ -51,8 +79,8 @@ public final class NoticeStore {
 
   /** Completes once this notice, or a newer one, is on disk. */
   public CompletableFuture<?> accept(Signed signed) {
-    long epoch = Notice.decode(signed.content()).epoch();
-    if (newest == null || epoch > Notice.decode(newest.content()).epoch()) {
+    long epoch = epochOf.applyAsLong(signed);
+    if (newest == null || epoch > coveredBy.applyAsLong(newest)) {
       newest = signed;
     }
     return write(newest);

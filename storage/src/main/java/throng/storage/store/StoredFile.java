@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import throng.storage.disk.StorageFiles;
 
-/** One of a server's files. Only a segment has a partition, and two kinds have no span. */
+/** One of a server's files. Only a segment has a partition, and three kinds have no span. */
 public record StoredFile(Kind kind, long span, int partition) {
   private static final long MIN_LOOK_MILLIS = 30_000;
   private static final long LOOK_MILLIS_A_FILE = 50;
@@ -13,6 +13,7 @@ public record StoredFile(Kind kind, long span, int partition) {
   enum Kind {
     CATALOG,
     NOTICE,
+    PREPARED,
     MANIFEST_LOG,
     MANIFESTS,
     BLOCK_LOG,
@@ -31,6 +32,9 @@ public record StoredFile(Kind kind, long span, int partition) {
     }
     if (store.notices().hasFile()) {
       files.add(new StoredFile(Kind.NOTICE, 0));
+    }
+    if (store.prepared().hasFile()) {
+      files.add(new StoredFile(Kind.PREPARED, 0));
     }
     ManifestFiles manifests = store.chain().files();
     for (long span : manifests.spans().descendingSet()) {
@@ -58,6 +62,7 @@ public record StoredFile(Kind kind, long span, int partition) {
     return switch (kind) {
       case CATALOG -> folder.catalog();
       case NOTICE -> folder.notice();
+      case PREPARED -> folder.prepared();
       case MANIFEST_LOG -> folder.manifestLog(span);
       case MANIFESTS -> folder.manifests(span);
       case BLOCK_LOG -> folder.blockLog(span);
@@ -69,6 +74,7 @@ public record StoredFile(Kind kind, long span, int partition) {
     return switch (kind) {
       case CATALOG -> store.catalogs().check();
       case NOTICE -> store.notices().check();
+      case PREPARED -> store.prepared().check();
       case MANIFEST_LOG -> store.chain().files().checkLog(span);
       case MANIFESTS -> store.chain().files().checkSealed(span);
       case BLOCK_LOG -> store.blockStore().checkLog(span);
