@@ -10,4 +10,7 @@
 
 **Tests.** `aMovedPlaceWhoseNewIdIsTakenKeepsItsOldOne` and `aPlacesFormerNameNeverBecomesAnothersId` failed first.
 
+That fix let the first of two namesakes win over the one on the same ground, as another model tester showed. Neighbours in a renumbered file had always swapped ids so.
+Name and ground now come before id and ground, and a shared wall is no shared ground. `namesakesAndNeighboursKeepTheIdsOfTheirOwnGround` failed first.
+
 **Cost.** A new place that takes a renamed one's former name needs an id.

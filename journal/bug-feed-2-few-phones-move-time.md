@@ -252,6 +252,9 @@ The tester's own file still asked for the printed command. Its 25 fast phones we
 **Fix.** The 4% of phones with the most reports have no say in whether a step is busy. They still count where a fading crowd is followed, and where k phones prove a longer recording.
 Trimming the last 2% of the names would cut a long file's true end if its crowd halves there; that is reasoned, not run.
 
-**Tests.** In `ThinCrowdTest`, `aSmallFleetOfFastClocksBesideRidersNeedsNoOption` and `norDoesAnyFleetOfUpToTwoPhonesInAHundred` failed first. `aNightShiftThatOutlastsAFadingCrowdIsCounted` guards true files.
+**Tests.** In `ThinCrowdTest`, `aSmallFleetOfFastClocksBesideRidersNeedsNoOption` and `norDoesAnyFleetWithUnderATenthOfTheRows` failed first. `aNightShiftThatOutlastsAFadingCrowdIsCounted` guards true files.
 
-**Cost.** If a crowd stops at once, and a fleet of under 2% of the phones that joined late goes on, the fleet's later rows are taken for wrong clocks. Before, `feed` asked.
+The first fix had no bound on the reports, and took a quarter of a model tester's true file for wrong clocks. Such a file is the same whether its fleet's clocks are right or wrong, so `feed` asks if over a tenth of the reports lie to one side.
+`aShiftWithOverATenthOfTheRowsIsNeverDroppedUnasked` holds that.
+
+**Cost.** If a crowd starts or stops at once, a smaller fleet's rows beyond it are taken for wrong clocks, and `feed` says how many. Before, it asked.

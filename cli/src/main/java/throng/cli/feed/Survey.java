@@ -127,7 +127,7 @@ final class Survey {
     }
     if (!whole.equals(span)) {
       throw new TimeInDoubt(
-          "over 2%% of the phones report outside its busy time, %s to %s, and may have wrong clocks"
+          "over 2%% of the phones, or a tenth of the rows, are outside its busy time, %s to %s, and may have wrong clocks"
               .formatted(epochs.start(span.first()), epochs.start(span.last() + 1)),
           whole,
           span,
@@ -355,7 +355,8 @@ final class Survey {
                   each -> side.contains(each.core().first()) || side.contains(each.core().last()))
               .toList();
       if (isCrowd(new Attendance(strays, window).peak())
-          && exceedsWrongClocks(strays.size(), tracks.size())) {
+          && (exceedsWrongClocks(strays.size(), tracks.size())
+              || reports(strays) * FEW_ONE_IN > reports(tracks))) {
         whole = whole.with(crowdsSpan(strays));
       }
     }

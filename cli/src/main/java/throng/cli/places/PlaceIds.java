@@ -2,6 +2,7 @@ package throng.cli.places;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,21 +79,21 @@ final class PlaceIds {
   }
 
   /**
-   * The place that this draws again: it had this name and one of them has no id of its own, or it
-   * had this id or name on this ground.
+   * The place that this draws again. It shares two of id, name and ground. The name alone will do
+   * if only one place had it, and one of the two has no id of its own.
    */
   private Optional<Place> earlier(Named place, Geometry shape) {
-    return known.find(place.id()).stream()
-        .filter(old -> old.code().equals(place.id()))
-        .filter(old -> old.name().equals(place.name()) || (isRetired(old) && overlaps(old, shape)))
-        .findFirst()
-        .or(
-            () ->
-                known.find(place.name()).stream()
-                    .filter(old -> isRetired(old) && names.count(place.name()) == 1)
-                    .filter(
-                        old -> old.code().isEmpty() || !isFree(place.id()) || overlaps(old, shape))
-                    .findFirst());
+    List<Place> byId =
+        known.find(place.id()).stream().filter(old -> old.code().equals(place.id())).toList();
+    List<Place> byName = names.count(place.name()) == 1 ? known.find(place.name()) : List.of();
+    return Streams.concat(
+            byId.stream().filter(old -> old.name().equals(place.name())),
+            Streams.concat(byName.stream(), byId.stream())
+                .filter(old -> isRetired(old) && overlaps(old, shape)),
+            byName.stream()
+                .filter(old -> isRetired(old) && byName.size() == 1)
+                .filter(old -> old.code().isEmpty() || !isFree(place.id())))
+        .findFirst();
   }
 
   private static boolean isRetired(Place place) {
@@ -100,6 +101,7 @@ final class PlaceIds {
   }
 
   private static boolean overlaps(Place old, Geometry shape) {
-    return new PlaceShapes(List.of(old)).all().get(0).outline().intersects(shape);
+    Geometry outline = new PlaceShapes(List.of(old)).all().get(0).outline();
+    return outline.intersects(shape) && !outline.touches(shape);
   }
 }

@@ -185,14 +185,15 @@ class ThinCrowdTest extends Recordings {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void norDoesAnyFleetOfUpToTwoPhonesInAHundred(boolean mixed) throws TimeInDoubt {
+  void norDoesAnyFleetWithUnderATenthOfTheRows(boolean mixed) throws TimeInDoubt {
     int[] errors = {40, 120, 500, 3600, 86_400, YEAR, -40, -120, -500, -3600, -86_400, -YEAR};
     for (int error : errors) {
       reports.clear();
       names = 0;
       int seconds = 300 * random.nextInt(2, 5);
       trips(random.nextInt(300, 800), 0, seconds);
-      for (long phone = 1; phone <= names / 50; phone++) {
+      long fleet = Math.min(names / 50, reports.size() / seconds);
+      for (long phone = 1; phone <= fleet; phone++) {
         double first = (mixed && phone % 2 == 0 ? -error : error) + random.nextDouble(10);
         for (int at = 0; at < seconds; at += 10) {
           reports.add(new Report(first + at, -phone));
@@ -205,6 +206,16 @@ class ThinCrowdTest extends Recordings {
           .as("off by %d s", error)
           .isEqualTo(new Span(NOW, NOW + seconds / 10 - 1));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"150, -1500", "100, 1800"})
+  void aShiftWithOverATenthOfTheRowsIsNeverDroppedUnasked(int phones, int from) {
+    trips(600, 0, 1800);
+    steady(phones, from, from + 1500, 10);
+    send();
+
+    assertThat(cluster.fails() || cluster.refused.isEmpty()).isTrue();
   }
 
   @Test

@@ -317,6 +317,17 @@ class PlaceFileTest {
         .withMessageContaining("the place with the id 2");
   }
 
+  @Test
+  void namesakesAndNeighboursKeepTheIdsOfTheirOwnGround() throws IOException {
+    add("id,name,lat,lon\n1,Zoo,45,10\n2,Station,45,10.1\n3,Station,45,10.2\n");
+    add("id,name,lat,lon\n4,West,45.1,10.1\n5,East,45.1,10.101\n");
+    known.subList(1, 5).replaceAll(place -> place.retiredAt(5));
+
+    assertThat(add("id,name,lat,lon\n1,Station,45,10.2\n").keySet()).containsExactly("3");
+    assertThat(add("id,name,lat,lon\n4,East,45.1,10.101\n5,West,45.1,10.1\n").keySet())
+        .containsExactly("5", "4");
+  }
+
   private Map<String, PlaceDefinition> add(String text, String... options) throws IOException {
     var places = read(Files.writeString(folder.resolve("places"), text), options);
     places.forEach((id, place) -> known.add(place.toPlace(known.size() + 1, id, 0)));
