@@ -67,6 +67,25 @@ class StarvedStandbysTest {
     loseAfter(3, cluster.proxies.get(lost));
   }
 
+  /** Copying its tables would take over an epoch. */
+  @ParameterizedTest
+  @CsvSource({"false, 2600", "true, 2600"})
+  void aProxyThatStallsAtACloseMakesNoLaterEpochLate(boolean leads, int millis) {
+    world.throttle(followers.get(0).name(), followers.get(1).name(), 100_000);
+    followers.forEach(follower -> world.throttle(follower.name(), leader.name(), 100_000));
+    SimMachine<?> stalled = leads ? leader : followers.get(0);
+    runTo(2, 9000);
+    stalled.pause();
+    world.schedule(millis, stalled::resume);
+    world.schedule(900, () -> cluster.sendCrowd(feed, 2000, world.nowMillis()));
+
+    for (int epoch = 3; epoch < 6; epoch++) {
+      runTo(epoch, 15_000);
+      assertThat(cluster.archive.hasBlocksOf(FIRST + epoch)).as("epoch %d", epoch).isTrue();
+    }
+    loseAfter(5, followers.get(1));
+  }
+
   private static boolean isStandbys(Object result) {
     return result instanceof EpochScanner.Output scan && scan.tallies().isEmpty();
   }

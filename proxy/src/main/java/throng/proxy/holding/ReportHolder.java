@@ -8,6 +8,7 @@ import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -75,6 +76,9 @@ public final class ReportHolder {
   private long frozenThrough = Epochs.NONE;
   private final StallDetector stalls;
 
+  /** Those of the last decision. They are served for as long as some work keeps them. */
+  private @Nullable HeldEpoch decidedReports;
+
   /** The share that the newest tables kept, until the shedder has been told their size. */
   private OptionalInt unmeasuredShare = OptionalInt.empty();
 
@@ -115,8 +119,7 @@ public final class ReportHolder {
     router.answer(ProxyProtocol.HOLD, this::hold);
     router.answer(ProxyProtocol.FREEZE, this::freeze);
     router.answer(
-        ProxyProtocol.PULL,
-        pull -> new Batch(pull.epoch(), existing(pull.epoch()).reports().parcels(pull)));
+        ProxyProtocol.PULL, pull -> new Batch(pull.epoch(), reportsOf(pull.epoch()).parcels(pull)));
     router.on(
         ProxyProtocol.RELAY,
         relayed -> peers.work(relayed.source(), ProxyProtocol.PULL, relayed.pull()));
@@ -125,8 +128,7 @@ public final class ReportHolder {
         ProxyProtocol.MIRROR,
         mirror -> frozen(mirror.epoch()).mirror(mirror).thenApply(done -> Empty.VALUE));
 
-    router.answer(
-        ProxyProtocol.LIST_PARCELS, mirror -> existing(mirror.epoch()).reports().list(mirror));
+    router.answer(ProxyProtocol.LIST_PARCELS, mirror -> reportsOf(mirror.epoch()).list(mirror));
     router.answer(ProxyProtocol.FETCH_TALLIES, request -> existing(request.epoch()).fetch(request));
   }
 
@@ -235,6 +237,7 @@ public final class ReportHolder {
       return;
     }
     decidedThrough = decision.epoch();
+    Decision before = lastDecision;
     lastDecision = decision;
     activity.onDecided();
     if (!decision.manifest().gap() && decision.manifest().totals() instanceof EpochTotals.V2) {
@@ -253,11 +256,30 @@ public final class ReportHolder {
                       decision,
                       shard -> tallier.stoodByWithParcels(shard, decision.shards().get(shard)),
                       shard -> make(tallier, decision, List.of(shard), true)));
+      decidedReports = tallier.reports();
+      if (before != null) {
+        fetchMissed(tallier, before, decision);
+      }
     } else {
       fetcher.follow(decision, null);
     }
     sources.onDecided(decision);
     forgetThrough(decision.epoch());
+  }
+
+  /** Makes the tables of the shards for which a decision has replaced this proxy. */
+  @SuppressWarnings("FutureReturnValueIgnored") // If it fails, the tables are copied.
+  private void fetchMissed(Tallier tallier, Decision before, Decision decision) {
+    IntPredicate isBehind =
+        shard ->
+            decidedThrough == decision.epoch()
+                && before.shards().get(shard).holders().contains(self)
+                && !decision.shards().get(shard).holders().contains(self)
+                && tables.find(shard, decision.shards().get(shard).base()).isPresent()
+                && !runner.isFarBehind(false);
+    MissedParcels missed =
+        new MissedParcels(loop, tallier, isBehind, shards -> make(tallier, decision, shards, true));
+    tallier.reports().retaining(() -> missed.fetch(decision));
   }
 
   private void make(Tallier tallier, Decision decision, List<Integer> shards, boolean mayScan) {
@@ -377,6 +399,12 @@ public final class ReportHolder {
             geography.get(task.terms().rules(), task.terms().catalog()),
             (unreached, indexed) -> unreached)
         .thenCompose(unreached -> shedder.timingTally(epoch, tallier.tally(task, unreached)));
+  }
+
+  private HeldEpoch reportsOf(long epoch) {
+    return decidedReports != null && decidedReports.epoch() == epoch && !decidedReports.isReleased()
+        ? decidedReports
+        : existing(epoch).reports();
   }
 
   private Tallier existing(long epoch) {
