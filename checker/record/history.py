@@ -76,6 +76,13 @@ class History:
             for e in np.unique(self.epoch[counted])
         }
 
+    def may_have_switched_off(self, time):
+        """A deploy that closes its old run and lacks some phones is in doubt for a while."""
+        return any(
+            re.match(r"deploy:\w+:[1-9]", fault["spec"]) and 0 < time - fault["healed"] < 360
+            for fault in self.faults
+        )
+
     def read_reports(self):
         reports = self.reports = self.record["reports"]
         self.phone, self.time = reports[:, PHONE].astype(int), reports[:, TIME]

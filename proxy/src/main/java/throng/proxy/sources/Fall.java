@@ -18,6 +18,8 @@ public final class Fall {
   /** The usual number follows a night's switching off, and neither a surge nor an outage. */
   static final double DRIFT_A_MINUTE = 0.02;
 
+  static final Failure FAILURE = new Failure(SourceRule.FALLEN, Failure.WHOLE, Double.NaN);
+
   /** A small source gains and loses so many deviations of its phones by chance. */
   private static final double DEVIATIONS = 4;
 
@@ -67,7 +69,7 @@ public final class Fall {
     boolean unexplained = fewer && fell(usual.heard, heard);
     // A fault explains the phones that go during it, and not those that had gone before.
     if (blind ? before.fails(SourceRule.FALLEN) : unexplained) {
-      findings.fail(new Failure(SourceRule.FALLEN, Failure.WHOLE, Double.NaN));
+      findings.fail(FAILURE);
       return usual;
     }
     return fewer && !blind ? new Usual(counted, usual.heard) : usual;

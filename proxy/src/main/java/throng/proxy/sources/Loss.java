@@ -64,7 +64,7 @@ record Loss(
     double lost = then.phones() - then.moved() - state.phones();
     // A new neighbour's phones make up the number, but are not those that are missing.
     if (state.parts().stream().anyMatch(part -> part.handover() != null)
-        && new PhoneBalance(subject).phonesOfEmptiedTiles() > 2 * Math.max(0, lost)) {
+        && new SourceGround(subject).emptied() > 2 * Math.max(0, lost)) {
       return Optional.empty();
     }
     if (lost <= 0) {

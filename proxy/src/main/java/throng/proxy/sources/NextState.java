@@ -11,6 +11,7 @@ import throng.proxy.phones.PhoneTable;
 import throng.proxy.sources.EpochFacts.Tally;
 import throng.proxy.sources.SourceState.Marks;
 import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.SourceNews.PartId;
 
 /** Works out what the ledger keeps of a source that has been judged, if anything. */
 final class NextState {
@@ -61,7 +62,7 @@ final class NextState {
    * @param room whether the catalog can take another
    */
   Optional<SourceState> state(boolean listed, boolean room, Patches patches) {
-    Marks marks = marks();
+    Marks marks = marks(reached(listed, patches));
     // Under a long carry, a stray's phones stand for longer than it takes to be established.
     boolean lasting =
         marks.largeSince() <= facts.epoch()
@@ -71,14 +72,20 @@ final class NextState {
     long heard = judge.rhythm == null ? Long.MAX_VALUE : judge.rhythm.arrivalMillis();
     boolean stray = !listed && before.baseline() == null && marks.awaitedThrough() < facts.epoch();
     boolean over = facts.replay() && before.parts().stream().allMatch(Part::ended);
-    if ((stray && facts.probationSince(heard)) || (over && facts.carrySince(heard))) {
+    boolean stopped = stray && facts.probationSince(heard);
+    boolean died =
+        stopped
+            && room
+            && marks.reached() != null
+            && !before.parts().stream().allMatch(this::wasTrial);
+    if ((stopped && !died) || (over && facts.carrySince(heard))) {
       return Optional.empty();
     }
     return Optional.of(
         new SourceState(
             before.name(),
             certificate(),
-            listed || (room && (sound || lasting)),
+            listed || died || (room && (sound || lasting)),
             phones,
             failures,
             failing(baseline),
@@ -101,6 +108,7 @@ final class NextState {
   private boolean failing(@Nullable Baseline baseline) {
     return judge.interruption != null
         || handingOver()
+        || NewGround.isFilling(subject, judge.parts)
         || (!sound
             && baseline != null
             && facts.millisSince(baseline.epoch()) < PhoneTable.MISSING_MILLIS
@@ -124,7 +132,29 @@ final class NextState {
             >= (facts.probationEpochs() - 1) * facts.epochMillis();
   }
 
-  private Marks marks() {
+  /** Where a source that is not yet established has its phones. Those that run out stay there. */
+  private @Nullable Shares reached(boolean listed, Patches patches) {
+    boolean sends = !subject.declared().withRows().isEmpty();
+    if (!facts.keepsTrends() || facts.replay() || (listed && sends)) {
+      return null;
+    }
+    Shares last = before.marks().reached();
+    boolean changed = sends || last == null || subject.count().moved() > subject.count().ranOut();
+    return !listed && changed && facts.census() && facts.tally() == Tally.WHOLE
+        ? Shares.ofAll(subject, patches)
+        : last;
+  }
+
+  /** Whether it ended as a trial does. A JSON client can't close, so its trial must be brief. */
+  private boolean wasTrial(Part part) {
+    return part.closed()
+        || part.first() == null
+        || part.rhythm() == null
+        || (part.id().id() == PartId.REQUESTS
+            && part.rhythm().arrivalMillis() - part.first().arrivalMillis() < facts.epochMillis());
+  }
+
+  private Marks marks(@Nullable Shares reached) {
     Marks last = before.marks();
     SourceCount count = subject.count();
     long awaited = last.awaitedThrough();
@@ -153,13 +183,14 @@ final class NextState {
                     / subject.received()),
         judge.usual,
         trend(),
-        judge.opening);
+        judge.opening,
+        reached);
   }
 
   private @Nullable Trend trend() {
     return facts.gap() || !facts.keepsTrends()
         ? before.marks().trend()
-        : subject.trend().plus(subject);
+        : subject.trend().plus(subject, judge.parts);
   }
 
   private double mean(double mean, double now) {
@@ -181,7 +212,8 @@ final class NextState {
 
   private @Nullable Baseline baseline(Patches patches, @Nullable Trend trend) {
     Baseline last = before.baseline();
-    boolean calm = judge.interruption == null && !handingOver();
+    boolean calm =
+        judge.interruption == null && !handingOver() && !NewGround.isFilling(subject, judge.parts);
     if (sound && (calm || last == null || last.shares() == null)) {
       boolean counted = facts.census() && facts.leastAdmitted() == facts.admitted();
       Shares kept = last == null ? null : last.shares();

@@ -1,5 +1,7 @@
 package throng.proxy.sources;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +65,8 @@ final class PartsJudge {
     Part.Handover open = part.handover();
     if (open != null) {
       parts.putIfAbsent(
-          open.from().id(), open.from().handingOver(false, open.phones(), open.through()));
+          open.from().id(),
+          open.from().handingOver(false, open.phones(), open.through(), open.terms()));
     }
   }
 
@@ -74,8 +77,31 @@ final class PartsJudge {
       // A part that never had a row has no phones to miss.
       parts.values().removeIf(part -> part.rhythm() == null && !named.contains(part.id()));
     }
-    named.forEach(id -> parts.computeIfAbsent(id, Part::unheard));
+    named.stream()
+        .sorted(Comparator.comparingLong(PartId::id))
+        .filter(id -> !parts.containsKey(id))
+        .forEach(id -> parts.put(id, renamedOrNew(id)));
     declared.withRows().forEach(each -> parts.computeIfAbsent(each.part(), Part::unheard));
+  }
+
+  /**
+   * A partition's name gets that of its log with cluster version 6, or when its feed is upgraded.
+   */
+  private Part renamedOrNew(PartId id) {
+    Part old = parts.get(new PartId(id.source(), true, (int) id.id()));
+    if (old == null
+        || subject.declared().namedParts().contains(old.id())
+        || !subject.declared().of(old.id()).isEmpty()) {
+      return Part.unheard(id);
+    }
+    // Rows that come after its feed has been away may be another feed's.
+    if (old.handover() != null
+        || (flow.pastMaxDelay(requireNonNullElse(old.declaredMillis(), 0L))
+            && Declared.sum(subject.declared().of(id), Account::received) > 0)) {
+      return Part.unheard(id);
+    }
+    parts.remove(old.id());
+    return old.as(id);
   }
 
   private Part advance(Part part) {
@@ -91,10 +117,12 @@ final class PartsJudge {
     boolean ended =
         facts.replay()
             && (subject.declared().closed(part.id()) || (part.ended() && came.isEmpty()));
+    Part.First first = part.first() == null ? came.map(Arrivals::first).orElse(null) : part.first();
+    Rhythm rhythm = came.map(Arrivals::rhythm).orElse(part.rhythm());
     return new Part(
         part.id(),
-        part.first() == null ? came.map(Arrivals::first).orElse(null) : part.first(),
-        came.map(Arrivals::rhythm).orElse(part.rhythm()),
+        first,
+        rhythm,
         entries.stream()
             .map(each -> facts.parameters().epochs().endMillis(each.account().epoch()))
             .max(Long::compare)
@@ -102,11 +130,27 @@ final class PartsJudge {
         part.kept(),
         part.spare(),
         ended,
+        facts.keepsTrends()
+            && (subject.declared().closed(part.id()) || (part.closed() && came.isEmpty())),
+        (first == null
+                || rhythm == null
+                || came.isEmpty()
+                || facts.probationSince(first.arrivalMillis()))
+            ? part.relieving()
+            : bringsNobody(first, rhythm),
         received == 0
             ? part.delayed()
             : subject.beyondSlack(
                 Counted.DELAYED, Declared.sum(entries, Account::delayed), received),
         part.handover());
+  }
+
+  /** Whether the source has hardly grown since a young part began, beside that part's rows. */
+  private boolean bringsNobody(Part.First first, Rhythm rhythm) {
+    long epochs = facts.epoch() - facts.parameters().epochs().at(first.arrivalMillis());
+    long grown = subject.heldPhones() - subject.trend().withoutLast(Math.max(0, epochs)).phones();
+    return facts.keepsTrends()
+        && (double) grown < Fall.LARGE * (double) Math.min(rhythm.rows(), subject.heldPhones());
   }
 
   /** Whether chance explains a gap, in a part whose feed says that rows go to any part. */

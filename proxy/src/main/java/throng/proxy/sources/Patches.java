@@ -8,7 +8,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import throng.model.Box;
 import throng.model.Grid;
@@ -98,6 +101,31 @@ public record Patches(Grid grid, SourceNoise noise) {
       }
     }
     return shares;
+  }
+
+  /** The districts that come within some metres of any of some patches. */
+  Set<PatchId> districtsNear(Set<PatchId> some, double metres) {
+    Map<PatchId, Box> reached = new HashMap<>();
+    for (PatchId key : some) {
+      PatchId district =
+          key.level.compareTo(PatchLevel.DISTRICT) < 0
+              ? new PatchId(PatchLevel.DISTRICT, grid.district(key.id))
+              : key;
+      reached.merge(district, box(key), Box::union);
+    }
+    return IntStream.range(0, grid.districts())
+        .mapToObj(id -> new PatchId(PatchLevel.DISTRICT, id))
+        .filter(key -> reached.values().stream().anyMatch(near(box(key), metres)))
+        .collect(Collectors.toSet());
+  }
+
+  private Predicate<Box> near(Box one, double metres) {
+    int tile = grid.nearestTile(one.west(), one.south());
+    return other ->
+        Math.max(one.west() - other.east(), other.west() - one.east())
+                < metres * grid.unitsPerMetreEast(tile)
+            && Math.max(one.south() - other.north(), other.south() - one.north())
+                < metres * grid.unitsPerMetreNorth(tile);
   }
 
   /** Exact sums. */

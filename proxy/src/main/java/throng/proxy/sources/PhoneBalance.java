@@ -1,16 +1,16 @@
 package throng.proxy.sources;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
-import java.util.Map;
+import java.util.Collection;
+import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shedding;
 import throng.model.SourceRule;
 import throng.proxy.sources.EpochFacts.Tally;
 import throng.proxy.sources.Part.Handover;
-import throng.proxy.sources.Patches.PatchId;
-import throng.proxy.sources.Patches.PatchLevel;
-import throng.proxy.sources.Shares.Share;
+import throng.proxy.sources.Part.Terms;
 import throng.proxy.sources.SourceNoise.Counted;
 
 /** Compares a source's phones with those that it had before one of its parts stopped. */
@@ -18,14 +18,22 @@ final class PhoneBalance {
   /** The phones that report, or run out, vary more than those that are counted. */
   private static final double ROUGHLY = 0.25;
 
+  /** The share of the phones that report which a complete source may lack. */
+  private static final double SLACK_OF_REPORTING = 0.05;
+
   private final Subject subject;
   private final EpochFacts facts;
   private final SourceState before;
   private final Trend trend;
-  private final Supplier<Double> inEmptiedTiles = Suppliers.memoize(this::phonesOfEmptiedTiles);
+  private final Collection<Part> parts;
+  private final Supplier<Double> emptied;
+  private final Supplier<Double> elsewhere;
 
-  PhoneBalance(Subject subject) {
+  PhoneBalance(Subject subject, Collection<Part> parts) {
     this.subject = subject;
+    this.parts = parts;
+    emptied = Suppliers.memoize(() -> new SourceGround(subject).emptied());
+    elsewhere = Suppliers.memoize(() -> new SourceGround(subject).elsewhere().of(Patches.WHOLE));
     facts = subject.facts();
     before = subject.before();
     trend = subject.trend();
@@ -49,11 +57,16 @@ final class PhoneBalance {
   }
 
   /** How many phones the source would have, if others had all those of a stopped part. */
-  long expected(@Nullable Handover last, long stoppedMillis, double share) {
+  long expected(Part stopped, double share) {
+    Handover last = stopped.handover();
+    long stoppedMillis = requireNonNull(stopped.rhythm()).arrivalMillis();
     if (last != null && last.isOpenIn(facts)) {
-      return last.phones() - (phonesLinger() ? 0 : trend.steadyFall(facts));
+      return last.phones()
+          - (phonesLinger() ? trend.steadyFallOfReporting(facts) : trend.steadyFall(facts));
     }
-    long owed = last == null ? 0 : owed(last);
+    // Those that have come back in this epoch are neither absent, nor among the last one's phones.
+    long back = Math.max(0, subject.heldPhones() - before.phones());
+    long owed = last == null ? 0 : Math.min(last.phones(), owed(last) + back);
     if (phonesLinger()) {
       return Math.round(before.marks().reporting()) + owed;
     }
@@ -64,12 +77,12 @@ final class PhoneBalance {
     boolean fewOut =
         last == null ? stoppedMillis >= facts.endMillis() - facts.epochMillis() : owed <= few;
     return then == null || fewOut || !before.fails(SourceRule.SILENT)
-        ? before.phones() + owed - Math.min(few, leavingAt(stoppedMillis))
+        ? before.phones() + owed - Math.min(few, leavingAt(stopped, stoppedMillis))
         : Math.max(before.phones() + owed, then.phones() - then.moved());
   }
 
   /** The counted phones that had stopped reporting by the end of the epoch nearest to a moment. */
-  private long leavingAt(long millis) {
+  private long leavingAt(Part stopped, long millis) {
     if (before.troubled()) {
       return 0;
     }
@@ -84,7 +97,9 @@ final class PhoneBalance {
     // That share of a loss is among them, and so is taken from the slack.
     long slack = Math.round(after * Subject.SLACK * (double) before.phones());
     long ranOut = Math.max(0, before.phones() - subject.heldPhones());
-    return Math.max(trend.leaving(facts), ranOut + trend.plus(subject).leaving(facts) - slack);
+    List<Part> others = parts.stream().filter(each -> !each.id().equals(stopped.id())).toList();
+    return Math.max(
+        trend.leaving(facts), ranOut + trend.plus(subject, others).leaving(facts) - slack);
   }
 
   /** What a closed balance still lacks. Its phones may have come back through any other part. */
@@ -114,9 +129,45 @@ final class PhoneBalance {
     return subject.count().absent().byTile().total();
   }
 
+  private long now() {
+    return phonesLinger() ? Math.round(before.marks().reporting()) : subject.heldPhones();
+  }
+
+  /** Phones that said that they left, or went to another source, have not run out. */
   long lacking(long expected) {
-    long now = phonesLinger() ? Math.round(before.marks().reporting()) : subject.heldPhones();
-    return Math.max(0, expected - now);
+    long fewer = Math.max(0, expected - now());
+    return isTraced() ? Math.min(absent(), fewer) : fewer;
+  }
+
+  /** What is left to bring, though the source may have grown elsewhere. */
+  long debt(long expected) {
+    long lacking = lacking(expected);
+    Baseline then = before.baseline();
+    long fewer = then == null ? lacking : Math.max(lacking, then.phones() - now());
+    return !phonesLinger() && emptied.get() > 2.0 * (double) fewer
+        ? Math.round(emptied.get())
+        : lacking;
+  }
+
+  /** The counted phones that go with a balance. */
+  long counted(long expected) {
+    return phonesLinger()
+        ? Math.round((double) before.phones() * (double) expected / (double) Math.max(1, now()))
+        : expected;
+  }
+
+  /** Whether much of the balance is on ground that the source did not serve. */
+  boolean isElsewhere() {
+    return elsewhere.get() > ROUGHLY * (double) now();
+  }
+
+  /** How much of the balance can't be a stopped part's. While its phones linger, no new one is. */
+  long gained(Terms terms, long expected) {
+    double growth = (double) subject.heldPhones() / (double) Math.max(1, terms.counted()) - 1;
+    return Math.round(
+        Math.max(
+            phonesLinger() ? Math.min(growth * (double) expected, (double) now()) : 0,
+            terms.restart() ? Math.min(elsewhere.get(), (double) now()) : 0));
   }
 
   /** Whether the source has its usual rows, though a part that had so many has stopped. */
@@ -140,37 +191,32 @@ final class PhoneBalance {
     double own = share * (double) expected;
     if (phonesLinger()) {
       return (double) lacking(expected)
-          <= Math.max(ROUGHLY * own, 2 * Math.sqrt((double) expected));
+          <= Math.max(Math.min(ROUGHLY * own, slack(expected)), 2 * Math.sqrt((double) expected));
     }
     if (!atLast
         && subject.over(Counted.RAN_OUT, subject.count().ranOut(), Fall.LARGE, Math.round(own))) {
       return false;
     }
     long shown = subject.noise().shown(Counted.FEWER, subject.number(), lacking(expected));
-    return (double) shown - subject.noise().floor()
-            <= (spare || atLast ? Fall.LARGE : Subject.SLACK) * own
-        && inEmptiedTiles.get() <= (spare ? ROUGHLY : Subject.SLACK) * own;
+    double most = spare || atLast ? Fall.LARGE * own : Subject.SLACK * own;
+    return (double) shown <= most + (atLast ? 0 : subject.noise().floor())
+        && !subject.over(Counted.FEWER, lacking(expected), Subject.SLACK, expected)
+        && emptied.get() <= (spare ? ROUGHLY : Subject.SLACK) * own;
   }
 
-  /** Whether the source lacks no more than a complete one may. */
-  boolean holdsClosely(long expected) {
-    // Phones that said that they left, or went to another source, have not run out.
-    long lacking = isTraced() ? Math.min(absent(), lacking(expected)) : lacking(expected);
-    return phonesLinger() || !subject.over(Counted.FEWER, lacking, Subject.SLACK, expected);
+  /** Whether it lacks at most some share of a part's own phones, and no town. */
+  boolean lacksAtMost(double some, long expected, double share) {
+    return (double) lacking(expected) <= some * share * (double) expected
+        && (phonesLinger() || emptied.get() == 0);
   }
 
-  /** A town can vanish while the source grows elsewhere, or be small beside its share of rows. */
-  double phonesOfEmptiedTiles() {
-    Baseline then = before.baseline();
-    if (then == null || then.shares() == null) {
-      return 0;
-    }
-    Patches patches = new Patches(facts.parameters().grid(facts.rules()), subject.noise());
-    Map<PatchId, Double> had = then.shares().on(patches, facts, Share::own);
-    return subject.absent(patches).shown().entrySet().stream()
-        .filter(each -> each.getKey().level() == PatchLevel.TILE)
-        .filter(each -> each.getValue() > had.getOrDefault(each.getKey(), Double.MAX_VALUE) / 2)
-        .mapToDouble(Map.Entry::getValue)
-        .sum();
+  /** Whether what it lacks may have switched off unseen, while a part was away for so long. */
+  boolean mayHaveDrifted(long awayMillis, long expected, double share) {
+    double drift = Fall.DRIFT_A_MINUTE * (double) awayMillis / 60_000;
+    return (double) lacking(expected) <= slack(expected) + drift * share * (double) expected;
+  }
+
+  private double slack(long expected) {
+    return (phonesLinger() ? SLACK_OF_REPORTING : Subject.SLACK) * (double) expected;
   }
 }

@@ -74,6 +74,11 @@ public record Rhythm(long arrivalMillis, long newestMillis, List<Sample> samples
     return samples.size() == SAMPLES && (double) waitMillis > spread * (double) waits.getMax();
   }
 
+  /** Those of all its samples. */
+  long rows() {
+    return samples.stream().mapToLong(Sample::rows).sum();
+  }
+
   long usualWaitMillis() {
     return usual(Sample::silenceMillis);
   }

@@ -47,7 +47,7 @@ public record Shares(long epoch, Rules rules, List<Share> patches) {
                 .filter(each -> each.source() != source)
                 .map(SourceCount::census)
                 .toList());
-    Layer own = patches.hold(Counted.PHONES, source, patches.sum(census.byTile()));
+    Layer own = subject.present(patches);
     PatchSums besideOwn = patches.sum(beside.byTile());
     besideOwn.retain(own.shown()::containsKey);
     Layer others = patches.hold(Counted.OTHERS, source, besideOwn);
@@ -66,6 +66,14 @@ public record Shares(long epoch, Rules rules, List<Share> patches) {
   static @Nullable Shares ofAbsent(Subject subject, Patches patches) {
     Layer absent = subject.absent(patches);
     return absent.isEmpty() ? null : largest(subject.facts(), absent, Layer.NONE, key -> 0);
+  }
+
+  /** Where its phones are, or have run out; null if they are too few. */
+  static @Nullable Shares ofAll(Subject subject, Patches patches) {
+    PatchSums sums = patches.sum(subject.count().census().byTile());
+    sums.add(subject.count().absent().byTile());
+    Layer all = patches.hold(Counted.PHONES, subject.number(), sums);
+    return all.isEmpty() ? null : largest(subject.facts(), all, Layer.NONE, key -> 0);
   }
 
   private static Shares largest(
@@ -98,10 +106,14 @@ public record Shares(long epoch, Rules rules, List<Share> patches) {
    * sources' phones, so a larger cluster takes fewer.
    */
   boolean stale(long later, long epochMillis, long phones, long allPhones) {
-    long then = patches.isEmpty() ? 0 : patches.get(0).own;
+    long then = phones();
     return (later - epoch) * CENSUS_PHONES_AN_EPOCH >= allPhones
         || later * epochMillis / Epochs.SLOT_MILLIS > epoch * epochMillis / Epochs.SLOT_MILLIS
         || Math.abs(phones - then) > Math.max(NextState.MANY_PHONES, MOST_CHANGE * then);
+  }
+
+  long phones() {
+    return patches.isEmpty() ? 0 : patches.get(0).own;
   }
 
   /** One of each patch's numbers, on an epoch's grid. */

@@ -33,6 +33,9 @@ public final class Shortfall {
   /** Three such deviations are the 0.02 by which a coverage may be off. */
   private static final double MOST_SD = 0.02 / 3;
 
+  /** Of a fast train, in metres a second. */
+  private static final double TOP_SPEED = 100;
+
   private final EpochFacts facts;
   private final Patches patches;
   private final SourceMemory memory;
@@ -124,10 +127,8 @@ public final class Shortfall {
         .filter(counts)
         .filter(each -> each.state().fails(SourceRule.FALLEN))
         .forEach(each -> served.add(new Served(footprint(each), State.FALLEN)));
-    Set<PatchId> opened = NewGround.in(facts, patches);
-    if (!opened.isEmpty()) {
-      served.add(new Served(opened, State.UNKNOWN));
-    }
+    addUnknown(NewGround.in(facts, patches));
+    all.forEach(this::addFilling);
     if (facts.shed()) {
       served.add(new Served(EVERYWHERE, State.SHORT));
     }
@@ -171,10 +172,7 @@ public final class Shortfall {
       return new Statement(plain, memory);
     }
     PatchSums present = patches.sum(TileCounts.sum(Lists.transform(counted, PlotCounts::byTile)));
-    Set<PatchId> keptOut = idle.excessive(present);
-    if (!keptOut.isEmpty()) {
-      served.add(new Served(keptOut, State.UNKNOWN));
-    }
+    addUnknown(idle.excessive(present));
     Map<PatchId, Double> lapsing = lapses.excessive(present);
     // Some phones are always lapsed, so a healthy epoch ends here.
     if (lapsing.isEmpty() && onlyLapses()) {
@@ -199,6 +197,12 @@ public final class Shortfall {
         && !state.marks().sizeable();
   }
 
+  private void addUnknown(Set<PatchId> ground) {
+    if (!ground.isEmpty()) {
+      served.add(new Served(ground, State.UNKNOWN));
+    }
+  }
+
   private State everywhere() {
     return served.stream()
         .filter(each -> each.ground().contains(Patches.WHOLE))
@@ -219,7 +223,53 @@ public final class Shortfall {
     }
     Set<PatchId> ground = footprint(source);
     served.add(new Served(ground, state));
+    addReach(source, ground);
+    if (source.subject().limits().area() == null) {
+      // Nobody knows how many phones it should have on ground that it has reached since.
+      Set<PatchId> reached =
+          patches.footprint(new SourceGround(source.subject()).elsewhere().shown());
+      reached.removeIf(key -> patches.within(key, ground));
+      addUnknown(reached);
+    }
     return ground;
+  }
+
+  /** Without a census, nobody knows where a new feed's phones are. */
+  private void addFilling(Judged source) {
+    Subject subject = source.subject();
+    List<Part> parts = source.state().parts();
+    if (facts.census() && NewGround.isFilling(subject, parts)) {
+      addUnknown(new SourceGround(subject).gained());
+    } else if (NewGround.newShare(subject, parts) > 0.5
+        && (double) (source.state().phones() - subject.before().phones())
+            > patches.noise().floor()) {
+      served.add(new Served(EVERYWHERE, State.FALLEN));
+    }
+  }
+
+  /**
+   * Its phones may have gone on after the last census, and no table has said where they ran out.
+   */
+  private void addReach(Judged source, Set<PatchId> ground) {
+    Baseline then = source.state().baseline();
+    if (then == null
+        || then.shares() == null
+        || then.traced()
+        || !facts.keepsTrends()
+        || source.subject().limits().area() != null) {
+      return;
+    }
+    long unseen =
+        then.phones()
+            - then.moved()
+            - source.state().phones()
+            - (then.lastSeen() == null ? 0 : then.lastSeen().phones());
+    long millis = (then.epoch() - then.shares().epoch()) * facts.epochMillis();
+    if (millis > 0 && (double) unseen > patches.noise().floor()) {
+      served.add(
+          new Served(
+              patches.districtsNear(ground, TOP_SPEED * (double) millis / 1000), State.FALLEN));
+    }
   }
 
   private Set<PatchId> footprint(Judged source) {
@@ -228,6 +278,13 @@ public final class Shortfall {
       return DeclaredArea.footprint(area, patches);
     }
     Baseline baseline = source.state().baseline();
+    Shares reached = source.state().marks().reached();
+    if (baseline == null
+        && reached != null
+        && source.state().listed()
+        && reached.phones() >= NextState.MANY_PHONES) {
+      return patches.footprint(reached.on(patches, facts, Share::own));
+    }
     if (baseline == null
         || baseline.shares() == null
         || baseline.phones() < NextState.MANY_PHONES) {

@@ -20,7 +20,7 @@ import throng.proxy.wire.SourceNews.Refusals;
 /** Holds one source to each rule of {@code docs/coverage.md}, for one epoch. */
 final class SourceJudge {
   /** The share of phones that may be new, or out between two of their reports. */
-  private static final double MOST_NOT_STANDING = 0.05;
+  static final double MOST_NOT_STANDING = 0.05;
 
   /** The share of an epoch's phones that may be counted only in a later one, for being late. */
   private static final double MOST_LATE = 0.02;
@@ -261,6 +261,7 @@ final class SourceJudge {
         && !findings.faulty()
         && interruption == null
         && !before.troubled()
+        && !before.awaitsPhones()
         && !subject.wereLeftOut(count.returned())) {
       all = all.plus(facts, count);
     }

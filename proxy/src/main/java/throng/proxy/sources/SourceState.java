@@ -50,6 +50,8 @@ public record SourceState(
    * @param usual what a {@link Fall} is measured from; null before cluster version 6
    * @param trend null before that version, too
    * @param opening null unless it is new
+   * @param reached where its phones were, if it stopped before it was established; also null before
+   *     version 6
    */
   public record Marks(
       long largeSince,
@@ -63,7 +65,8 @@ public record SourceState(
       double vitalShare,
       @JsonInclude(JsonInclude.Include.NON_NULL) Fall.@Nullable Usual usual,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Trend trend,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Opening opening) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Opening opening,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Shares reached) {
     static final Marks NONE =
         new Marks(
             Long.MAX_VALUE,
@@ -75,6 +78,7 @@ public record SourceState(
             0,
             0,
             0,
+            null,
             null,
             null,
             null);
@@ -126,6 +130,11 @@ public record SourceState(
     return interruption != null || failures.stream().anyMatch(SourceState::isFault);
   }
 
+  /** Whether phones went with a stopped part, though they may have switched off. */
+  boolean awaitsPhones() {
+    return fails(SourceRule.FALLEN) && parts.stream().anyMatch(part -> part.handover() != null);
+  }
+
   /** Whether a failure loses reports, and is not about how often phones send them, or how well. */
   static boolean isFault(Failure failure) {
     return switch (failure.rule()) {
@@ -161,9 +170,19 @@ public record SourceState(
   }
 
   boolean wantsCensus(long epoch, long epochMillis, long allPhones) {
+    if (parts.stream()
+        .anyMatch(part -> part.handover() != null && part.handover().through() >= epoch)) {
+      return true;
+    }
+    if (!listed
+        && (marks.reached() == null || marks.reached().stale(epoch, epochMillis, phones, allPhones))
+        && marks.sizeable()) {
+      return true;
+    }
     if (baseline != null && baseline.shares() != null) {
       return baseline.epoch() == epoch - 1
-          && baseline.shares().stale(epoch, epochMillis, baseline.phones(), allPhones);
+          ? baseline.shares().stale(epoch, epochMillis, baseline.phones(), allPhones)
+          : phones > 0;
     }
     return rhythm != null
         && marks.settlingThrough() < epoch

@@ -2,6 +2,8 @@ package throng.proxy.sources;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.Collection;
+import java.util.stream.Stream;
 import throng.client.wire.Account;
 import throng.client.wire.Shedding;
 import throng.model.Source;
@@ -44,6 +46,39 @@ record Subject(
   /** Where its phones were that have run out, as held back. */
   Layer absent(Patches patches) {
     return patches.hold(Counted.ABSENT, number(), patches.sum(count.absent().byTile()));
+  }
+
+  /** Where its counted phones are, as held back; nowhere without a census. */
+  Layer present(Patches patches) {
+    return patches.hold(Counted.PHONES, number(), patches.sum(count.census().byTile()));
+  }
+
+  /**
+   * How far the rows of its live parts are behind the epoch's end. A new one may have any share.
+   */
+  double behindMillis(Collection<Part> parts) {
+    double ofKnown = 0;
+    double ofNew = 0;
+    for (Part part : parts) {
+      Rhythm rhythm = part.rhythm();
+      if (rhythm != null
+          && !part.closed()
+          && requireNonNullElse(part.declaredMillis(), 0L) >= facts.endMillis()) {
+        // Rows that come in the grace are tallied before they are declared.
+        long newest =
+            declared.of(part.id()).stream()
+                .flatMap(each -> Stream.ofNullable(count.runs().get(each.run().feed())))
+                .mapToLong(SourceCount.Run::newestMillis)
+                .reduce(rhythm.newestMillis(), Math::max);
+        double behind = (double) Math.max(0, facts.endMillis() - newest);
+        if (rhythm.known()) {
+          ofKnown += shareOf(rhythm) * behind;
+        } else {
+          ofNew = Math.max(ofNew, behind);
+        }
+      }
+    }
+    return Math.max(ofKnown, ofNew);
   }
 
   /** Whether it has had enough phones in the last hour to show, with those that it keeps out. */

@@ -1,6 +1,7 @@
 package throng.proxy.sources;
 
 import com.google.common.primitives.Doubles;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -17,10 +18,12 @@ public record Trend(List<Count> counts) {
    * An epoch's phones, and those of them that had a new report, as held back.
    *
    * @param leftOut its rows that were opted out or outside
+   * @param behindMillis for how long before its end the rows had yet to come
    */
-  public record Count(long phones, long reporting, double leftOut, double leftOutShare) {}
+  public record Count(
+      long phones, long reporting, double leftOut, double leftOutShare, double behindMillis) {}
 
-  Trend plus(Subject subject) {
+  Trend plus(Subject subject, Collection<Part> parts) {
     int most = 2 * subject.facts().probationEpochs() + 2;
     return new Trend(
         Stream.concat(
@@ -30,12 +33,18 @@ public record Trend(List<Count> counts) {
                         subject.heldPhones(),
                         subject.heldReporting(),
                         subject.leftOut(),
-                        subject.leftOutShare())))
+                        subject.leftOutShare(),
+                        subject.behindMillis(parts))))
             .toList());
   }
 
   Trend withoutLast(long epochs) {
     return new Trend(counts.subList(0, (int) Math.max(0, counts.size() - epochs)));
+  }
+
+  /** Those of the last epoch. */
+  long phones() {
+    return counts.isEmpty() ? 0 : counts.get(counts.size() - 1).phones;
   }
 
   /** How many of the counted phones have stopped, by the share that reported a carry before. */
@@ -51,7 +60,17 @@ public record Trend(List<Count> counts) {
       return 0;
     }
     Count last = counts.get(counts.size() - 1);
-    return Math.max(0, last.phones - Math.round((double) last.reporting / least));
+    // Rows that are held up thin an epoch too.
+    double usual =
+        counts.stream()
+            .mapToDouble(Count::behindMillis)
+            .sorted()
+            .skip(counts.size() / 2)
+            .findFirst()
+            .orElseThrow();
+    double heldUp = Math.max(0, last.behindMillis - usual) / (double) facts.epochMillis();
+    return Math.max(
+        0, Math.round((1 - heldUp) * (double) last.phones - (double) last.reporting / least));
   }
 
   /** How many of some rows would be left out before the last probation, by number and by share. */
@@ -63,19 +82,25 @@ public record Trend(List<Count> counts) {
         .orElse(0);
   }
 
-  /**
-   * By how many the phones fell in an epoch, before the last probation. More than a night's is a
-   * crowd.
-   */
+  /** By how many the phones fell in an epoch, before the last probation. */
   long steadyFall(EpochFacts facts) {
     int last = counts.size() - facts.probationEpochs() - 1;
-    if (last < 1) {
-      return 0;
-    }
-    double phones = (double) counts.get(last).phones;
-    double most = Fall.DRIFT_A_MINUTE * phones * (double) facts.epochMillis() / 60_000;
-    return (long)
-        Math.ceil(
-            Doubles.constrainToRange(((double) counts.get(0).phones - phones) / last, 0, most));
+    return last < 1 ? 0 : fall(counts.get(0).phones, counts.get(last).phones, last, facts);
+  }
+
+  /** The same of those that report. They may do so in rounds, so the fullest epochs count. */
+  long steadyFallOfReporting(EpochFacts facts) {
+    int half = (counts.size() - facts.probationEpochs()) / 2;
+    return half < 1 ? 0 : fall(mostReporting(0, half), mostReporting(half, 2 * half), half, facts);
+  }
+
+  private long mostReporting(int from, int to) {
+    return counts.subList(from, to).stream().mapToLong(Count::reporting).max().orElseThrow();
+  }
+
+  /** More than a night's is a crowd. */
+  private static long fall(long from, long to, int epochs, EpochFacts facts) {
+    double most = Fall.DRIFT_A_MINUTE * (double) to * (double) facts.epochMillis() / 60_000;
+    return (long) Math.ceil(Doubles.constrainToRange((double) (from - to) / epochs, 0, most));
   }
 }

@@ -16,7 +16,6 @@ import throng.model.Exclusion;
 import throng.model.Place;
 import throng.model.RuleChange;
 import throng.proxy.ProxyCluster;
-import throng.proxy.sources.Scenario.Reading;
 import throng.testkit.World;
 
 /** Healthy feeds are not enough for a count to be complete. Its phones must have been heard. */
@@ -38,7 +37,7 @@ class EvidenceTest {
     }
     towns.east.dropped = PHONES - 40;
     towns.run(1_200_000);
-    assertNoShortCountIsComplete(towns.east);
+    towns.assertNoShortCountIsComplete(towns.east);
     assertThat(towns.now(towns.east).said()).isEqualTo(Coverage.FALLEN);
     towns.assertCompleteThroughout(towns.west);
 
@@ -91,7 +90,7 @@ class EvidenceTest {
     towns.settle();
     towns.run(World.START_MILLIS + TwoTowns.HOUR_MILLIS + 15_000 - towns.cluster.world.nowMillis());
 
-    assertNoShortCountIsComplete(towns.east);
+    towns.assertNoShortCountIsComplete(towns.east);
     towns.assertCompleteThroughout(towns.west);
   }
 
@@ -130,16 +129,8 @@ class EvidenceTest {
     towns.before = towns.released().size();
     towns.run(40_000);
 
-    assertNoShortCountIsComplete(towns.east);
+    towns.assertNoShortCountIsComplete(towns.east);
     assertThat(towns.now(towns.east).said()).isEqualTo(Coverage.COMPLETE);
     towns.assertCompleteThroughout(towns.west);
-  }
-
-  private void assertNoShortCountIsComplete(Town town) {
-    assertThat(towns.since(town))
-        .filteredOn(each -> each.counted() < 1 - TwoTowns.DOUBT - each.blur())
-        .isNotEmpty()
-        .extracting(Reading::said)
-        .doesNotContain(Coverage.COMPLETE);
   }
 }

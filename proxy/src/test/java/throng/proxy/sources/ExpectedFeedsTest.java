@@ -145,19 +145,22 @@ class ExpectedFeedsTest extends TwoTowns {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 10})
-  void aNewRunThatLacksSomePercentOfThePhonesReplacesNone(int percent) {
+  @CsvSource({"3, false", "10, false", "3, true", "10, true"})
+  void aNewRunThatLacksSomePercentOfThePhonesReplacesNone(int percent, boolean closes) {
     west = town(Town.WEST, 4 * PHONES, runOf(CITY));
     settle();
     Town copy = town(Town.WEST, west.phones, runOf(CITY));
     copy.dropped = west.phones * percent / 100;
     run(25_000);
-    close(west);
+    stop(west, closes);
     run(120_000);
-    assertThat(failed("city")).containsExactly(SourceRule.SILENT);
-
+    assertThat(failed("city")).containsExactly(closes ? SourceRule.FALLEN : SourceRule.SILENT);
     copy.dropped = 0;
     run(60_000);
+    assertThat(sinceEverywhere())
+        .filteredOn(each -> each.counted() < 1 - DOUBT)
+        .noneMatch(each -> each.said().equals(Coverage.COMPLETE));
+    unseen = closes ? epochsSinceFault() : unseen;
 
     assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
   }
@@ -257,13 +260,13 @@ class ExpectedFeedsTest extends TwoTowns {
   }
 
   @Test
-  void theNextDeployEndsTheWaitForAFewPhonesThoughMoreHaveSwitchedOffSince() {
+  void theNextDeployOwesNoPhonesThatHaveSwitchedOffSince() {
     west = town(Town.WEST, 4 * PHONES, runOf(CITY));
     settle();
     deploy(west);
     west.phones = west.phones * 95 / 100;
     run(100_000);
-    assertThat(failed("city")).containsExactly(SourceRule.SILENT);
+    assertThat(failed("city")).containsExactly(SourceRule.FALLEN);
     for (int epoch = 0; epoch < 60; epoch++) {
       west.phones -= 8;
       run(10_000);

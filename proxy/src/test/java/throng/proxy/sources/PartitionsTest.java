@@ -163,6 +163,28 @@ class PartitionsTest extends TwoTowns {
     assertCompleteThroughout(east);
   }
 
+  @Test
+  void aSilentPartitionIsStillMissedWhenItGetsTheNameOfItsLog() {
+    west = town(Town.WEST, 4 * PHONES, holding(0, runOf(TOPIC.shared())));
+    east = town(Town.WEST + 1e-5, PHONES / 3, holding(1, runOf(TOPIC.shared())));
+    settle();
+    east.dropped = east.phones;
+    run(60_000);
+
+    for (Town town : List.of(west, east)) {
+      town.feed.parts().nameLog("a");
+    }
+    for (int epoch = 0; epoch < 40; epoch++) {
+      west.phones += 10;
+      run(10_000);
+    }
+
+    assertThat(failed(cluster.sources().get(0).name())).containsExactly(SourceRule.SILENT);
+    assertNoShortCountIsWhole();
+    // Phones that switch on meanwhile put the coverage off.
+    unseen = lastEpochs(40);
+  }
+
   private static Feed holding(int partition, Feed member) {
     member.parts().hold(Set.of(partition), 2);
     member.parts().turnTo(partition);

@@ -82,11 +82,7 @@ class RunsTest extends TwoTowns {
     west = town(Town.WEST, PHONES, runOf("both"));
     east = town(Town.EAST, PHONES, runOf("both"));
     settle();
-    if (closes) {
-      close(west);
-    } else {
-      kill(west);
-    }
+    stop(west, closes);
     run(120_000);
     assertThat(now(west).said().share()).isLessThan(DOUBT);
     west.feed = runOf("both");
@@ -117,7 +113,7 @@ class RunsTest extends TwoTowns {
     start(cluster.feed("east"));
     Town copy = town(Town.EAST, PHONES * 2 / 3, runOf("east"));
     run(20_000);
-    close(east);
+    kill(east);
     run(120_000);
     assertShortAndNumbered();
     assertThat(now(copy).said().share()).isCloseTo(2 / 3.0, within(DOUBT));

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.Report;
@@ -122,7 +121,6 @@ class SmallSignsTest {
   }
 
   @Test
-  @ExpectedToFail("cover-43: a new source that dies within a carry of its start is forgotten")
   void soIsAYoungSource() {
     towns.west = towns.town(Town.WEST, PHONES, towns.runOf("west"));
     towns.settle();
@@ -268,7 +266,6 @@ class SmallSignsTest {
   }
 
   @Test
-  @ExpectedToFail("cover-48: a run that is replaced during a mass switch-off stays expected")
   void aDeployWhileAThirdOfThePhonesSwitchOffEndsComplete() {
     towns.start(towns.cluster.feed("east"));
     towns.east.phones = PHONES * 2 / 3;

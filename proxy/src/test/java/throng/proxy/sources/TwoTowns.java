@@ -72,6 +72,14 @@ abstract class TwoTowns {
         .isEmpty();
   }
 
+  void assertNoShortCountIsComplete(Town town) {
+    assertThat(since(town))
+        .filteredOn(each -> each.counted() < 1 - DOUBT - each.blur())
+        .isNotEmpty()
+        .extracting(Reading::said)
+        .doesNotContain(Coverage.COMPLETE);
+  }
+
   private List<Reading> seen() {
     return released().stream()
         .filter(each -> !unseen.contains(each.epoch()))
@@ -148,6 +156,14 @@ abstract class TwoTowns {
   void close(Town town) {
     assertThat(town.feed.finish()).isNotNull();
     town.feed = null;
+  }
+
+  void stop(Town town, boolean closes) {
+    if (closes) {
+      close(town);
+    } else {
+      kill(town);
+    }
   }
 
   /** Loses the east's reports before they reach its feed. */

@@ -51,12 +51,13 @@ class UnseenLossesTest {
         towns.run(80_000);
       }
     },
-    A_SOURCE_STOPS_BEFORE_IT_WAS_EVER_COMPLETE {
+    A_SOURCE_CLOSES_BEFORE_IT_WAS_EVER_COMPLETE {
       @Override
       void tell(TwoTowns towns, IntConsumer remove) {
         towns.build(towns.cluster.feed("east"));
         towns.run(15_000);
         remove.accept(PHONES);
+        towns.close(towns.east);
         towns.run(70_000);
       }
     },
