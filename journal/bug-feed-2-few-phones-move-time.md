@@ -258,3 +258,4 @@ The first fix had no bound on the reports, and took a quarter of a model tester'
 `aShiftWithOverATenthOfTheRowsIsNeverDroppedUnasked` holds that.
 
 **Cost.** If a crowd starts or stops at once, a smaller fleet's rows beyond it are taken for wrong clocks, and `feed` says how many. Before, it asked.
+That tester's file with three shifts of 40 true phones still loses their outer rows so.

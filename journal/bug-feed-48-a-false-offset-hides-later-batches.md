@@ -28,5 +28,6 @@ A fetch that ends with a lowered batch no longer takes the member back.
 **A reset is no damage.** With `auto.offset.reset=latest`, a position that retention had passed looked like a false offset, and a model tester's partition was not read for a carry.
 What such a reset passes over is now only declared. `aResetBeyondTheLogsStartIsDeclaredAndStallsNothing` failed first.
 
-**What is left.** On a compacted or transactional topic, or if the broker won't say, Kafka's consumer gives the same records for such damage as for a sound log.
+**Still open.** On a compacted or transactional topic, or if the broker won't say, Kafka's consumer gives the same records for such damage as for a sound log.
 The batches' own headers would show the overlap, but only a second, hand-made fetcher could read them, at every transaction's end. That was not built.
+`aLoweredOffsetIsDeclaredOnACompactedTopicToo` is expected to fail.

@@ -168,7 +168,7 @@ class JsonFeed(Feed):
     """Posts twice a second, to each proxy in turn.
 
     As the manual says, it sends the body to another proxy if the connection breaks, or it gets 429,
-    503 or `unknown`; also if it can't connect in 0.7 s, or times out.
+    503 or only `unknown`; also if it can't connect in 0.7 s, or times out.
     """
 
     def __init__(self, name, run):
@@ -209,9 +209,11 @@ class JsonFeed(Feed):
             status, reply = self.post(self.cluster.json_ports[at], body)
             problem = "" if status == 200 else reply.decode()[:200]
             self.run.posts.append((began, time.time(), proxies[at], status, len(ids), problem))
-            unknown = status == 200 and b'"unknown"' in reply and attempt + 1 < len(proxies)
+            verdicts = json.loads(reply)["verdicts"] if status == 200 else []
+            kinds = {each["verdict"] for each in verdicts}
+            unknown = kinds == {"unknown"} and attempt + 1 < len(proxies)
             if status == 200 and not unknown:
-                self.read(ids, json.loads(reply)["verdicts"])
+                self.read(ids, verdicts)
                 return
             if unknown or status in ("broken", "timeout"):
                 self.run.hidden.extend(ids)

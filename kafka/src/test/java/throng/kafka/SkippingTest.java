@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member skips nothing that it could have counted, and declares what it skips. */
 class SkippingTest extends MemberOnATopic {
@@ -222,6 +223,17 @@ class SkippingTest extends MemberOnATopic {
     assertThat(sent).hasSize(600);
     assertThat(skipped).containsOnly(200);
     assertThat(damage).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("feed-48: on a compacted topic, a lowered batch is lost without a word")
+  void aLoweredOffsetIsDeclaredOnACompactedTopicToo() {
+    compacted = offset -> offset == 7;
+    numberInSecond = offset -> offset - (offset >= 300 && offset < 350 ? 256 : 0);
+    now = 10_000;
+    run(3000);
+
+    assertThat(skipped[1]).isEqualTo(50);
   }
 
   @Test
