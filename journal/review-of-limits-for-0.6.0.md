@@ -65,3 +65,30 @@ A second reviewer, also a model that wrote none of the code, read these against 
 | The range's one exception became "some areas" | Weaker. Those areas are the open bugs est-67 and est-70. |
 | A new source that dies; another town's successor; 160 phones in each tile | Bugs, in cover-43 |
 | The new lines of `limits.md`, on clocks, pipes, outlines and `blur` | Limits. The missed ranges of est-70 are still a bug. |
+
+## What was left at commit 00afba59
+
+A third reviewer, a model that wrote none of the code, read the journal as it then stood. It ran nothing, and its ideas are untried. `promises.md` and `limits.md` had not changed since commit 01f42df4.
+
+| Bug | Part | A limit? | Why | Worth trying |
+|---|---|---|---|---|
+| [ops-48](bug-ops-48-no-answers-after-a-rotation.md) | Epochs after the last that the operator saw | Yes | A thief's epoch has the same bytes. Two attempts failed. | |
+| | Earlier windows | **No** | The twin does not cover them, and they are nearly all of history. | Answer up to the operator's manifest, while not ready. |
+| [core-59](bug-core-59-an-older-report-after-lost-tables.md) | All | Yes | A backlog is the same input, and P5 forbids the record that would tell. P3 still says "by its newest report", always. | |
+| [feed-48](bug-feed-48-a-false-offset-hides-later-batches.md) | Compacted or transactional topics | **No** | Only the library's view is the same. The batches' headers overlap, and nothing was tried. A batch that moves wholly within a true gap is a limit. | Fetch the headers around a gap. Or probe it with `read_uncommitted`, allowing for markers. |
+| [feed-2](bug-feed-2-few-phones-move-time.md) | A fleet beyond the crowd's sudden start or end | Yes | The file is the same with right or wrong clocks. The tenth is a choice: under it true rows can be refused unasked, though `feed` says how many. | |
+| [ops-42](bug-ops-42-recovery-drops-the-newest-log.md) | A proxy that is silent for a minute | Yes | So is a dead one, beside which the released command must end. | |
+| | Most of a log's voters are revoked | **No** | An honest survivor's log is other input than none. Nothing was tried. | Copy it to the newest catalog's voters, as for a listener. |
+| [ops-13](bug-ops-13-waiting-after-a-lost-ledger.md) | Before version 6; too few notices after lost disks | Yes | The two pasts are one input, and waiting is safe in both. | |
+| | Rival manifests; a lost catalog | **No** | Neither has a twin or an attempt. The wait is safe, and rare. | Order the rivals by ballots. Store the catalog before preparing. |
+| [leak-25](bug-leak-25-a-line-that-matches-nobody.md) | A footer, or two joined numbers, with the very shape of a name | Yes | The list's bytes are those of a true name. | |
+| [leak-26](bug-leak-26-spellings-make-a-second-phone.md) | Under an older key: two feeds' spellings, or another process's hash of a wrapped name | Yes | A feed can't see its neighbour's spelling, and a host is free text. `cert rotate` ends both. | |
+| | Two JSON requests to one proxy; more phones than a feed remembers | **No** | That process saw both spellings, and forgot one. | Keep the first hashes across a proxy's requests. Refuse unusual spellings once the memory is full. |
+| [leak-17](bug-leak-17-two-stolen-proxy-keys.md) | A feed that never heard | Yes | As above. One that can't write its folder is warned, and then has that input too. | |
+| [leak-31](bug-leak-31-repeated-visits-add-up.md) | Repeated visits and drives | Yes | As above | |
+| | One stay of a dozing phone | **No** | No new attempt was recorded. | As above |
+| [est-67](bug-est-67-other-ranges-that-miss.md) | Phones with no position; a first fill or undeclared match | Yes | As above | |
+| | Other forecasts, and one named place | **No** | They were not traced or tried. | Widen a range by its own area's past misses. |
+| est-70 | Whatever still misses | **No** | A fix had landed, but no remainder had yet been measured or argued. | Repeat the tester's 3,000 phones on a real cluster. |
+
+The open parts of feed-48, ops-42 and ops-13 had no marked test.
