@@ -91,4 +91,4 @@ A third reviewer, a model that wrote none of the code, read the journal as it th
 | | Other forecasts, and one named place | **No** | They were not traced or tried. | Widen a range by its own area's past misses. |
 | est-70 | Whatever still misses | **No** | A fix had landed, but no remainder had yet been measured or argued. | Repeat the tester's 3,000 phones on a real cluster. |
 
-The open parts of feed-48, ops-42 and ops-13 had no marked test.
+The open parts of ops-42 and ops-13 had no marked test.
