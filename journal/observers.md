@@ -42,7 +42,7 @@ were one 100 m cell in three epochs, with 19 phones really in it. Its 73 to 91 s
 
 ## Every figure
 
-`./study privacy` gives these, where no other command is named. It was last run, whole, for release 0.6.0. Since the run before 0.5.0, the dozing phone has gone from 27% to 32%, and no other figure of that command has moved by a point.
+`./study privacy` gives these, where no other command is named. It was last run, whole, for release 0.6.0, as were `NotesStudy`, `PatchStudy` and `NetworkObserver`. Since the run before 0.5.0, the dozing phone has gone from 27% to 32%, and no other figure of that command has moved by a point.
 
 The parts are `night`, `stays`, `habits`, `gates`, `drives` and `regions`. Each observer knows the algorithm and every other report, but not the secret. It reads blocks
 that the proxies' own classes made from [rough phones](../docs/simulator.md#rough-phones), decoded from their bytes. The seeds were not used for tuning.
@@ -116,7 +116,7 @@ Each figure is of 64 trials, from `./study NotesStudy`.
 | Driving in 24 times | 67% | 78% |
 | 8 hours with 48 silences | 52% | 56% |
 
-An earlier run had 34% and 39% in the last row. What raised it was not traced.
+An earlier run had 34% and 39% in the last row. [A shorter wait for silent phones](bug-leak-31-repeated-visits-add-up.md#why-the-figure-rose) raised it, before release 0.5.0.
 
 These places have no `min_stay`. At one that has, a phone that has yet to prove its stay after a fault is in `with_uncounted`, under as much noise as `present` has.
 
