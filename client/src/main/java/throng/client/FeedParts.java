@@ -40,6 +40,13 @@ public final class FeedParts {
     session.accumulator.changeParts(held -> held.of(part).describe(behind, scattered));
   }
 
+  /**
+   * Says that a held part has had records, so that a cluster which has lost its ledger expects it.
+   */
+  public void noteUsed(int part) {
+    session.accumulator.changeParts(held -> held.of(part).noteUsed());
+  }
+
   /** Says which part the next reports and notes belong to. It must follow each {@link #hold}. */
   public void turnTo(int part) {
     session.accumulator.changeParts(held -> held.turnTo(part));

@@ -60,6 +60,7 @@ final class PartAccounts {
 
   private boolean awaited;
   private boolean scattered;
+  private boolean used;
   private long maxDelayMillis = Source.DEFAULT_MAX_DELAY_MILLIS;
   private Rules rules;
   private @Nullable Grid grid;
@@ -121,6 +122,7 @@ final class PartAccounts {
     long leftOut;
     boolean awaited;
     boolean scattered;
+    boolean used;
     List<Account.Crowd> refusedPhones = List.of();
 
     /** Null while it is out of date. The feed compares finished accounts many times a second. */
@@ -144,7 +146,8 @@ final class PartAccounts {
                 leftOut,
                 awaited,
                 scattered,
-                refusedPhones);
+                refusedPhones,
+                used);
       }
       return made;
     }
@@ -197,8 +200,15 @@ final class PartAccounts {
     }
   }
 
+  /** Sets {@link Account#used}. */
+  void noteUsed() {
+    used = true;
+    describe(awaited, scattered);
+  }
+
   private Entry described(Entry entry) {
-    if (entry.awaited != awaited || entry.scattered != scattered) {
+    if (entry.awaited != awaited || entry.scattered != scattered || entry.used != used) {
+      entry.used = used;
       entry.awaited = awaited;
       entry.scattered = scattered;
       entry.made = null;

@@ -79,6 +79,11 @@ final class FeedSink implements Sink {
   }
 
   @Override
+  public void noteUsed(int partition) {
+    parts.noteUsed(partition);
+  }
+
+  @Override
   public void turnTo(int partition) {
     parts.turnTo(partition);
   }

@@ -346,6 +346,9 @@ final class GroupMember implements ConsumerRebalanceListener {
       // Kafka's producers send records with no key to one partition after another, by chance.
       boolean scattered = !Objects.requireNonNullElse(partition.keyed, keyed);
       sink.describe(partition.id.partition(), partition.behind(now), scattered);
+      if (partition.readableEnd > 0) {
+        sink.noteUsed(partition.id.partition());
+      }
     }
     status =
         new Status(

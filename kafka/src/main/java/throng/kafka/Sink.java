@@ -33,6 +33,9 @@ interface Sink {
   /** As {@link throng.client.FeedParts#describe}. */
   void describe(int partition, boolean behind, boolean scattered);
 
+  /** Says that a held partition has had records. */
+  void noteUsed(int partition);
+
   /** Says which partition the next calls are for. */
   void turnTo(int partition);
 

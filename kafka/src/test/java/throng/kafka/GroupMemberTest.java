@@ -68,10 +68,12 @@ class GroupMemberTest extends MemberOnATopic {
     run(8000);
     assertThat(sent).isEmpty();
     assertThat(behinds).isEqualTo(Map.of(0, true, 1, true));
+    assertThat(used).isEmpty();
 
     openTransaction = Long.MAX_VALUE;
     run(2000);
     assertThat(behinds).isEqualTo(Map.of(0, false, 1, false));
+    assertThat(used).containsOnly(0, 1);
   }
 
   @Test

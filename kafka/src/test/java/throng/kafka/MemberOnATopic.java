@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -74,6 +75,7 @@ abstract class MemberOnATopic {
   Set<Integer> held = Set.of();
   int declaredCount;
   final Map<Integer, Boolean> behinds = new HashMap<>();
+  final Set<Integer> used = new HashSet<>();
   final long[] skipped = new long[2];
   final List<Sent> sent = new ArrayList<>();
   final Map<Integer, Long> committed = new HashMap<>();
@@ -304,6 +306,11 @@ abstract class MemberOnATopic {
     public void hold(Set<Integer> partitions, int count) {
       held = partitions;
       declaredCount = count;
+    }
+
+    @Override
+    public void noteUsed(int partition) {
+      used.add(partition);
     }
 
     @Override

@@ -151,7 +151,8 @@ class DeclarationsTest {
     assertThat(account("proxy-0"))
         .isEqualTo(
             new Account(
-                EPOCH, 0, 0, 0, 0, 0, null, 0, null, 0, List.of(), 0, false, false, List.of()));
+                EPOCH, 0, 0, 0, 0, 0, null, 0, null, 0, List.of(), 0, false, false, List.of(),
+                false));
     assertThat(heard.values()).allMatch(each -> each.origin().source().equals("edge"));
   }
 
@@ -185,7 +186,7 @@ class DeclarationsTest {
         .isEqualTo(
             new Account(
                 EPOCH, 0, 201, 1, 0, 0, times, 7000, times, 7000, List.of(), 0, false, false,
-                List.of()));
+                List.of(), false));
   }
 
   @Test

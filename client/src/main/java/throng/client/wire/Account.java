@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param scattered the source's rows go to any of its parts, whichever phone they are of
  * @param refusedPhones where the run's phones are whose last report of the last carry was late or
  *     future. Only one of its parts has them.
+ * @param used its log has had records for the part, perhaps long ago
  */
 public record Account(
     long epoch,
@@ -46,7 +47,8 @@ public record Account(
     long leftOut,
     boolean awaited,
     boolean scattered,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Crowd> refusedPhones) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Crowd> refusedPhones,
+    boolean used) {
   public static final int MAX_TILES = 4096;
 
   /** From one time to another, both included, in Unix milliseconds. */

@@ -3,6 +3,7 @@ package throng.proxy.sources;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -130,16 +131,43 @@ final class CompletenessBuilder {
     patches
         .spread(shortfall.refused, present)
         .forEach((key, phones) -> out.merge(key, phones, Double::sum));
-    boolean matters =
-        out.entrySet().stream()
-            .anyMatch(
-                each ->
-                    each.getValue()
-                        > Completeness.MOST_MISSING
-                            * (each.getValue() + present.getOrDefault(each.getKey(), 0.0)));
-    if (matters || !missing.isEmpty()) {
+    if (matters(out) || !missing.isEmpty()) {
       out.forEach(this::add);
     }
+  }
+
+  /**
+   * Whether they are too many in a patch, or in those of its parts that each have too few to show.
+   */
+  private boolean matters(Map<PatchId, Double> out) {
+    Map<PatchId, Double> restOut = rests(out);
+    Map<PatchId, Double> restPresent = rests(present);
+    ListMultimap<PatchId, PatchId> children = patches.byParent(out.keySet());
+    return out.keySet().stream()
+        .anyMatch(
+            key ->
+                tooMany(key, out, present)
+                    || (patches.beyondNoise(
+                            restOut.getOrDefault(key, 0.0), children.get(key).size())
+                        && tooMany(key, restOut, restPresent)));
+  }
+
+  private static boolean tooMany(
+      PatchId key, Map<PatchId, Double> out, Map<PatchId, Double> others) {
+    double some = out.getOrDefault(key, 0.0);
+    return some > Completeness.MOST_MISSING * (some + Math.max(0, others.getOrDefault(key, 0.0)));
+  }
+
+  /** What each patch has beyond its children. */
+  private Map<PatchId, Double> rests(Map<PatchId, Double> phones) {
+    Map<PatchId, Double> rests = new HashMap<>(phones);
+    phones.forEach(
+        (key, some) -> {
+          if (!key.equals(Patches.WHOLE)) {
+            rests.merge(patches.parent(key), -some, Double::sum);
+          }
+        });
+    return rests;
   }
 
   private void add(PatchId key, double phones) {

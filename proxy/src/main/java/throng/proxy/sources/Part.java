@@ -13,7 +13,8 @@ import throng.proxy.wire.SourceNews.PartId;
  * @param declaredMillis the end of the last epoch that a run declared it for; null if none has
  * @param kept it has been part of a complete or lasting source past its probation, so it is waited
  *     for if it stops
- * @param spare it has stopped, and its source has had as many rows without it
+ * @param spare it has stopped, and its source has had as many rows without it. Before its first
+ *     row: its source may never have needed it.
  * @param ended its recording has, under the feed clock
  * @param closed its runs have said that they are done; never before cluster version 6
  * @param relieving its source did not grow when it began, so it may be about to replace a run
@@ -67,6 +68,10 @@ public record Part(
 
   static Part unheard(PartId id) {
     return new Part(id, null, null, null, false, true, false, false, false, 0, null);
+  }
+
+  static Part forgotten(PartId id) {
+    return new Part(id, null, null, null, false, false, false, false, false, 0, null);
   }
 
   /** What the operator calls it. */

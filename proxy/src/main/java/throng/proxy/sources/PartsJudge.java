@@ -92,7 +92,11 @@ final class PartsJudge {
     if (old == null
         || subject.declared().namedParts().contains(old.id())
         || !subject.declared().of(old.id()).isEmpty()) {
-      return Part.unheard(id);
+      // The catalog knows the source, and the ledger does not, as after a restore.
+      SourceState before = subject.before();
+      return before.listed() && before.baseline() == null && facts.keepsTrends()
+          ? Part.forgotten(id)
+          : Part.unheard(id);
     }
     // Rows that come after its feed has been away may be another feed's.
     if (old.handover() != null
@@ -194,7 +198,7 @@ final class PartsJudge {
     List<Declared> entries = subject.declared().of(part.id());
     boolean awaited = entries.stream().anyMatch(each -> each.account().awaited());
     if (part.rhythm() == null) {
-      if (awaited) {
+      if (awaited || (!part.spare() && entries.stream().anyMatch(each -> each.account().used()))) {
         findings.fail(silent);
         // Its first row comes in the next epoch at the earliest.
         findings.settleThrough(facts.heldThrough() + 1);

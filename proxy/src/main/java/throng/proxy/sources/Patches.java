@@ -246,7 +246,7 @@ public record Patches(Grid grid, SourceNoise noise) {
   }
 
   /** Whether a count less so many others stands for phones. */
-  private boolean beyondNoise(double difference, int others) {
+  boolean beyondNoise(double difference, int others) {
     return difference
         > Math.max(noise.floor(), DEVIATIONS * noise.patchSd() * Math.sqrt(1 + others));
   }

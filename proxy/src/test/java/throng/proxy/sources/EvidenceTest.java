@@ -6,13 +6,16 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.model.Bounds;
+import throng.model.Box;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.Coverage;
 import throng.model.Epochs;
 import throng.model.Exclusion;
+import throng.model.Grid;
 import throng.model.Place;
 import throng.model.RuleChange;
 import throng.proxy.ProxyCluster;
@@ -59,6 +62,21 @@ class EvidenceTest {
 
   @Test
   void groundThatWasExcludedIsIncompleteForACarry() {
+    excludeTheEastForOneSlot();
+  }
+
+  @Test
+  @ExpectedToFail("test-25: an area beside newly served ground is incomplete if it shares a tile")
+  void butNotTheGroundBesideIt() {
+    excludeTheEastForOneSlot();
+    Grid grid = towns.cluster.parameters.grid(towns.cluster.parameters.initialRules());
+    Box tile = grid.servedTileBox(grid.nearestTile(grid.x(Town.EAST), grid.y(Town.LATITUDE)));
+    Box beside = new Box(tile.west(), (int) grid.y(45.002), tile.east(), tile.north());
+    assertThat(towns.afterFault())
+        .allMatch(each -> towns.scenario.coverage(each, beside).equals(Coverage.COMPLETE));
+  }
+
+  private void excludeTheEastForOneSlot() {
     startWithASmallTownAt(Town.EAST);
     long slot = towns.cluster.parameters.epochs().slot(towns.newest().epoch()) + 1;
     Exclusion east = new Exclusion(1, "east", EAST, slot, Place.FOREVER);

@@ -153,14 +153,14 @@ class ExpectedFeedsTest extends TwoTowns {
     copy.dropped = west.phones * percent / 100;
     run(25_000);
     stop(west, closes);
-    run(120_000);
+    run(330_000);
     assertThat(failed("city")).containsExactly(closes ? SourceRule.FALLEN : SourceRule.SILENT);
     copy.dropped = 0;
     run(60_000);
     assertThat(sinceEverywhere())
         .filteredOn(each -> each.counted() < 1 - DOUBT)
         .noneMatch(each -> each.said().equals(Coverage.COMPLETE));
-    unseen = closes ? epochsSinceFault() : unseen;
+    unseen = closes ? fallenEpochs() : unseen;
 
     assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
   }

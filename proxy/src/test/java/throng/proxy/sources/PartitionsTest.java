@@ -185,6 +185,25 @@ class PartitionsTest extends TwoTowns {
     unseen = lastEpochs(40);
   }
 
+  @Test
+  void andAfterTheLedgerIsLostUntilItsSourceIsRetired() {
+    west = town(Town.WEST, PHONES, holding(0, runOf(TOPIC.shared())));
+    east = town(Town.EAST, PHONES, holding(1, runOf(TOPIC.shared())));
+    east.feed.parts().noteUsed(1);
+    settle();
+    east.dropped = PHONES;
+    run(60_000);
+    restart(3, true);
+    run(120_000);
+    assertThat(now(east).whole()).isFalse();
+
+    east.phones = 0;
+    run(40_000);
+    retire(cluster.sources().get(0).name());
+    run(60_000);
+    assertWholeNow();
+  }
+
   private static Feed holding(int partition, Feed member) {
     member.parts().hold(Set.of(partition), 2);
     member.parts().turnTo(partition);

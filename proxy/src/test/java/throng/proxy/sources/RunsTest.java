@@ -120,6 +120,17 @@ class RunsTest extends TwoTowns {
   }
 
   @Test
+  void ifThatOneClosesNobodyKnowsWhetherTheySwitchedOff() {
+    start(cluster.feed("east"));
+    town(Town.EAST, PHONES * 2 / 3, runOf("east"));
+    run(20_000);
+    close(east);
+    run(600_000);
+    assertNoShortCountIsComplete(east);
+    unseen = fallenEpochs();
+  }
+
+  @Test
   void phonesThatSwitchedOffWhileTheirFeedWasRestartedAreMissedOnlyForACarry() {
     start(cluster.feed("east"));
     kill(east);

@@ -221,6 +221,13 @@ abstract class TwoTowns {
     return lastEpochs(afterFault().size());
   }
 
+  Set<Long> fallenEpochs() {
+    return sinceEverywhere().stream()
+        .filter(each -> each.said().fallen())
+        .map(Reading::epoch)
+        .collect(Collectors.toSet());
+  }
+
   Set<Long> lastEpochs(int many) {
     return Lists.reverse(released()).stream()
         .limit(many)

@@ -61,6 +61,30 @@ class UnseenLossesTest {
         towns.run(70_000);
       }
     },
+    A_RUN_CLOSES_BESIDE_ONE_THAT_LACKS_SOME_PHONES {
+      @Override
+      void tell(TwoTowns towns, IntConsumer remove) {
+        towns.start(towns.cluster.feed("east"));
+        towns.town(Town.EAST, PHONES, towns.east.feed);
+        towns.east.feed = towns.runOf("east");
+        towns.run(15_000);
+        towns.close(towns.scenario.towns.remove(2));
+        remove.accept(PHONES / 10);
+        towns.run(380_000);
+      }
+    },
+    A_FURTHER_RUN_CLOSES_WITHIN_AN_EPOCH {
+      @Override
+      void tell(TwoTowns towns, IntConsumer remove) {
+        towns.west = towns.town(Town.WEST, PHONES, towns.runOf("both"));
+        towns.settle();
+        towns.east = towns.town(Town.EAST, PHONES, towns.runOf("both"));
+        towns.run(6000);
+        towns.close(towns.east);
+        remove.accept(PHONES);
+        towns.run(80_000);
+      }
+    },
     A_FEED_NEVER_SENDS_A_ROW {
       @Override
       void tell(TwoTowns towns, IntConsumer remove) {

@@ -1,0 +1,79 @@
+package throng.proxy.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import throng.client.FeedSource;
+import throng.model.Bounds;
+import throng.model.Grid;
+import throng.proxy.ProxyCluster;
+
+/** Losses that are spread over places or time, so that no one number shows them. */
+@Execution(ExecutionMode.CONCURRENT)
+class ThinLossesTest {
+  private static final int PHONES = TwoTowns.PHONES;
+
+  private final TwoTowns towns = new TwoTowns() {};
+
+  @Test
+  void refusedVillagesAddUpBesideACity() {
+    towns.use(ProxyCluster.within(1, new Bounds(10, 45, 10.3, 45.01)));
+    Grid grid = towns.cluster.parameters.grid(towns.cluster.parameters.initialRules());
+    int square = grid.quarterPatch(grid.nearestTile(grid.x(10.15), grid.y(Town.LATITUDE)));
+    List<Double> tiles =
+        IntStream.range(0, 300)
+            .map(at -> grid.nearestTile(grid.x(10 + 0.001 * at), grid.y(Town.LATITUDE)))
+            .distinct()
+            .filter(tile -> grid.quarterPatch(tile) == square)
+            .mapToObj(tile -> grid.longitude(grid.servedTileBox(tile).west()) + 0.002)
+            .toList();
+    towns.west = towns.town(tiles.get(0), 5 * PHONES, towns.cluster.feed("all"));
+    List<Town> villages =
+        tiles.stream().skip(1).map(at -> towns.town(at, 7, towns.west.feed)).toList();
+    towns.settle();
+    villages.forEach(
+        each -> {
+          each.spoil = Flaw.NO_PHONE;
+          each.spoiledPercent = 101;
+        });
+    towns.run(60_000);
+    assertThat(villages).noneMatch(each -> towns.now(each).whole());
+  }
+
+  @Test
+  @ExpectedToFail("cover-36: idle phones that are no longer refused make the carry seem too short")
+  void idlePhonesThatAreNoLongerLateLeaveNothingBehind() {
+    towns.use(ProxyCluster.withCarry(60_000, 6, Long.MAX_VALUE));
+    towns.west = towns.town(Town.WEST, PHONES, towns.cluster.feed("all"));
+    towns.east = towns.town(Town.EAST, 100, towns.west.feed);
+    towns.west.periodMillis = 1000;
+    towns.east.periodMillis = 50_000;
+    towns.run(90_000);
+    towns.east.lagMillis = 120_000;
+    towns.run(200_000);
+    towns.east.lagMillis = 0;
+    towns.run(90_000);
+    assertThat(towns.failed("all")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("cover-53: a keyless partition whose waits differ tenfold is missed late")
+  void aKeylessPartitionWithUnevenWaitsIsMissed() {
+    FeedSource topic = FeedSource.named("topic");
+    towns.west = towns.town(Town.WEST, 10 * PHONES, towns.memberOf(topic, "a", 2));
+    towns.east = towns.town(Town.EAST, PHONES, towns.memberOf(topic, "a", 2));
+    towns.east.feed.parts().turnTo(1);
+    towns.east.feed.parts().describe(1, false, true);
+    for (long wait : List.of(500, 9000, 3000, 500, 9000, 3000, 500, 9000, 6000)) {
+      towns.east.heldUntil = towns.cluster.world.nowMillis() + wait;
+      towns.run(10_000);
+    }
+    towns.silence(60_000);
+    towns.assertNoShortCountIsWhole();
+  }
+}
