@@ -44,8 +44,7 @@ public final class DoubtSummary {
     List<DoubtedRegion> allTiles =
         all.stream().filter(each -> grid.level(each.region()) == grid.topLevel()).toList();
     List<DoubtedRegion> tiles = allTiles.stream().filter(matters).toList();
-    List<DoubtedRegion> thin =
-        ThinTiles.worthStating(allThin, allTiles, totals).stream().filter(matters).toList();
+    List<DoubtedRegion> thin = ThinTiles.worthStating(allThin, allTiles, totals);
     if (tiles.isEmpty() && thin.isEmpty()) {
       return totals;
     }

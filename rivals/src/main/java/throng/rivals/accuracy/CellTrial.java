@@ -35,7 +35,8 @@ final class CellTrial {
     NOBODY(0, false),
     WITH_GPS(300, false),
     FEW_ON_THE_NETWORK(50, true),
-    MANY_ON_THE_NETWORK(500, true);
+    MANY_ON_THE_NETWORK(500, true),
+    MANY_WITH_GPS(1500, false);
 
     private final int phonesASquareKm;
     private final boolean coarse;

@@ -3,6 +3,7 @@ package throng.rivals.accuracy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.city.City;
 import throng.rivals.accuracy.CellTrial.Neighbours;
 
@@ -17,6 +18,21 @@ class CellTrialTest {
     trial.run(GROUP, Neighbours.WITH_GPS, 2000, 25);
 
     assertThat(AccuracyMeasure.ratio(samples, GROUP)).isOne();
+    assertThat(AccuracyMeasure.inRange(samples, GROUP)).isGreaterThanOrEqualTo(90);
+  }
+
+  @Test
+  void soItDoesInADenseTown() {
+    trial.run(GROUP, Neighbours.MANY_WITH_GPS, 2000, 25);
+
+    assertThat(AccuracyMeasure.inRange(samples, GROUP)).isGreaterThanOrEqualTo(90);
+  }
+
+  @Test
+  @ExpectedToFail("est-70: the range misses a crowd whose positions are too thin in every square")
+  void soItDoesOnTheWidestCells() {
+    trial.run(GROUP, Neighbours.WITH_GPS, 6000, 25);
+
     assertThat(AccuracyMeasure.inRange(samples, GROUP)).isGreaterThanOrEqualTo(90);
   }
 
