@@ -18,15 +18,15 @@ chose these terms, which add in quadrature. The constants were then fitted so th
 3. The users on that side, by the square of the 200 and 400 m regions' contrast.
 4. Upwards only: everybody in the cut regions, if nothing shows anybody beyond them.
 
-As far as these explain it, the old variance's reach gives up a quarter. Coarse positions get no spill, since `AreaDoubt` allows for them; with it, a network's 1 km squares reached 62% down, for 34%.
+As far as these explain it, the old variance's reach gives up a fifth. Coarse positions get no spill, since `AreaDoubt` allows for them; with it, a network's 1 km squares reached 62% down, for 34%.
 
 Where the contrast is clear, the range of entries goes from none to twice their value more. Those present at first and the entries may also both be at their lowest.
 [The manual](../docs/accuracy.md) has each kind's share and width, on other seeds.
 
 **Tests.** `CrowdTrialTest.soItDoesAroundRiders` and `soItDoesAlongALineOfPeople`, and `LoneCrowdTest` for visits. `./study ClusterStudy` asks a running cluster.
 
-**Cost.** Against estimator 1, the median width of 1 km squares grew by 2 and 22% in the cities of 400,000, by 27 and 14% at 4 million, and by 19 and 26% where they are quiet.
-That of 20 minutes' visits grew by 17% at 400,000, and of one minute's by up to 38% at 4 million.
+**Cost.** Against estimator 1, the median width of 1 km squares with 500 people or more grew by 2 to 17%, and that of their visits by 5 to 24%.
+That is over both cities at 400,000 and 4 million phones, on a match day and at the rush hour, with windows of 1, 5 and 20 minutes (seed 2401).
 Counts have 27 columns, where 0.5.0 has 11. That time was not measured. The range around a venue in a thin city is up to 12 times the truth.
 
 | Tried, and dropped | Result |
@@ -41,11 +41,49 @@ Counts have 27 columns, where 0.5.0 has 11. That time was not measured. The rang
 | A whole tile's excess | The fit gave it no weight. |
 | The weight of fast objects | The search never chose it, so no motion classes are read. |
 
+## Visits to quiet and empty ground: fixed
+
+**How it showed.** Twenty minutes' visits to a dense city's quiet squares held 85%. On empty ground they held 22% beside a line of people, and 50% around a venue.
+
+**Cause.** A quiet area's vectors are of wide regions, whose one road may miss it or lie wholly in it. And beside a crowd, the range stopped a few people short of nobody:
+its belief never reached 1, and the area's part of the rest object could not be outside.
+
+**Fix.** `EntryEstimator` widens the range downwards as far as the area is quiet, and upwards as far as it has only a sliver of its regions. From a clear contrast, it holds nobody exactly.
+Busy squares no longer add both errors in full, nor pay for excess that the holdback explains. A small area reaches further up, since venues of riders held only 84% of 252 answers.
+
+On two fresh seeds, visits to quiet 1 km squares hold 90% or more. On empty ground they held 94% of 130 areas, and then 88% of 129.
+
+**Tests.** `LoneCrowdTest.soItDoesThatNobodyWasOnTheEmptyGroundBesideACrowd`, and `EntryEstimatorTest.theRangeHoldsThatItsTilesRoadMissesAQuietArea`.
+
+**Cost.** The range of a 250 m square is half to three quarters as wide again. A gateway's sums of an hour have 8 columns of entries, for 6.
+
+## Forecasts an hour ahead: fixed
+
+| Cause | Fix | The range held, before and after |
+|---|---|---|
+| The range followed a trend for only 15 minutes. | With no like day, it holds a lasting change going on. | A place that has begun to fill on a first day: 62, 71 and 77% in the worst three series, then 91, 96 and 90% |
+| A blank was learned as 43 people. | A range that reaches a blank holds nobody. | The gym: 86, then 90% |
+| A crowd on few days is too rare for the errors' 95% point. | The range holds what followed two of the like moments. | Undeclared matches: 71, then 82% |
+
+`ForecastTest` has a test of each. The rules were chosen on these series, and no value changed.
+The drawn station, which once held 40%, held all of its 34 forecasts on seed 2401.
+
+**Cost.** With weeks of history, the interval score is from 9% better to 3% worse, the latter in Hangzhou. On a first or second day it is up to 8% worse.
+While a place first fills, its range for an hour ahead is up to twice as wide.
+
+| Tried, and dropped | Result |
+|---|---|
+| Widen every learned range by a fifth | The gym held 90%, but scores were up to 10% worse. |
+| Hold the like moments' falls too | Undeclared matches held 88%, but Hangzhou's score was 7% worse. |
+| Carry on only a steady trend | A first fill held 83 to 88%. |
+
 ## Still open
 
+- **Quiet 1 km squares are too wide.** Their median width is 8 to 42% over estimator 1's. For a few minutes' visits it is mostly 20 to 50% over, and in one run 183%.
+  Three in ten have nothing stored around them, and so look like a lone crowd. Their range is five times as wide, and the others' is as it was.
+  Believing that less took lone crowds over 600 m wide to 83 to 89%, and asking for more evidence took them to 57%. `QuietSquaresTest` is marked as expected to fail.
 - **Phones with no position.** The range stops at twice an area's share of them. Nothing stored tells where they are, and holding them all would add about 4,000 to every range in a city of 4 million.
   `UnplacedPhonesTest` is marked as expected to fail.
-- **Forecasts on real series.** A blank place that fills holds as little as 65%, and an undeclared match 71% an hour ahead. Both rows are chosen by what happened afterwards, which no past shows.
-  Of the rows that are not, the gym holds 86% an hour ahead, and the arenas 84% on a first day. Nothing was tried.
-- Visits to quiet squares held 82% in Halvern at 4 million, of 22 squares. On one seed, the forecasts of Port Ansel's drawn station held 40 to 46%. Neither was traced.
-- One named place of 58 held under 70%. It was not measured again.
+- **A crowd that has yet to come.** A blank place that fills holds 74%, an undeclared match 82%, and the arenas' first days 87%, for 84% before. None of the attempts above took the last further.
+- Quiet squares of 500 m in a dense city hold 87 to 89%. Those of 2 km held 71% in one run, of about six squares.
+- One named place of 58 held under 70% on seed 1301. Nothing was tried.

@@ -4,20 +4,43 @@
 
 **How it shows.** 3,000 phones stand 1,900 m from each of two cells' points, whose accuracy is 2,100 m. A circle around them reads 210 (25 to 2,169). A simulated stadium's 1,610 read 15 (0 to 603).
 
-**Cause,** from reading. `AreaDoubt.widen` multiplies the positions that were counted in the area, as if its crowd stood at the middle of its cell. At a cell's edge, hardly any are.
+`./study CellStudy` then showed worse. Among 300 GPS phones a km², the range held a crowd on cells of 1, 2 and 3 km in 72, 26 and 1% of answers. A lone one often read as too few to count.
 
-**Built,** in estimator 2. `Strays` finds the squares and the named crowds that are within their blur of an area.
-The range holds a cell's load from each such square, and all of each such crowd with a blur of 600 m or more. `DoubtedAnswersTest` has both cases.
+**Causes.**
 
-**Still open.** On a real cluster the tester's 3,000 still miss: they read 166 (0 to 1,687). The range seems to gain one cell's 1,500 and not the other's; that was not traced.
-Allowing for the tiles that a square leaves out gave tops of 1,717 and 2,941, and was dropped.
+1. `AreaDoubt.widen` multiplied the positions that were counted in the area. At a cell's edge, hardly any are.
+2. A tile states its coarse positions only from about 180. A wide cell spreads a crowd more thinly, so the manifest stated part of it, or nothing.
+3. A position errs twice, by the cell's point and by the spread. The first fix looked only one accuracy far.
+4. A thin square's blur is noisy. The stadium's cells have an accuracy of 495 m, which was stated as 122 to 436 m.
 
-Also, the stated blur is a mean over all the positions in doubt, old fine fixes included. In a simulated town of 50,000 it is 240 to 520 m at the stadium,
-whose 750 phones read 28 (0 to 603), in four of nine looks. No named crowd was within its blur of it. Proxies would probably have to state each square's worst accuracy, held back like its other sums.
+**Fix,** in estimator 2 and from cluster version 6.
 
-**Tried, and dropped.** Holding every named crowd within its blur, however small that is, mended none of those looks.
-At 500,000 phones it raised the top of a 1 km square's range from 83 to 137% over the value.
+- `ThinTiles` sums the tiles of a square that show nothing alone, and holds that sum back once, like a tile. It joins the square if it has 120 marks of blur, and clearly more than its share of the feed's.
+  Each choice is made on held-back numbers. No stored format changes.
+- `Strays` takes the squares within 2.3 accuracies of an area, and the named crowds beside it. It allows for the blur's noise, and for the positions that no square states.
 
-**Cost.** A blank area within reach of wide cells is `unknown` to a watch, where it was `withheld`.
+On a real cluster, the tester's 3,000 now read 221 (25 to 4,412). [The manual](../docs/network.md#measured) has the study.
 
-**Test.** `NetworkStudyTest.theRangeHoldsASmallTownsStadium`, marked as expected to fail.
+**Tests.** `CellTrialTest`, `NetworkStudyTest`, `DoubtedAnswersTest`, and `WitnessesTest` for the new sum. `ManifestPartCheck` allows a square that one more term.
+
+**Cost.**
+
+- A phone in a thin tile is in one more held-back count.
+- A blank area within reach of wide cells is `unknown` to a watch, where it was `withheld`.
+- On a network's events, areas of under 1,000 phones reach a tenth to a quarter further up. Squares of 1 km with more are as they were.
+- A GPS feed that falls back on cells pays, once its tiles show that. In a town of 40,000 with cells of 1 km, a 1 km square's `high` is 1.16 times its value with up to 5% fallbacks.
+  With 8% it went from 1.5 to 2.2 times, and with 15% from 3.9 to 8.4. Those are single runs. With 0.5% on cells of 3 km, a town of 200,000 went from 1.1 to 1.5.
+
+| Tried, and dropped | Result |
+|---|---|
+| Hold every named crowd within its blur, however small | It mended nothing, and a 1 km square's top went from 83 to 137% over its value. |
+| Name each tile that stands out from its square | It gained nothing on the widest cells. |
+| Judge a square by the share of phones with no velocity | A model tester found that it hid crowds among rows with no speed, and took 8% fallbacks to 5.4 times. |
+| Drop thin tiles with under one position in fifty | Among 1,500 GPS phones a km², cells of 3 km held 52%. |
+| Have gateways pass over squares with only the usual fallbacks | Those still paid, and cells of 3 km held 69%. |
+
+## Still open
+
+A crowd that leaves under about 200 positions in every square is still unseen, as on cells of 6 km. The holdback exists to hide so few.
+So is one whose positions lie evenly over a GPS feed's whole town: its sums are those of the feed's fallbacks.
+`CellTrialTest.soItDoesOnTheWidestCells` is marked as expected to fail.

@@ -1,6 +1,6 @@
 # est-71: a watch said `below` while a known train was overdue
 
-**Partly open.** Found by a model tester of the fix of [est-64](bug-est-64-trains-between-the-marks.md).
+**Fixed.** Found by a model tester of the fix of [est-64](bug-est-64-trains-between-the-marks.md).
 
 **How it showed.** A station had 300 phones, and 1,200 from 17:02 to 17:04 on three Tuesdays. On the fourth, the train came at 17:05.
 A watch for over 800 in the next 15 minutes said `below` from 17:03:30 to 17:04:30. With the train on time it did not.
@@ -15,11 +15,10 @@ Once it is due, it is held in the next minutes until half its riders have come a
 **Tests.** `TimetableTest.anOverdueTrainIsInTheRange`, `aTrainIsAwaitedUntilItHasBeen` and `aTrainThatIsNotYetDueMayBeLate`.
 
 **Cost.** A watch says `possible` for half an hour after a cancelled train. While a train is due, today's hour is read in full once in five minutes.
-A named place reads three hours of each earlier day, where it read two. So does a drawn area with trains, which learns twice. No time was measured.
+A forecast reads three hours of each earlier day in full, where it read two. No time was measured.
 
 **What failed.** Awaiting a crowd that only one day had kept a watch at `possible` after a one-off, which `ResumedWatchTest` caught.
 And at first one late train passed for the next one too, as a second model tester found. Each of today's crowds now stands for one train: `aLateTrainIsNotTakenForTheNextOneToo`.
 
-**Still open.** A drawn area stops awaiting a train at the hour's end, if the next two hours have none. `aDrawnAreaAwaitsItsLastTrainIntoTheNextHour` is marked as expected to fail.
-The mend is to read the earlier hour always, in `Experiences.learn`. But `LearnedForecastTest` holds a new area to two hours of each day, and would have to allow three.
-No train is awaited for over half an hour.
+A drawn area at first read the hour before only if later hours had trains, so it stopped awaiting the day's last train at the hour's end.
+It now always reads it: `aDrawnAreaAwaitsItsLastTrainIntoTheNextHour`. `LearnedForecastTest` names that third hour among those that a new area may read.
