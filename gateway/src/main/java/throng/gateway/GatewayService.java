@@ -96,7 +96,12 @@ public final class GatewayService implements Service {
     CountExecutor withoutDays = new CountExecutor(readers, sums, places, forecasts, List.of());
     warmUp =
         new WarmUp(
-            context.loop(), readers, partners, new CountRoute(follower, withoutDays), counts);
+            context.loop(),
+            readers,
+            partners,
+            new CountRoute(follower, withoutDays),
+            counts,
+            new PastSweep(context.loop(), forecasts));
     serviceArea = new ServiceAreaSums(context.loop(), readers, sums);
     warmUp.ended().thenRun(serviceArea::start);
     warmUp.start();
@@ -126,7 +131,9 @@ public final class GatewayService implements Service {
                   follower.majority().answering(), follower.catalog().nodes(Role.STORAGE).size()));
     } else if (warmUp.delaysReadiness()) {
       ready = false;
-      problems.add("it is warming up, for at most " + Durations.text(WarmUp.MAX_MILLIS));
+      problems.add(
+          "it is warming up, for at most "
+              + Durations.text(WarmUp.MAX_MILLIS + WarmUp.SWEEP_MILLIS));
     }
     if (context.settings().parameters().clock() == ClockSource.WALL) {
       follower.majority().clockProblem().ifPresent(problems::add);

@@ -1,5 +1,6 @@
 package throng.gateway;
 
+import com.google.common.collect.Streams;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
@@ -26,14 +27,21 @@ import throng.net.loop.Loop;
  * They get its code compiled and the last hour fetched; until then a count costs several times as
  * much, and full load would put it seconds behind. Partners are answered meanwhile, and their
  * questions take the place of the short made-up ones. The long ones fetch the last week's
- * summaries, and warm every storage server. The last ones fetch the earlier days of the busiest
- * tiles.
+ * summaries, and warm every storage server. The last ones learn from earlier days, and a {@link
+ * PastSweep} then reads the rest of those.
  *
  * <p>A gateway of an empty cluster is ready at once, and does the same after the first data. {@code
  * journal/cold-gateway.md} has the measurements.
  */
 final class WarmUp {
   static final long MAX_MILLIS = 30_000;
+
+  /** The sweep may take this much longer. */
+  static final long SWEEP_MILLIS = 90_000;
+
+  /** Under a shorter history, no forecast has an earlier day. */
+  private static final long LEAST_PAST_HOURS = 20;
+
   private static final int MAX_QUESTIONS = 5000;
 
   /** A small city's counts are cheap even when cold, and its gateway should start at once. */
@@ -69,13 +77,20 @@ final class WarmUp {
   /** The same, with forecasts that go by earlier days. */
   private final CountRoute learning;
 
+  private final PastSweep sweep;
   private long admittedBefore;
   private long untilMillis = Long.MAX_VALUE;
   private boolean startedEmpty;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
   WarmUp(
-      Loop loop, StorageReaders readers, Partners partners, CountRoute route, CountRoute learning) {
+      Loop loop,
+      StorageReaders readers,
+      Partners partners,
+      CountRoute route,
+      CountRoute learning,
+      PastSweep sweep) {
+    this.sweep = sweep;
     this.loop = loop;
 
     this.readers = readers;
@@ -111,7 +126,7 @@ final class WarmUp {
 
   /** Whether a load balancer should still hold off. */
   boolean delaysReadiness() {
-    return !startedEmpty && !isOver();
+    return !startedEmpty && !ended.isDone() && loop.elapsedMillis() - SWEEP_MILLIS <= untilMillis;
   }
 
   private boolean isOver() {
@@ -145,7 +160,7 @@ final class WarmUp {
         new WarmUpQuestions(
             newest.map(EpochSnapshot::frame).orElse(readers.follower().frame()),
             newest.map(EpochSnapshot::blocks).orElse(List.of()),
-            countedPlaces());
+            countedPlaces().stream().limit(MAX_PLACES).toList());
     nextLong(questions, longQuestions(questions).iterator());
   }
 
@@ -153,7 +168,6 @@ final class WarmUp {
     long slot = readers.follower().frames().epochs().slot(readers.follower().range().newest());
     return readers.follower().catalog().places().stream()
         .filter(place -> place.countedIn(slot))
-        .limit(MAX_PLACES)
         .toList();
   }
 
@@ -190,7 +204,7 @@ final class WarmUp {
     boolean partnersAsk = partners.admitted() > admittedBefore;
     admittedBefore = partners.admitted();
     if (isOver()) {
-      end();
+      sweep();
     } else if (partners.admitted() >= enough) {
       nextLearned(questions, startedEmpty ? 0 : enough / SHORT_PER_LEARNED);
     } else if (partnersAsk || partners.inFlight() > 0) {
@@ -207,13 +221,49 @@ final class WarmUp {
 
   private void nextLearned(WarmUpQuestions questions, int left) {
     if (left == 0 || isOver()) {
-      end();
+      sweep();
     } else {
       loop.when(
           ask(learning, questions.forecast()),
           response -> nextLearned(questions, left - 1),
           failure -> end());
     }
+  }
+
+  private void sweep() {
+    StoredRange range = readers.follower().range();
+    long hour = readers.follower().frame().epochsPerSpan();
+    if (!delaysReadiness() || range.newest() - range.oldest() < LEAST_PAST_HOURS * hour) {
+      end();
+      return;
+    }
+    loop.when(
+        lastCounted(
+                Math.max(range.oldest(), range.newest() - LONG_HOURS * hour), range.newest() + 1)
+            .thenCompose(this::sample)
+            .thenCompose(
+                found ->
+                    found
+                        .map(epoch -> sweep.run(epoch, countedPlaces(), this::delaysReadiness))
+                        .orElseGet(() -> CompletableFuture.completedFuture(null))),
+        done -> end(),
+        failure -> end());
+  }
+
+  /** The last of the epochs {@code [from, to)} that is no gap, as the newest is after an outage. */
+  private CompletableFuture<Optional<EpochSnapshot>> lastCounted(long from, long to) {
+    if (from >= to) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    long start = Math.max(from, to - readers.follower().frame().epochsPerSpan());
+    return readers
+        .past()
+        .summaries(start, to)
+        .thenCompose(
+            all ->
+                Streams.findLast(all.stream().filter(each -> !each.gap()))
+                    .map(last -> readers.snapshots().find(last.epoch()))
+                    .orElseGet(() -> lastCounted(from, start)));
   }
 
   private long restAfter(long askedAt) {

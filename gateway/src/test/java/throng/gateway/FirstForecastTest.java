@@ -3,8 +3,8 @@ package throng.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Preconditions;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.testkit.SimMachine;
 
 /** A small town on thin links stands for a city on ordinary ones. */
@@ -16,11 +16,9 @@ class FirstForecastTest {
   private final StationCrowds station = new StationCrowds(1, 0);
   private final GatewayCluster cluster = station.cluster;
 
-  @Test
-  @ExpectedToFail(
-      value = "core-53: a gateway is ready before it has read the past",
-      withExceptions = AssertionError.class)
-  void aGatewayThatIsReadyAnswersItsFirstAreaAboutAsSoonAsItsSecond() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGatewayThatIsReadyAnswersItsFirstAreaAboutAsSoonAsItsSecond(boolean startsInAGap) {
     for (int day = DAYS; day >= 0; day--) {
       for (int slot = -12; slot <= (day == 0 ? 0 : 13); slot++) {
         long mark = (long) (DAYS - day) * DAY + (long) slot * SLOT;
@@ -28,15 +26,23 @@ class FirstForecastTest {
         station.publish(mark, mark + 1);
       }
     }
+    long next = (long) DAYS * DAY + 3;
+    if (startsInAGap) {
+      cluster.publisher.publishGap(cluster.publisher.newest() + 1);
+    }
     SimMachine<GatewayService> gateway = cluster.gateways.get(0);
     cluster.world.throttle(gateway.name(), 5000);
     gateway.restart();
     cluster.world.runUntil(() -> gateway.service().status().ready(), 120_000);
+    if (startsInAGap) {
+      station.publish(next, next + 1);
+      cluster.world.runFor(2000);
+    }
 
     long first = millisToForecast(500);
     long second = millisToForecast(490);
 
-    assertThat(first).as("the second took %d ms", second).isLessThan(2 * second);
+    assertThat(first).as("the second took %d ms", second).isLessThan(3 * second / 2);
   }
 
   private long millisToForecast(int radius) {

@@ -138,6 +138,11 @@ final class Experiences {
     }
   }
 
+  /** Completes once the reading that is under way has ended. */
+  CompletableFuture<?> idle() {
+    return CompletableFuture.allOf(lanes.toArray(CompletableFuture<?>[]::new));
+  }
+
   static boolean usesTiles(Subject subject, TrainingSet training) {
     return subject.suitsTiles() && !training.precedents.ofEvents();
   }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.ForecastInputs;
 import throng.gateway.answer.ForecastInputs.Recent;
@@ -275,6 +276,17 @@ public final class ForecastReader {
             TIMEOUTS,
             worker)
         .thenCompose(parts -> worker.compute(new AreaSeries(epochs, parts)::people));
+  }
+
+  /** Reads the earlier days that this hour's forecasts of an area or a place would wait for. */
+  public CompletableFuture<?> readEarlierDays(Area area, @Nullable Place place) {
+    long newest = readers.follower().range().newest();
+    experiences.prepare(
+        Subject.of(area, place, readers.follower().history()),
+        precedents(List.of(), isLarge(area) ? Precedents.FEW_DAYS : Precedents.ALL_DAYS, newest)
+            .get(0),
+        newest);
+    return experiences.idle();
   }
 
   /** About how much of the heap the tiles that drawn areas learn from take. */
