@@ -7,8 +7,10 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,9 @@ public final class CarryModel {
   private final Shed shed;
   private final Exclusions exclusions;
   private final Findings findings;
+
+  /** The epochs that some parcel missed, as its other reports' verdicts show. */
+  private final Set<Long> missed = new HashSet<>();
 
   /** Says which phones an overloaded epoch left out. */
   public interface Shed {
@@ -90,6 +95,12 @@ public final class CarryModel {
     this.shed = shed;
     this.exclusions = exclusions;
     this.findings = findings;
+    reports.forEach(
+        (sheet, phone) -> {
+          if (sheet.verdict(phone) == Verdict.UNAVAILABLE && sheet.received(phone)) {
+            missed.add(sheet.epoch(phone));
+          }
+        });
   }
 
   /** The time of the oldest report that counts in an epoch. */
@@ -331,6 +342,7 @@ public final class CarryModel {
       return taken(sheet, phone)
           && tooOldAt(answered, sheet, phone)
           && (afterGrace(sheet, phone)
+              || missed.contains(sheet.epoch(phone))
               || TimeInterval.anyOverlaps(times.all(), sheet.sentMillis(phone), answered));
     }
     return verdict == null || verdict == Verdict.UNKNOWN;

@@ -204,6 +204,19 @@ class ReportCheckTest {
   }
 
   @Test
+  void aPoorFixMayBeMissingOnlyIfAParcelMissedItsEpoch() {
+    run.send(20, 0, 0, COUNTED);
+    run.send(20, new Reading(5_000, 10, 45, 0, 0, true), INACCURATE, 0);
+    run.sheet(0).answer(20, INACCURATE, 0, 60_000);
+    assertThat(broken(0, 20)).containsExactly(Promise.P5);
+
+    run.send(21, run.at(5_000, 0, 0), UNAVAILABLE, 0);
+    assertThat(broken(0, 20)).isEmpty();
+    assertThat(broken(0, 21)).isEmpty();
+    assertThat(broken(0, 19)).isNotEmpty();
+  }
+
+  @Test
   void aPoorFixPutsItsPhoneInTheTotalOnly() {
     run.send(20, 0, 0, COUNTED);
     run.send(20, new Reading(5_000, 10, 45, 0, 0, true), INACCURATE, 0);
