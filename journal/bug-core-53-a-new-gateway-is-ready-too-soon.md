@@ -4,8 +4,14 @@
 
 **How it showed.** In the first 20 s, counts took up to 10 s.
 
-**Cause.** `WarmUp` fetches the earlier days only of the busiest tiles, and stops after 30 s. The first forecast anywhere else waits while its tiles' past is read.
+**Cause.** `WarmUp` fetched the earlier days only around random objects, and stopped after 30 s. If the newest epoch was a gap, it fetched none. The first forecast anywhere else waited while its tiles' past was read.
 
-**It is open.**
+**Fix.** After the made-up questions, `PastSweep` reads the earlier days around every tile that has objects in the last counted epoch, and then those of every place. The gateway is ready only then.
 
-**Test.** `FirstForecastTest` is expected to fail: the first area takes 1.5 s, and the next 0.4 s. Thin links stand for a city's volume of data. It shows the wait for storage, but not the cost of cold code, which the simulation lacks.
+**What failed.** Sweeping by made-up forecasts. They also start on the next hour's past, and that reading went on after the gateway was ready (`LongWindowTest`).
+
+**Test.** `FirstForecastTest`, in which the first area took 1.5 s before, and the next 0.4 s. Thin links stand for a city's volume of data.
+
+**Cost.** A gateway with over 20 hours of history can be ready up to 90 s later.
+
+**Not covered.** The sweep ends after those 90 s. Of a country it reads only 16 partitions, as the rest of the warm-up does. A gateway that started before any data does not sweep.

@@ -12,7 +12,7 @@ The hour of its own newest manifest always stays, so that it can still tell whic
 **When all disks were full,** nothing was published, so the mark stood still. Now the leader goes on deciding: once eight releases wait, it makes one gap a minute of epochs that are lost anyway (`Backlog`).
 It sends the newest decided mark to storage every 20 s, in a call that writes nothing, and only a server that can't write heeds it. The manifests that follow carry the same mark.
 
-That stops after 64 gaps, which expire an hour, so that the ledger stays bounded. If that hour held nothing, a shorter `retention` still moves the mark. Under `--clock feed` time stands still with publishing, so nothing comes to expire.
+That stops after 64 gaps, which expire an hour, so that the ledger stays bounded. If that hour held nothing, a shorter `retention` still moves the mark.
 
 **Options that lost.** A reserve file to give up: it buys some epochs, and a shorter retention takes up to two hours. A mark from the publisher's own clock: later manifests would have a lower one, and the deleted hours would pass for lost.
 
@@ -20,4 +20,15 @@ That stops after 64 gaps, which expire an hour, so that the ledger stays bounded
 
 **Cost.** Until publishing goes on, a question about such an hour gets 503, and not 410. After a long outage up to 64 more manifests are published first.
 
-**Still open under the feed clock.** `FullStorageInAReplayTest` is expected to fail. Storage refuses writes while a feed goes on for two hours, with a retention of one. The mark never reaches the first stored epoch. It passes if storage takes writes.
+## Under the feed clock
+
+**Cause.** No epoch of a replay is ever overdue, so there was no gap to carry a mark. And a shorter retention waited for an hour that the replay could not reach.
+
+**Fix.** A server's answer to the call that writes nothing now says whether it is full. The leader then seals one more epoch, past the eight, whenever its mark would free an hour (`ExpiryMark.forRoom`).
+That mark follows the feeds for at most an hour past the last decision, and takes a shorter retention at once.
+
+**Options that lost.** Gaps would cost a replay its rows. A mark with no decision behind it could be above later manifests' marks.
+
+**Tests.** `FullStorageInAReplayTest`. On real processes whose syncs failed, four servers deleted two of their three hours 80 s after `set retention=1h`, and `status --check` passed once they had room.
+
+**What is left.** The mark needs an epoch to ride on. A stalled `feed` ends none for about 90 s, and then gives the rows that it waited for `unknown`. If no feed runs, room is made when the next one starts.
