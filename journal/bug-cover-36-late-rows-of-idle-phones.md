@@ -18,4 +18,4 @@ Where they exceed what the refused rows stand for, by 1% of the counted phones, 
 
 **Tests.** `SmallSignsTest.idlePhonesWhoseRowsAreAllLateAreMissed`, which failed before, and `RefusedJsonTest`. `aFewLateRowsOfAnyPhonesChangeNothingUnderALongCarry` holds the other half.
 
-**What remains.** When those phones come back, their absence can count as `carry-too-short`, so a whole source reads `false` for a while.
+**What remains.** When those phones come back, their absence can count as `carry-too-short`, so a whole source reads `false` for a while. `ThinLossesTest` has that, as expected to fail.

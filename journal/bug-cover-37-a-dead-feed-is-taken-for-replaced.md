@@ -29,8 +29,7 @@ A feed that died again before its phones were back read `true` at 75%, since pho
 - One of several unnamed feeds that returns with far fewer phones stays expected until the source is retired. Naming the parts avoids that.
 - Cluster version 6 adds `Marks.usual` and the rule `FALLEN` to the ledger, and a state to manifests. Before `upgrade finish` no fall is judged.
 
-**Still open.** A source's only feed, followed by one with as many phones of another town, is taken for a restart.
-Under a carry of over five minutes the balance is of phones that report, so a small unnamed feed's death can hide in the others' growth. See [cover-43](bug-cover-43-small-losses-read-complete.md).
+[cover-43](bug-cover-43-small-losses-read-complete.md) and [cover-56](bug-cover-56-losses-that-the-promises-do-not-excuse.md) have what this fix left.
 
 ## What a second tester found
 

@@ -13,3 +13,4 @@ A shorter carry that lets 2% of a source's phones run out is `carry-too-short` a
 **Test.** `EvidenceTest`.
 
 **Cost.** Those tiles, and areas that touch them, are incomplete for a whole carry even if their phones report sooner.
+A manifest states nothing finer than a tile, so `EvidenceTest.butNotTheGroundBesideIt` is expected to fail, and the checker waives whole tiles.

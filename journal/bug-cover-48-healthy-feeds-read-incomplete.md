@@ -2,15 +2,15 @@
 
 **Found by** model testers, on real clusters.
 
-**An overlapping deploy: mostly fixed.** A source stayed `false` for good if 3% of its phones switched off meanwhile, or the new run was restarted.
+**An overlapping deploy: fixed.** A source stayed `false` for good if 3% of its phones switched off meanwhile, or the new run was restarted.
 The guess of a successor caused both, and [cover-37](bug-cover-37-a-dead-feed-is-taken-for-replaced.md) replaced it. `ExpectedFeedsTest` has them.
 Phones that had stopped reporting before the old run did, and a steady fall, are taken from what the new run must bring (`Trend`).
 
-**Still open:** over 1% of the phones switch off from about half an epoch before the old run stops until two after. The old run is then expected until a feed starts, or the source is retired.
-A new run that lacks those phones gives the same input, and must read `false`. `SmallSignsTest.aDeployWhileAThirdOfThePhonesSwitchOffEndsComplete` is expected to fail.
-Letting the debt fade as a fall does lost, by reasoning: a third that is really missing would read `true` after ten minutes.
-An independent reviewer, a model, does not accept this as a limit, and proposes `null` while the debt fades, after a clean close only. That was not tried.
-`RunsTest.andOneWhoseOverlappingSuccessorLacksSomePhones` demands `false` there for two minutes.
+**Over 1% switch off during the deploy: fixed.** The old run was expected for good. A new run that lacks those phones gives the same input, as `UnseenLossesTest` shows.
+So if the old run closed, as many feeds run as before, and no town has emptied, `complete` is `null` for five minutes. An independent reviewer, a model, proposed that.
+`SuccessorsTest.phonesThatSwitchOffDuringADeployLeaveADoubtThatEnds` failed before. After a kill it is `false` until the source has as many phones again.
+The cost is that a deploy which really lacks up to 15% reads `null` and then `true`, where it read `false` with a coverage.
+Counting the feeds for each stopped run alone lost: a neighbour's deploy then stood in for a closed feed, in `aNeighbourOnTheSameGroundThatClosesIsNoDeploy`.
 
 **A new source's first report: fixed.** In an epoch's grace, it was tallied an epoch before it was declared, and one such row made everywhere incomplete.
 Beside a larger source, such rows now count only once the holdback shows them. `SmallSignsTest` has it.

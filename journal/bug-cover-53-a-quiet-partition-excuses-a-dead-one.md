@@ -9,7 +9,7 @@
 **Fix.** A partition whose last five waits are alike, but for one, has a stream or a timer behind it. It goes by its own wait, and has no excuse once more phones than usual run out.
 Rows that went to another partition would keep nobody out.
 A model tester then showed a producer that flushes every 3 to 8 s. So any partition loses its excuse, while phones run out, once its wait exceeds its longest by more than that exceeds its shortest.
-A producer whose waits differ tenfold is still missed late. The cost is that a healthy keyless topic may read `false` while a crowd switches off.
+A producer whose waits differ tenfold is still missed late, which `ThinLossesTest` has as expected to fail. The cost is that a healthy keyless topic may read `false` while a crowd switches off.
 
 **What lost.** The median partition's wait made a healthy topic of 24 partitions read `false`.
 Twenty times the partition's own longest wait would be passed by chance about once in 50,000 waits, which is daily on such a topic. That figure is calculated.

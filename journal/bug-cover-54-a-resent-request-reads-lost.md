@@ -9,6 +9,6 @@
 **Fix.** Once requests are no longer refused, only phones beyond the usual number count. While they are, all do, since those stand for the new phones that a lost request would have brought. It needs cluster version 6.
 
 Matching a refused body with its copy lost, by reasoning: some bodies are never read, and a client may batch them anew.
-So a crowd that switches off within a carry of a refusal still reads `false`.
+So a crowd that switches off within a carry of a refusal still reads `false`. `RefusedJsonTest.norIfACrowdThenSwitchesOff` is expected to fail.
 
 **Test.** `RefusedJsonTest.butNotIfItIsSentAgain` failed before. Its other case shows that a request which is not sent again is still missed.

@@ -8,7 +8,13 @@ checker/record/record.py deploy:csv@1.3+15/40 deploy:csv:8@7.6+15/40
 
 **How it shows.** An unnamed feed is deployed, and a minute later again. The last run never gets 8% of the phones. The town read `true` at 97% in one epoch, and at 92% two epochs later. It showed in one of two runs, on a busy machine.
 
-**Cause.** Not known. The second deploy alone read `false` throughout, and so did both in simulation, so there is no marked test.
-A guess: the new run's slow start thins one epoch's reports, and `Trend.leaving` takes that for phones that switch off.
+**Cause.** Rows that are held up over an epoch's end thin that epoch, and `Trend.leaving` took that for phones that had switched off. A hold of 2 s showed it in simulation.
+A run whose first row came after the old one's last could also lack 15% ([cover-56](bug-cover-56-losses-that-the-promises-do-not-excuse.md)). Which of the two the real run met is not known.
 
-The other run saw that loss, but read `false` for one epoch, 35 s after its first deploy, which was healthy. That is not explained either.
+**Fix.** The trend keeps how far the rows were behind at each epoch's end, and excuses no phones for that time.
+`SuccessorsTest.aSuccessorThatIsHeldUpGetsNoExcuseForThePhonesThatItLacks` failed before.
+
+**The needless `false`** of the other run, 35 s after a healthy deploy, repeated on a real cluster. The live run was briefly overdue, so none counted as running, and the old one was `silent`.
+The balance now holds meanwhile. That has no test of its own.
+
+**Still open.** Only some of the new run's rows are held up before the feed, just as the old run stops. `SuccessorsTest.norIfOnlySomeOfItsRowsAre` is expected to fail.

@@ -256,7 +256,7 @@ class Epoch:
             memory.was_complete.add(area)
         if on < FEWEST_PHONES:
             return
-        if point["complete"] is None and self.history.may_have_switched_off(self.number * 10):
+        if point["complete"] is None and self.history.may_have_switched_off(area, self.number * 10):
             return
         if point["complete"] is not False and high < 0.98:
             self.report("C18", f"{area}: complete is {point['complete']} for {truth}")

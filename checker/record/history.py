@@ -76,11 +76,13 @@ class History:
             for e in np.unique(self.epoch[counted])
         }
 
-    def may_have_switched_off(self, time):
-        """A deploy that closes its old run and lacks some phones is in doubt for a while."""
-        return any(
-            re.match(r"deploy:\w+:[1-9]", fault["spec"]) and 0 < time - fault["healed"] < 360
-            for fault in self.faults
+    def may_have_switched_off(self, area, time):
+        """A deploy that lacks phones puts its feed's areas in doubt, until another fault."""
+        begun = [fault for fault in self.faults if fault["start"] < time]
+        return area in ("all", "east", "corner", "village") and any(
+            re.match(r"deploy:csv:[1-9][^&]*$", fault["spec"]) and 0 < time - fault["healed"] < 360
+            for fault in begun[-1:]
+            if not any("die:" in each["spec"] for each in begun)
         )
 
     def read_reports(self):

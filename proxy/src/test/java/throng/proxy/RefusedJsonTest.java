@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.ClockSource;
 import throng.model.Manifest;
 import throng.net.http.Request;
@@ -73,6 +74,16 @@ class RefusedJsonTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void butNotIfItIsSentAgain(boolean again) {
+    refuseOne(again, 0);
+  }
+
+  @Test
+  @ExpectedToFail("cover-54: a crowd that switches off after a resent request reads as lost")
+  void norIfACrowdThenSwitchesOff() {
+    refuseOne(true, 50);
+  }
+
+  private static void refuseOne(boolean again, int leaving) {
     ProxyCluster slow = ProxyCluster.withCarry(120_000, 12, Long.MAX_VALUE);
     JsonIntake json = LateReportsTest.intake(slow.proxies.get(0));
     List<CompletableFuture<Response>> responses = new ArrayList<>();
@@ -80,7 +91,8 @@ class RefusedJsonTest {
     for (int epoch = 0; epoch < 40; epoch++) {
       slow.world.runFor(12_000 - slow.world.nowMillis() % 10_000);
       long now = slow.world.nowMillis();
-      responses.add(json.handle(LateReportsTest.request("x", "busy", 828, now)));
+      int busy = epoch < 22 ? 828 : 828 - leaving;
+      responses.add(json.handle(LateReportsTest.request("x", "busy", busy, now)));
       responses.add(json.handle(LateReportsTest.request("x", epoch + "brief", 6, now)));
       Request idle = LateReportsTest.request("x", "idle", 100, now);
       if (epoch == 30) {
