@@ -95,4 +95,5 @@ At first only texts and short numbers were doubted. Another model tester then pa
 **Tests.** `ListedKindsTest.norDoesAFooterWithADigitVouchForAnId`, `noHeadingOrFooterVouchesForAnotherKindWhereverItStands`, `noDateCountOrChecksumVouchesForAnotherKind` and `aListOfNumbersAndTextsChecksBoth`.
 
 **Cost.** A list with a few names of a second kind needs one of each shape, or `# any text`. Until then the others are `invalid`, and the message says so.
+Ids that straddle two kinds pay too. Under a list of 30 random 48-bit numbers, 4% of such names are `invalid`, and under one of 1,000 none.
 A footer with the very shape of the reports' names, such as `20270109` for Danish numbers, is the same input as such a name.

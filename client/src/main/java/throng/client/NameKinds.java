@@ -71,13 +71,14 @@ final class NameKinds {
     }
     String canonical = Spellings.canonical(text, country);
     if (Spellings.DIGIT.matchesAllOf(canonical)) {
+      // An IMEI that begins with 0 has lost that digit, and may also be a number dialled abroad.
       boolean imei =
-          canonical.length() == EITHER_NUMBER
-              && !name.contains("+")
-              && SignallingForms.mayBeImei(canonical);
+          !name.contains("+")
+              && PhoneNames.LETTER.matchesNoneOf(name)
+              && SignallingForms.mayBeImei(Spellings.DIGIT.retainFrom(name));
       return kinds
-          | (canonical.length() <= EITHER_NUMBER && !imei ? NUMBER : 0)
-          | (canonical.length() >= EITHER_NUMBER ? LONG_NUMBER : 0);
+          | (canonical.length() <= EITHER_NUMBER && (!imei || name.startsWith("0")) ? NUMBER : 0)
+          | (canonical.length() >= EITHER_NUMBER || imei ? LONG_NUMBER : 0);
     }
     // Half of all random 64-bit ids are negative.
     if (name.startsWith("-") && PhoneNames.plainNumberStart(name.substring(1)) == 0) {

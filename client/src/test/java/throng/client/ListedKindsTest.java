@@ -32,6 +32,12 @@ class ListedKindsTest {
   }
 
   @Test
+  void imeisCheckEachOtherThoughSomeBeginWithAZero() throws IOException {
+    assertThat(check("35209900176148").phone("01332700123456")).isNotEqualTo(Feed.NO_PHONE);
+    assertThat(check("01332700123456").phone("86209900176148")).isNotEqualTo(Feed.NO_PHONE);
+  }
+
+  @Test
   void aFooterIsNoKindOfName() throws IOException {
     assertThat(check(NUMBER + "\nTotal").phone("sub-x1")).isEqualTo(Feed.NO_PHONE);
   }

@@ -393,6 +393,15 @@ class OptOutCheckTest {
     }
   }
 
+  @Test
+  @ExpectedToFail("leak-26: with no country, another process's hash can miss a national number")
+  void aHashFromAnotherProcessMeetsItsNationalForm() throws IOException {
+    PhoneHash hash = new PhoneHash(KEY, "");
+    OptOutNames list = names("07700 900001", hash);
+
+    assertThat(new OptOutCheck(hash).add(() -> list, () -> list)).accepts(hash.of("+447700900001"));
+  }
+
   private byte[] bytes(int length) {
     byte[] bytes = new byte[length];
     random.nextBytes(bytes);

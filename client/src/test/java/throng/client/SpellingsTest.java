@@ -183,6 +183,15 @@ class SpellingsTest {
     assertThat(hash.of("007")).isNotEqualTo(hash.of("7"));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "leak-26: an IMEI with and without its check digit is two phones",
+      withExceptions = AssertionError.class)
+  void theFormsOfAnImeiAreOnePhone() {
+    PhoneHash hash = new PhoneHash(KEY, "");
+    assertThat(hash.of("352099001761481")).isEqualTo(hash.of("35209900176148"));
+  }
+
   static String asBytes(String text) {
     return "0x" + HexFormat.of().formatHex(text.getBytes(UTF_8));
   }
