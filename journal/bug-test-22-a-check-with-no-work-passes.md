@@ -7,13 +7,11 @@
 **Cause.** `SeedOutcome.passed` looks only at findings. The checker demands a `coverage` only once an area has read complete, and can strike before that.
 
 **Fix.** A run fails if a check that it was meant to give work had none. Every run must check answers and their repeats, and freshness and availability unless it is `--safety-only`.
-With `--once-each`, each fault of a feed, and an overload, must also give work to the check that it is for. Such a run waits up to 30 s for the western source to be complete before it strikes.
+With `--once-each`, each fault of a feed, and an overload, must also give work to the check that it is for. Such a run waits up to 30 s for both well-behaved sources to be complete before it strikes.
 
-**The missed bug had another cause.** With that wait it was missed again, though the run now failed for its idle check. A coverage is owed only for the whole area or inside an even loss.
-In that run the unruly feeds keep the whole area from ever being complete. It now leaves them out.
+**The missed bug had another cause.** A coverage was demanded only for the whole area, which the unruly feeds keep from ever being complete, or inside an even loss. Four runs with those feeds demanded only 1 to 3.
+Now, if a stopped feed is a run's only fault, every short area of 8,000 phones that was complete must have a coverage, unless it is withheld for cutting an uneven loss. The run that had demanded 1 demands 14.
 
-**Tests.** `SeedOutcomeTest`. `PlantedBugsIT` runs that bug and one more in CI, and fails if any patch no longer applies.
+**Tests.** `SeedOutcomeTest`. `PlantedBugsIT` runs that bug, with the unruly feeds, and one more in CI. It fails if any patch no longer applies. The other 36 planted bugs were not run again.
 
 **Cost.** A run with too few phones for a coverage now fails with those faults.
-
-**Still open,** as an independent review noted: with the unruly feeds, a dead feed's run needs some coverage to check, but can pass with none that was demanded. The other 36 planted bugs were not run again.

@@ -1,8 +1,11 @@
 # test-26: the checker lacks rules and loads
 
-**Found by** a model that read the journal, the manual and the history of release 0.5.0. **Open.**
+**Found by** a model that read the journal, the manual and the history of release 0.5.0. **Partly fixed.**
 
-**What is missing.** [The checker](how-chaos-checks.md) has no rule for `no-fix`, `lapsed` or how long `lost` holds, and no load for `refused` or `carry-too-short`. It never tries a restore, `set`, `min_stay`, overlapping places,
-clocks that go back, or shedding for want of CPU. CI has no `--network` run.
+**Fix.** [The checker](how-chaos-checks.md) now has the rules `no-fix` and `lapsed`. The faults `no-fix` and `lapse` give them work. CI runs neither fault, and `CompletenessCheckTest` has both rules.
 
-**Test.** None: the missing checks are the bug.
+**What they found.** `chaos --once-each --faults no-fix,lapse` passed with seed 3. With seed 1, the first epoch in which phones with no fix ran out had a `coverage` of 0.9999 for 0.9797.
+That is off by 0.0202, where 0.02 is promised. About 200 phones were out, over many tiles, so the likely cause is that of [cover-43](bug-cover-43-small-losses-read-complete.md).
+
+**Still missing.** There is no rule for how long `lost` holds, and no load for `refused` or `carry-too-short`. The checker never tries a restore, `set`, `min_stay`, overlapping places,
+clocks that go back, or shedding for want of CPU. CI has no `--network` run. No test is marked: the missing checks are the bug.

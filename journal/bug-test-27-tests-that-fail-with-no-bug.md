@@ -1,10 +1,15 @@
 # test-27: tests that can fail with no bug
 
-**Found by** a model that read the journal, the manual and the history of release 0.5.0. **Open.**
+**Found by** a model that read the journal, the manual and the history of release 0.5.0. **Partly fixed.**
 
-**How it shows.** `PromisesIT` fails on shared cores, and `CallsTest` and `CopyDiskTest` after a stall of a second or two. The record check can raise a false alarm at a tile's edge.
-[A stopped cluster holds no claim on its ports](bug-test-21-a-stopped-clusters-ports.md). Why [a ledger's segment was once missing](bug-test-20-a-member-stopped-between-two-segments.md) is only reasoned.
+| Test | Cause | Fix |
+|---|---|---|
+| `CallsTest`'s long upload | Its relay had two threads for each connection. If one stood still for a second, that link was silent while a new one opened, and the caller rightly replaced it. | One thread carries every connection. The test now stalls it for 2 s. |
+| `CopyDiskTest` | A sound read had to end within 2 s of real time. | It keeps its real threads, but moves the clock by hand. |
+| Any that stops a cluster | Ports are [given out in turn](bug-test-21-a-stopped-clusters-ports.md), but came round again after 12,000. | Starting a local node keeps its ports for as long as its folder exists, by links in the temporary directory. Kept ports are given out only when no others are free. `ReservedPortsTest.norAreTheyOnceAllOthersHaveBeen` shows it. |
 
-**Test.** None is marked, since these fail only now and then.
+These causes are from reading: none of the three was seen to fail in this way.
 
-**Seen again** while 0.6.0 was made, at a load average of about 140 on 32 cores. `PromisesIT`'s larger night counted two epochs 22 s late, with no fault. Each epoch of 2 s took about 4 s to seal.
+**Still open.** `PromisesIT` fails on shared cores, since the cluster is then really late. At a load average of about 140 on 32 cores, its larger night counted two epochs 22 s late, with no fault.
+The record check can raise a false alarm at a tile's edge. Why [a ledger's segment was once missing](bug-test-20-a-member-stopped-between-two-segments.md) is only reasoned.
+No test is marked, since these fail only now and then.

@@ -9,7 +9,7 @@ The cluster's clock is set so that an hour ends during the run, and with it a sl
 
 | Load | |
 |---|---|
-| 30,000 simulated phones | Half are [rough](../docs/simulator.md): 1 to 7 s late, with lost reports and poor fixes. Two thirds are drawn into two crowds, so that the holdback leaves regions and vectors. |
+| 30,000 simulated phones | Half are [rough](../docs/simulator.md): 1 to 7 s late, with lost reports and poor fixes. Those claim 30 km, or 10 km in the one part whose `max-error` is 300 m. Two thirds are drawn into two crowds, so that the holdback leaves regions and vectors. |
 | Two well-behaved sources | One has the western crowd's district, and names no part. The other has the rest, in two named parts. One phone in 17 changes source every 8 s. |
 | An unruly feed, and JSON | Each has 1% of the phones again: half with the same reports, some too late, and half with others from elsewhere. Each also has phones of its own, which fall silent after a good, poor or outside fix. Neither is ever complete, so both are declared to serve only the north-eastern tile. `--no-unruly-feeds` leaves them out. |
 | A partner | It asks each gateway for its newest epoch ten times a second, and ten more counts a second about places, circles and polygons, past and future. Every two seconds it asks for a heat map, a forecast, a series as CSV, and both CAMARA answers. |
@@ -56,6 +56,8 @@ splits them from the rest, or cuts off the main feed. Of the others, one in four
 | `dead-producer` | One part of the main feed runs on, but gets no reports for as long. |
 | `deploy` | The western feed and that part each get a second run. Both runs share the reports for two epochs, and the old one closes. No report may be lost. |
 | `switch-off` | A tenth of the phones switch off for good. |
+| `no-fix` | A fifth of the western feed's phones have no fix until they have run out. Only `--faults` brings this and the next. |
+| `lapse` | A seventh of the station's crowd runs out, reports for two epochs, and runs out again. |
 
 | Step | The fault strikes |
 |---|---|
@@ -104,7 +106,7 @@ phones: the newest report wins, and is carried and moved. Where a fault hides a 
 | P3 | Every count and heat map equals a plain scan of storage, for areas and places, but for what is listed below. CSV and CAMARA restate such a count. The true number lies within `min` and `max`, and `estimate` within its own range. | summing without one partition; mapping the wrong epoch; keeping the caches of a fork |
 | | The phones fill every object, with no refused report and no phone twice. No place's number exceeds the phones that were there, or is further under them than the holdback allows. Each `duplicate`, `late`, `inaccurate` and `outside` is right. | letting an older report win; not moving a carried phone; counting visitors twice |
 | | In each area that is asked about, each epoch's `complete` is what the rule makes of the record, wherever [the record decides that](#where-the-record-leaves-complete-open). It is `false` with over 2% of 8,000 phones kept out. | ignoring a break, a lost table, `max-delay` or `min-phones`; doubling `min-phones`; settling one epoch too soon or too late; taking a deploy, or phones that switch off, for a loss |
-| | `coverage` is as near to the share of the area's phones that were counted as is promised, and is a number for the whole service area, and where the area's districts all lost the same share. | missing too few; never knowing the loss |
+| | `coverage` is as near to the share of the area's phones that were counted as is promised, and is a number for the whole service area, and where the area's districts all lost the same share. If a stopped feed is the run's only fault, it is `null` only for cutting an uneven loss. | missing too few; never knowing the loss |
 | P4 | Closed answers are asked again during the faults, and of every gateway at the end. Gateways agree on every open answer from the same epoch. No epoch is published before it has truly ended. | closing a window early; following a clock's jump |
 | P5 | Each frame from a proxy is exactly the encoding of blocks, a manifest or a catalog, or reads back the places of an epoch that storage has. An expiry mark follows from the manifests. Each region has k users, and the minimum area of served ground. A listed patch has had k phones in it, or is ground that the operator declared, and each of its numbers is 0 or at least k. A manifest has no part that the checker has no rule for. A catalog's sources have no limits that nobody set. Frames, files, logs and metrics are searched for phones' names, hashes and positions. | releasing k - 1 users as k; logging a position |
 | | What the pools hold back has the stated mean, and varies. The total includes the sparse, and those without a position. A patch's counted, missing and lapsed phones are held back, and so are a manifest's phones with no position or velocity, in doubt, or in blank tiles. Those, and a place's notes, are blank or at least k, and no more than there were. | forgetting the holdback; holding back a constant; leaving the sparse out of the total; stating the very phones of a patch, or of the blank tiles |
@@ -125,6 +127,7 @@ The checker has its own code for the rule. It allows either answer only in these
 |---|---|
 | A number is within 60 phones of its limit, or is from 40 to 160. | The holdback is secret, and 60 is four of its deviations. |
 | The service area has 55 phones that are refused or have no position, and with 104 more they would be 2% of the area. | The same, for the wider holdback of a patch |
+| 40 phones are out for want of a fix, or up to 8% of an area may have run out again since they returned. | An area gets only its share of a patch's phones. |
 | Phones run out near a pause of 0.5 to 3.5 s, or within 0.5 s of an epoch's edge. | A feed reads its own clock, and the limit goes by its usual pauses. |
 | It is at most a carry and two epochs after a fault of servers or links beyond the budget. That time starts when every node is ready and the feeds are back. | Clients can't see which phone tables were lost, or what a feed got through. |
 | The cluster missed reports in the run's first two epochs, at most a carry ago. | The sources were then new for longer. |
@@ -163,7 +166,7 @@ Nor can it see:
 - A place's `min_stay`, or places that overlap.
 - Whether the `null` coverage of an uneven loss could have been a number. It is held to the formula.
 - A needless `false` in an area that a failing source does not serve, since both well-behaved sources have phones nearly everywhere.
-- A source that breaks only `refused` or `carry-too-short`: the checker has those rules, but no such load. It has no rule for `no-fix`, `lapsed`, or how long `lost` holds. The proxies' own seeded tests have them all.
+- A source that breaks only `refused` or `carry-too-short`: the checker has those rules, but no such load. It has no rule for how long `lost` holds. The proxies' own seeded tests have them all.
 - The `coverage` of the whole service area under shedding. `OverloadIT` and `checker/record` check that.
 - A leak through when a proxy calls storage.
 - Within a circle, errors under 7 cm of radius; in `visits`, 2% of a circle's inflow and drift or what those 7 cm let in, and the estimate for a window that reaches the future.

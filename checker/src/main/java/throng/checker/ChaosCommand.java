@@ -57,7 +57,7 @@ public final class ChaosCommand implements Callable<Integer> {
           4,
           Duration.ofSeconds(2),
           Duration.ofSeconds(45),
-          EnumSet.allOf(FaultKind.class));
+          EnumSet.range(FaultKind.KILL, FaultKind.SWITCH_OFF));
   private static final Size FULL =
       new Size(
           4_000_000,
@@ -98,7 +98,7 @@ public final class ChaosCommand implements Callable<Integer> {
       names = "--faults",
       split = ",",
       paramLabel = "KIND",
-      description = "Only these of: ${COMPLETION-CANDIDATES}.")
+      description = "Only these of: ${COMPLETION-CANDIDATES} (default: all but the last two).")
   private @Nullable Set<FaultKind> faults;
 
   @Option(names = "--once-each", description = "One round of each kind, however long that takes.")

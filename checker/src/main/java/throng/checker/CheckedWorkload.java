@@ -210,6 +210,16 @@ final class CheckedWorkload implements Closeable, LoadControl {
   }
 
   @Override
+  public void setFixless(boolean fixless) {
+    population.setFixless(fixless);
+  }
+
+  @Override
+  public void setDozing(boolean dozing) {
+    population.setDozing(dozing);
+  }
+
+  @Override
   public void setSurging(boolean surging) {
     population.setSurging(surging);
   }

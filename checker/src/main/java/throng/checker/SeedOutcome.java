@@ -40,6 +40,7 @@ public record SeedOutcome(
           .put("a short count", "short_counts_checked")
           .put("coverage under 1", "coverages_checked_under_1")
           .put("a coverage that must be known", "coverages_demanded")
+          .put("lapsed phones", "lapses_checked")
           .put("named places' numbers", "place_numbers_checked")
           .put("reports that are scanned before their epoch closes", "early_scans")
           .buildOrThrow();
@@ -67,6 +68,8 @@ public record SeedOutcome(
           .put(FaultKind.TAKEOVER, "coverages_checked_under_1")
           .put(FaultKind.CLOSED_FEED, "short_counts_checked")
           .put(FaultKind.DEAD_PRODUCER, "short_counts_checked")
+          .put(FaultKind.NO_FIX, "short_counts_checked")
+          .put(FaultKind.LAPSE, "lapses_checked")
           .put(FaultKind.DEPLOY, "complete_checked_true")
           .put(FaultKind.SWITCH_OFF, "complete_checked_true")
           .build();

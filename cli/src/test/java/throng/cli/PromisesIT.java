@@ -133,7 +133,10 @@ class PromisesIT {
             Parameters.DEFAULT_MAX_CELL,
             Schedule.onceEach(SEED, EnumSet.of(FaultKind.DEAD_FEED)));
 
-    assertThat(figures).containsKeys("short_counts_checked", "coverages_checked_under_1");
+    assertThat(figures)
+        .containsKeys("short_counts_checked", "coverages_checked_under_1", "coverages_demanded")
+        .containsEntry("coverages_uneven_off", 0L)
+        .doesNotContainKey("coverages_unknown_once_complete");
   }
 
   /** With no unruly feed the whole service area can be complete, and must get a coverage. */

@@ -62,6 +62,9 @@ public final class Deliveries {
     /** Those of them whose newest report this was. */
     public final BitSet won = new BitSet();
 
+    /** The phones that said that they had no fix, by arrival. */
+    public final BitSet noFix = new BitSet();
+
     /** The phones that reported from outside the service area. */
     public final BitSet outside = new BitSet();
   }
@@ -107,6 +110,10 @@ public final class Deliveries {
     arrived.received++;
     arrived.old += sent - time > maxDelayMillis - CLOCK_DOUBT_MILLIS ? 1 : 0;
     arrived.surelyOld += sent - time > maxDelayMillis + CLOCK_DOUBT_MILLIS ? 1 : 0;
+    if (sheet.noFix(phone)) {
+      arrived.noFix.set(phone);
+      return;
+    }
     Verdict verdict = sheet.verdict(phone);
     arrived.invalid += verdict == Verdict.FUTURE || verdict == Verdict.INVALID ? 1 : 0;
     arrived.surelyLost += verdict == Verdict.UNAVAILABLE ? 1 : 0;

@@ -43,6 +43,7 @@ public final class ReportSheet {
   private static final byte POOR = 1;
   private static final byte LOST_UPSTREAM = 2;
   private static final byte COARSE = 4;
+  private static final byte NO_FIX = 8;
 
   /** In metres. */
   private static final double POOR_ACCURACY = 30_000;
@@ -92,17 +93,21 @@ public final class ReportSheet {
     rows.put(
         row + SPEED, (byte) Math.min(STEPS - 1, Math.max(0, (int) (reading.speed() / SPEED_STEP))));
     rows.put(row + HEADING, (byte) (int) Math.floor(reading.heading() / HEADING_STEP));
-    rows.put(row + FLAGS, reading.poor() ? POOR : reading.coarse() ? COARSE : 0);
+    rows.put(
+        row + FLAGS,
+        reading.noFix() ? NO_FIX : reading.poor() ? POOR : reading.coarse() ? COARSE : 0);
     rows.putInt(row + TAKEN, (int) (reading.timeMillis() - startMillis));
     rows.putInt(row + SENT, (int) (now - startMillis));
     rows.put(row + STATE, UNANSWERED);
   }
 
+  /** A report with no fix counts nobody, unlike other inaccurate ones. It stands as unavailable. */
   @SuppressWarnings("EnumOrdinal") // the file is read only by the process that wrote it
   public void answer(int phone, Verdict verdict, long epoch, long now) {
     rows.putInt(row(phone) + EPOCH, Ints.saturatedCast(epoch - tick));
     rows.putInt(row(phone) + ANSWERED, (int) (now - startMillis));
-    rows.put(row(phone) + STATE, (byte) (FIRST_VERDICT + verdict.ordinal()));
+    Verdict effect = noFix(phone) && verdict == Verdict.INACCURATE ? Verdict.UNAVAILABLE : verdict;
+    rows.put(row(phone) + STATE, (byte) (FIRST_VERDICT + effect.ordinal()));
   }
 
   /** Notes that a report which was sent never reached its feed. It stands as unavailable. */
@@ -146,6 +151,10 @@ public final class ReportSheet {
     return (rows.get(row(phone) + FLAGS) & POOR) != 0;
   }
 
+  public boolean noFix(int phone) {
+    return (rows.get(row(phone) + FLAGS) & NO_FIX) != 0;
+  }
+
   public boolean coarse(int phone) {
     return (rows.get(row(phone) + FLAGS) & COARSE) != 0;
   }
@@ -160,7 +169,7 @@ public final class ReportSheet {
     if (poor(phone)) {
       return lane.isStrict() ? POOR_IF_STRICT : POOR_ACCURACY;
     }
-    return coarse(phone) ? COARSE_ACCURACY : 1;
+    return noFix(phone) ? -1 : coarse(phone) ? COARSE_ACCURACY : 1;
   }
 
   /** When the report was taken. */

@@ -77,7 +77,11 @@ public enum FaultKind {
   /** A feed's next run starts and shares its reports, and then the old one closes. */
   DEPLOY,
   /** A tenth of the phones switch off for good. */
-  SWITCH_OFF;
+  SWITCH_OFF,
+  /** Some of the western feed's phones have no fix for longer than they are carried. */
+  NO_FIX,
+  /** Some of the station's phones run out, report, and run out again. */
+  LAPSE;
 
   /** Whether a run with it starts with some old hours in storage. */
   public boolean needsOldHours() {

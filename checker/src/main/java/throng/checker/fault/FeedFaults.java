@@ -3,6 +3,7 @@ package throng.checker.fault;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import throng.model.Parameters;
 
 /** Faults of the feeds and their phones. Each lasts for longer than a phone is carried. */
@@ -16,12 +17,14 @@ final class FeedFaults {
   static Optional<Fault> of(FaultKind kind, TestBed testBed, LoadControl load) {
     return Optional.ofNullable(
         switch (kind) {
-          case OVERLOAD -> new Surge(testBed, load);
+          case OVERLOAD -> new Spell(testBed, load::setSurging);
           case DEAD_FEED, TAKEOVER -> new Outage(testBed, load, kind == FaultKind.TAKEOVER);
           case CLOSED_FEED -> new ClosedFeed(testBed, load.westernFeed());
-          case DEAD_PRODUCER -> new DeadProducer(testBed, load.mainPart());
+          case DEAD_PRODUCER -> new Spell(testBed, on -> load.mainPart().setProducing(!on));
           case DEPLOY -> new Deploy(testBed, List.of(load.westernFeed(), load.mainPart()));
           case SWITCH_OFF -> new SwitchOff(testBed, load);
+          case NO_FIX -> new Spell(testBed, load::setFixless);
+          case LAPSE -> new Lapse(testBed, load);
           default -> null;
         });
   }
@@ -40,24 +43,6 @@ final class FeedFaults {
     @Override
     public void heal() throws IOException {
       feed.startRun();
-    }
-  }
-
-  /** Loses a feed's reports before they reach it. */
-  record DeadProducer(TestBed testBed, FeedControl feed) implements Fault {
-    @Override
-    public void strike() {
-      feed.setProducing(false);
-    }
-
-    @Override
-    public void follow() {
-      testBed.clock().sleep(outageMillis(testBed));
-    }
-
-    @Override
-    public void heal() {
-      feed.setProducing(true);
     }
   }
 
@@ -96,11 +81,11 @@ final class FeedFaults {
     public void heal() {}
   }
 
-  /** Offers the proxies more than they can take. */
-  record Surge(TestBed testBed, LoadControl load) implements Fault {
+  /** Changes the load for a while. */
+  record Spell(TestBed testBed, Consumer<Boolean> inForce) implements Fault {
     @Override
     public void strike() {
-      load.setSurging(true);
+      inForce.accept(true);
     }
 
     @Override
@@ -110,7 +95,29 @@ final class FeedFaults {
 
     @Override
     public void heal() {
-      load.setSurging(false);
+      inForce.accept(false);
+    }
+  }
+
+  /** Too few phones for {@code carry-too-short} are silent twice, with two epochs between. */
+  record Lapse(TestBed testBed, LoadControl load) implements Fault {
+    @Override
+    public void strike() {
+      load.setDozing(true);
+    }
+
+    @Override
+    public void follow() {
+      testBed.clock().sleep(outageMillis(testBed));
+      load.setDozing(false);
+      testBed.clock().sleep(2 * testBed.cluster().parameters().epochMillis());
+      load.setDozing(true);
+      testBed.clock().sleep(outageMillis(testBed));
+    }
+
+    @Override
+    public void heal() {
+      load.setDozing(false);
     }
   }
 

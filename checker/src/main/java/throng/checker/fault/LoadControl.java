@@ -17,6 +17,12 @@ public interface LoadControl {
   /** Moves the western feed's phones to another feed, or back. */
   void setTakenOver(boolean takenOver);
 
+  /** Takes the fix of a fifth of the western feed's phones, or gives it back. */
+  void setFixless(boolean fixless);
+
+  /** Silences a seventh of the station's crowd, or ends that. */
+  void setDozing(boolean dozing);
+
   /** Makes many more phones report, or ends that. */
   void setSurging(boolean surging);
 }

@@ -12,6 +12,9 @@ record Round(EpochStep step, long holdMillis, List<Blow> blows, long seed) {
   private static final Set<FaultKind> LOSSLESS =
       Set.of(FaultKind.SITE, FaultKind.SLOW_FOLLOWER, FaultKind.THIN_FOLLOWER, FaultKind.DEPLOY);
 
+  private static final Set<FaultKind> UPSTREAM =
+      Set.of(FaultKind.CLOSED_FEED, FaultKind.DEAD_PRODUCER, FaultKind.NO_FIX, FaultKind.LAPSE);
+
   /** One fault of a round. */
   record Blow(FaultKind kind, Victim victim) {}
 
@@ -34,8 +37,7 @@ record Round(EpochStep step, long holdMillis, List<Blow> blows, long seed) {
 
   /** Whether it keeps reports from a feed, and harms no server or link. */
   boolean upstream() {
-    return blows.stream()
-        .allMatch(b -> b.kind == FaultKind.CLOSED_FEED || b.kind == FaultKind.DEAD_PRODUCER);
+    return blows.stream().allMatch(blow -> UPSTREAM.contains(blow.kind));
   }
 
   /** Whether it changes feeds that must stay complete, and so must be complete before it. */

@@ -69,7 +69,9 @@ public final class Schedule {
           new Blow(FaultKind.CLOSED_FEED, Victim.WESTERN_FEED),
           new Blow(FaultKind.DEAD_PRODUCER, Victim.MAIN_PART),
           new Blow(FaultKind.DEPLOY, Victim.HEALTHY_FEEDS),
-          new Blow(FaultKind.SWITCH_OFF, Victim.HEALTHY_FEEDS));
+          new Blow(FaultKind.SWITCH_OFF, Victim.HEALTHY_FEEDS),
+          new Blow(FaultKind.NO_FIX, Victim.WESTERN_FEED),
+          new Blow(FaultKind.LAPSE, Victim.MAIN_PART));
 
   private final SplittableRandom random;
 

@@ -73,8 +73,9 @@ enum Victim {
       case FEED, MAIN_FEED -> EnumSet.of(MUTE, DEAFEN, FLAP, ISOLATE);
       case TWO_PROXIES -> EnumSet.of(KILL, SPLIT);
       case WESTERN_FEED ->
-          EnumSet.of(FaultKind.DEAD_FEED, FaultKind.TAKEOVER, FaultKind.CLOSED_FEED);
-      case MAIN_PART -> EnumSet.of(FaultKind.DEAD_PRODUCER);
+          EnumSet.of(
+              FaultKind.DEAD_FEED, FaultKind.TAKEOVER, FaultKind.CLOSED_FEED, FaultKind.NO_FIX);
+      case MAIN_PART -> EnumSet.of(FaultKind.DEAD_PRODUCER, FaultKind.LAPSE);
       case HEALTHY_FEEDS -> EnumSet.of(FaultKind.DEPLOY, FaultKind.SWITCH_OFF);
       case SITE -> EnumSet.of(FaultKind.SITE);
       case INTAKE -> EnumSet.of(FaultKind.OVERLOAD);

@@ -56,6 +56,10 @@ public final class Population {
   private static final int SPREAD_REACH = 150_000;
 
   private static final int SWITCHING_OFF_ONE_IN = 10;
+  private static final int FIXLESS_ONE_IN = 5;
+
+  /** All of these are in the station's crowd. */
+  private static final int DOZING_ONE_IN = 21;
 
   private static final int MAX_JSON_PHONES = 1_000;
 
@@ -76,6 +80,8 @@ public final class Population {
   private volatile long firstTick;
   private volatile boolean takenOver;
   private volatile boolean surging;
+  private volatile boolean fixless;
+  private volatile boolean dozing;
   private volatile IntPredicate optedOut = phone -> false;
   private final AtomicLong switchedOffMillis = new AtomicLong(Long.MAX_VALUE);
 
@@ -148,6 +154,14 @@ public final class Population {
 
   public void setSurging(boolean surging) {
     this.surging = surging;
+  }
+
+  public void setFixless(boolean fixless) {
+    this.fixless = fixless;
+  }
+
+  public void setDozing(boolean dozing) {
+    this.dozing = dozing;
   }
 
   /** Switches a tenth of the regular phones off for good, unless they are off already. */
@@ -281,12 +295,15 @@ public final class Population {
     @Override
     public @Nullable Reading reading(int phone, long tick) {
       Reading read = Population.this.reading(phone, tick);
-      if (isSwitchedOff(phone, read.timeMillis())) {
+      if (isSwitchedOff(phone, read.timeMillis()) || (dozing && phone % DOZING_ONE_IN == 1)) {
         return null;
       }
       boolean roams = phone % ROAMING_ONE_IN == 0 && (tick + phone) / ROAMING_TICKS % 2 == 0;
       boolean west = district(read.longitude(), read.latitude()) == westernDistrict;
-      return western == (west != roams && phone < PHONES_PER_FEED && !takenOver) ? read : null;
+      if (western != (west != roams && phone < PHONES_PER_FEED && !takenOver)) {
+        return null;
+      }
+      return western && fixless && phone % FIXLESS_ONE_IN == 0 ? read.withNoFix() : read;
     }
   }
 

@@ -4,21 +4,26 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongFunction;
 
 /**
  * The times for which a source's phones were out between two of their reports, with no fault. They
- * are what the rule {@code carry-too-short} goes by.
+ * are what the rules {@code carry-too-short} and {@code lapsed} go by.
  */
 final class Absences {
   static final List<Duration> WINDOWS =
       List.of(Duration.ofMinutes(2), Duration.ofMinutes(10), Duration.ofHours(1));
 
   /** A phone was out from one epoch on, and counted again in another. */
-  private record Absence(long from, long back) {}
+  private record Absence(int phone, long from, long back) {}
 
   private final List<Absence> all = new ArrayList<>();
+
+  /** The phones that were out with no fault, by epoch. */
+  private final Map<Long, BitSet> silent = new HashMap<>();
 
   /**
    * Reads the epochs from {@code first} to {@code last}.
@@ -43,14 +48,41 @@ final class Absences {
         if (!own.get(phone)) {
           outSince.remove(phone);
         } else if (back.get(phone)) {
-          all.add(new Absence(outSince.remove(phone), epoch));
+          all.add(new Absence(phone, outSince.remove(phone), epoch));
         }
       }
       BitSet out = standing.surelyIn(own, epoch - 1);
       out.andNot(standing.perhapsIn(own, epoch));
       out.stream().forEach(phone -> outSince.put(phone, epoch));
       own.or(back);
+      outSince.keySet().intStream().forEach(out::set);
+      silent.put(epoch, out);
     }
+  }
+
+  /**
+   * The phones that are out again in an epoch. They surely count as lapsed if they ran out within
+   * three epochs more than a carry of returning, and have been out for less time than before.
+   */
+  Truth lapsed(long epoch, int carry) {
+    Truth lapsed = new Truth();
+    for (Absence before : all) {
+      if (before.back < epoch && isSilent(before.phone, epoch)) {
+        long since = epoch;
+        while (isSilent(before.phone, since - 1)) {
+          since--;
+        }
+        lapsed.perhaps().set(before.phone);
+        if (since - before.back <= carry + 3 && epoch - since < before.back - before.from) {
+          lapsed.surely().set(before.phone);
+        }
+      }
+    }
+    return lapsed;
+  }
+
+  private boolean isSilent(int phone, long epoch) {
+    return silent.containsKey(epoch) && silent.get(epoch).get(phone);
   }
 
   /** The mean phones out in some epochs, of those that were back by the last of them. */

@@ -134,6 +134,15 @@ public final class CompletenessCheck {
         || ScanArea.read(source.area()).tiles(grid).intersects(area.shape.tiles(grid));
   }
 
+  /** Whether a feed has stopped, in a run with no other fault that could hide where its loss is. */
+  private boolean onlyAFeedFailed(long epoch) {
+    return times.all().size() == 1
+        && times.carryAtRisk().isEmpty()
+        && sources.values().stream()
+            .flatMap(source -> source.surelyFails(epoch).stream())
+            .anyMatch(Set.of("lost", "silent", "break")::contains);
+  }
+
   public void check(List<Area> areas) {
     List<AreaCheck> checks = areas.parallelStream().map(AreaCheck::new).toList();
     checks.forEach(AreaCheck::report);
@@ -152,6 +161,7 @@ public final class CompletenessCheck {
     private final Area area;
     private final Map<String, List<String>> flaws = new TreeMap<>();
     private final List<String> unevenOff = new ArrayList<>();
+    private final AreaLapses lapses = new AreaLapses(parameters, sources.values());
     private final boolean hasIdleSource;
     private int uneven;
 
@@ -184,6 +194,7 @@ public final class CompletenessCheck {
 
     private void check(long epoch, ScanCoverage said, AreaPhones truth) {
       serving.values().removeIf(source -> phonesHere(source, truth) < SURELY_SERVED);
+      lapses.step(epoch, truth);
       checkRule(epoch, said, truth);
       if (truth.count() >= ScanCoverage.FEWEST_PHONES) {
         if (truth.leastLoss() > MOST_KEPT_OUT) {
@@ -241,6 +252,10 @@ public final class CompletenessCheck {
       if (area.ground == Ground.CLEAN_WHOLE && unplaced.surelyOver(epoch, MOST_KEPT_OUT)) {
         return Optional.of("phones have no position");
       }
+      if (lapses.surelyTooMany() && !disturbances.excuses(epoch)) {
+        findings.count("lapses_checked", 1);
+        return Optional.of("phones have lapsed");
+      }
       return disturbances.shedLately(epoch)
           ? Optional.of("phones were shed")
           : serving.entrySet().stream()
@@ -262,6 +277,9 @@ public final class CompletenessCheck {
       if (unplaced.perhapsOver(epoch, MOST_KEPT_OUT, truth.count())) {
         return Optional.of("unplaced");
       }
+      if (lapses.perhapsTooMany()) {
+        return Optional.of("lapsed");
+      }
       return sources.isEmpty()
           ? Optional.of("no_source")
           : sources.values().stream()
@@ -271,20 +289,28 @@ public final class CompletenessCheck {
 
     private void checkCoverage(long epoch, ScanCoverage said, AreaPhones truth) {
       boolean even = truth.even() || area.ground == Ground.CLEAN_WHOLE;
-      boolean needsNumber =
-          (truth.inside() || area.ground == Ground.CLEAN_WHOLE)
-              && wasComplete
+      boolean knowable =
+          wasComplete
+              && !lapses.perhapsTooMany()
               && truth.leastLoss() > MOST_KEPT_OUT
               && !hasIdleSource
               && !area.justOpened.contains(epoch)
               && sources.values().stream().noneMatch(source -> source.mayHaveGrown(epoch));
-      if (needsNumber) {
+      boolean needsNumber = knowable && (truth.inside() || area.ground == Ground.CLEAN_WHOLE);
+      boolean needsValue = knowable && onlyAFeedFailed(epoch);
+      if (needsNumber || needsValue) {
         findings.count("coverages_demanded", 1);
       }
       if (Double.isNaN(said.stated())) {
         findings.count("coverages_unknown", 1);
+        // One that is withheld for cutting an uneven loss still has a value.
+        if (knowable && Double.isNaN(said.value())) {
+          findings.count("coverages_unknown_once_complete", 1);
+        }
         if (needsNumber) {
           flaw("coverage is null for an even loss", epoch, "%.4f out".formatted(truth.leastLoss()));
+        } else if (needsValue && Double.isNaN(said.value())) {
+          flaw("coverage is null with no cause", epoch, "%.4f out".formatted(truth.leastLoss()));
         }
         return;
       }

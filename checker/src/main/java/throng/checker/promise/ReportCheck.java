@@ -158,7 +158,9 @@ public final class ReportCheck {
     boolean timely =
         time >= CarryModel.oldestMillis(parameters, epoch) && time < epochs.endMillis(epoch);
     // Far enough out, even a poor fix says where a phone is not.
-    boolean good = !sheet.poor(phone) || metresOutside(sheet, phone) > sheet.accuracy(phone);
+    boolean good =
+        !sheet.noFix(phone)
+            && (!sheet.poor(phone) || metresOutside(sheet, phone) > sheet.accuracy(phone));
     boolean right =
         switch (verdict) {
           case COUNTED, SPARSE -> good && timely && cell >= 0;

@@ -49,6 +49,7 @@ final class SourceModel {
   private final StandingPhones standing;
   private final List<Deliveries> parts;
   private final Collection<Deliveries> others;
+  private final Absences absences;
   private final long first;
   private final long last;
   private final Map<Long, String> surely = new HashMap<>();
@@ -78,6 +79,7 @@ final class SourceModel {
     maxDelayMillis = limits.maxDelayMillis();
     limit = HeldBackLimit.ofSource(parameters);
     first = parts.stream().mapToLong(Deliveries::firstEpoch).min().orElseThrow();
+    absences = new Absences(standing, epoch -> ownPhones(epoch, epoch), this::left, first, last);
     for (Deliveries part : parts) {
       if (!fedBefore) {
         fail(first, epochs.at(part.firstMillis() - CLOCK_DOUBT_MILLIS) + carry - 1, "settling");
@@ -90,6 +92,7 @@ final class SourceModel {
     judgeLostRows();
     judgeNewPhones(fedBefore ? first + carry : first);
     judgeAbsences();
+    judgeFixless();
     judgeSize(limits.minPhones());
   }
 
@@ -106,6 +109,11 @@ final class SourceModel {
   /** Whether it may have more phones than when it was complete, so that its loss can't be told. */
   boolean mayHaveGrown(long epoch) {
     return phones(epoch).cardinality() > (1 + 2 * MOST_NEW) * phones(first + carry).cardinality();
+  }
+
+  /** The phones that have run out again since they returned. */
+  Truth lapsed(long epoch) {
+    return absences.lapsed(epoch, carry);
   }
 
   /** The phones of its first two epochs, which stand for all that it has when it is healthy. */
@@ -165,9 +173,23 @@ final class SourceModel {
     }
   }
 
+  /** A row with no fix matters only while its phone has no other that stands. */
+  private void judgeFixless() {
+    for (long epoch = first; epoch <= last; epoch++) {
+      BitSet fewest = union(parts, epoch - carry + 2, epoch - 1, rows -> rows.noFix);
+      BitSet most = union(parts, epoch - carry - 1, epoch + 1, rows -> rows.noFix);
+      int out = standing.perhapsOut(most, epoch);
+      if (limit.surelyOver(
+          standing.surelyOut(fewest, epoch), MOST_MISSED, phones(epoch).cardinality() + out)) {
+        fail(epoch, epoch, "no_fix");
+      } else if (limit.mayShow(out)) {
+        // They may all be in one small area.
+        doubt(epoch, epoch, "no_fix");
+      }
+    }
+  }
+
   private void judgeAbsences() {
-    Absences absences =
-        new Absences(standing, epoch -> ownPhones(epoch, epoch), this::left, first, last);
     int[] sizes =
         LongStream.rangeClosed(first, last).mapToInt(e -> phones(e).cardinality()).toArray();
     int[] counted =

@@ -50,6 +50,7 @@ class CompletenessCheckTest {
     UNAVAILABLE,
     INVALID,
     POOR,
+    NO_FIX,
     THREE_SECONDS_OLD
   }
 
@@ -244,6 +245,37 @@ class CompletenessCheckTest {
   }
 
   /** A {@code true} in the sure epoch is wrong, and so is a {@code false} just before or after. */
+  @Test
+  void soDoRowsWithNoFix() {
+    send((phone, millis) -> phone % 10 == 0 && millis >= 50_000 ? Fate.NO_FIX : Fate.COUNTED);
+
+    assertThat(findings(epoch -> epoch > 7 ? lost(0.1) : epoch == 7 ? lost(0.05) : null)).isEmpty();
+    assertThat(findings(Map.of())).anyMatch(each -> each.contains("(feed: no_fix)"));
+    assertThat(findings(epoch -> epoch >= 6 ? lost(0.1) : null))
+        .anyMatch(each -> each.contains("needlessly"));
+  }
+
+  /** They are out in epochs 5 and 6, and again in 10 and 11. */
+  @Test
+  void phonesThatRunOutAgainSoonAfterReturningHaveLapsed() {
+    send(
+        (phone, millis) ->
+            phone % 4 == 0
+                    && phone < 4000
+                    && millis >= 30_000
+                    && millis < 120_000
+                    && millis / 10_000 != 7
+                ? Fate.OFF
+                : Fate.COUNTED);
+
+    assertThat(findings(Map.of(7L, UNKNOWN, 10L, UNKNOWN, 11L, UNKNOWN, 12L, UNKNOWN))).isEmpty();
+    assertThat(findings(Map.of(7L, UNKNOWN, 12L, UNKNOWN)))
+        .singleElement()
+        .asString()
+        .contains("[10 (phones have lapsed), 11 (phones have lapsed)]");
+    assertThat(findings(Map.of(5L, UNKNOWN))).anyMatch(each -> each.contains("needlessly"));
+  }
+
   private void assertFalseJustIn(long from, long to, long sure, String why) {
     LongFunction<Completeness> right = epoch -> epoch >= from && epoch <= to ? UNKNOWN : null;
     assertThat(findings(right)).isEmpty();
@@ -290,7 +322,10 @@ class CompletenessCheckTest {
           Reading at = run.at(millis - (fate == Fate.THREE_SECONDS_OLD ? 3_000 : 0), 0, 0);
           sheet.send(
               phone,
-              new Reading(at.timeMillis(), at.longitude(), at.latitude(), 0, 0, fate == Fate.POOR),
+              fate == Fate.NO_FIX
+                  ? at.withNoFix()
+                  : new Reading(
+                      at.timeMillis(), at.longitude(), at.latitude(), 0, 0, fate == Fate.POOR),
               millis);
           sheet.answer(phone, verdict(fate), epoch, millis + 11_000);
         }
@@ -305,7 +340,7 @@ class CompletenessCheckTest {
     return switch (fate) {
       case COUNTED, THREE_SECONDS_OLD -> COUNTED;
       case INVALID -> Verdict.INVALID;
-      case POOR -> Verdict.INACCURATE;
+      case POOR, NO_FIX -> Verdict.INACCURATE;
       default -> UNAVAILABLE;
     };
   }
