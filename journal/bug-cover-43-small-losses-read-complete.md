@@ -14,3 +14,9 @@ The cost is that a trial of that size, under a running source's name, must be en
 The same rule could keep a young source. But that would serve everywhere, so any trial would make every answer `false` until it is retired. `UnseenLossesTest` now demands `true` if its phones stop.
 
 An independent reviewer, a model, agreed that a next run that lacks phones, the brief hole and under 100 phones of a source [can't be seen](../docs/promises.md#losses-that-nobody-can-see).
+
+**An oracle by another author.** A model wrote `RandomLivesTest`'s `CompleteOracle` from the manual alone. It failed 13 of 60 seeds before the fixes for new ground and successors, and 3 after them. Seeds 4 and 37 are marked tests.
+
+- Seeds 37 and 58: a named part is killed just after it took half a second's rows, and restarts at once. Its town reads `true` at 0.975.
+- Seed 4: a feed with no part starts on new ground a second before an epoch ends. The whole area reads `true` at 0.626.
+- Seed 4 again: such a feed closes, and returns 30 s later. For one epoch its town reads `null` at 0.899, where `false` and a number are due.
