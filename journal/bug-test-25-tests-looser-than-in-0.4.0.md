@@ -1,43 +1,49 @@
 # test-25: groups of tests are looser than in 0.4.0
 
-**Found by** a model that read the journal, the manual and the history of release 0.5.0. It listed sixteen groups. **Open.**
+**Found by** a model that read the journal, the manual and the history of release 0.5.0. It listed sixteen groups. **Partly fixed.**
 
 **Cause.** Most were loosened to fit a change of the product. [One review](review-of-tests-and-quick-forecasts.md), [a second](review-of-the-checkers-rules.md) and [a third](review-of-pace-and-forecast-tests.md) give old and new limits.
 
-Another model, which wrote none of the code, compared each group with 0.4.0 (eaba275c) during the work on 0.6.0. It ran W9 and W10 at their old limits, once, and read the rest.
-Three groups are settled, and thirteen are still looser in some part.
+Two more models, which wrote none of that code, compared each group with 0.4.0 (eaba275c). The second ran the old assertions, except where a row says otherwise.
 
-## Settled
+## Two old assertions show open bugs
 
-| | Test | Why |
+| | Marked test | What goes wrong |
 |---|---|---|
-| W6 | `FaultSimulationTest` | The three rules that may fail are those of new and random phones. `neitherFaultMakesAnEpochIncomplete` demands complete epochs through the same faults, in 1,500 seeds. |
-| W13 | `ReplayEndingTest`, `RandomRecordingsTest` | Renamed phones give the same bytes as fast clocks, and with `--to` no row may be lost. The random test, with its overshoot, was not in 0.4.0. Its case has twelve seeds. |
-| W15 | The gateway's `RestoreTest` | The old disk is each of four servers, with both kinds of manifest. |
+| W16 | `UpgradesTest.andThroughOneFromALedgerWithNoSources` | A feed that is not started again after an upgrade from 0.4.0 is not missed: its town reads `complete: true`. That ledger names no sources, and nothing looks at its last total. The test simulates such a ledger. |
+| W10 | `FullVisitorsTest.nobodyIsShedWithinTheStatedCapacity` | In 200,000 bytes, 8,804 of 42,000 reports are shed, though the load is within the stated capacity. With ten times the memory and phones, 8,833 of 420,000 are, from the 50th epoch. The share keeps falling as phones come and go, so those that are remembered after they run out probably count as carried. `Eviction` keeps up to a quarter more, and 8 for each shard. |
 
-## Only a test is missing
+No fix of either was tried.
 
-| | Test | What to restore |
+## Restored, or as strict
+
+| | Test | Now |
 |---|---|---|
-| W3 | The checker's poor fixes | They claim 30 km, since the default limit is 25 km. Add a load that claims 10 km under 0.4.0's limit. That they bear out `missing` follows the rule `unplaced`, and is accepted. |
-| W7 | `PromisesIT`'s dead feed | `doesNotContainKey("coverages_unknown")`, for epochs after the sources have settled. That run does not even require `coverages_demanded`; two others do. |
-| W16 | Deleted cases | From `CoverageTest`: `aSplitThatMayHideNewPhonesOfAFeedWithNoSentCountsLeavesItUnknown` and `oneReportOfAFeedWithNoSentCountsPutsNothingInDoubt`. `LostReportsTest` splits only under a client that has settled. From `LastMemoryTest`: a feed that dies across an upgrade. |
+| W2, W7 | The checker's `null` coverage, and `PromisesIT`'s dead feed | If a stopped feed is a run's only fault, a `null` with no stated cause fails it. Other runs only count those, as `coverages_unknown_once_complete`, since a second fault may be the cause. |
+| W3 | The checker's poor fixes | One part's claim 10 km, under a limit of 300 m. That was 200 m, which would refuse a network's cells. |
+| W6 | `FaultSimulationTest` | The three rules that may fail are those of new and random phones. `neitherFaultMakesAnEpochIncomplete` demands complete epochs through the same faults. Read, not run. |
+| W9 | `LossShapesTest` | 15 of 18 cases are held to 0.02. Each of the others may have one area within the promised 0.05: they are off by 0.022, 0.021 and 0.026. Over 50 areas of a town of blocks must get a number. |
+| W11 | `LargeEpochsPaceTest` | A leap's first epoch may be 4 s late, and each later one 2 s. |
+| W13 | `ReplayEndingTest`, `RandomRecordingsTest` | Renamed phones give the same bytes as fast clocks, and with `--to` no row may be lost. Read, not run. |
+| W15 | The gateway's `RestoreTest` | The old disk is each of four servers, with both kinds of manifest. Read, not run. |
+| W16 | `LostReportsTest`, `UpgradesTest` | Both cases of a client that declares nothing are back, and a feed dies across a rolling upgrade. One reads 0.9999, not 1: its faults are beyond the budget, and an incomplete epoch never has 1. |
 
-A restored test that fails is a bug of its own.
+## They fail, and ask for more than is promised today
 
-## The product must change first
-
-| | Test | What to restore |
+| | Test | Result, and verdict |
 |---|---|---|
-| W1 | The checker's uneven loss | In `CompletenessCheck`, 0.02 for `ERROR_IF_UNEVEN`, and no allowance of one in 20 and one more. At the least, bound how far off those may be. |
-| W2 | Its `null` coverage | Fail every `null` that has no stated cause. `needsNumber` covers only an even loss. |
-| W4 | Its holes under a long carry | In `SourceModel`, no case for a `brief` hole: each must show for a carry, from 1% of the phones. |
-| W5 | Its bounds and visits | Bounds on the reported positions of fixes of 100 to 200 m. In `PlaceCheck`, no `resumed` visit. |
-| W8 | `OverloadIT`, `OverloadTest` | A `coverage` for a source that is shed before it was ever complete: within 8%, and within 0.02. Both now check the admitted share instead. `OverloadTest`'s load is that of 0.4.0. |
-| W9 | `LossShapesTest` | 0.02 for 0.05. Then 15 of 18 cases pass, and can be tightened now. Two towns of blocks fail by one area each (0.022 and 0.021), and so does one rising loss (0.026), where 0.4.0 allowed under 1%. Over 50 areas had to get a number, where 20 do now; that was not run. |
-| W10 | `FullTablesTest`, `FullVisitorsTest` | 8 MB, at which 15,819 of 169,000 reports are shed. And 200,000 bytes, at which 8,804 of 42,000 are. |
-| W11 | `PaceTest`, `LoadShedderTest`, `LargeEpochsPaceTest` | A backlog halves the pace, early scans of 4.9 s hold it, and a leap's first eight epochs have a bound. These limits date from the work on 0.5.0. |
-| W12 | `ForecastAnswerTest` | `silentStorageCostsOnlyTheForecast`: 200 with the exact numbers and no estimate, where it is now 503. That would give one question two answers again. |
-| W14 | `VisitsTest` | A resident that is silent for 100 s, and a stay that lasts through 120 s. The rest is settled: `--check` now scrubs anyway, and `EstimateIT` only waits for its source to settle. |
+| W8 | `OverloadTest` | `null` for 0.497. Its source was never complete, so the admitted share need not be its coverage. That share is checked, and `OverloadIT` has a source that was complete. That test's old line was not run. |
+| W10 | `FullTablesTest` | At 8 MB, 15,819 of 169,000 reports are shed. Each proxy has 110,000 phones, where 73,000 are stated. |
+| W11 | `PaceTest`, `LoadShedderTest` | Paces of 7,500 for 5,000, and 1,500 for 1,000. Both were exact values of an earlier formula, and today's are held as exactly. |
+| W12 | `ForecastAnswerTest` | With storage silent, no exact numbers come. The old answer, with no estimate, gave one question two answers. |
+| W14 | `VisitsTest` | A phone leaves a place after 90 s of silence, not 120. The manual says so, and both sides of the limit are tested. |
 
-[More were loosened for 0.6.0](review-of-tests-changed-for-0.6.0.md).
+## Still looser, as their promises are
+
+| | Check | What it lacks |
+|---|---|---|
+| W1 | An uneven loss | It allows 0.05, and one in 20 and one more may be off by any amount. Eight runs' worst was 0.014, but W9 shows that 0.02 can't be kept. `PromisesIT`'s dead feed now allows none over 0.05. |
+| W4 | Holes under a long carry | A brief hole need not show for a carry. The old rule was not run. |
+| W5 | Bounds and visits | Fixes of 100 to 200 m have no bounds, and a shed phone may resume a visit. The old rules were not run. |
+
+[Others were changed for 0.6.0](review-of-tests-changed-for-0.6.0.md).

@@ -55,4 +55,51 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- The tests' plain clusters are of version 5. This runs their faults at the newest too. -->
+    <profile>
+      <id>upgraded</id>
+      <activation>
+        <property>
+          <name>!test</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>upgraded</id>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <includes>
+                    <include>ClockJumpTest</include>
+                    <include>FaultSimulationTest</include>
+                    <include>FeedEndingsTest</include>
+                    <include>LostCatalogTest</include>
+                    <include>LostReportsTest</include>
+                    <include>NextFaultTest</include>
+                    <include>PublisherTest</include>
+                    <include>ReconcilingTest</include>
+                    <include>RotationTest</include>
+                    <include>SealingTest</include>
+                    <include>VerdictTest</include>
+                  </includes>
+                  <reportNameSuffix>upgraded</reportNameSuffix>
+                  <systemPropertyVariables>
+                    <upgraded>true</upgraded>
+                    <seeds>40</seeds>
+                  </systemPropertyVariables>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -221,8 +221,9 @@ public final class ProxyCluster {
       nodes.add(new Node(role + "-" + i, role, "host", 1000 + i, rack, i < proxyCount, false));
     }
     Catalog first = new Catalog(1, nodes, List.of(SQUARE), List.of(), List.of());
-    // The plain cluster, with no holdback, also stands for one whose upgrade is not finished.
-    if (parameters.holdback() > 0) {
+    // The plain cluster, with no holdback, also stands for one whose upgrade is not finished. The
+    // build runs its fault tests again with -Dupgraded.
+    if (parameters.holdback() > 0 || Boolean.getBoolean("upgraded")) {
       first = first.with(CatalogPart.CLUSTER_VERSION, Build.newestVersion());
     }
     world = new World(seed, parameters, first);
@@ -253,6 +254,22 @@ public final class ProxyCluster {
 
   public static EpochCoverage coverage(Manifest manifest) {
     return ((EpochTotals.V2) manifest.totals()).coverage();
+  }
+
+  /** A catalog with the cluster version that this began with, which no change may lower. */
+  public Catalog ofItsVersion(Catalog catalog) {
+    return catalog.with(
+        CatalogPart.CLUSTER_VERSION, world.catalog().get(CatalogPart.CLUSTER_VERSION));
+  }
+
+  /** Has the leader decide a catalog, and gives it a second to spread. */
+  public Catalog propose(Catalog next) {
+    Network operator = world.client("operator-" + world.nowMillis(), Role.OPERATOR).network();
+    Node proxy = world.machine(ledger.leader()).node();
+    var decided =
+        world.await(operator.call(proxy, AdminProtocol.PROPOSE, ofItsVersion(next), 5000));
+    world.runFor(1000);
+    return decided.catalog();
   }
 
   public void awaitReady() {

@@ -72,7 +72,9 @@ class LostCatalogTest {
 
   @Test
   void aStampAlsoKeepsTheFirstSettingsFromUndoingARevocation() {
-    Catalog revoking = new Catalog(2, first.nodes(), first.places(), List.of(), List.of("edge"));
+    Catalog revoking =
+        cluster.ofItsVersion(
+            new Catalog(2, first.nodes(), first.places(), List.of(), List.of("edge")));
     count(List.of(revoking));
     showNoCatalog(0);
 
@@ -235,6 +237,7 @@ class LostCatalogTest {
   }
 
   private Catalog catalog(long version, Place... places) {
-    return new Catalog(version, first.nodes(), List.of(places), List.of(), List.of());
+    return cluster.ofItsVersion(
+        new Catalog(version, first.nodes(), List.of(places), List.of(), List.of()));
   }
 }

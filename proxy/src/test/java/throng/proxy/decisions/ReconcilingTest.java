@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import throng.client.Feed;
@@ -28,9 +29,7 @@ import throng.model.Node;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.rpc.Codec;
-import throng.net.rpc.Network;
 import throng.net.rpc.RpcMethod;
-import throng.protocol.AdminProtocol;
 import throng.protocol.Notice;
 import throng.protocol.PublishProtocol;
 import throng.protocol.PublishProtocol.Tip;
@@ -160,8 +159,8 @@ class ReconcilingTest {
     ProxyCluster cluster = restoredToItsFirstEpoch();
     Catalog old = cluster.world.catalog();
     List<Gap> gaps = List.of(new Gap(EPOCH + 20, EPOCH + 30, EPOCH + 19, Digest.NONE));
-    propose(
-        cluster, new Catalog(2, old.nodes(), old.places(), List.of(), List.of(), gaps, List.of()));
+    cluster.propose(
+        new Catalog(2, old.nodes(), old.places(), List.of(), List.of(), gaps, List.of()));
 
     assertThat(cluster.reopen(EPOCH + 5)).isEqualTo(EPOCH + 29);
   }
@@ -264,6 +263,7 @@ class ReconcilingTest {
   }
 
   @Test
+  @DisabledIfSystemProperty(named = "upgraded", matches = "true") // version 6 need not wait
   void aLostEpochIsNoGapWhileAServerThatIsDownMayHaveItsManifest() {
     ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
     SimMachine<?> only =
@@ -295,9 +295,9 @@ class ReconcilingTest {
       nodes.add(added);
     }
     Catalog moved = new Catalog(2, nodes, settings.places(), List.of(), List.of());
-    propose(cluster, moved);
+    cluster.propose(moved);
     assertCounts(cluster, EPOCH * 10_000);
-    Signed signed = Signed.sign(moved.encode(), cluster.world.signingKey());
+    Signed signed = Signed.sign(cluster.ofItsVersion(moved).encode(), cluster.world.signingKey());
     cluster.archive.claim(cluster.storage.get(0).name(), new Tip(null, signed, null));
     cluster.storage.stream().skip(1).forEach(SimMachine::crash);
 
@@ -312,17 +312,17 @@ class ReconcilingTest {
   void aLostLedgerTakesNoChangeToACatalogThatIsOld() {
     ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
     Catalog old = cluster.world.catalog();
-    propose(cluster, new Catalog(2, old.nodes(), old.places(), List.of(), List.of("stolen")));
+    cluster.propose(new Catalog(2, old.nodes(), old.places(), List.of(), List.of("stolen")));
     loseTheLedger(cluster);
     cluster.storage.forEach(SimMachine::crash);
     cluster.proxies.forEach(SimMachine::start);
     cluster.world.runFor(5000);
 
     Catalog fork = new Catalog(2, old.nodes(), old.places(), List.of(), List.of("other"));
-    assertThatThrownBy(() -> propose(cluster, fork)).hasMessageContaining("newest catalog");
+    assertThatThrownBy(() -> cluster.propose(fork)).hasMessageContaining("newest catalog");
     cluster.storage.forEach(SimMachine::start);
     cluster.awaitReady();
-    assertThat(propose(cluster, fork).revoked()).containsExactly("stolen");
+    assertThat(cluster.propose(fork).revoked()).containsExactly("stolen");
   }
 
   @Test
@@ -396,7 +396,7 @@ class ReconcilingTest {
     String revoked = cluster.proxies.get(3).name();
     List<Node> rest = old.nodes().stream().filter(node -> !node.name().equals(revoked)).toList();
     cluster.ledger.cutOff().add(revoked);
-    return propose(cluster, new Catalog(2, rest, old.places(), List.of(), List.of(revoked)));
+    return cluster.propose(new Catalog(2, rest, old.places(), List.of(), List.of(revoked)));
   }
 
   /** Feeds an epoch until one server has got a call about it, and returns that server's name. */
@@ -421,16 +421,6 @@ class ReconcilingTest {
     cluster.proxies.forEach(SimMachine::crash);
     cluster.ledger.wipe();
     cluster.world.runFor(100);
-  }
-
-  private static Catalog propose(ProxyCluster cluster, Catalog next) {
-    Network operator =
-        cluster.world.client("operator-" + cluster.world.nowMillis(), Role.OPERATOR).network();
-    Node proxy = cluster.world.machine(cluster.ledger.leader()).node();
-    Catalog decided =
-        cluster.world.await(operator.call(proxy, AdminProtocol.PROPOSE, next, 5000)).catalog();
-    cluster.world.runFor(1000);
-    return decided;
   }
 
   static void assertCounts(ProxyCluster cluster, long time) {
