@@ -86,4 +86,4 @@ While a place first fills, its range for an hour ahead is up to twice as wide.
   `UnplacedPhonesTest` is marked as expected to fail.
 - **A crowd that has yet to come.** A blank place that fills holds 74%, an undeclared match 82%, and the arenas' first days 87%, for 84% before. None of the attempts above took the last further.
 - Quiet squares of 500 m in a dense city hold 87 to 89%. Those of 2 km held 71% in one run, of about six squares.
-- One named place of 58 held under 70% on seed 1301. Nothing was tried.
+- One named place of 58 held under 70% on seed 1301. On seed 2401 none of 63 did, and one of 104 for stayers. All together hold 99%, and nothing was tried.

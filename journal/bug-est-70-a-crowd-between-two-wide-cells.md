@@ -25,11 +25,11 @@ On a real cluster, the tester's 3,000 now read 221 (25 to 4,412). [The manual](.
 
 **Cost.**
 
-- A phone in a thin tile is in one more held-back count.
+- A phone in a thin tile is in one more held-back count. Given each whole square's sum, the observer that knows every event is sure of 6.3% of 8-hour stays, for 4.1%. A GPS phone's figure is 6.4%.
 - A blank area within reach of wide cells is `unknown` to a watch, where it was `withheld`.
 - On a network's events, areas of under 1,000 phones reach a tenth to a quarter further up. Squares of 1 km with more are as they were.
 - A GPS feed that falls back on cells pays, once its tiles show that. In a town of 40,000 with cells of 1 km, a 1 km square's `high` is 1.16 times its value with up to 5% fallbacks.
-  With 8% it went from 1.5 to 2.2 times, and with 15% from 3.9 to 8.4. Those are single runs. With 0.5% on cells of 3 km, a town of 200,000 went from 1.1 to 1.5.
+  With 8% it went from 1.5 to between 2.2 and 3.6 times, and with 15% from 3.9 to about 8. On cells of 3 km, those reach 5.8 and 11. Each is of two runs. With 0.5% on cells of 3 km, a town of 200,000 went from 1.1 to 1.5.
 
 | Tried, and dropped | Result |
 |---|---|

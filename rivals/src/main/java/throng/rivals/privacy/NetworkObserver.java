@@ -30,6 +30,7 @@ import throng.cloak.Holdback;
 import throng.cloak.Knots;
 import throng.cloak.SmoothNoise;
 import throng.cloak.Spectrum;
+import throng.model.Grid;
 import throng.model.HoldbackSpec;
 import throng.model.Motions;
 import throng.rivals.accuracy.NetworkRun;
@@ -60,7 +61,9 @@ public final class NetworkObserver {
   private enum Kind {
     POOL,
     WITNESSES,
-    SUMS
+    SUMS,
+    /** Storage has only its thin tiles' part of this. */
+    SQUARE_SUMS
   }
 
   private record Count(long region, Kind kind) {}
@@ -177,6 +180,9 @@ public final class NetworkObserver {
       counts.add(new Count(region, Kind.WITNESSES), doubted && level >= witnessFrom ? users : 0);
       counts.add(new Count(region, Kind.SUMS), doubted && level % 2 == 0 ? users : 0);
     }
+    int square = phones.grid.quarterPatch(phones.grid.tile(phones.region(key, 0)));
+    long corner = phones.grid.region(Grid.tileOfPatch(square), phones.grid.topLevel(), 0);
+    counts.add(new Count(corner, Kind.SQUARE_SUMS), doubted ? users : 0);
   }
 
   private double logOdds(
@@ -198,8 +204,9 @@ public final class NetworkObserver {
       if (Ints.max(recorded) + 1 < k) {
         continue;
       }
-      HoldbackSpec spec = count.kind == Kind.SUMS ? SUMS : HoldbackSpec.STILL;
-      int step = count.kind == Kind.POOL ? k : count.kind == Kind.SUMS ? 1 : Integer.MAX_VALUE / 2;
+      boolean isSum = count.kind == Kind.SUMS || count.kind == Kind.SQUARE_SUMS;
+      HoldbackSpec spec = isSum ? SUMS : HoldbackSpec.STILL;
+      int step = count.kind == Kind.POOL ? k : isSum ? 1 : Integer.MAX_VALUE / 2;
       NoiseFilter ifTrue = new NoiseFilter(spec, Spectrum.STAYING, k, step);
       NoiseFilter ifFalse = ifTrue.copy();
       for (int at = -around * epochsALook; at < (truth.size() + around) * epochsALook; at++) {
