@@ -103,3 +103,16 @@ In two more runs the machine was far slower, and lost about a fifth of its time 
 - A rise that stays within the pace is taken whole, and its first epoch can be late.
 - A cold start, or a leap from under a million reports a proxy, still risks 4 million, since no large epoch has been timed. `norOneOfALeapFromFewPhones` is marked for that. Timing the open epoch's own early scans is the fix to try.
 - Five proxies with a thirtieth of a core each still need more than that when idle. 0.5.0 took 74.5 s there, and nothing here changes it.
+
+## A leap from few phones
+
+**An attempt that was not kept.** With no large epoch timed, `NewPhones` took the first limit as the time that there is, so that new phones counted sevenfold against it.
+`overload.py 0.2x2 8x3` ran three times with each rule, side by side.
+
+| Rule | Counted in the leap's three epochs, in millions | Slowest verdict of each run |
+|---|---|---|
+| Today's | 4.0 to 6.0 in each | 21.7, 25.1, 24.5 s |
+| The attempt | 0.9, 1.7, and 2.6 to 3.0 | 13.5, 13.0, 13.6 s |
+
+It is in time, but sheds while there is room. `LargeEpochsPaceTest` then counted 13% of the best rate in a leap's first epoch, where it demands 80%. And `norOneOfALeapFromFewPhones` still failed, with 10.6 s for 10.
+Only a timing of the open epoch's scans could tell those two tests' loads apart. That was not built.

@@ -12,6 +12,16 @@
 
 **Test.** `FirstForecastTest`, in which the first area took 1.5 s before, and the next 0.4 s. Thin links stand for a city's volume of data.
 
+**On real processes,** with 90 days of a city's history, 500,000 live phones and five shared cores, a new gateway was asked 60 forecasts in its first 6 s. Each row is one run.
+
+| Code | Ready after | Median | Slowest |
+|---|---|---|---|
+| Before | 3 s | 0.02 s | 3.1 s |
+| With the sweep, next in the same cluster | 42 s | 0.04 s | 0.09 s |
+| With the sweep, as the first gateway of a cluster that had just started | 46 s | 2.9 s | 4.8 s |
+
+The last row was not traced. Its storage servers were cold, as they were in the first row, so the second row overstates the gain.
+
 **Cost.** A gateway with over 20 hours of history can be ready up to 90 s later.
 
 **Not covered.** The sweep ends after those 90 s. Of a country it reads only 16 partitions, as the rest of the warm-up does. A gateway that started before any data does not sweep.

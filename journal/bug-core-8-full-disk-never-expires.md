@@ -32,3 +32,4 @@ That mark follows the feeds for at most an hour past the last decision, and take
 **Tests.** `FullStorageInAReplayTest`. On real processes whose syncs failed, four servers deleted two of their three hours 80 s after `set retention=1h`, and `status --check` passed once they had room.
 
 **What is left.** The mark needs an epoch to ride on. A stalled `feed` ends none for about 90 s, and then gives the rows that it waited for `unknown`. If no feed runs, room is made when the next one starts.
+`andSoItDoesWhenNoEpochIsLeftToSeal` is expected to fail. A ledger entry that decides only a mark was not tried.

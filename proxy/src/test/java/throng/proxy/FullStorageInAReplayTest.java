@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Verdict;
 import throng.model.Catalog;
@@ -40,7 +41,7 @@ class FullStorageInAReplayTest {
     RuleChange aDay = retention(cluster, NEXT_HOUR, 24);
     propose(cluster, List.of(aDay));
     long first = NEXT_HOUR + 2 * HOUR;
-    fillAfterThreeEpochs(cluster, feed, first, 1);
+    fillAfterThreeEpochs(cluster, feed, first, 1, 15);
     cluster.world.runFor(10_000);
     assertThat(cluster.archive.offeredMark()).isLessThan(first - 23 * HOUR);
 
@@ -58,20 +59,37 @@ class FullStorageInAReplayTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "core-8: full storage expires nothing until a feed ends another epoch",
+      withExceptions = AssertionError.class)
+  void andSoItDoesWhenNoEpochIsLeftToSeal() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.FEED);
+    RuleChange aDay = retention(cluster, NEXT_HOUR, 24);
+    propose(cluster, List.of(aDay));
+    long first = NEXT_HOUR + 2 * HOUR;
+    fillAfterThreeEpochs(cluster, cluster.feed("a"), first, 1, 7);
+
+    propose(cluster, List.of(aDay, retention(cluster, first + HOUR, 2)));
+    cluster.world.runFor(60_000);
+
+    assertThat(cluster.archive.offeredMark()).isGreaterThanOrEqualTo(first - 2 * HOUR);
+  }
+
+  @Test
   void aFeedThatLeapsByDaysExpiresOnlyAnHour() {
     ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.FEED);
     Feed feed = cluster.feed("a");
     propose(cluster, List.of(retention(cluster, NEXT_HOUR, 24)));
     long first = NEXT_HOUR + 2 * HOUR;
-    fillAfterThreeEpochs(cluster, feed, first, 48 * HOUR);
+    fillAfterThreeEpochs(cluster, feed, first, 48 * HOUR, 15);
     cluster.world.runFor(120_000);
 
     assertThat(cluster.archive.offeredMark()).isBetween(first - 24 * HOUR, first - 22 * HOUR);
   }
 
   private static void fillAfterThreeEpochs(
-      ProxyCluster cluster, Feed feed, long first, long apart) {
-    for (int step = 0; step < 15; step++) {
+      ProxyCluster cluster, Feed feed, long first, long apart, int steps) {
+    for (int step = 0; step < steps; step++) {
       long epoch = first + step * apart;
       cluster.archive.refuseNotices(step > 3);
       feed.advanceTo(epoch);
