@@ -225,11 +225,13 @@ public final class Shortfall {
     served.add(new Served(ground, state));
     addReach(source, ground);
     if (source.subject().limits().area() == null) {
-      // Nobody knows how many phones it should have on ground that it has reached since.
+      // It also serves the ground that its phones have reached since.
       Set<PatchId> reached =
           patches.footprint(new SourceGround(source.subject()).elsewhere().shown());
       reached.removeIf(key -> patches.within(key, ground));
-      addUnknown(reached);
+      if (!reached.isEmpty()) {
+        served.add(new Served(reached, state));
+      }
     }
     return ground;
   }

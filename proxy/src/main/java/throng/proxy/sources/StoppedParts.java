@@ -130,7 +130,7 @@ final class StoppedParts {
       boolean replaced = !back && isReplaced(part, wanted, due);
       boolean doubt =
           replaced
-              && (due || !subject.before().fails(SourceRule.SILENT))
+              && (due || !subject.before().lacksPhones())
               && (part.closed() || balance.mayHaveDrifted(away(part).orElse(0), wanted, share));
       if (!facts.keepsTrends()) {
         // No doubt can be stated yet. A feed that was away comes back to other phones than it left.
