@@ -10,8 +10,19 @@ By reasoning, so does a small unnamed feed that dies under a carry of over five 
 **A young feed: fixed,** beside other feeds of its source. It stays expected if it sent for an epoch, and the source lacks 200 phones without it. `SmallSignsTest.aYoungFeedThatDiesIsMissed` failed before.
 The cost is that a trial of that size, under a running source's name, must be ended with `source retire`.
 
-**Still open,** with no fix tried: a new source that dies, 160 phones in each tile, the long carry, and a feed that is followed by another town's. `soIsAYoungSource` is expected to fail.
-The same rule could keep a young source. But that would serve everywhere, so any trial would make every answer `false` until it is retired. `UnseenLossesTest` now demands `true` if its phones stop.
+**Also fixed.** Each test failed before, and all but the thin losses need cluster version 6.
+
+| Case | Fix | Test |
+|---|---|---|
+| A new source is killed, or falls silent | It enters the catalog, and counts where its phones were. A trial that does not close must be retired. | `YoungFeedsTest` |
+| A feed is added on new ground, or an incomplete source reaches some | That ground is incomplete | `YoungFeedsTest` |
+| Under 160 phones in each tile | A dead feed's phones and refused ones are also summed over larger patches | `SuccessorsTest`, `ThinLossesTest` |
+| A small feed dies under a long carry | Its phones still stand, so any growth of the count is the others' | `SuccessorsTest` |
+| A sole feed is followed by another town's | A restart that brings strangers is watched until a census shows them on the old ground | `SuccessorsTest` |
+
+**Still open.** An added feed's first epoch reads `true` if too few of its phones have reported to show.
+So does a named part that is killed with half a second of rows unsent, at 97.5%. An independent oracle, by a model, found both.
+A model tester found that a dead unnamed feed which shared its ground is forgotten if a new town or fast growth makes up the number. `ThinLossesTest` has the first.
 
 An independent reviewer, a model, agreed that a next run that lacks phones, the brief hole and under 100 phones of a source [can't be seen](../docs/promises.md#losses-that-nobody-can-see).
 

@@ -46,6 +46,19 @@ class ThinLossesTest {
   }
 
   @Test
+  @ExpectedToFail("cover-43: a new town's phones make up for a dead feed that shared its ground")
+  void aNewTownDoesNotMakeUpForPartOfAnother() {
+    towns.west = towns.town(Town.WEST, PHONES, towns.runOf("city"));
+    Town part = towns.town(Town.WEST + 1e-5, PHONES / 2, towns.runOf("city"));
+    towns.settle();
+    towns.kill(part);
+    towns.run(60_000);
+    towns.town(Town.EAST, PHONES, towns.runOf("city"));
+    towns.run(90_000);
+    assertThat(towns.now(towns.west).whole()).isFalse();
+  }
+
+  @Test
   @ExpectedToFail("cover-36: idle phones that are no longer refused make the carry seem too short")
   void idlePhonesThatAreNoLongerLateLeaveNothingBehind() {
     towns.use(ProxyCluster.withCarry(60_000, 6, Long.MAX_VALUE));
