@@ -222,8 +222,8 @@ final class StoppedParts {
   }
 
   /**
-   * Whether a young part was no stray. One that was brief or small is, unless it brought phones and
-   * was killed.
+   * Whether a young part was no stray. One that was brief or small is, unless it was killed after
+   * it brought new phones or many rows.
    */
   boolean leavesACrowdOut(Part part) {
     Handover last = part.handover();
@@ -231,10 +231,8 @@ final class StoppedParts {
       return false;
     }
     long rows = rhythm(part).rows();
-    if (facts.keepsTrends()
-        && !part.closed()
-        && !part.relieving()
-        && part.id().id() != PartId.REQUESTS) {
+    boolean killed = facts.keepsTrends() && !part.closed() && part.id().id() != PartId.REQUESTS;
+    if (killed && (!part.relieving() || rows >= NextState.MANY_PHONES)) {
       return subject.noise().shown(Counted.HEARD, subject.number(), rows) > 0
           || !last.isOpenIn(facts);
     }

@@ -97,6 +97,17 @@ class YoungFeedsTest {
     towns.assertNoShortCountIsComplete(towns.east);
   }
 
+  @Test
+  void oneThatIsKilledJustAfterItTookATownFromAnotherIsMissed() {
+    towns.start(null);
+    towns.east.feed = towns.runOf("west");
+    towns.east.periodMillis = 5000;
+    towns.run(8000);
+    towns.kill(towns.east);
+    towns.run(90_000);
+    assertThat(towns.now(towns.east).whole()).isFalse();
+  }
+
   private void startBeside(String source, int phones, long millis) {
     towns.west = towns.town(Town.WEST, PHONES, towns.runOf("west"));
     towns.settle();
