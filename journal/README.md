@@ -193,6 +193,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-55: an acknowledged epoch was answered with an old prediction](bug-core-55-an-acknowledged-epoch-is-predicted.md)
 - [core-56: a cut log file on the leader keeps a replaced proxy out](bug-core-56-a-cut-log-on-the-leader.md)
 - [core-57: the start gate assumes that no candidate is paused for long](bug-core-57-a-paused-candidate-passes-the-gate.md)
+- [core-58: a short pause of one proxy stopped all sealing](bug-core-58-a-short-pause-stops-sealing.md)
+- [core-59: an older report counts once the newer one is forgotten](bug-core-59-an-older-report-after-lost-tables.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
 
@@ -248,6 +250,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [feed-48: A batch with a false offset hid the sound ones after it](bug-feed-48-a-false-offset-hides-later-batches.md)
 - [feed-49: An outage of the token endpoint stopped a feed for good](bug-feed-49-a-token-outage-stops-a-feed.md)
 - [feed-50: A row of places was taken for a header, and a repeated column won in silence](bug-feed-50-a-row-is-taken-for-a-header.md)
+- [feed-52: valid Avro with a long array of `fixed` was invalid](bug-feed-52-an-array-of-fixed-is-invalid.md)
 
 ### The operator's tools
 
@@ -369,6 +372,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-54: a JSON request that is sent again reads as lost](bug-cover-54-a-resent-request-reads-lost.md)
 - [cover-55: a second deploy that lacks phones read complete](bug-cover-55-a-second-deploy-that-lacks-phones.md)
 - [cover-56: three losses read complete, though the promises don't excuse them](bug-cover-56-losses-that-the-promises-do-not-excuse.md)
+- [cover-57: `upgrade finish` forgets a silent partition](bug-cover-57-an-upgrade-forgets-a-silent-partition.md)
+- [cover-58: a restore forgets a silent partition](bug-cover-58-a-restore-forgets-a-silent-partition.md)
 
 ### Leaks and ways in
 
@@ -477,6 +482,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [api-5: five small faults of the page](bug-api-5-small-faults-of-the-page.md)
 - [api-6: a watch of all places misses alarms around a redraw, for an `--area` key](bug-api-6-a-redrawn-place-ends-for-an-area-key.md)
 - [api-7: one place that leaves a key's area puts the whole board out of date](bug-api-7-one-place-puts-the-board-out-of-date.md)
+- [api-8: a place's name passed to another place](bug-api-8-a-name-passes-to-another-place.md)
 
 ### Tests and the release
 

@@ -13,3 +13,6 @@
 **Cost.** After a real stall of under 2 s, a proxy's time lags by that much until the next heartbeat.
 
 **The start gate** is [another matter](bug-core-57-a-paused-candidate-passes-the-gate.md).
+
+**Still open.** A model tester let two followers leap 1.9 s in turn, and `status --check` passed between the two. With a carry of 0, 3% of reports were then `late`, and an epoch counted 93 to 95%, with `complete: false`.
+`status` passes a skew that is over `grace`. No fix was tried, and no test is marked.

@@ -13,3 +13,6 @@
 
 **Cost.** One of several unnamed feeds that is killed, and restarts while over 1% switch off, reads `false` until the source has as many phones again.
 A census is now taken in each epoch in which a part is handed over or a source is incomplete. Its time was not measured. All this needs cluster version 6.
+
+**Still open.** Under a carry of 330 s, a model tester killed a feed 8 s after it had taken over 12% of the phones. The source read `false` for four minutes, and then `true`.
+That was one run, before the fix for such brief feeds, and was not repeated.
