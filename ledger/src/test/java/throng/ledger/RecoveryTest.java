@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.ledger.ratis.RatisLedger;
+import throng.model.Catalog;
 import throng.model.Node;
 
 /** A recovery goes on from the newest log that is left, whoever has it. */
@@ -117,6 +119,24 @@ class RecoveryTest {
       survivor.start();
 
       assertNothingLost(cluster, survivor);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ops-42: a log most of whose voters are revoked is given up",
+      withExceptions = AssertionError.class)
+  void andOneWhoseOtherVotersHaveSinceBeenRevoked(@TempDir Path home) throws Exception {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 2)) {
+      cluster.all().forEach(Proxy::stop);
+      List<Proxy> rest = cluster.all().subList(2, 5);
+      List<Node> nodes = IntStream.range(2, 5).mapToObj(i -> cluster.node(i, true)).toList();
+      Catalog without = new Catalog(2, nodes, List.of(), List.of(), List.of("p0", "p1"));
+      rest.forEach(proxy -> proxy.resettle(without));
+      cluster.start(rest);
+      RatisLedger.recover(rest.get(0).folder());
+
+      assertNothingLost(cluster, rest.get(0));
     }
   }
 

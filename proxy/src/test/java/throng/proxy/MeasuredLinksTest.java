@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import throng.client.Feed;
+import throng.model.ClockSource;
 import throng.model.Role;
 import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
@@ -18,6 +20,22 @@ import throng.protocol.InventoryProtocol;
 import throng.testkit.World;
 
 class MeasuredLinksTest {
+  @Test
+  void underTheFeedClockThereIsNothingToWaitFor() {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
+    Feed feed = cluster.feed("feed");
+    cluster.sendCrowd(feed, 300, cluster.world.nowMillis());
+    cluster.finish(feed);
+    Network operator = cluster.world.client("operator", Role.OPERATOR).network();
+
+    CompletableFuture<Empty> measured =
+        operator.call(
+            cluster.proxies.get(0).node(), InventoryProtocol.MEASURE_LINKS, Empty.VALUE, 60_000);
+    cluster.world.runFor(1000);
+
+    assertThat(measured).isCompleted();
+  }
+
   @ParameterizedTest
   @CsvSource({"100, false", "0, true"})
   void aCheckDoesNotRestOnTheProofFromBefore(int percent, boolean well) {

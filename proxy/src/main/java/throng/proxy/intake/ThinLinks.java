@@ -123,8 +123,10 @@ final class ThinLinks {
     if (context.settings().parameters().clock() == ClockSource.WALL) {
       loop.repeat(SAMPLE_MILLIS, this::tick);
       context.router().answer(ProxyProtocol.PAD, padding -> Empty.VALUE);
+      context.router().on(InventoryProtocol.MEASURE_LINKS, empty -> measure());
+    } else {
+      context.router().answer(InventoryProtocol.MEASURE_LINKS, empty -> empty);
     }
-    context.router().on(InventoryProtocol.MEASURE_LINKS, empty -> measure());
   }
 
   /** Drops every proof, and completes once each link has been judged again, or can't be. */
