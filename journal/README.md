@@ -313,6 +313,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [ops-57: a full catalog refused revocations](bug-ops-57-a-full-catalog-refuses-revocations.md)
 - [ops-58: full storage hid a key's revocation from gateways](bug-ops-58-full-storage-hides-a-revoked-key.md)
 - [ops-59: an operator could not be added again after a rotation](bug-ops-59-an-operator-after-a-rotation.md)
+- [ops-60: a feed can't connect after a restore](bug-ops-60-a-feed-cannot-connect-after-a-restore.md)
 
 ### Coverage
 

@@ -77,3 +77,10 @@ A folder's own audit lines are not handed on, since proxies take no operator's w
 **Test.** `ForeignFolderTest`.
 
 **Cost.** A command reads each client's `publisher.pem`.
+
+## A folder that trusts one proxy
+
+A model tester restored from an old folder, after two of three proxies had been replaced. The newer folder refused those two, and takes no catalog from one voice.
+Its `status` handed nothing on, yet said "Ready", and a revoked feed was counted.
+
+`status` now says that it is not ready, and why. **Still open:** the records are not handed on. `AdminClientTest.recordsAreHandedOnThroughTheOnlyProxyThatIsLeft` is expected to fail.

@@ -47,6 +47,8 @@ import throng.protocol.AdminProtocol.Note;
 public final class AdminClient implements Closeable {
   private static final long TIMEOUT_MILLIS = 10_000;
   private static final int MAX_REDRAFTS = 10;
+  static final String NOT_HANDED_ON =
+      "it may lack this folder's revocations and exclusions; handing them on takes two running proxies that this folder has not revoked";
 
   /** Enough for the ledger to elect a leader, and for a change to reach every gateway. */
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -234,6 +236,14 @@ public final class AdminClient implements Closeable {
         }
       } catch (IOException | IllegalArgumentException ledgerNotUp) {
         // A proxy gives the catalog only once its ledger is up. Its status says what it waits for.
+        members =
+            members.stream()
+                .map(
+                    at ->
+                        newest < known && at.ready() && proxies.contains(at)
+                            ? at.withProblem(NOT_HANDED_ON)
+                            : at)
+                .toList();
       }
     }
     if (new ClusterStatus(members).nodes(Role.STORAGE).stream().anyMatch(Member::ready)) {

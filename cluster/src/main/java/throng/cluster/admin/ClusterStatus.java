@@ -112,6 +112,9 @@ public record ClusterStatus(List<Member> nodes) {
     if (leader().filter(at -> at.problems().contains(LedgerReconciler.REOPEN)).isPresent()) {
       obstacles.add("it takes no reports until 'throng reopen'");
     }
+    if (nodes.stream().anyMatch(at -> at.problems().contains(AdminClient.NOT_HANDED_ON))) {
+      obstacles.add("this folder's records are not handed on");
+    }
     return obstacles;
   }
 

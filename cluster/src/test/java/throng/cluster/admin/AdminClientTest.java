@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeAdmin;
 import throng.cluster.NodeMain;
@@ -40,6 +41,28 @@ class AdminClientTest extends StubbedCluster {
     assertThat(cluster.admin().status().nodes())
         .map(Member::describe)
         .contains("proxy-1 is waiting: " + NO_LEDGER);
+  }
+
+  @Test
+  void statusSaysThatOneProxyIsTooFewToHandRecordsOnTo() throws IOException {
+    Settings.replaceCatalog(
+        dir.resolve("operator"),
+        new Catalog(9, catalog.nodes(), List.of(), List.of(), List.of("feed")));
+    run("proxy-1");
+
+    try (AdminClient ahead = AdminClient.open(dir.resolve("operator"))) {
+      assertThat(ahead.status().obstacles()).contains("this folder's records are not handed on");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "leak-27: a folder that trusts only one running proxy hands nothing on",
+      withExceptions = AssertionError.class)
+  void recordsAreHandedOnThroughTheOnlyProxyThatIsLeft() throws IOException {
+    statusSaysThatOneProxyIsTooFewToHandRecordsOnTo();
+
+    assertThat(catalog.revoked()).contains("feed");
   }
 
   @Test
