@@ -33,6 +33,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Copying a table that takes longer than an epoch](copying-large-tables.md)
 - [Strict CSV](strict-csv.md)
 - [What named sources, raced sealing and the new forecaster cost together](cost-of-stated-facts.md)
+- [What the fixes of 0.6.0 cost](cost-of-0.6.0.md)
 - [Cloaking on the sealer, or shuffled across proxies](cloaking-on-the-sealer.md)
 - [How an epoch knew what it lacked, up to 0.4.0](coverage.md)
 - [Named sources, and when one is complete](named-sources.md)

@@ -21,3 +21,5 @@ A place that left was dropped with no event.
 **Cost.** A resume may repeat states. With a forecast, it does whenever the break crosses a whole hour, since the gateway can't tell an expired hour from one that never had data.
 A resume works out two events, not one. An epoch that is fed again with other reports, after a restore under the feed clock, is not noticed.
 A late forecast learns only from the days that the key still has. So in the tester's script the resumed client's warning ends at 17:10:00, and the unbroken one's at 17:15:30.
+
+**A lead.** In 6 of a model tester's 1,011 comparisons, a running watch's forecast state differed from a new one's. Each had a key with `--min-step`, and a place that changed within the step.

@@ -29,3 +29,5 @@ Each commit now names the last record that was read, by its offset and timestamp
 Seeking with the leader epoch, once the topic's id matches, would bring the stall back whenever that id is a second old; that is reasoned, not run.
 
 `SkippingTest.whatWasReadIsReadAgainOnlyIfTheLogWasCutAndHasGrownBack` failed first. A takeover costs two more calls to Kafka. If they take over a second, the check is left out.
+
+**A lead.** With `group.protocol=consumer`, `auto.offset.reset=latest` and a cut tail, a model tester saw over 1,000 records go unread and undeclared. That was before resets were declared, and was not run again.
