@@ -77,10 +77,11 @@ class History:
         }
 
     def may_have_switched_off(self, area, time):
-        """A deploy that lacks phones puts its feed's areas in doubt, until another fault."""
+        """A deploy that lacks under 40% puts its feed's areas in doubt, until another fault."""
         begun = [fault for fault in self.faults if fault["start"] < time]
         return area in ("all", "east", "corner", "village") and any(
-            re.match(r"deploy:csv:[1-9][^&]*$", fault["spec"]) and 0 < time - fault["healed"] < 360
+            re.match(r"deploy:csv:([1-9]|[1-3]\d)(?!\d)[^&]*$", fault["spec"])
+            and 0 < time - fault["healed"] < 360
             for fault in begun[-1:]
             if not any("die:" in each["spec"] for each in begun)
         )

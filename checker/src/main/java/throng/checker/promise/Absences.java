@@ -17,6 +17,9 @@ final class Absences {
   static final List<Duration> WINDOWS =
       List.of(Duration.ofMinutes(2), Duration.ofMinutes(10), Duration.ofHours(1));
 
+  /** A phone that returns is expected again for so many times its silence. */
+  private static final int EXPECTED_SILENCES = 4;
+
   /** A phone was out from one epoch on, and counted again in another. */
   private record Absence(int phone, long from, long back) {}
 
@@ -61,13 +64,17 @@ final class Absences {
   }
 
   /**
-   * The phones that are out again in an epoch. They surely count as lapsed if they ran out within
-   * three epochs more than a carry of returning, and have been out for less time than before.
+   * The phones that are out again in an epoch, while they may still be expected. They surely count
+   * as lapsed if they ran out within three epochs more than a carry of returning, and have been out
+   * for less time than before.
    */
   Truth lapsed(long epoch, int carry) {
     Truth lapsed = new Truth();
     for (Absence before : all) {
-      if (before.back < epoch && isSilent(before.phone, epoch)) {
+      long longestSilence = before.back - before.from + carry + 2;
+      if (before.back < epoch
+          && epoch - before.back <= EXPECTED_SILENCES * longestSilence
+          && isSilent(before.phone, epoch)) {
         long since = epoch;
         while (isSilent(before.phone, since - 1)) {
           since--;

@@ -274,7 +274,8 @@ public final class CompletenessCheck {
       if (hasIdleSource) {
         return Optional.of("idle_source");
       }
-      if (unplaced.perhapsOver(epoch, MOST_KEPT_OUT, truth.count())) {
+      int fixless = sources.values().stream().mapToInt(each -> each.mostFixless(epoch)).sum();
+      if (unplaced.perhapsOver(epoch, fixless, MOST_KEPT_OUT, truth.count())) {
         return Optional.of("unplaced");
       }
       if (lapses.perhapsTooMany()) {

@@ -116,6 +116,12 @@ final class SourceModel {
     return absences.lapsed(epoch, carry);
   }
 
+  /** The most phones that may be out for having no fix. */
+  int mostFixless(long epoch) {
+    return standing.perhapsOut(
+        union(parts, epoch - carry - 1, epoch + 1, rows -> rows.noFix), epoch);
+  }
+
   /** The phones of its first two epochs, which stand for all that it has when it is healthy. */
   BitSet firstPhones() {
     return ownPhones(first, first + 1);
@@ -177,13 +183,12 @@ final class SourceModel {
   private void judgeFixless() {
     for (long epoch = first; epoch <= last; epoch++) {
       BitSet fewest = union(parts, epoch - carry + 2, epoch - 1, rows -> rows.noFix);
-      BitSet most = union(parts, epoch - carry - 1, epoch + 1, rows -> rows.noFix);
-      int out = standing.perhapsOut(most, epoch);
+      int out = mostFixless(epoch);
+      int counted = standing.surelyIn(ownPhones(epoch - carry, epoch), epoch).cardinality();
       if (limit.surelyOver(
           standing.surelyOut(fewest, epoch), MOST_MISSED, phones(epoch).cardinality() + out)) {
         fail(epoch, epoch, "no_fix");
-      } else if (limit.mayShow(out)) {
-        // They may all be in one small area.
+      } else if (limit.perhapsOver(out, MOST_MISSED, counted)) {
         doubt(epoch, epoch, "no_fix");
       }
     }

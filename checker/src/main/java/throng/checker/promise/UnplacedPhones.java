@@ -56,8 +56,9 @@ final class UnplacedPhones {
     return limit.surelyOver((double) nowhere, share, rows.rows());
   }
 
-  boolean perhapsOver(long epoch, double share, int phonesOfArea) {
-    double number = Objects.requireNonNull(most.get(epoch));
+  /** Whether they may be over a share of an area's phones, with some that have no fix at all. */
+  boolean perhapsOver(long epoch, int fixless, double share, int phonesOfArea) {
+    double number = Objects.requireNonNull(most.get(epoch)) + fixless;
     return limit.mayShow(number) && limit.perhapsOver(number, share, phonesOfArea);
   }
 }

@@ -34,10 +34,10 @@ import throng.model.Source;
 /** One source, whose 10,000 phones each report once an epoch. The carry is three epochs. */
 class CompletenessCheckTest {
   private static final int PHONES = 10_000;
-  private static final int EPOCHS = 16;
   private static final Completeness UNKNOWN = Completeness.everywhere(State.UNKNOWN);
   private static final Source FEED = Source.named("feed", null);
 
+  private int epochs = 16;
   private SmallRun run;
   private Ground ground = Ground.CLEAN;
   private List<Source> catalog = List.of();
@@ -60,7 +60,7 @@ class CompletenessCheckTest {
 
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
-    run = new SmallRun(folder, 1, EPOCHS);
+    run = new SmallRun(folder, 1, epochs);
   }
 
   @Test
@@ -226,7 +226,7 @@ class CompletenessCheckTest {
         (phone, millis) ->
             phone % 4 == 0 && millis >= 10_000 && millis < 110_000 ? Fate.OFF : Fate.COUNTED);
 
-    assertFalseJustIn(11, EPOCHS - 1, 13, "feed: carry_too_short");
+    assertFalseJustIn(11, epochs - 1, 13, "feed: carry_too_short");
   }
 
   @Test
@@ -244,7 +244,6 @@ class CompletenessCheckTest {
     assertThat(findings(Map.of())).anyMatch(each -> each.contains("7 (feed: lost)"));
   }
 
-  /** A {@code true} in the sure epoch is wrong, and so is a {@code false} just before or after. */
   @Test
   void soDoRowsWithNoFix() {
     send((phone, millis) -> phone % 10 == 0 && millis >= 50_000 ? Fate.NO_FIX : Fate.COUNTED);
@@ -253,6 +252,13 @@ class CompletenessCheckTest {
     assertThat(findings(Map.of())).anyMatch(each -> each.contains("(feed: no_fix)"));
     assertThat(findings(epoch -> epoch >= 6 ? lost(0.1) : null))
         .anyMatch(each -> each.contains("needlessly"));
+  }
+
+  @Test
+  void aFewPhonesWithNoFixExcuseNoFalseInALargeArea() {
+    send((phone, millis) -> phone % 150 == 0 && millis >= 50_000 ? Fate.NO_FIX : Fate.COUNTED);
+
+    assertThat(findings(Map.of(10L, UNKNOWN))).singleElement().asString().contains("needlessly");
   }
 
   /** They are out in epochs 5 and 6, and again in 10 and 11. */
@@ -276,6 +282,26 @@ class CompletenessCheckTest {
     assertThat(findings(Map.of(5L, UNKNOWN))).anyMatch(each -> each.contains("needlessly"));
   }
 
+  /** They are out in epochs 5 and 6, and from 38 on. */
+  @Test
+  void thoseThatSwitchOffLongAfterReturningHaveNot(@TempDir Path folder) throws IOException {
+    epochs = 40;
+    run = new SmallRun(folder, 1, epochs);
+    send(
+        (phone, millis) ->
+            phone % 4 == 0
+                    && phone < 4000
+                    && ((millis >= 30_000 && millis < 70_000) || millis >= 360_000)
+                ? Fate.OFF
+                : Fate.COUNTED);
+
+    assertThat(findings(Map.of(7L, UNKNOWN, 39L, UNKNOWN)))
+        .singleElement()
+        .asString()
+        .contains("needlessly", "[39 (false)]");
+  }
+
+  /** A {@code true} in the sure epoch is wrong, and so is a {@code false} just before or after. */
   private void assertFalseJustIn(long from, long to, long sure, String why) {
     LongFunction<Completeness> right = epoch -> epoch >= from && epoch <= to ? UNKNOWN : null;
     assertThat(findings(right)).isEmpty();
@@ -283,7 +309,7 @@ class CompletenessCheckTest {
         .singleElement()
         .asString()
         .contains(why);
-    long beside = to + 1 < EPOCHS ? to + 1 : from - 1;
+    long beside = to + 1 < epochs ? to + 1 : from - 1;
     assertThat(findings(epoch -> epoch == beside ? UNKNOWN : right.apply(epoch)))
         .singleElement()
         .asString()
@@ -312,7 +338,7 @@ class CompletenessCheckTest {
   }
 
   private void send(Story story) {
-    for (long epoch = 0; epoch < EPOCHS; epoch++) {
+    for (long epoch = 0; epoch < epochs; epoch++) {
       ReportSheet sheet = run.sheet(epoch);
       for (int phone = 0; phone < PHONES; phone++) {
         long millis = epoch * 10_000 + phone;
@@ -359,7 +385,7 @@ class CompletenessCheckTest {
   private List<String> findings(LongFunction<Completeness> said) {
     Findings findings = new Findings();
     NavigableMap<Long, EpochPhones> phones = run.phones(findings);
-    LongStream.range(0, EPOCHS)
+    LongStream.range(0, epochs)
         .forEach(
             epoch ->
                 run.publish(
