@@ -92,3 +92,66 @@ A third reviewer, a model that wrote none of the code, read the journal as it th
 | est-70 | Whatever still misses | **No** | A fix had landed, but no remainder had yet been measured or argued. | Repeat the tester's 3,000 phones on a real cluster. |
 
 The open parts of ops-42 and ops-13 had no marked test.
+
+## What was left at commit edca47bc
+
+A fourth reviewer, a model that wrote none of the product's code, judged each remainder on its own. It repeated none of their measurements, and its ideas are untried.
+
+| Bug | Part | A limit? | Why | Worth trying |
+|---|---|---|---|---|
+| [leak-26](bug-leak-26-spellings-make-a-second-phone.md) | Under an older key, two feeds' spellings; another process's hash of a name with a host | Yes | As above | |
+| | Two JSON requests to one proxy; more phones than a feed remembers | **No** | That process saw both spellings, and nothing has been tried since the last review. | As above |
+| | With no `--country`, two phones towards k; `007` and `7` | Yes | As above | |
+| | With no `--country`, another process's hash with the code, under a list without it | **No** | The codes are few, so the list can be hashed forward. | List each such number under every code in which it is possible. |
+| | An IMEI's forms are two phones | **No** | They could be two IMSIs, but so could `007` and `7` be two phones. Merging keeps k, and opt-outs already merge them. | Under a new key, send the hash that `SignallingForms` gives. |
+| [leak-31](bug-leak-31-repeated-visits-add-up.md) | Repeated visits and drives | Yes | As above | |
+| | One stay of a dozing phone | Yes | Each attempt that was asked for was measured. Those that reach 15% lose people or blank small places, though that cost of the last was only reasoned. | |
+| [est-67](bug-est-67-other-ranges-that-miss.md) | Phones with no position; a crowd that has yet to come | Yes | As above, and three more attempts at the second fell short. | |
+| | The width of quiet squares, for people present | Yes | Two attempts to narrow it lost lone crowds. | |
+| | Their width for visits | **No** | No attempt to narrow that is recorded. | Widen downwards only as far as the area cuts its regions. |
+| | Quiet squares of 500 m and 2 km | **No** | Nothing was tried, and six squares show no rate. | Run more seeds, and then give people present the quiet term of visits. |
+| | One named place in 60 | **No** | It was not traced. | Trace that place on seed 1301. |
+| [est-70](bug-est-70-a-crowd-between-two-wide-cells.md) | Under 200 positions in each square | **No** | The proxies see thousands at one cell's point. Only the size of a square hides them. Under 200 in a whole district would be a limit. | Sum thin squares by district, as `ThinTiles` sums tiles. |
+| | Positions that lie evenly over a GPS town | **No** | Only the stored sums are the same. A phone that falls back has fine fixes too, and the crowd's have none. The failed attempt went by velocity. | Sum the phones that have had no fine fix. |
+| [core-16](bug-core-16-four-failures-not-shown-again.md) | A bit that flips just after it was read | Yes | No read can see it. | |
+| | A cold start; a leap from few phones; a rise within the pace | **No** | Two attempts failed, but the journal names a fix that was not built, and the loads are different input. | Time the open epoch's early scans, and shed by that. |
+| | A leap's late first epoch; 100 million phones | **No** | The first was not traced. The second was not run with enough cores. | Log that epoch's scans. Even out a returning proxy's tallies. |
+| | Five starved proxies | **No** | Nothing was tried against their idle cost. It is beyond the fault budget, so P2 allows it. | Slow the heartbeats when all are starved. |
+| | A load that begins with a cold gateway | **No** | Nothing was tried. | Rehearse on made-up blocks. |
+
+### The lines that `limits.md` gained since 0.5.0
+
+| Line | A limit? | Why |
+|---|---|---|
+| Nearly all phones share one wrong clock | Yes | Over 98% that are fast are, byte for byte, under 2% that are slow. |
+| True rows before or after the crowd | Yes, but it was understated | They can be a tenth of the rows, where the line said about 2%. |
+| A sorted pipe that pauses among slow clocks | Yes | As above |
+| A venue within one region, and the middle of a crowd | Yes | Five rules for the value were measured, and what mends one spoils the other. The range holds both only nine times in ten. |
+| Standing together "within the stated `blur`" | **No** | Where phones are in a cell is a limit. But these words excuse est-70, in which the stated `blur` is too small or absent. |
+| A region of under k phones, and the crowd that makes one | Yes | The same fixes can be true, and two attempts failed. They measured that crowd as 380 and as 300. |
+
+### The checker's excuses for lapsed phones and those with no fix
+
+Commit a5129d71 added these. None of them lets a short count pass for a whole one.
+
+| Excuse | Does it follow from the promises? | Now |
+|---|---|---|
+| No `true` is demanded where phones may have lapsed | In part. It took any phone that had ever been out for lapsed, for good. So a town that was off once could later switch off and read `false`. | A phone is expected for four times its silence, as in the proxies. `thoseThatSwitchOffLongAfterReturningHaveNot` failed before. |
+| No `coverage` is demanded there | **No.** `coverage.md` gives `null`, but P3 promises a number. | The same bound. The two pages still differ, which is part of [test-28](bug-test-28-the-manual-contradicts-itself.md). |
+| No `true` is demanded where phones may have no fix | **No.** About 40 of them excused an area of any size. Only the fault `no-fix` has such rows. | They must perhaps be 2% of their source, or of the area. `aFewPhonesWithNoFixExcuseNoFalseInALargeArea` failed before. |
+
+Lapsed phones anywhere are still taken to be in each area, and the excuse needs about 60.
+Counted from `RoughPhones` alone, the default load has at most 10, also after a tenth switch off. So it hides nothing there.
+At `--full-size` there are about 300, which excuse areas of up to 10,000 phones. Counting them by tile would end that.
+
+With both tighter rules, `chaos --seed 3 --once-each --faults no-fix,lapse --epoch 5s --no-unruly-feeds` found P3 kept. It ran on one core, and failed on P2 in an epoch before the first fault.
+
+### The three mends of the last review
+
+| Test | Verdict |
+|---|---|
+| `RunsTest` | As strict as the promise. It runs both the kill and the close, and exempts only epochs that say `null`. |
+| `ExpectedFeedsTest` | The same. No short count may be `true` for 330 s. |
+| The record's `check_epochs.py` | It now excuses only that feed's areas, until another fault. It still let `null` pass when the new run lacked 40% or more, where `false` is promised; that is mended. |
+
+That last check also erred the other way: its rule C21 reported the promised `null` with no `coverage`.
