@@ -63,8 +63,17 @@ record ProxyMembership(long version, List<Node> proxies) {
 
   /** The list in a view, if it is newer than this. */
   Optional<ProxyMembership> newer(View view) {
-    return Optional.of(new ProxyMembership(view.catalog(), view.proxies()))
-        .filter(membership -> membership.version > version);
+    return Optional.of(new ProxyMembership(view.catalog(), view.proxies())).filter(this::precedes);
+  }
+
+  /**
+   * A catalog may still list a proxy that was removed before a restore, and the others leave that
+   * one out. So within one version, a list can shrink.
+   */
+  private boolean precedes(ProxyMembership other) {
+    return other.version == version
+        ? other.proxies.size() < proxies.size() && names().containsAll(other.names())
+        : other.version > version;
   }
 
   /** A proxy that is behind supports this list if it knows the same proxies. */

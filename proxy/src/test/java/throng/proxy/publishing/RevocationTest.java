@@ -174,6 +174,41 @@ class RevocationTest {
   }
 
   @Test
+  void aFeedWithTheNewestSettingsCountsWithoutItToo() {
+    settleWithout("proxy-1");
+    Feed feed = cluster.feed("feed");
+    cluster.world.runFor(5000);
+    assertThat(feed.connected()).isCompleted();
+
+    List<Sent> sent = cluster.sendCrowd(feed, 300, cluster.world.nowMillis());
+    cluster.finish(feed);
+
+    assertThat(sent).map(each -> each.verdict).containsOnly(Verdict.COUNTED);
+  }
+
+  @Test
+  void andSoDoesJsonAtAProxyThatHasRestartedWithThem() {
+    settleWithout("proxy-1");
+    SimMachine<ProxyService> restarted = cluster.proxies.get(3);
+    restarted.restart();
+    cluster.world.runFor(20_000);
+
+    assertThat(post(restarted, "feed").status()).isEqualTo(200);
+  }
+
+  /** Gives every folder the catalog that lists a proxy, and notes that it was removed. */
+  private void settleWithout(String removed) {
+    claim(1, catalog(5, List.of(removed)));
+    cluster.world.runFor(20_000);
+    Node leader = cluster.world.machine(cluster.ledger.leader()).node();
+    cluster.world.setCatalog(
+        cluster
+            .world
+            .await(operator.call(leader, AdminProtocol.READ, Empty.VALUE, 5000))
+            .catalog());
+  }
+
+  @Test
   void nobodyTakesReportsIfTooFewOthersAreLeft() {
     Network edge = cluster.world.client("edge", Role.FEED).network();
     claim(1, catalog(5, cluster.proxies.stream().skip(1).map(SimMachine::name).toList()));
