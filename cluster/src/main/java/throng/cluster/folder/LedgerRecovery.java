@@ -1,10 +1,15 @@
 package throng.cluster.folder;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import throng.ledger.ratis.RatisLedger;
+import throng.model.Catalog;
+import throng.model.Node;
 import throng.model.Role;
 import throng.net.DurableFiles;
+import throng.net.Settings;
 import throng.net.node.NodeServer;
 import throng.proxy.publishing.SettingsConfirmation;
 
@@ -15,9 +20,22 @@ public final class LedgerRecovery {
   /**
    * Marks one proxy, running or not. {@code dir} is its folder or its cluster's. Any proxy will do,
    * since only the newest log knows who votes.
+   *
+   * @param without proxies that its settings list, or have revoked
    */
   public static void request(Path dir, String name, String... without) throws IOException {
-    RatisLedger.recover(DurableFiles.createFolders(dataOf(dir, name).resolve("ledger")), without);
+    Path data = dataOf(dir, name);
+    Catalog catalog = Settings.read(FolderResolver.node(dir, name)).catalog();
+    List<String> proxies = Lists.transform(catalog.nodes(Role.PROXY), Node::name);
+    for (String lost : without) {
+      if (!proxies.contains(lost) && !catalog.revoked().contains(lost)) {
+        throw new IllegalArgumentException(
+            ("--without names '%s', but %s knows only the proxies %s; if it was added later, first"
+                    + " give %s the newest settings.json")
+                .formatted(lost, name, String.join(", ", proxies), name));
+      }
+    }
+    RatisLedger.recover(DurableFiles.createFolders(data.resolve("ledger")), without);
   }
 
   /** Leaves a {@link SettingsConfirmation} with one proxy, running or not. */
