@@ -12,6 +12,7 @@ import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -27,6 +28,7 @@ import throng.client.FeedSource;
 import throng.client.Report;
 import throng.cluster.LaunchOptions;
 import throng.cluster.LocalCluster;
+import throng.cluster.admin.CatalogDraft;
 import throng.cluster.export.StoredEpochs;
 import throng.cluster.folder.ClusterSpec;
 import throng.cluster.partner.GatewayClient;
@@ -50,6 +52,10 @@ class FixtureWriter {
   private static final int CONVOY = 300;
   private static final int VISITORS = 400;
   private static final int FAIR = 4_000;
+
+  /** 120 days back. A leap over a lengthened retention makes manifests state a lag of expiry. */
+  private static final int LONG_AGO = -120 * 24 * 360;
+
   private static final LaunchOptions EARLY_SNAPSHOTS =
       new LaunchOptions(List.of("-Dthrong.ledger.snapshotAfterBytes=50000"), List.of());
 
@@ -92,12 +98,16 @@ class FixtureWriter {
     Fixture fixture = new Fixture(Files.createDirectory(folder));
     Installed throng = new Installed(home);
     Path dir = home.resolve("cluster");
-    try (LocalCluster cluster = LocalCluster.create(dir, ClusterSpec.of(PARAMETERS))) {
+    ClusterSpec spec = ClusterSpec.of(PARAMETERS).withTimeZone(ZoneId.of("Europe/Paris"));
+    try (LocalCluster cluster = LocalCluster.create(dir, spec)) {
       cluster.tether();
       try {
         cluster.launch(node -> EARLY_SNAPSHOTS);
         cluster.start(progress -> {});
-        throng.ok("feed", "--dir", dir, Crowd.write(home, rows(-90, -89)));
+        throng.ok("feed", "--dir", dir, Crowd.write(home, Crowd.rows(LONG_AGO, LONG_AGO + 1)));
+        throng.ok("set", "--dir", dir, "retention=96d");
+        Path first = Crowd.write(home, rows(-90, -89));
+        throng.ok("feed", "--dir", dir, "--from", Fixture.FROM, "--to", Crowd.epoch(-89), first);
         Path square = Files.writeString(home.resolve("square.json"), Crowd.SQUARE);
         throng.ok("place", "add", "--dir", dir, square);
         Path stop =
@@ -128,6 +138,7 @@ class FixtureWriter {
         feedAFairAndDie(dir, 3);
         throng.ok("feed", "--dir", dir, Crowd.write(home, rows(4, 6)));
         useTheOtherParts(throng, dir);
+        noteAPauseLongPast(cluster);
         requireEveryPart(cluster);
         throng.ok("backup", dir.resolve(SavedDataIT.BACKUP), "--dir", dir);
         throng.ok("status", "--dir", dir);
@@ -187,6 +198,18 @@ class FixtureWriter {
         "json-opt-out=/etc/throng/opt-outs.txt",
         "base-map=https://tiles.example.org/{z}/{x}/{y}.png",
         "base-map-credit=Example");
+  }
+
+  /** As a restore does when it brings back an exclusion. This pause ended before any epoch. */
+  private static void noteAPauseLongPast(LocalCluster cluster) throws IOException {
+    cluster
+        .admin()
+        .change(
+            current -> {
+              CatalogDraft draft = CatalogDraft.after(current.catalog());
+              draft.set(CatalogPart.COUNTS_FROM_SLOT, 1L);
+              return draft;
+            });
   }
 
   private static void requireEveryPart(LocalCluster cluster) throws Exception {

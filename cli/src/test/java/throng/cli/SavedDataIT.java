@@ -138,7 +138,17 @@ class SavedDataIT {
   private static void otherFilesOpen(Path saved, LocalCluster cluster) throws IOException {
     Catalog catalog = cluster.admin().catalog();
     for (Path folder : ClusterFolder.open(saved).members()) {
-      assertThat(Settings.read(folder).catalog()).isEqualTo(catalog);
+      Settings settings = Settings.read(folder);
+      boolean feed = catalog.node(settings.name()).isEmpty() && !folder.endsWith("operator");
+      // From version 6, a feed's folder has only what a feed needs.
+      if (feed && catalog.get(CatalogPart.CLUSTER_VERSION) > CatalogPart.CLUSTER_VERSION.absent()) {
+        assertThat(settings.catalog())
+            .extracting(Catalog::version, Catalog::nodes, Catalog::revoked, Catalog::changes)
+            .containsExactly(
+                catalog.version(), catalog.nodes(), catalog.revoked(), catalog.changes());
+      } else {
+        assertThat(settings.catalog()).isEqualTo(catalog);
+      }
     }
     if (Files.exists(saved.resolve(BACKUP))) {
       try (Restore backup = new Restore(cluster.admin(), saved.resolve(BACKUP), progress -> {})) {
