@@ -1,6 +1,7 @@
 """Prints what a checked record shows."""
 
 import collections
+import json
 
 import numpy as np
 
@@ -51,6 +52,22 @@ def print_totals(history, epochs, closed):
         f"{len(history.polls) + len(history.answers)} answers, {closed} closed",
         f"JSON {dict(statuses)}",
         f"harness stalls {stalls[:8]}",
+        sep="; ",
+    )
+
+
+def print_withheld(history):
+    """How many of the partner's own questions got less than a whole answer."""
+    asked = [answer for answer in history.answers if answer.why in ("window", "future")]
+    bodies = [json.loads(answer.body) for answer in asked if answer.status == 200]
+    flags = collections.Counter(body["complete"] for body in bodies)
+    estimates = [body["mean"].get("estimate") for body in bodies]
+    calls = asked + history.polls
+    print(
+        f"withheld: {sum(call.status != 200 for call in calls)} of {len(calls)} refused",
+        f"of {len(bodies)} windows, complete is false in {flags[False]} and null in {flags[None]}",
+        f"{sum(not estimate for estimate in estimates)} have no estimate",
+        f"{sum(estimate['high'] is None for estimate in estimates if estimate)} have no high",
         sep="; ",
     )
 
