@@ -243,7 +243,9 @@ class Epoch:
             most = min(most, point["max"], point["count"] + 250)
         low, high, coverage = min(1, least / max(1, due)), most / max(1, due), point["coverage"]
         self.coverage[area] = (point["complete"], coverage, low)
-        if (coverage == 1) == (point["complete"] is False):
+        in_doubt = point["complete"] is None and coverage is None
+        excused = in_doubt and self.history.may_have_switched_off(area, self.number * 10)
+        if not excused and (coverage == 1) == (point["complete"] is False):
             self.report("C21", f"{area}: coverage {coverage} beside complete {point['complete']}")
         if not self.fully_loaded:
             return
@@ -254,9 +256,7 @@ class Epoch:
         truth = f"a true {low:.3f}..{min(1, high):.3f} (count {point['count']} of {on})"
         if point["complete"]:
             memory.was_complete.add(area)
-        if on < FEWEST_PHONES:
-            return
-        if point["complete"] is None and self.history.may_have_switched_off(area, self.number * 10):
+        if on < FEWEST_PHONES or excused:
             return
         if point["complete"] is not False and high < 0.98:
             self.report("C18", f"{area}: complete is {point['complete']} for {truth}")
