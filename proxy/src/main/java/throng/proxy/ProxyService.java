@@ -294,6 +294,10 @@ public final class ProxyService implements Service {
       problems.add(
           "its clock is %+d s off the cluster's; mend it, or run 'throng clock accept' if most proxies' clocks have moved and are right"
               .formatted(clock.skewMillis() / 1000));
+    } else if (clock.unsafeLeadMillis() > 0) {
+      problems.add(
+          "its time is %d ms ahead of most proxies', so one more wrong clock would make reports late; once its clock is right, it drifts back by a second in 20"
+              .formatted(clock.unsafeLeadMillis()));
     }
     long last = ledgerClient.now().lastEpoch();
     if (clock.hasDeadlines() && clock.current() != Epochs.NONE && last > clock.current()) {

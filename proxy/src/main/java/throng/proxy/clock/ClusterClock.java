@@ -63,6 +63,12 @@ public sealed interface ClusterClock permits WallClock, FeedClock {
   /** This machine's clock less the cluster's. */
   long skewMillis();
 
+  /**
+   * How far this proxy's time is ahead, if one more wrong clock would then close epochs before
+   * their last reports have come. Otherwise 0.
+   */
+  long unsafeLeadMillis();
+
   /** Why this proxy can't work until it learns the time. */
   Optional<String> obstacle();
 
@@ -73,6 +79,9 @@ public sealed interface ClusterClock permits WallClock, FeedClock {
 
   /** Takes a peer's readings. They are {@code fresh} if they are known not to have been held up. */
   void heard(Heartbeat heartbeat, boolean fresh);
+
+  /** Takes the readings of a peer's answer, which are at most a round trip old. */
+  void timed(Heartbeat answer, long roundTripMillis);
 
   /** Notes a feed's progress, and returns whether the peers should hear of it at once. */
   boolean heard(Progress progress);

@@ -95,6 +95,11 @@ final class FeedClock implements ClusterClock {
   }
 
   @Override
+  public long unsafeLeadMillis() {
+    return 0;
+  }
+
+  @Override
   public Optional<String> obstacle() {
     return Optional.empty();
   }
@@ -114,6 +119,9 @@ final class FeedClock implements ClusterClock {
     readings.forget(heartbeat.proxy());
     readings.put(heartbeat.proxy(), heartbeat.clockMillis());
   }
+
+  @Override
+  public void timed(Heartbeat answer, long roundTripMillis) {}
 
   @Override
   public boolean heard(Progress progress) {

@@ -41,6 +41,8 @@ final class SteadyTime {
   private final StorageClient storage;
   private final VoterReadings steady;
   private final VoterReadings machines;
+  private final ClockLead steadyLead;
+  private final ClockLead machineLead;
   private final StallDetector stalls;
 
   /** This proxy's reading, less the elapsed time. */
@@ -56,6 +58,8 @@ final class SteadyTime {
     // A leap looks like a stall, and peers' readings must not leap with it.
     steady = new VoterReadings(self, this::ownMillis, loop::runningMillis);
     machines = new VoterReadings(self, loop::wallMillis, loop::elapsedMillis);
+    steadyLead = new ClockLead(self, this::ownMillis, loop::elapsedMillis);
+    machineLead = new ClockLead(self, loop::wallMillis, loop::elapsedMillis);
     stalls = new StallDetector(loop, AGREE_MILLIS);
     tickedAt = loop.elapsedMillis();
   }
@@ -74,6 +78,14 @@ final class SteadyTime {
     return now == NO_TIME ? 0 : loop.wallMillis() - now;
   }
 
+  /**
+   * How far the time could move ahead if other voters' clocks joined this proxy's: at once to its
+   * own reading, or by drifting to its machine's.
+   */
+  long leadMillis() {
+    return Math.max(steadyLead.millis(), machineLead.millis());
+  }
+
   Optional<String> obstacle() {
     return nowMillis() == NO_TIME ? Optional.of(obstacle) : Optional.empty();
   }
@@ -81,6 +93,13 @@ final class SteadyTime {
   void voters(List<String> names) {
     steady.voters(names);
     machines.voters(names);
+    steadyLead.voters(names);
+    machineLead.voters(names);
+  }
+
+  void timed(Heartbeat answer, long roundTripMillis) {
+    steadyLead.put(answer.proxy(), answer.clockMillis(), roundTripMillis);
+    machineLead.put(answer.proxy(), answer.machineMillis(), roundTripMillis);
   }
 
   /** Takes the readings of a heartbeat that was not held up on its way. */

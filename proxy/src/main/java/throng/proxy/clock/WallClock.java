@@ -24,6 +24,9 @@ final class WallClock implements ClusterClock {
   /** However short the grace, feeds need this long to say what they sent in an epoch. */
   private static final long PROGRESS_MILLIS = 500;
 
+  /** Right clocks give times this far apart, since each follows readings that were on their way. */
+  private static final long NOISE_MILLIS = 200;
+
   private final Epochs epochs;
   private final long graceMillis;
   private final SteadyTime time;
@@ -113,6 +116,12 @@ final class WallClock implements ClusterClock {
   }
 
   @Override
+  public long unsafeLeadMillis() {
+    long lead = time.leadMillis();
+    return lead > Math.max(NOISE_MILLIS, graceMillis - PROGRESS_MILLIS) ? lead : 0;
+  }
+
+  @Override
   public Optional<String> obstacle() {
     return time.obstacle();
   }
@@ -132,6 +141,11 @@ final class WallClock implements ClusterClock {
     if (fresh) {
       time.heard(heartbeat);
     }
+  }
+
+  @Override
+  public void timed(Heartbeat answer, long roundTripMillis) {
+    time.timed(answer, roundTripMillis);
   }
 
   @Override

@@ -95,7 +95,9 @@ public final class Gossip {
           peer.failed = false;
           peer.heldMillis = heartbeat.heldMillis();
           peer.heardAt = loop.runningMillis();
-          take(heartbeat, loop.elapsedMillis() - sentAt < PeerClient.SILENCE_MILLIS);
+          long roundTrip = loop.elapsedMillis() - sentAt;
+          clock.timed(heartbeat, roundTrip);
+          take(heartbeat, roundTrip < PeerClient.SILENCE_MILLIS);
         },
         failure -> {
           peer.failed = true;
