@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -51,6 +52,23 @@ class SourcesIT {
 
     assertThat(throng.ok("cert", "revoke", "feed", "--dir", DIR).out())
         .contains("Ended its source, rare");
+  }
+
+  @Test
+  void aSpellOfWrongClocksInARecordingIsNotComplete() throws Exception {
+    throng = new Installed(home);
+    throng.ok("up", "--dir", DIR, "--clock", "feed");
+    int phones = 3000;
+    List<String> rows = new ArrayList<>(Crowd.rows(phones, 0, 80));
+    // A tenth of the phones for a minute are under 1% of the rows.
+    for (int row = 30 * phones; row < 36 * phones; row += 10) {
+      rows.set(row, rows.get(row).replace(",2027-", ",2007-"));
+    }
+    assertThat(feed(rows, "west").code()).isZero();
+
+    assertThat(count(29).get("complete").toString()).isEqualTo("true");
+    assertThat(count(35).get("complete").toString()).isEqualTo("false");
+    assertThat(count(79).get("complete").toString()).isEqualTo("true");
   }
 
   /** Each epoch has another eighteenth of the phones. */

@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import throng.cli.Inputs;
 import throng.client.Feed;
@@ -116,6 +117,7 @@ final class Feeder {
     Epochs epochs = feed.parameters().epochs();
     Replay replay =
         new Replay(epochs, feed::rules, feed.clockEpoch(), survey, Replay.WINDOW_ROWS, target);
+    target.span = replay::span;
     try {
       if (file == null) {
         // A stream of a stated length is not known to be whole at a pause.
@@ -153,7 +155,7 @@ final class Feeder {
   }
 
   private static void spreadStrays(Span span, Survey survey, Sending target) {
-    target.unsent.spread(survey.rowsOutside(span), span);
+    target.strayRows.spread(survey.rowsOutside(span), span);
   }
 
   /** Reads the whole file and sends nothing, so that any fault in it closes no epoch. */
@@ -256,9 +258,12 @@ final class Feeder {
         return;
       }
       Row row = Row.of(number, valid, feed);
-      if (row != null && row.placed() && !span.isEmpty() && !span.contains(epoch)) {
-        target.refuseStray(row, epoch < span.first() ? Verdict.LATE : Verdict.FUTURE);
-        return;
+      if (row != null && row.placed() && target.replay) {
+        target.strayRows.read(epoch);
+        if (!span.isEmpty() && !span.contains(epoch)) {
+          target.refuseStray(row, epoch < span.first() ? Verdict.LATE : Verdict.FUTURE);
+          return;
+        }
       }
       unsent.read(epoch);
       if (row == null) {
@@ -308,6 +313,9 @@ final class Feeder {
   private final class Sending implements Replay.Target {
     final Losses losses;
     final UnsentRows unsent;
+    final StrayRows strayRows;
+    final boolean replay;
+    Supplier<Span> span = () -> Span.EMPTY;
 
     /** How many rows lie outside the recording. */
     long strays;
@@ -316,16 +324,20 @@ final class Feeder {
 
     Sending(Feed feed) {
       this.feed = feed;
-      boolean replay = feed.parameters().clock() == ClockSource.FEED;
+      replay = feed.parameters().clock() == ClockSource.FEED;
       // Inside a recording, any row could have counted.
       losses = new Losses(replay ? 1 : feed.rules().k());
       unsent = new UnsentRows(replay, feed.parameters().epochMillis(), feed::noteInvalid);
+      strayRows = new StrayRows(feed.parameters().epochMillis());
     }
 
     @Override
     public void advanceTo(long epoch) {
       feed.advanceTo(epoch);
       unsent.reach(epoch);
+      for (long rows = strayRows.missingFrom(epoch, span.get()); rows > 0; rows--) {
+        feed.noteInvalid();
+      }
     }
 
     @Override

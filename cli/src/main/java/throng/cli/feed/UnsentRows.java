@@ -1,10 +1,8 @@
 package throng.cli.feed;
 
-import com.google.common.collect.BoundType;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
-import java.time.Duration;
 import throng.model.Epochs;
 
 /**
@@ -13,32 +11,23 @@ import throng.model.Epochs;
  */
 final class UnsentRows {
   /** Rows come so far out of order that those around either end lie among each other. */
-  private static final long DISORDER_MILLIS = 60_000;
+  static final long DISORDER_MILLIS = 60_000;
 
   private static final int ORDERED_ROWS = 100;
 
   private final Runnable declare;
   private final SortedMultiset<Long> waiting = TreeMultiset.create();
 
-  /** By epoch, how often the file came back to it from rows of another day. */
-  private final SortedMultiset<Long> mixed = TreeMultiset.create();
-
-  private final long dayEpochs;
   private final long disorderEpochs;
-
-  /** The epoch from which the file last jumped to another day. */
-  private long left = Epochs.NONE;
 
   private long inOrder;
   private long lastRead = Epochs.NONE;
   private long reached;
   private long unwanted;
-  private long straysPerEpoch;
 
   /** {@code declare} is run once for each row; at once, unless this is for a {@code replay}. */
   UnsentRows(boolean replay, long epochMillis, Runnable declare) {
     disorderEpochs = DISORDER_MILLIS / epochMillis;
-    dayEpochs = Duration.ofDays(1).toMillis() / epochMillis;
     this.declare = declare;
     reached = replay ? Epochs.NONE : Long.MAX_VALUE;
   }
@@ -52,15 +41,6 @@ final class UnsentRows {
       add();
     }
     unwanted = 0;
-    if (step > dayEpochs) {
-      // Only one of two clocks is right. The replay will reach that one's epoch, and no other.
-      if (reached != Long.MAX_VALUE
-          && left != Epochs.NONE
-          && Math.abs(epoch - left) <= disorderEpochs) {
-        mixed.add(epoch);
-      }
-      left = lastRead;
-    }
     lastRead = epoch;
   }
 
@@ -70,14 +50,6 @@ final class UnsentRows {
    */
   void addUnwanted(long beyondMillis) {
     unwanted += lastRead != Epochs.NONE && beyondMillis > DISORDER_MILLIS ? 1 : 0;
-  }
-
-  /**
-   * Nothing says when the rows that lie outside a recording were really made, so their phones are
-   * taken to be missing evenly from all of its epochs.
-   */
-  void spread(long strays, Span span) {
-    straysPerEpoch = strays == 0 || span.isEmpty() ? 0 : strays / span.length();
   }
 
   /** Adds a row, to the epoch of the last that had one. */
@@ -91,10 +63,6 @@ final class UnsentRows {
 
   void reach(long epoch) {
     reached = Math.max(reached, epoch);
-    for (long rows = Math.max(straysPerEpoch, mixed.count(epoch)); rows > 0; rows--) {
-      declare.run();
-    }
-    mixed.headMultiset(epoch, BoundType.CLOSED).clear();
     Multiset.Entry<Long> next;
     while ((next = waiting.firstEntry()) != null && next.getElement() <= reached) {
       for (int rows = next.getCount(); rows > 0; rows--) {

@@ -3,24 +3,11 @@ package throng.cli.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class UnsentRowsTest {
   private int declared;
-
-  /** Declared as they are read, they would all fall into the first epoch, and spare the rest. */
-  @Test
-  void rowsFromOutsideARecordingAreMissingFromEachOfItsEpochs() {
-    AtomicInteger missing = new AtomicInteger();
-    UnsentRows strays = new UnsentRows(true, 10_000, missing::incrementAndGet);
-    strays.spread(300, new Span(1, 3));
-    for (int epoch = 1; epoch <= 3; epoch++) {
-      strays.reach(epoch);
-      assertThat(missing).hasValue(100 * epoch);
-    }
-  }
 
   @Test
   void aReplayDeclaresEachRowInItsOwnEpoch() {
@@ -48,19 +35,6 @@ class UnsentRowsTest {
     rows.addUnwanted(3_600_000);
 
     assertThat(declared).isEqualTo(1);
-  }
-
-  @Test
-  void rowsOfAnotherDayAreDeclaredInTheEpochOfTheirNeighbours() {
-    UnsentRows rows = new UnsentRows(true, 10_000, () -> declared++);
-    for (long epoch : new long[] {50_000, 50_001, 7, 50_001, 99_000, 50_001, 50_002}) {
-      rows.read(epoch);
-    }
-
-    rows.reach(50_000);
-    assertThat(declared).isZero();
-    rows.reach(50_001);
-    assertThat(declared).isEqualTo(2);
   }
 
   @Test

@@ -1,0 +1,20 @@
+# feed-53: a spell of wrong clocks read complete
+
+**Found by** a model tester, while 0.6.0 was made.
+
+**How it showed.** A recording had a million rows of 10,000 phones. For 90 s a tenth of them gave a GPS rollover's date, which is 0.9% of the rows.
+Seven epochs were short, down to 8,971, and said `complete: true`. Release 0.5.0 said `false`.
+In a pipe that paused, 3.5% of the phones were an hour fast throughout, and 96 of 100 short epochs said `true`.
+
+**Cause.** [feed-33's fix](bug-feed-33-slow-clocks-refuse-a-recording.md) spread the rows outside a recording evenly over its epochs, which hid a spell under the limit of 1%.
+A pipe's were spread only once it had ended, unless they were over a day off.
+
+**Fix.** `StrayRows` declares each such row in the epoch of its neighbours, if the rows before and after it are within a minute of each other. That is one rule for files and pipes, and for any size of error.
+An epoch still lacks at least its even share, since sorted rows have no true neighbours.
+
+**Tests.** `SourcesIT.aSpellOfWrongClocksInARecordingIsNotComplete` failed first. `StrayRowsTest` has files and streams in several orders.
+In the tester's two scripts, and a third with a slow spell in a pipe, no short epoch now says `true`.
+
+**Cost.** A pipe that pauses can't tell a fast clock from a few phones whose rows come over a minute before everybody else's. If those are over 1% of the rows, it now reads `false`.
+
+A sorted input can't say when its wrong rows were made, so a spell in it is still spread evenly.
