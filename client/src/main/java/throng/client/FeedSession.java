@@ -249,7 +249,11 @@ final class FeedSession {
     OpenEpochs open =
         new OpenEpochs(
             now, closed, first, closing, proxies.rules().carryMillis(), proxies.admitted());
-    accumulator.follow(open, proxies.rules(), proxies.source().maxDelayMillis());
+    accumulator.follow(
+        open,
+        new ArrivalClock(now, proxies::nowMillis),
+        proxies.rules(),
+        proxies.source().maxDelayMillis());
     oldestUseful =
         now == View.NO_TIME || proxies.silentMillis() >= OUT_OF_TOUCH_MILLIS
             ? OptionalLong.empty()

@@ -56,6 +56,7 @@ final class ReportAccumulator {
   private PendingParcel[] lastFilling = new PendingParcel[0];
   private int lastAdmitted;
   private OpenEpochs open = OpenEpochs.UNKNOWN;
+  private ArrivalClock clock = new ArrivalClock(View.NO_TIME, () -> View.NO_TIME);
   private int capacity = 16;
   private long moved;
   private int buffered;
@@ -89,8 +90,10 @@ final class ReportAccumulator {
     feedClock = parameters.clock() == ClockSource.FEED;
   }
 
-  synchronized void follow(OpenEpochs now, Rules rules, long maxDelayMillis) {
+  synchronized void follow(
+      OpenEpochs now, ArrivalClock arrivals, Rules rules, long maxDelayMillis) {
     open = now;
+    clock = arrivals;
     lastEpoch = Epochs.NONE;
     parts.follow(rules, maxDelayMillis);
     if (!ended && !feedClock && now.nowMillis() != View.NO_TIME) {
@@ -165,7 +168,7 @@ final class ReportAccumulator {
   /** When a row of some time is received. A replay's rows go by their recorded times. */
   private long arrival(long timeMillis) {
     if (!feedClock) {
-      return open.nowMillis() == View.NO_TIME ? PartAccounts.NEVER : open.nowMillis();
+      return clock.of(timeMillis);
     }
     return position == Epochs.NONE
         ? PartAccounts.NEVER

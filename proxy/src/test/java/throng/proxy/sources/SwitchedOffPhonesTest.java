@@ -46,6 +46,20 @@ class SwitchedOffPhonesTest extends TwoTowns {
         .allMatch(each -> each.said().equals(Coverage.COMPLETE));
   }
 
+  /** The caller's thread goes on giving it reports. */
+  @Test
+  void evenJustAfterAFeedsOwnThreadWasShortOfACore() {
+    start(cluster.feed("east"));
+    east.phones -= PHONES / 20;
+    run(3000);
+    cluster.world.machine("east").pause();
+    run(1500);
+    cluster.world.machine("east").resume();
+    run(60_000);
+
+    assertCompleteThroughout(east);
+  }
+
   @ParameterizedTest
   @CsvSource({"false, 500", "true, 500", "false, 3000"})
   void andFourteenPercentAtOnceLeaveNoDoubt(boolean polled, int batchMillis) {
@@ -94,7 +108,7 @@ class SwitchedOffPhonesTest extends TwoTowns {
     run(9500);
     east.heldUntil = cluster.world.nowMillis() + 2000;
     cluster.world.machine("east").pause();
-    run(2000);
+    run(1500);
     cluster.world.machine("east").resume();
     run(70_000);
 
