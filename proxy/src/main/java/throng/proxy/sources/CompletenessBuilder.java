@@ -41,6 +41,7 @@ final class CompletenessBuilder {
   private final List<Loss> losses;
   private final Map<PatchId, Double> lapsed = new HashMap<>();
   private final Map<PatchId, Double> missing = new HashMap<>();
+  private final Map<PatchId, Double> hidden = new HashMap<>();
   private final Map<PatchId, State> states = new HashMap<>();
 
   /** {@code plain} is what holds everywhere. */
@@ -68,6 +69,10 @@ final class CompletenessBuilder {
     lapsed.putAll(patches.spreadAll(lapses, present));
     unreached.forEach(this::add);
     addLosses();
+    if (shortfall.facts.keepsTrends()) {
+      hidden.putAll(patches.hiddenBeside(missing, present));
+      hidden.keySet().removeAll(shortfall.unplaced.shown().keySet());
+    }
     addRefusedAndUnplaced();
     Set<PatchId> touched = new HashSet<>(Sets.union(missing.keySet(), lapsed.keySet()));
     shortfall.served.stream()
@@ -216,7 +221,10 @@ final class CompletenessBuilder {
   private Patch patch(PatchId key) {
     return new Patch(
         key.id(),
-        numbered() ? Math.round(present.getOrDefault(key, 0.0)) : 0,
+        numbered()
+            ? Math.round(present.getOrDefault(key, 0.0))
+                + patches.noise().stated(hidden.getOrDefault(key, 0.0))
+            : 0,
         patches.noise().stated(missing.getOrDefault(key, 0.0)),
         patches.noise().stated(lapsed.getOrDefault(key, 0.0)),
         (int) Math.round(Patch.FULL_SPREAD * Math.min(1, spread(key))),

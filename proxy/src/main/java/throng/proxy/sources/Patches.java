@@ -2,6 +2,7 @@ package throng.proxy.sources;
 
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -220,6 +221,34 @@ public record Patches(Grid grid, SourceNoise noise) {
     }
     double trust = capped * capped / (capped * capped + sd * sd);
     return Math.max(0, capped + trust * (layer.faint().applyAsDouble(key) - capped));
+  }
+
+  /**
+   * Guesses the counted phones of patches that show only missing ones, if they may have lost the
+   * same share as those beside them. Otherwise an even loss would seem to have taken all there, and
+   * none in the rest of their parent. The guess is made from numbers that are stated anyway.
+   */
+  Map<PatchId, Double> hiddenBeside(Map<PatchId, Double> missing, Map<PatchId, Double> present) {
+    Map<PatchId, Double> guesses = new HashMap<>();
+    ImmutableListMultimap<PatchId, PatchId> peopled = byParent(present.keySet());
+    ImmutableListMultimap<PatchId, PatchId> blank =
+        byParent(Sets.difference(missing.keySet(), present.keySet()));
+    for (PatchId parent : blank.keySet()) {
+      double shown = total(peopled.get(parent), present);
+      double left = shown / Math.max(1, total(peopled.get(parent), missing));
+      List<PatchId> alike =
+          blank.get(parent).stream()
+              .filter(key -> left * missing.getOrDefault(key, 0.0) <= mostHidden())
+              .toList();
+      double rest = Math.max(0, present.getOrDefault(parent, 0.0) - shown);
+      double each = Math.min(left, rest / Math.max(1, total(alike, missing)));
+      alike.forEach(key -> guesses.put(key, each * missing.getOrDefault(key, 0.0)));
+    }
+    return guesses;
+  }
+
+  private double mostHidden() {
+    return noise.floor() + DEVIATIONS * noise.patchSd();
   }
 
   /** The phones that the footprint has within a patch, as a sum of so many noisy counts. */

@@ -36,7 +36,7 @@ public final class Shortfall {
   /** Of a fast train, in metres a second. */
   private static final double TOP_SPEED = 100;
 
-  private final EpochFacts facts;
+  final EpochFacts facts;
   private final Patches patches;
   private final SourceMemory memory;
 

@@ -122,6 +122,37 @@ class LossShapesTest {
     assertThat(errors(3000)).hasSize(200).allMatch(error -> error < 0.02);
   }
 
+  /** What is left in each thin tile is too few to show, and what is missing there is not. */
+  @Test
+  void norDoesOneThatLeavesTooFewToShowAroundACrowd() {
+    begin(2, CITY);
+    Box square = grid.patchBox(grid.quarterPatch(grid.nearestTile(MIDDLE, MIDDLE)));
+    int x = (3 * square.west() + 5 * square.east()) / 8;
+    int y = (3 * square.south() + 5 * square.north()) / 8;
+    Predicate<Phone> lost = phone -> random.nextInt(100) < 85;
+    town(x, y, 400, 12_000, lost);
+    for (int village = 0; village < 4; village++) {
+      int east = square.west() + (square.east() - square.west()) * (2 * village + 1) / 8;
+      town(east, square.north() - 400 * METRE, 50, 466, lost);
+    }
+    lose(false);
+
+    assertThat(errors(3000)).hasSize(200).allMatch(error -> error < 0.02);
+  }
+
+  @Test
+  void aDeadTownIsNotGivenThePhonesOfTheCountrysideAroundIt() {
+    begin(1, CITY);
+    Box tile = middleTile();
+    int x = (tile.west() + tile.east()) / 2;
+    int y = (tile.south() + tile.north()) / 2;
+    town(x, y, 100, 8000, phone -> true);
+    town(x, y, 4000, 600, phone -> phone.in(tile));
+    lose(true);
+
+    assertThat(scenario.coverage(newest(), tile).share()).isZero();
+  }
+
   @Test
   void aPartialLossInHalfOfAThinDistrictShowsInThatHalf() {
     begin(1, CITY);
