@@ -159,6 +159,21 @@ final class Declarations {
     return runs.stream().mapToLong(run -> sum(run, Due::again)).reduce(0, LongMath::saturatedAdd);
   }
 
+  /** By how many its runs' refused phones have fallen since the last decision, if they say. */
+  long noLongerRefused() {
+    return runs.stream()
+        .filter(run -> !run.accountsOf(facts.epoch()).isEmpty())
+        .mapToLong(run -> refusedPhones(run, facts.previous()) - refusedPhones(run, facts.epoch()))
+        .sum();
+  }
+
+  private static long refusedPhones(Progress run, long epoch) {
+    return run.accountsOf(epoch).stream()
+        .flatMap(each -> each.refusedPhones().stream())
+        .mapToLong(Account.Crowd::phones)
+        .sum();
+  }
+
   boolean turnedAway() {
     return facts.news().stream().anyMatch(news -> news.turnedAway().contains(source));
   }

@@ -262,7 +262,8 @@ final class SourceJudge {
         && interruption == null
         && !before.troubled()
         && !before.awaitsPhones()
-        && !subject.wereLeftOut(count.returned())) {
+        && !subject.wereLeftOut(count.returned())
+        && !subject.wereRefused(count.returned())) {
       all = all.plus(facts, count);
     }
     all.windows()

@@ -181,6 +181,11 @@ record Subject(
     return fewer > chance && fewer + chance >= (double) phones;
   }
 
+  /** Whether most of some returning phones may be ones whose reports were late until now. */
+  boolean wereRefused(long phones) {
+    return facts.keepsTrends() && phones > 0 && 2 * declared.noLongerRefused() > phones;
+  }
+
   double leftOut() {
     return (double) Declared.sum(declared.all(), Account::leftOut);
   }

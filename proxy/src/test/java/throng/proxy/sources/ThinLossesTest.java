@@ -11,6 +11,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.FeedSource;
 import throng.model.Bounds;
 import throng.model.Grid;
+import throng.model.SourceRule;
 import throng.proxy.ProxyCluster;
 
 /** Losses that are spread over places or time, so that no one number shows them. */
@@ -59,7 +60,6 @@ class ThinLossesTest {
   }
 
   @Test
-  @ExpectedToFail("cover-36: idle phones that are no longer refused make the carry seem too short")
   void idlePhonesThatAreNoLongerLateLeaveNothingBehind() {
     towns.use(ProxyCluster.withCarry(60_000, 6, Long.MAX_VALUE));
     towns.west = towns.town(Town.WEST, PHONES, towns.cluster.feed("all"));
@@ -72,6 +72,22 @@ class ThinLossesTest {
     towns.east.lagMillis = 0;
     towns.run(90_000);
     assertThat(towns.failed("all")).isEmpty();
+  }
+
+  @Test
+  void butPhonesThatAreAlwaysLateHideNoCarryThatIsTooShort() {
+    towns.use(ProxyCluster.withCarry(60_000, 6, Long.MAX_VALUE));
+    towns.west = towns.town(Town.WEST, PHONES, towns.cluster.feed("all"));
+    towns.east = towns.town(Town.EAST, PHONES / 4, towns.west.feed);
+    Town late = towns.town(Town.WEST + 1e-5, 100, towns.west.feed);
+    towns.west.periodMillis = 1000;
+    towns.east.periodMillis = 150_000;
+    late.periodMillis = 50_000;
+    late.lagMillis = 120_000;
+    late.churn = 10;
+    towns.run(400_000);
+
+    assertThat(towns.failed("all")).contains(SourceRule.CARRY_TOO_SHORT);
   }
 
   @Test
