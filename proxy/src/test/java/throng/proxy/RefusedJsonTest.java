@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,16 +75,50 @@ class RefusedJsonTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void butNotIfItIsSentAgain(boolean again) {
-    refuseOne(again, 0);
+    List<Manifest> last =
+        refuseOne(again, 0, (json, now) -> json.refuse(idle(now), 503, "try another"));
+
+    assertThat(last).allMatch(each -> each.totals().overall().isIncomplete() != again);
+  }
+
+  /** In the twin, the request is the crowd's, and is never sent again. */
+  @Test
+  void aCrowdThatSwitchesOffAfterAnUnreadRequestLooksLikeWhatWasInIt() {
+    List<Manifest> resent =
+        refuseOne(true, 50, (json, now) -> json.refuse(idle(now), 503, "try another"));
+    List<Manifest> lost =
+        refuseOne(
+            true,
+            50,
+            (json, now) ->
+                json.refuse(LateReportsTest.request("x", "busy", 828, now), 503, "try another"));
+
+    assertThat(resent).isEqualTo(lost).allMatch(each -> each.totals().overall().isIncomplete());
   }
 
   @Test
-  @ExpectedToFail("cover-54: a crowd that switches off after a resent request reads as lost")
-  void norIfACrowdThenSwitchesOff() {
-    refuseOne(true, 50);
+  @ExpectedToFail("cover-54: a request that was read and refused is not matched with its copy")
+  void butNotAfterOneThatWasRead() {
+    List<Manifest> last =
+        refuseOne(
+            true,
+            50,
+            (json, now) -> {
+              String rest = new String(idle(now).body(), StandardCharsets.UTF_8).substring(1);
+              assertThat(json.handle(LateReportsTest.request("x", "{\"unknown\": 1, " + rest)))
+                  .isNotNull();
+            });
+
+    assertThat(last).noneMatch(each -> each.totals().overall().isIncomplete());
   }
 
-  private static void refuseOne(boolean again, int leaving) {
+  private static Request idle(long now) {
+    return LateReportsTest.request("x", "idle", 100, now);
+  }
+
+  /** Gives the last five epochs. */
+  private static List<Manifest> refuseOne(
+      boolean again, int leaving, ObjLongConsumer<JsonIntake> refusal) {
     ProxyCluster slow = ProxyCluster.withCarry(120_000, 12, Long.MAX_VALUE);
     JsonIntake json = LateReportsTest.intake(slow.proxies.get(0));
     List<CompletableFuture<Response>> responses = new ArrayList<>();
@@ -94,17 +129,15 @@ class RefusedJsonTest {
       int busy = epoch < 22 ? 828 : 828 - leaving;
       responses.add(json.handle(LateReportsTest.request("x", "busy", busy, now)));
       responses.add(json.handle(LateReportsTest.request("x", epoch + "brief", 6, now)));
-      Request idle = LateReportsTest.request("x", "idle", 100, now);
       if (epoch == 30) {
-        json.refuse(idle, 503, "try another");
+        refusal.accept(json, now);
       }
       if (epoch % 10 == 0 && (again || epoch != 30)) {
-        responses.add(json.handle(idle));
+        responses.add(json.handle(idle(now)));
       }
     }
     responses.forEach(slow.world::await);
 
-    assertThat(Lists.reverse(slow.archive.manifests()).subList(0, 5))
-        .allMatch(each -> each.totals().overall().isIncomplete() != again);
+    return Lists.reverse(slow.archive.manifests()).subList(0, 5);
   }
 }

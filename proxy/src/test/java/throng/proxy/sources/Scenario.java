@@ -134,7 +134,7 @@ final class Scenario {
     return phones == 0 ? 1 : Math.min(1, counted / phones);
   }
 
-  private static double shareOf(Box box, Box area) {
+  static double shareOf(Box box, Box area) {
     double width = Math.min(box.east(), area.east()) - Math.max(box.west(), area.west());
     double height = Math.min(box.north(), area.north()) - Math.max(box.south(), area.south());
     return Math.max(0, width)

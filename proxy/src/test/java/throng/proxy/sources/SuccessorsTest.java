@@ -77,6 +77,24 @@ class SuccessorsTest {
   }
 
   @Test
+  void aFeedThatIsKilledJustAfterItTookSomePhonesIsMissedUnderALongCarry() {
+    towns.use(ProxyCluster.withCarry(330_000, 33, Long.MAX_VALUE));
+    towns.west = towns.town(Town.EAST, 2200, towns.runOf("city"));
+    towns.east = towns.town(Town.EAST + 1e-5, 300, towns.west.feed);
+    towns.scenario.towns.forEach(each -> each.periodMillis = 10_000);
+    towns.run(330_000);
+    towns.settle();
+    towns.run(1000);
+    towns.east.feed = towns.runOf("city");
+    towns.run(8000);
+    towns.kill(towns.east);
+    towns.run(430_000);
+
+    towns.assertNoShortCountIsComplete(towns.east);
+    towns.assertNoShortCountIsWhole();
+  }
+
+  @Test
   void theOthersGrowthDoesNotHideASmallFeedUnderALongCarry() {
     useALongCarry();
     towns.west = towns.town(Town.WEST, 3 * PHONES, towns.runOf("city"));

@@ -3,12 +3,15 @@ package throng.proxy.sources;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import throng.client.Report;
+import throng.model.Coverage;
 import throng.proxy.ProxyCluster;
 
 /**
@@ -111,15 +114,47 @@ class UnseenLossesTest {
         towns.east.phones = 30;
         Town garbled = new Town(Town.EAST, 30, towns.west.feed);
         garbled.spoil = each -> Flaw.NO_PHONE.apply(Flaw.NO_PLACE.apply(each));
-        garbled.spoiledPercent = 101;
         towns.settle();
         remove.accept(30);
-        for (int step = 0; step < 120; step++) {
-          garbled
-              .step(towns.cluster.world.nowMillis(), phone -> {})
-              .forEach(row -> towns.cluster.send(garbled.feed, row));
-          towns.run(Town.STEP_MILLIS);
-        }
+        runWith(garbled, towns, 120);
+      }
+    },
+    A_JSON_REQUEST_NEVER_ARRIVES {
+      @Override
+      void tell(TwoTowns towns, IntConsumer remove) {
+        towns.build(towns.cluster.mute("east"));
+        towns.town(Town.EAST + 1e-5, 8 * PHONES, towns.east.feed);
+        towns.east.polled = true;
+        towns.run(100_000);
+        remove.accept(PHONES);
+        towns.run(50_000);
+      }
+    },
+    A_RUN_DIES_BESIDE_ONE_THAT_LACKS_A_FEW_PHONES_UNDER_A_LONG_CARRY {
+      @Override
+      void tell(TwoTowns towns, IntConsumer remove) {
+        towns.use(ProxyCluster.withCarry(400_000, 20, Long.MAX_VALUE));
+        towns.east = towns.town(Town.EAST, 2 * PHONES, towns.runOf("city"));
+        towns.run(480_000);
+        towns.town(Town.EAST, 2 * PHONES, towns.east.feed);
+        towns.east.feed = towns.runOf("city");
+        towns.run(20_000);
+        towns.kill(towns.scenario.towns.remove(1));
+        remove.accept(2 * PHONES * 7 / 200);
+        towns.run(480_000);
+      }
+    },
+    /** In the twin, the phones of those rows are somewhere else. */
+    A_FEW_ROWS_WITH_NO_POSITION_ARE_ALL_FROM_ONE_TOWN {
+      @Override
+      void tell(TwoTowns towns, IntConsumer remove) {
+        towns.build(null);
+        towns.west.periodMillis = 5000;
+        towns.east.phones = 30;
+        remove.accept(30);
+        Town garbled = new Town(Town.EAST, 30, towns.west.feed);
+        garbled.spoil = Flaw.NO_PLACE;
+        runWith(garbled, towns, 160);
       }
     },
     A_BRIEF_HOLE_TAKES_FIRST_REPORTS {
@@ -152,6 +187,83 @@ class UnseenLossesTest {
     assertThat(reports(lost)).isEqualTo(reports(off));
     assertThat(lost.now(lost.east)).matches(each -> each.whole() && each.counted() < 0.98);
     assertThat(off.now(off.east)).matches(each -> each.whole() && each.counted() > 0.99);
+  }
+
+  @Test
+  void soDoPhonesThatAreYetToReportAgainAfterMoreThanACarry() {
+    List<TwoTowns> twins =
+        twins(
+            (towns, seldom) -> {
+              towns.west = towns.town(Town.WEST, 10 * PHONES, towns.cluster.feed("both"));
+              towns.east = towns.town(Town.EAST, PHONES, towns.west.feed);
+              towns.settle();
+              towns.east.polled = true;
+              towns.east.periodMillis = TwoTowns.HOUR_MILLIS;
+              towns.east.phones = seldom ? PHONES : 0;
+              towns.run(60_000);
+            });
+
+    assertThat(twins).allMatch(towns -> towns.now(towns.east).said().equals(Coverage.COMPLETE));
+  }
+
+  @Test
+  void andIdlePhonesThatReportTogetherInABriefHole() {
+    List<TwoTowns> twins =
+        twins(
+            (towns, lost) -> {
+              towns.use(ProxyCluster.withLongCarry(30, Long.MAX_VALUE));
+              towns.west = towns.town(Town.WEST, PHONES, towns.cluster.feed("both"));
+              towns.east = towns.town(Town.EAST, PHONES / 8, towns.west.feed);
+              towns.east.polled = true;
+              towns.east.periodMillis = 200_000;
+              towns.run(800_000 - towns.cluster.world.nowMillis() % 200_000 - 1000);
+              towns.west.dropped = PHONES;
+              towns.east.dropped = towns.east.phones;
+              towns.east.phones = lost ? towns.east.phones : 0;
+              towns.run(2500);
+              towns.west.dropped = 0;
+              towns.run(150_000);
+            });
+
+    assertThat(twins).noneMatch(towns -> towns.now(towns.east).whole());
+  }
+
+  @Test
+  void phonesThatMoveOrSwitchOffWhileTheirFeedIsDownSeemToStay() {
+    List<TwoTowns> twins =
+        twins(
+            (towns, change) -> {
+              towns.start(towns.cluster.feed("east"));
+              towns.kill(towns.east);
+              if (change) {
+                towns.east.phones /= 4;
+                towns.town(Town.WEST + 1e-5, PHONES / 4, null);
+              }
+              towns.run(60_000);
+            });
+
+    assertThat(twins).allMatch(towns -> towns.now(towns.west).whole());
+    assertThat(twins).allMatch(towns -> Math.abs(towns.newest().coverage() - 0.5) < 0.02);
+    assertThat(twins.get(0).now(twins.get(0).west).counted()).isLessThan(0.85);
+  }
+
+  /** Two runs that get the same reports, of which the first has the loss. */
+  private static List<TwoTowns> twins(BiConsumer<TwoTowns, Boolean> story) {
+    List<TwoTowns> twins = List.of(new TwoTowns() {}, new TwoTowns() {});
+    story.accept(twins.get(0), true);
+    story.accept(twins.get(1), false);
+    assertThat(reports(twins.get(0))).isEqualTo(reports(twins.get(1)));
+    return twins;
+  }
+
+  private static void runWith(Town garbled, TwoTowns towns, int steps) {
+    garbled.spoiledPercent = 101;
+    for (int step = 0; step < steps; step++) {
+      garbled
+          .step(towns.cluster.world.nowMillis(), phone -> {})
+          .forEach(row -> towns.cluster.send(garbled.feed, row));
+      towns.run(Town.STEP_MILLIS);
+    }
   }
 
   private static List<Report> reports(TwoTowns towns) {
