@@ -46,7 +46,8 @@ public final class Shortfall {
   final List<Loss> losses = new ArrayList<>();
 
   /**
-   * About how many phones have no fix or have their reports refused, and are in no source's loss.
+   * About how many phones have no fix, have their reports refused or ran out in an interruption,
+   * and are in no source's loss.
    */
   final Layer refused;
 
@@ -97,6 +98,7 @@ public final class Shortfall {
               ? addIncomplete(each, phones - each.state().phones())
               : Set.of();
       excluded += addRefused(each.subject(), lossy, refusing);
+      addInterrupted(each, refusing);
     }
     // Only the service area's own count has the phones on excluded ground, or lacks them.
     long hidden = patches.noise().shown(Counted.EXCLUDED, ALL_SOURCES, Math.round(excluded));
@@ -314,6 +316,20 @@ public final class Shortfall {
             patches
                 .hold(Counted.STRAYED, source.subject().number(), patches.sum(strayed))
                 .shown()));
+  }
+
+  /** An interruption that costs its source too few phones to matter may cost one town many. */
+  private void addInterrupted(Judged source, PatchSums sums) {
+    Interruption open = source.state().interruption();
+    if (open == null || source.state().lacksPhones() || !facts.keepsTrends()) {
+      return;
+    }
+    // The tables may also have phones that went before it began.
+    TileCounts absent = source.subject().count().absent().byTile();
+    double share = Math.min(1, (double) open.ranOut() / (double) Math.max(1, absent.total()));
+    for (int i = 0; i < absent.tiles().length; i++) {
+      sums.add(absent.tiles()[i], share * absent.counts()[i]);
+    }
   }
 
   /**

@@ -7,12 +7,17 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.model.Bounds;
+import throng.model.Coverage;
 import throng.model.Grid;
 import throng.model.SourceRule;
 import throng.proxy.ProxyCluster;
+import throng.proxy.sources.Scenario.Reading;
 
 /** Losses that are spread over places or time, so that no one number shows them. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -44,6 +49,51 @@ class ThinLossesTest {
         });
     towns.run(60_000);
     assertThat(villages).noneMatch(each -> towns.now(each).whole());
+  }
+
+  /** Only the town's phones report seldom enough to run out, and they are few of their source. */
+  @ParameterizedTest
+  @ValueSource(strings = {"crashes", "skips", "stalls"})
+  void aBriefFaultOfALargeSourceShowsInItsSlowTown(String fault) {
+    towns.west = towns.town(Town.WEST, 20 * PHONES, towns.runOf("city"));
+    towns.east = towns.town(Town.EAST, PHONES / 2, towns.west.feed);
+    towns.west.periodMillis = 10_000;
+    towns.east.periodMillis = 28_000;
+    towns.settle();
+    towns.run(fault.equals("stalls") ? 1000 : 3000);
+    Feed feed = towns.west.feed;
+    switch (fault) {
+      case "stalls" ->
+          towns.scenario.towns.forEach(
+              each -> each.heldUntil = towns.cluster.world.nowMillis() + 11_000);
+      case "crashes" -> towns.cluster.crash(feed);
+      default -> {}
+    }
+    if (!fault.equals("stalls")) {
+      towns.scenario.towns.forEach(each -> each.feed = null);
+      towns.run(3000);
+      Feed next = fault.equals("crashes") ? towns.runOf("city") : feed;
+      towns.scenario.towns.forEach(each -> each.feed = next);
+    }
+    towns.run(70_000);
+
+    towns.keepsBothPromises();
+    assertThat(towns.since(towns.east)).anyMatch(each -> !each.whole()).allMatch(Reading::numbered);
+    towns.assertCompleteThroughout(towns.west);
+    assertThat(towns.now(towns.east).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  @Test
+  @ExpectedToFail("cover-63: one of two runs of a named part is killed, and is not missed")
+  void aSecondRunOfANamedPartIsMissed() {
+    FeedSource part = FeedSource.named("city").part(0, 1);
+    towns.west = towns.town(Town.WEST, 8 * PHONES, towns.runOf(part));
+    towns.east = towns.town(Town.EAST, PHONES, towns.runOf(part));
+    towns.settle();
+    towns.kill(towns.east);
+    towns.run(80_000);
+
+    assertThat(towns.now(towns.east).whole()).isFalse();
   }
 
   @Test
