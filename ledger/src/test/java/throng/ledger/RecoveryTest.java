@@ -3,6 +3,7 @@ package throng.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static throng.ledger.LedgerCluster.eventually;
 
+import com.google.common.collect.Lists;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.ledger.ratis.RatisLedger;
 import throng.model.Catalog;
 import throng.model.Node;
@@ -123,12 +123,10 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ops-42: a log most of whose voters are revoked is given up",
-      withExceptions = AssertionError.class)
   void andOneWhoseOtherVotersHaveSinceBeenRevoked(@TempDir Path home) throws Exception {
     try (LedgerCluster cluster = LedgerCluster.running(home, 3, 2)) {
-      cluster.all().forEach(Proxy::stop);
+      // The listeners stop first, so that no election gives them a newer log than p2's.
+      Lists.reverse(cluster.all()).forEach(Proxy::stop);
       List<Proxy> rest = cluster.all().subList(2, 5);
       List<Node> nodes = IntStream.range(2, 5).mapToObj(i -> cluster.node(i, true)).toList();
       Catalog without = new Catalog(2, nodes, List.of(), List.of(), List.of("p0", "p1"));
@@ -137,6 +135,26 @@ class RecoveryTest {
       RatisLedger.recover(rest.get(0).folder());
 
       assertNothingLost(cluster, rest.get(0));
+    }
+  }
+
+  @Test
+  void evenIfItHasASnapshotAndNoVote(@TempDir Path home) throws Exception {
+    try (LedgerCluster cluster = LedgerCluster.running(home, 3, 3)) {
+      cluster.outgrowLog(cluster.leader(), "later");
+      cluster.awaitAgreement();
+      cluster.all().forEach(Proxy::stop);
+      List<Proxy> rest = cluster.all().subList(2, 6);
+      List<Node> nodes = IntStream.range(2, 6).mapToObj(i -> cluster.node(i, i < 5)).toList();
+      Catalog without = new Catalog(2, nodes, List.of(), List.of(), List.of("p0", "p1"));
+      rest.forEach(proxy -> proxy.resettle(without));
+      for (Proxy lost : rest.subList(0, 3)) {
+        lost.wipe();
+      }
+      cluster.start(rest);
+      RatisLedger.recover(rest.get(1).folder());
+
+      assertNothingLost(cluster, rest.get(3));
     }
   }
 

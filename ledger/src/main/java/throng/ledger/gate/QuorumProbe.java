@@ -85,8 +85,8 @@ public final class QuorumProbe {
             .noneMatch(voter -> voter.state() == State.BLANK || voter.state().current());
   }
 
-  /** Whether a recovery must start from nothing, since no majority of the voters can ever meet. */
-  public boolean mustRecoverFromNothing(Predicate<String> revoked) {
+  /** Whether a recovery needs other voters, since no majority of the log's can ever meet. */
+  public boolean mustReplaceVoters(Predicate<String> revoked) {
     return recovering()
         && !configuration()
             .hasMajorityIn(
@@ -94,8 +94,20 @@ public final class QuorumProbe {
   }
 
   /**
+   * The end of this member's log, if it is the one to give that log these members: the first by
+   * name of those with the newest log, once most of the new voters answer.
+   */
+  public Optional<LogPosition> logToHandTo(MemberConfiguration members) {
+    MemberStatus first =
+        Collections.min(present(), BY_LOG.reversed().thenComparing(MemberStatus::name));
+    Set<String> names = present().stream().map(MemberStatus::name).collect(Collectors.toSet());
+    boolean turn = first.name().equals(self.name()) && members.hasMajorityIn(names);
+    return Optional.of(self.last()).filter(last -> turn && !last.equals(LogPosition.NONE));
+  }
+
+  /**
    * The members with the newest log, if this voter must copy that for a recovery to keep it. It can
-   * elect only a voter that its own log or settings name.
+   * elect only a voter that its own log or settings name, and only if they give it a vote too.
    */
   public List<String> logsToCopy() {
     List<String> holders =
@@ -104,7 +116,9 @@ public final class QuorumProbe {
             .map(MemberStatus::name)
             .toList();
     boolean canElect =
-        holders.stream().allMatch(name -> configuration().votes(name) && self.roster().votes(name));
+        self.roster().votes(self.name())
+            && holders.stream()
+                .allMatch(name -> configuration().votes(name) && self.roster().votes(name));
     return recovering() && configuration().votes(self.name()) && !canElect ? holders : List.of();
   }
 

@@ -52,6 +52,14 @@ public record LogPosition(long term, long index) implements Comparable<LogPositi
     return generationOf(term);
   }
 
+  /**
+   * The place for an entry that no leader wrote. Two such entries have the same place only if they
+   * follow the same log, and are in the order of their logs.
+   */
+  public LogPosition nextInNewGeneration() {
+    return new LogPosition(term + firstTermOf(1), index + 1);
+  }
+
   public boolean before(LogPosition other) {
     return compareTo(other) < 0;
   }

@@ -11,7 +11,6 @@ import throng.ledger.gate.Absentees;
 import throng.ledger.gate.MemberStatus;
 import throng.ledger.gate.QuorumProbe;
 import throng.ledger.gate.StartGate;
-import throng.ledger.log.LogPosition;
 
 /** Asks the other members, round after round, until their answers open the {@link StartGate}. */
 final class GateOpener {
@@ -22,6 +21,7 @@ final class GateOpener {
   private final LedgerFiles folder;
   private final MemberClient peers;
   private final Absentees absentees;
+  private final VoterReplacer replacer;
   private final FaultLatch faults;
   private final Supplier<MemberStatus> self;
 
@@ -33,12 +33,14 @@ final class GateOpener {
       LedgerFiles folder,
       MemberClient peers,
       Absentees absentees,
+      VoterReplacer replacer,
       FaultLatch faults,
       Supplier<MemberStatus> self) {
     this.folder = folder;
     this.gate = gate;
     this.peers = peers;
     this.absentees = absentees;
+    this.replacer = replacer;
     this.faults = faults;
     this.self = self;
   }
@@ -56,13 +58,10 @@ final class GateOpener {
     if (silent.isPresent()) {
       return silent;
     }
-    if (probe.mustRecoverFromNothing(peers::isRevoked)) {
+    if (probe.mustReplaceVoters(peers::isRevoked)) {
       // The promise sends the others to their gates, where they do the same.
       peers.askAll(probe.fence(Instant.now()));
-      if (!self.get().last().equals(LogPosition.NONE)) {
-        faults.stop("most of its voters are revoked", FaultLatch.Remedy.FORGET);
-      }
-      return Optional.of("waits for revoked voters; give every proxy the newest settings.json");
+      return Optional.of(replacer.tend(probe));
     }
     if (!probe.hasLostMajorityForGood()) {
       hopefulNanos = System.nanoTime();

@@ -107,7 +107,8 @@ final class RaftMember implements Closeable {
     this.peers = peers;
     this.absentees = absentees;
     this.founders = founders;
-    this.opener = new GateOpener(gate, folder, peers, absentees, faults, this::status);
+    VoterReplacer replacer = new VoterReplacer(founders, this::log, faults);
+    this.opener = new GateOpener(gate, folder, peers, absentees, replacer, faults, this::status);
     this.machine = new LedgerStateMachine(applier, folder, faults);
     this.filter = new RaftCallFilter(gate, folder, peers, faults, progress, timeout);
     this.transport =
@@ -352,6 +353,10 @@ final class RaftMember implements Closeable {
       members = known;
     }
     return known.configuration;
+  }
+
+  private RaftLog log() {
+    return division.getRaftLog();
   }
 
   LocalRaftClient requests() {

@@ -147,6 +147,32 @@ class QuorumProbeTest {
     assertThat(probe.fence(CLOCK_AT_ZERO)).isZero();
   }
 
+  @Test
+  void aVoterThatIsNoneByItsOwnLogCopiesTheNewest() {
+    MemberConfiguration now = configuration("abc", "");
+    List<MemberStatus> survivor = List.of(marked("b", now));
+
+    assertThat(new QuorumProbe(blank("a", now), survivor).logsToCopy()).isEmpty();
+    assertThat(new QuorumProbe(blank("a", configuration("bcd", "")), survivor).logsToCopy())
+        .containsExactly("b");
+  }
+
+  @Test
+  void oneMemberWithTheNewestLogHandsItOnOnceMostNewVotersAnswer() {
+    MemberConfiguration old = configuration("axy", "");
+    MemberConfiguration next = configuration("abc", "");
+    MemberStatus a = marked("a", old);
+    MemberStatus b = marked("b", old);
+    MemberStatus empty = blank("a", next);
+
+    assertThat(new QuorumProbe(a, List.of(b)).logToHandTo(next)).contains(LOG);
+    assertThat(new QuorumProbe(b, List.of(a)).logToHandTo(next)).isEmpty();
+    assertThat(new QuorumProbe(a, List.of()).logToHandTo(next)).isEmpty();
+    assertThat(new QuorumProbe(b, List.of(empty)).logToHandTo(next)).contains(LOG);
+    assertThat(new QuorumProbe(empty, List.of(b)).logToHandTo(next)).isEmpty();
+    assertThat(new QuorumProbe(empty, List.of(blank("b", next))).logToHandTo(next)).isEmpty();
+  }
+
   private static QuorumProbe probe(MemberConfiguration configuration, String answering) {
     return new QuorumProbe(blank("a", configuration), answers(configuration, answering));
   }
