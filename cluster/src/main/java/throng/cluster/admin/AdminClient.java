@@ -1,7 +1,6 @@
 package throng.cluster.admin;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -31,7 +31,6 @@ import throng.model.CatalogPart;
 import throng.model.Node;
 import throng.model.OperatorChange;
 import throng.model.Parameters;
-import throng.model.PrivacyRecords;
 import throng.model.RestoreNotes;
 import throng.model.Revocations;
 import throng.model.Role;
@@ -48,7 +47,7 @@ public final class AdminClient implements Closeable {
   private static final long TIMEOUT_MILLIS = 10_000;
   private static final int MAX_REDRAFTS = 10;
   static final String NOT_HANDED_ON =
-      "it may lack this folder's revocations and exclusions; handing them on takes two running proxies that this folder has not revoked";
+      "it may lack this folder's revocations and exclusions; to be sure, it takes two running proxies that this folder has not revoked";
 
   /** Enough for the ledger to elect a leader, and for a change to reach every gateway. */
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -126,26 +125,14 @@ public final class AdminClient implements Closeable {
 
   /** After a restore, this folder may be all that still knows of a revocation. It hands that on. */
   private Current current(List<Member> proxies) throws IOException {
-    FolderRecords records = records();
-    Current current = CatalogReader.of(this, proxies);
-    while (!records.revokeIn(current.catalog()).equals(current.catalog())) {
-      Catalog next =
-          records.revokeIn(current.catalog()).withVersion(current.catalog().version() + 1);
-      current = insist(Member::ready, AdminProtocol.PROPOSE, next);
+    CatalogReader reading = CatalogReader.of(this, proxies);
+    Optional<Map.Entry<String, Current>> lone = reading.onlyAnswer();
+    if (lone.isPresent()) {
+      // That may be a thief's catalog, so it is not learned, and no other proxy is sent it.
+      new RecordCourier(this, records(), proxy -> proxy.name().equals(lone.get().getKey()))
+          .handOn(lone.get().getValue());
     }
-    return learn(
-        withPrivacyRecords(records.privacy(), withRemovals(records.revocations(), current)));
-  }
-
-  /** A removed proxy may be needed for a while, but must get no more reports. */
-  private Current withRemovals(Revocations revocations, Current found) throws IOException {
-    List<String> notes = RestoreNotes.ofRemovals(revocations, found.catalog());
-    if (notes.isEmpty()) {
-      return found;
-    }
-    Note note = new Note(found.catalog().version() + 1, notes.get(0));
-    return withRemovals(
-        revocations, insist(proxy -> proxy.answer() != null, AdminProtocol.NOTE, note));
+    return learn(new RecordCourier(this, records(), proxy -> true).handOn(reading.mostGiven()));
   }
 
   private FolderRecords records() {
@@ -168,33 +155,6 @@ public final class AdminClient implements Closeable {
    */
   public Catalog liveCatalog() {
     return Objects.requireNonNullElseGet(live, this::knownCatalog);
-  }
-
-  /**
-   * It hands exclusions and the opt-out list on too, before this folder forgets them for a later
-   * catalog.
-   */
-  private Current withPrivacyRecords(PrivacyRecords records, Current found) throws IOException {
-    Current current = found;
-    while (true) {
-      Catalog next = records.applyTo(current.catalog(), current.firstFreeSlot());
-      if (next.withoutTrail().equals(current.catalog().withoutTrail())) {
-        return current;
-      }
-      long version = next.version() + 1;
-      Optional<String> pause = records.pauseNoteFor(current.catalog(), current.firstFreeSlot());
-      Optional<String> note = pause.isPresent() ? pause : records.noteFor(current.catalog());
-      current =
-          note.isPresent() && !note.equals(lastActIn(current.catalog()))
-              ? insist(Member::ready, AdminProtocol.NOTE, new Note(version, note.get()))
-              : insist(Member::ready, AdminProtocol.PROPOSE, next.withVersion(version));
-    }
-  }
-
-  private Optional<String> lastActIn(Catalog catalog) {
-    return Streams.findLast(
-            catalog.get(CatalogPart.AUDIT).stream().filter(line -> line.operator().equals(name())))
-        .map(OperatorChange::what);
   }
 
   static long version(Member member) {
@@ -348,8 +308,7 @@ public final class AdminClient implements Closeable {
   }
 
   /** Calls the proxies that are fit for it, in turn, until one has carried out the request. */
-  private <Q, R> R insist(Predicate<Member> fit, RpcMethod<Q, R> method, Q request)
-      throws IOException {
+  <Q, R> R insist(Predicate<Member> fit, RpcMethod<Q, R> method, Q request) throws IOException {
     List<R> decided = new ArrayList<>();
     AtomicReference<String> failure = new AtomicReference<>("no proxy that could take it answers");
     Polling.until(

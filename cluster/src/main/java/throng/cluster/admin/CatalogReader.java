@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.model.Node;
@@ -39,7 +40,7 @@ final class CatalogReader {
     this.admin = admin;
   }
 
-  static Current of(AdminClient admin, List<Member> proxies) throws IOException {
+  static CatalogReader of(AdminClient admin, List<Member> proxies) throws IOException {
     List<Node> answering = newestFirst(proxies);
     if (answering.isEmpty()) {
       throw new IOException("no proxy answers; is the cluster up? " + proxies.get(0).describe());
@@ -51,7 +52,12 @@ final class CatalogReader {
             reading.ask(answering)
                 || reading.answers.isEmpty()
                 || reading.ask(newestFirst(admin.ask(reading.named()))));
-    return reading.mostGiven();
+    return reading;
+  }
+
+  /** A proxy's name and answer, if no other gave one. */
+  Optional<Map.Entry<String, Current>> onlyAnswer() {
+    return answers.size() == 1 ? answers.entrySet().stream().findFirst() : Optional.empty();
   }
 
   /** Returns whether enough have answered, and all alike. */
@@ -66,7 +72,7 @@ final class CatalogReader {
     return answers.size() >= FEWEST_VOICES && sides().size() == 1;
   }
 
-  private Current mostGiven() throws IOException {
+  Current mostGiven() throws IOException {
     List<List<Current>> sides = sides();
     if (sides.isEmpty() || sides.get(0).size() < FEWEST_VOICES) {
       throw Objects.requireNonNullElseGet(

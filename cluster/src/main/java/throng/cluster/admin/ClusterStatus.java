@@ -113,7 +113,7 @@ public record ClusterStatus(List<Member> nodes) {
       obstacles.add("it takes no reports until 'throng reopen'");
     }
     if (nodes.stream().anyMatch(at -> at.problems().contains(AdminClient.NOT_HANDED_ON))) {
-      obstacles.add("this folder's records are not handed on");
+      obstacles.add("no two proxies confirm this folder's records");
     }
     return obstacles;
   }

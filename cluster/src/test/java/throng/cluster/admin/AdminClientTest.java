@@ -1,6 +1,7 @@
 package throng.cluster.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
@@ -14,7 +15,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeAdmin;
 import throng.cluster.NodeMain;
@@ -26,8 +26,10 @@ import throng.model.Catalog;
 import throng.model.Node;
 import throng.model.PartnerKey;
 import throng.model.Role;
+import throng.net.CallException;
 import throng.net.Settings;
 import throng.protocol.AdminProtocol;
+import throng.protocol.AdminProtocol.Current;
 
 /** An operator's commands on nodes, certificates and the cluster's status. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -44,25 +46,48 @@ class AdminClientTest extends StubbedCluster {
   }
 
   @Test
-  void statusSaysThatOneProxyIsTooFewToHandRecordsOnTo() throws IOException {
+  void statusSaysThatOneProxyIsTooFewToConfirmRecords() throws IOException {
     Settings.replaceCatalog(
         dir.resolve("operator"),
         new Catalog(9, catalog.nodes(), List.of(), List.of(), List.of("feed")));
     run("proxy-1");
 
     try (AdminClient ahead = AdminClient.open(dir.resolve("operator"))) {
-      assertThat(ahead.status().obstacles()).contains("this folder's records are not handed on");
+      assertThat(ahead.status().obstacles())
+          .contains("no two proxies confirm this folder's records");
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "leak-27: a folder that trusts only one running proxy hands nothing on",
-      withExceptions = AssertionError.class)
   void recordsAreHandedOnThroughTheOnlyProxyThatIsLeft() throws IOException {
-    statusSaysThatOneProxyIsTooFewToHandRecordsOnTo();
+    statusSaysThatOneProxyIsTooFewToConfirmRecords();
 
     assertThat(catalog.revoked()).contains("feed");
+  }
+
+  @Test
+  void whatALoneProxyGaveGoesToNoOtherProxyAndIntoNoSettings() throws IOException {
+    Path operator = dir.resolve("operator");
+    Catalog ahead = new Catalog(9, catalog.nodes(), List.of(), List.of(), List.of("feed"));
+    Settings.replaceCatalog(operator, ahead);
+    Catalog honest = catalog;
+    // The first is ready for a change, but gives no catalog. The second gives one, and takes none.
+    run(
+        "proxy-1",
+        () -> honest,
+        () -> {
+          throw new CallException(CallException.Code.UNAVAILABLE, NO_LEDGER);
+        },
+        this::decide);
+    Current forged = new Current(honest.withVersion(1000), 0);
+    run("proxy-2", forged::catalog, () -> forged, proposal -> forged);
+
+    try (AdminClient admin = AdminClient.open(operator)) {
+      assertThatIOException().isThrownBy(admin::catalog).withMessageContaining("don't take");
+    }
+
+    assertThat(catalog).isEqualTo(honest);
+    assertThat(Settings.read(operator).catalog()).isEqualTo(ahead);
   }
 
   @Test

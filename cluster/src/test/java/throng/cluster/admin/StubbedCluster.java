@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -88,12 +89,22 @@ abstract class StubbedCluster {
   }
 
   void run(String name, Supplier<Catalog> shown) throws IOException {
+    run(name, shown, () -> give(shown.get()), this::decide);
+  }
+
+  /** A node with its own answers to a read of the catalog, and to a proposal. */
+  void run(
+      String name,
+      Supplier<Catalog> shown,
+      Supplier<Current> read,
+      Function<Catalog, Current> propose)
+      throws IOException {
     servers.add(
         NodeServer.start(
             cluster.folder().node(name),
             (context, credentials, http) -> {
-              context.router().answer(AdminProtocol.READ, request -> give(shown.get()));
-              context.router().answer(AdminProtocol.PROPOSE, this::decide);
+              context.router().answer(AdminProtocol.READ, request -> read.get());
+              context.router().answer(AdminProtocol.PROPOSE, propose);
               context
                   .router()
                   .onCaller(
@@ -140,7 +151,7 @@ abstract class StubbedCluster {
     return Empty.VALUE;
   }
 
-  private Current decide(Catalog proposal) {
+  Current decide(Catalog proposal) {
     onProposal.accept(proposal);
     Current decided = give(proposal);
     catalog = proposal;
