@@ -3,6 +3,7 @@ package throng.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -44,7 +45,18 @@ final class RestoreCommand extends ClusterCommand {
     if (ClusterFolder.exists(dir())) {
       ClusterFolder.open(dir()).catchUp();
     }
-    try (AdminClient admin = AdminClient.open(dir());
+    try {
+      restoreAs(any -> true);
+    } catch (Restore.RevokedOperatorException refusal) {
+      if (FolderResolver.operator(dir(), refusal::spares).isEmpty()) {
+        throw refusal;
+      }
+      restoreAs(refusal::spares);
+    }
+  }
+
+  private void restoreAs(Predicate<Settings> operator) throws IOException {
+    try (AdminClient admin = AdminClient.open(dir(), operator);
         Restore restore = new Restore(admin, folder, OutputOption::note)) {
       List<String> damage = restore.check();
       if (!damage.isEmpty() && !partial) {

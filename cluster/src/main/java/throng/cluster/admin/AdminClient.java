@@ -22,7 +22,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.cluster.folder.ClusterFolder;
-import throng.cluster.folder.FolderResolver;
 import throng.cluster.folder.LastEpochFile;
 import throng.cluster.folder.SignedCatalogFile;
 import throng.cluster.folder.TopologyRules;
@@ -35,6 +34,7 @@ import throng.model.RestoreNotes;
 import throng.model.Revocations;
 import throng.model.Role;
 import throng.net.CallException;
+import throng.net.Settings;
 import throng.net.node.ClientEndpoint;
 import throng.net.rpc.RpcMethod;
 import throng.protocol.AdminProtocol;
@@ -77,11 +77,12 @@ public final class AdminClient implements Closeable {
 
   /** Opens an operator's folder, or the first operator of a cluster's folder. */
   public static AdminClient open(Path dir) throws IOException {
-    return open(dir, FolderResolver.operator(dir));
+    return open(dir, any -> true);
   }
 
-  /** Acts as the operator in {@code folder}, and keeps the settings in {@code dir} up to date. */
-  static AdminClient open(Path dir, Path folder) throws IOException {
+  /** Acts as an acceptable operator, if {@code dir} has one, and keeps its settings up to date. */
+  public static AdminClient open(Path dir, Predicate<Settings> acceptable) throws IOException {
+    Path folder = OperatorChooser.in(dir, acceptable);
     List<Catalog> inFolders = FolderRecords.catalogsIn(dir);
     ClientEndpoint endpoint = ClientEndpoint.open(folder);
     Role role = endpoint.credentials().role();

@@ -200,10 +200,7 @@ public final class CertificateAdmin {
   public static Revoked revoke(Path dir, String name) throws IOException {
     TopologyRules.refuse(TopologyRules.nameProblem(name));
     Predicate<PartnerKey> held = keysHeld(dir, name);
-    Path other =
-        FolderResolver.operator(dir, settings -> !settings.name().equals(name))
-            .orElse(FolderResolver.operator(dir));
-    try (AdminClient admin = AdminClient.open(dir, other)) {
+    try (AdminClient admin = AdminClient.open(dir, settings -> !settings.name().equals(name))) {
       if (admin.name().equals(name)) {
         throw new IllegalArgumentException(name + " can't revoke itself; add another operator");
       }

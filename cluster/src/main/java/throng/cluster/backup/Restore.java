@@ -1,5 +1,6 @@
 package throng.cluster.backup;
 
+import com.google.common.collect.ImmutableSet;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ import throng.model.PublisherKeys;
 import throng.model.Role;
 import throng.model.Signed;
 import throng.net.CallException;
+import throng.net.Settings;
 import throng.net.rpc.Empty;
 import throng.protocol.BackupProtocol;
 import throng.storage.backup.BackupFolder;
@@ -60,6 +62,25 @@ public final class Restore implements Closeable {
    */
   public record Result(
       long newest, int hours, List<String> leftOut, boolean ahead, List<String> damage) {}
+
+  /** Storage would cut this operator off in the middle of the restore. Nothing was changed. */
+  public static final class RevokedOperatorException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final ImmutableSet<String> revoked;
+
+    RevokedOperatorException(String operator, List<String> revoked) {
+      super(
+          "the catalog to be restored revokes %s; restore with another operator's folder"
+              .formatted(operator));
+      this.revoked = ImmutableSet.copyOf(revoked);
+    }
+
+    /** Whether that catalog leaves an operator in place. */
+    public boolean spares(Settings operator) {
+      return !revoked.contains(operator.name());
+    }
+  }
 
   /** A span that has been read, by its newest manifest. */
   private record Hour(ManifestId last, List<Copy> copies) {}
@@ -240,6 +261,11 @@ public final class Restore implements Closeable {
                     catalog
                         .filter(each -> isOnlyInOperatorsFolder(each, tips))
                         .map(each -> admin.dir().toAbsolutePath())));
+    List<String> revoked =
+        catalog.map(StorageHeads::catalogIn).map(Catalog::revoked).orElse(List.of());
+    if (revoked.contains(admin.name())) {
+      throw new RevokedOperatorException(admin.name(), revoked);
+    }
     begin(tips, target, catalog, endorsement);
     for (Node proxy : proxies) {
       if (!Polling.until(TIMEOUT, () -> reconciles(proxy))) {

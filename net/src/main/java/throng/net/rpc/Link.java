@@ -17,6 +17,9 @@ import throng.net.tls.Identity;
 
 /** One end of a connection: mutual TLS, then {@link Frames}. It lives on the loop. */
 public abstract class Link extends ByteToMessageDecoder {
+  public static final String REFUSED =
+      "it refuses this folder's certificate, which is revoked, expired or another cluster's";
+
   /** How BoringSSL and the JDK word the other end's refusal. Its reason does not travel. */
   private static final Pattern CERTIFICATE_ALERT =
       Pattern.compile("(?i)alert.*(certificate|unknown_ca)");
@@ -114,9 +117,7 @@ public abstract class Link extends ByteToMessageDecoder {
   public static String describe(Throwable failure) {
     Throwable cause = Throwables.getRootCause(failure);
     String text = requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
-    return CERTIFICATE_ALERT.matcher(text).find()
-        ? "it refuses this folder's certificate, which is revoked, expired or another cluster's"
-        : text;
+    return CERTIFICATE_ALERT.matcher(text).find() ? REFUSED : text;
   }
 
   @Override
