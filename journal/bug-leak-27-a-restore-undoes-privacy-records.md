@@ -83,4 +83,10 @@ A folder's own audit lines are not handed on, since proxies take no operator's w
 A model tester restored from an old folder, after two of three proxies had been replaced. The newer folder refused those two, and takes no catalog from one voice.
 Its `status` handed nothing on, yet said "Ready", and a revoked feed was counted.
 
-`status` now says that it is not ready, and why. **Still open:** the records are not handed on. `AdminClientTest.recordsAreHandedOnThroughTheOnlyProxyThatIsLeft` is expected to fail.
+**Fix.** The folder hands its records on through that one proxy (`RecordCourier`). It may be a thief's, so its catalog goes into no settings and to no other proxy, and the folder gives up after 200 changes.
+`status` from a folder that is ahead stays "NOT READY" until two proxies confirm them.
+
+**Tests.** `AdminClientTest.recordsAreHandedOnThroughTheOnlyProxyThatIsLeft` was expected to fail. `whatALoneProxyGaveGoesToNoOtherProxyAndIntoNoSettings` guards the fix.
+On a real cluster, the revoked feed was counted before that `status`, and refused after it.
+
+**Cost.** The two removals are handed on too, which leaves too few proxies for two copies. So the cluster takes no reports until one is added.

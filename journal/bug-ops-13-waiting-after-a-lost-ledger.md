@@ -48,3 +48,14 @@ Waiting in the last case saves the ballots that would otherwise have to choose.
 `ReconcilingTest.aLostEpochIsNoGapWhileAServerThatIsDownMayHaveItsManifest` holds the wait before `upgrade finish`, when nothing is prepared and the two pasts are still one input.
 
 **Cost.** One more synced round to a majority in every epoch, the file `prepared` on each server, and version 2 of the notice.
+
+## What is left
+
+`RivalManifestsTest` is expected to fail. It takes two ledgers that are lost in turn, each in the middle of publishing, and a dead server. The wait loses no stored epoch, `status` names that server, and starting or removing it ends the wait.
+Three ways to end it sooner were weighed, and none was built:
+
+| Option | Why not |
+|---|---|
+| Take the rival that a majority can have prepared, counting the dead server for each | A server that lost its disk, and then got a notice, would count against the manifest that it had prepared. The other rival could win, and change a closed answer. |
+| Order the rivals by ballots | Each server would have to store one, and refuse lower ones. That is a new round of agreement, in a new format. |
+| For a lost catalog, store it before preparing | It adds a wait to every epoch that follows a change, and does nothing for rivals. |

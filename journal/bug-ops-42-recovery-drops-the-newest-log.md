@@ -35,5 +35,31 @@ Keeping a log whose last entry the leader sent did not help a listener. Its copi
 
 **Cost.** Beside a dead proxy, a recovery takes a minute longer, unless `--without` names it. Two more fields in a member's status, which 0.5.0 ignores.
 
-**Left.** A proxy that gives no sign of life for that minute is the same input as a dead one. If most of a log's voters are revoked, the recovery starts from nothing.
+**Left.** A proxy that gives no sign of life for that minute is the same input as a dead one.
 A survivor that is away until the leader has purged the carried entries sets its files aside, and gets those entries back in the snapshot.
+
+## A log whose voters are revoked
+
+A proxy came back with a disk from before two others were replaced, and the new two had lost theirs. That log's voters could elect nobody, so the recovery set it aside, and began from nothing.
+[The review](review-of-limits-for-0.6.0.md) refused that as a limit.
+
+**Fix.** Once most of the newest catalog's voters answer, the first by name of those with the newest log adds an entry that names them (`VoterReplacer`). The recovery then goes on as from any log.
+No leader wrote that entry, so its term is its predecessor's, one generation on. Two members that can't hear each other may both add one, and those have the same place only if their logs are the same.
+
+| Option that lost, on paper | Why |
+|---|---|
+| Only copy the log, as for a listener | The copy names the revoked voters too. |
+| Give the entry its predecessor's term | A member that returns later may have another entry in that very place. |
+| Ask the operator before it is set aside | It would still be lost. |
+
+The first attempt showed another flaw. A new voter that its own log or settings list without a vote gives none, so the election rested on a race. Such a member now copies the newest log too.
+
+**Tests.** `RecoveryTest.andOneWhoseOtherVotersHaveSinceBeenRevoked` was expected to fail. `evenIfItHasASnapshotAndNoVote` and two cases of `QuorumProbeTest` are new.
+On real clusters, the log was kept with old and new settings, at versions 5 and 6, and with its proxy killed just after the entry. Closed answers and later revocations stood.
+
+**Cost.** One more start of that member's ledger, about 2 s. Others with the same log set theirs aside, and get the same entries back. A survivor that runs 0.5.0 still gives its log up.
+
+## A mistyped name
+
+`--without` took any text, so the recovery went on waiting for the proxy that was meant. It now refuses a name that the proxy's settings neither list as a proxy nor revoke (`LedgerRecoveryTest`).
+So to give up a proxy that was added later, the folder needs the newest `settings.json`, and the refusal says so.

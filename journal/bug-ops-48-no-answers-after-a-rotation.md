@@ -18,7 +18,11 @@ If the ledger is lost too, they take the old key's newest manifest from storage,
 The last two columns are one run: the gateway is shown the same bytes, and only the ledger knows who made them. Under the wall clock, epochs go on until the proxies stop, so that is the usual case.
 No rule can answer the last window in one and refuse it in the other.
 
-**Not built.** A gateway could answer only the windows up to what the operator saw. It could not say that it is ready, since it would refuse the newest. And it would need that operator to have seen every revocation, which only the proxies can tell.
+**Not built: the earlier windows.** [The review](review-of-limits-for-0.6.0.md) is right that this twin does not cover them. A gateway could answer up to a manifest that the operator saw. That is no small change:
+
+- No folder has such a manifest. `publisher.pem` and `last-epoch` keep only an epoch's number, and a thief can sign another past that ends before it. So each operator would have to store a digest, and a rotation give it to each gateway.
+- The gateway could believe no catalog from storage, and would take partners' keys from its settings. A key that another folder revoked would get answers again, where today it gets none.
+- It would refuse the newest window, so it could not say that it is ready. A load balancer would send it nothing.
 
 A rotation stops every node, so what is lost is the time between the gateways' start and the proxies'.
 
