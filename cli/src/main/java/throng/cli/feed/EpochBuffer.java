@@ -1,11 +1,13 @@
 package throng.cli.feed;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import throng.model.Epochs;
 
 /** One epoch's rows in the input's order, packed, so that millions cost the collector nothing. */
@@ -60,11 +62,20 @@ final class EpochBuffer {
     return Epochs.NONE;
   }
 
-  /** Removes the rows that are numbered up to {@code last}, and returns how many they were. */
+  /**
+   * Removes the rows that are numbered up to {@code last}, and returns how many they were. They go
+   * in time order, since a feed takes a leap in its rows' times for a hole.
+   */
   int takeThrough(long last, Consumer<Row> action) {
     int taken = 0;
-    for (; taken < size() && ids.getLong(3 * taken) <= last; taken++) {
-      action.accept(row(taken));
+    while (taken < size() && ids.getLong(3 * taken) <= last) {
+      taken++;
+    }
+    int[] order = IntStream.range(0, taken).toArray();
+    // Of a phone's rows with equal times, the first must stay first.
+    IntArrays.stableSort(order, (a, b) -> Long.compare(timeMillis(a), timeMillis(b)));
+    for (int i : order) {
+      action.accept(row(i));
     }
     if (taken > 0) {
       placed = placed.get(taken, size());
@@ -78,11 +89,15 @@ final class EpochBuffer {
     return ids.getLong(3 * i + 1);
   }
 
+  private long timeMillis(int i) {
+    return ids.getLong(3 * i + 2);
+  }
+
   private Row row(int i) {
     return new Row(
         ids.getLong(3 * i),
         phone(i),
-        ids.getLong(3 * i + 2),
+        timeMillis(i),
         placed.get(i),
         values.getDouble(VALUES * i),
         values.getDouble(VALUES * i + 1),

@@ -115,8 +115,8 @@ final class Feeder {
     Survey.Stated stated = new Survey.Stated(options.from != null, options.to != null);
     Survey survey = new Survey(feed.parameters(), feed.rules(), stated, System.currentTimeMillis());
     Epochs epochs = feed.parameters().epochs();
-    Replay replay =
-        new Replay(epochs, feed::rules, feed.clockEpoch(), survey, Replay.WINDOW_ROWS, target);
+    long clock = feed.clockEpoch();
+    Replay replay = new Replay(epochs, feed::rules, clock, survey, Replay.WINDOW_ROWS, target);
     target.span = replay::span;
     try {
       if (file == null) {
@@ -126,8 +126,15 @@ final class Feeder {
         replay.settleStream();
         spreadStrays(replay.span(), survey, target);
       } else {
-        long rows = survey(feed, survey);
+        OrderCheck order = new OrderCheck(epochs, Replay.WINDOW_ROWS);
+        long rows = survey(feed, survey, order);
         replay.settle();
+        if (order.fails(replay, clock)) {
+          throw new IllegalArgumentException(
+              ("%s is too far out of time order, so nothing was sent. In a file of over %s rows,"
+                      + " each must be less than %s rows out of place; sort it by time")
+                  .formatted(file, Replay.WINDOW_ROWS, Replay.WINDOW_ROWS / 2));
+        }
         spreadStrays(replay.span(), survey, target);
         Span span = replay.span();
         // A thin ending's rows wait, since their verdicts depend on each other.
@@ -159,7 +166,8 @@ final class Feeder {
   }
 
   /** Reads the whole file and sends nothing, so that any fault in it closes no epoch. */
-  private long survey(Feed feed, Survey survey) throws IOException, InterruptedException {
+  private long survey(Feed feed, Survey survey, OrderCheck order)
+      throws IOException, InterruptedException {
     Consumer<String> progress = ProgressThrottle.throttled(notes);
     return input.read(
         feed::phone,
@@ -170,6 +178,7 @@ final class Feeder {
               Row sendable = Row.of(0, valid, feed);
               if (sendable != null) {
                 survey.add(sendable);
+                order.add(sendable);
               }
             }
           }

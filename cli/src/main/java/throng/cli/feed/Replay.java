@@ -105,6 +105,14 @@ final class Replay {
     settled = true;
   }
 
+  /** A replay of the same settled span, through another window. Call it before adding rows. */
+  Replay trial(int window, Target tally) {
+    Replay trial = new Replay(epochs, rules, clock, survey, window, tally);
+    trial.span = span;
+    trial.settled = true;
+    return trial;
+  }
+
   Span span() {
     return span;
   }
@@ -247,7 +255,7 @@ final class Replay {
     }
   }
 
-  private void releaseThrough(long limit) {
+  void releaseThrough(long limit) {
     if (span.isEmpty()) {
       return;
     }

@@ -67,13 +67,13 @@ final class Survey {
    * longitudes are swapped would make its own correction late.
    */
   void add(Row row) {
-    if (!row.placed() || !isSampled(row.phone())) {
+    if (!row.placed() || !isSampled(row.phone(), thinning)) {
       return;
     }
     times.computeIfAbsent(row.phone(), phone -> new LongArrayList(1)).add(row.timeMillis());
     if (++size > MAX_TIMES || times.size() > MAX_PHONES) {
       thinning++;
-      times.keySet().removeIf((long phone) -> !isSampled(phone));
+      times.keySet().removeIf((long phone) -> !isSampled(phone, thinning));
       recount();
     }
   }
@@ -364,7 +364,7 @@ final class Survey {
   }
 
   /** Chance, which picks the sample and the riders, is allowed three deviations. */
-  private static boolean exceedsWrongClocks(int phones, int all) {
+  static boolean exceedsWrongClocks(int phones, int all) {
     double wrong = all / WRONG_ONE_IN;
     return phones > wrong + 3 * Math.sqrt(wrong);
   }
@@ -392,7 +392,8 @@ final class Survey {
     return Math.max(1, k >> thinning);
   }
 
-  private boolean isSampled(long phone) {
+  /** Keeps one phone in two to the power of {@code thinning}. */
+  static boolean isSampled(long phone, int thinning) {
     return Long.numberOfLeadingZeros(HashCommon.murmurHash3(phone)) >= thinning;
   }
 
