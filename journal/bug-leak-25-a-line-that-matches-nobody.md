@@ -1,6 +1,6 @@
 # leak-25: an opt-out line with more than a name matched nobody
 
-Fixed.
+Partly fixed.
 
 **Found by** the `reports` and `privacy` testers, both models.
 
@@ -97,3 +97,12 @@ At first only texts and short numbers were doubted. Another model tester then pa
 **Cost.** A list with a few names of a second kind needs one of each shape, or `# any text`. Until then the others are `invalid`, and the message says so.
 Ids that straddle two kinds pay too. Under a list of 30 random 48-bit numbers, 4% of such names are `invalid`, and under one of 1,000 none.
 A footer with the very shape of the reports' names, such as `20270109` for Danish numbers, is the same input as such a name.
+
+## Marks from a word processor, and what is left
+
+A model tester put each of 64 odd lines among 30 sound names. Seven were taken, and their phones were sent.
+
+**Fixed.** An id with a curly quote or a long dash is refused, unless it is in double quotes. `OptOutLineTest.anIdThatAWordProcessorChangedIsRefused` failed first.
+
+**Still open.** An id with letters or a second id joined on is taken for an id of another kind: an IMSI with its filler `F`, two IMSIs, `idfa:` or `b'…'` around a UUID, and a number with the letter I for a 1.
+Each is also a valid name, and a list may have one made-up name of each kind, so a lone odd line proves nothing. No fix was tried. `anIdWithMoreJoinedOnIsRefused` is expected to fail.

@@ -26,6 +26,11 @@ final class OptOutLine {
       CharMatcher.javaIsoControl().and(CharMatcher.isNot('\t')).precomputed();
   private static final CharMatcher SEPARATOR =
       CharMatcher.whitespace().or(CharMatcher.anyOf(",;|\"，；、")).precomputed();
+
+  /** What word processors make of quotes and hyphens. */
+  private static final CharMatcher TYPOGRAPHIC =
+      CharMatcher.inRange('‐', '‟').or(CharMatcher.anyOf("«»")).precomputed();
+
   private static final CharMatcher ZERO = CharMatcher.is('0');
   private static final Splitter GROUPS =
       Splitter.on(DIGIT.or(CharMatcher.is('+')).negate()).omitEmptyStrings();
@@ -179,6 +184,9 @@ final class OptOutLine {
   }
 
   private static Optional<String> textFault(String name, boolean quoted) {
+    if (!quoted && TYPOGRAPHIC.matchesAnyOf(name) && SEPARATOR.matchesNoneOf(name)) {
+      return Optional.of("has a curly quote or a long dash, which a word processor may have made");
+    }
     if (SEPARATOR.matchesNoneOf(name)) {
       return DIGIT.countIn(name) >= FEWEST_DIGITS && GLUED.matcher(name).find()
           ? Optional.of(SEVERAL)
