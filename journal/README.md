@@ -252,6 +252,9 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [feed-49: An outage of the token endpoint stopped a feed for good](bug-feed-49-a-token-outage-stops-a-feed.md)
 - [feed-50: A row of places was taken for a header, and a repeated column won in silence](bug-feed-50-a-row-is-taken-for-a-header.md)
 - [feed-52: valid Avro with a long array of `fixed` was invalid](bug-feed-52-an-array-of-fixed-is-invalid.md)
+- [feed-53: a spell of wrong clocks read complete](bug-feed-53-a-spell-of-wrong-clocks-reads-complete.md)
+- [feed-54: a large joined file lost a town, and read complete](bug-feed-54-a-joined-file-loses-a-town.md)
+- [feed-55: a sound file that was out of order had false holes](bug-feed-55-false-holes-in-a-shuffled-file.md)
 
 ### The operator's tools
 
@@ -315,6 +318,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [ops-58: full storage hid a key's revocation from gateways](bug-ops-58-full-storage-hides-a-revoked-key.md)
 - [ops-59: an operator could not be added again after a rotation](bug-ops-59-an-operator-after-a-rotation.md)
 - [ops-60: a feed can't connect after a restore](bug-ops-60-a-feed-cannot-connect-after-a-restore.md)
+- [ops-61: revoking the first operator locked the cluster's folder out](bug-ops-61-a-revoked-first-operator.md)
 
 ### Coverage
 
@@ -376,6 +380,10 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-56: three losses read complete, though the promises don't excuse them](bug-cover-56-losses-that-the-promises-do-not-excuse.md)
 - [cover-57: `upgrade finish` forgets a silent partition](bug-cover-57-an-upgrade-forgets-a-silent-partition.md)
 - [cover-58: a restore forgets a silent partition](bug-cover-58-a-restore-forgets-a-silent-partition.md)
+- [cover-60: an area inside an even loss gets no coverage](bug-cover-60-thin-tiles-make-an-even-loss-uneven.md)
+- [cover-61: a feed that is short of a core declares a hole](bug-cover-61-a-feeds-own-stall-reads-as-a-hole.md)
+- [cover-62: a brief fault of a large source hides a town's loss](bug-cover-62-a-brief-fault-in-a-slow-town.md)
+- [cover-63: one of two runs of a named part is killed, and is not missed](bug-cover-63-a-second-run-of-a-named-part.md)
 
 ### Leaks and ways in
 

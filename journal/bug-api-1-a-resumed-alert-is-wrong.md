@@ -23,3 +23,4 @@ A resume works out two events, not one. An epoch that is fed again with other re
 A late forecast learns only from the days that the key still has. So in the tester's script the resumed client's warning ends at 17:10:00, and the unbroken one's at 17:15:30.
 
 **A lead.** In 6 of a model tester's 1,011 comparisons, a running watch's forecast state differed from a new one's. Each had a key with `--min-step`, and a place that changed within the step.
+By reading, such a key's watch works out one event for each step, so an unbroken one hears of the change with the next. Another model tester compared 900 states, such keys' among them, and none differed.

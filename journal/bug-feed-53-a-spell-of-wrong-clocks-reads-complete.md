@@ -17,4 +17,7 @@ In the tester's two scripts, and a third with a slow spell in a pipe, no short e
 
 **Cost.** A pipe that pauses can't tell a fast clock from a few phones whose rows come over a minute before everybody else's. If those are over 1% of the rows, it now reads `false`.
 
+The fix at first crashed when both `--from` and `--to` were given, as the same tester found. `aRecordingWithBothEndsStatedHasNone` failed first.
+
+A wrong time that lies inside the recording is taken for true, so its phone seems to be off meanwhile. The tester's spell of clocks five minutes slow still reads 10% short, and `true`.
 A sorted input can't say when its wrong rows were made, so a spell in it is still spread evenly.

@@ -1,13 +1,16 @@
 # test-28: the manual contradicts itself
 
-**Found by** a model that read the journal, the manual and the history of release 0.5.0. **Open.**
+**Found by** a model that read the journal, the manual and the history of release 0.5.0. **Partly fixed.**
 
 **How it shows.** A list of all promises found 23 places where two pages disagree, and 50 promises that ask less than they once did. [An earlier list](weakened-promises.md) has the older of those.
 
 **Mended.** The pages now agree on closed windows, what a short count says, when a stopped feed shows and clears, how long positions and groups are kept, when an estimate is `null`,
 a withheld row in CSV, visitors that fall, an area's id, the cold start, and the forecast's error. In those the product was right. `status --check` now reads every file, as its promise needs.
 
-**These are still open.** The promises say "always" of a single cloak, of k real users, of opt-outs and excluded ground, and of counting again with no operator. Other pages give exceptions to each.
+A later reviewer, a model, found about 20 more. No promise was weakened for them: each known issue now names the promise that it breaks.
+The licence for upgrades to change closed answers is gone, and `limits.md` no longer understates how many true rows can be taken for wrong clocks.
+
+**Still open.** P3 promises a `coverage` whenever a source that was complete fails. The product gives `null` in [five kinds of case](../docs/coverage.md#when-coverage-is-unknown), and the checker excuses them. No fix was tried.
 
 ## The 50 weaker promises
 

@@ -54,7 +54,8 @@ final class StrayRows {
    * Sorted rows have no true neighbours, so each epoch lacks at least an even share of them all.
    */
   void spread(long strays, Span span) {
-    evenShare = span.isEmpty() ? 0 : strays / span.length();
+    // A span with both ends stated holds every epoch, and has no length.
+    evenShare = strays == 0 || span.isEmpty() ? 0 : strays / span.length();
   }
 
   /** The rows that an epoch lacks. Ask once for each, in order, with the span as it then is. */

@@ -70,6 +70,15 @@ class StrayRowsTest {
   }
 
   @Test
+  void aRecordingWithBothEndsStatedHasNone() {
+    Span all = new Span(Long.MIN_VALUE, Long.MAX_VALUE);
+    LongStream.of(START, 7, START).forEach(strays::read);
+    strays.spread(0, all);
+
+    assertThat(strays.missingFrom(START, all)).isZero();
+  }
+
+  @Test
   void aShuffledFileWithRightClocksLacksNothing() {
     new Random(1).longs(10_000, START, START + EPOCHS).forEach(strays::read);
 
