@@ -1,6 +1,6 @@
 # feed-53: a spell of wrong clocks read complete
 
-**Found by** a model tester, while 0.6.0 was made.
+**Found by** a model tester, while 0.6.0 was made. **Partly fixed.**
 
 **How it showed.** A recording had a million rows of 10,000 phones. For 90 s a tenth of them gave a GPS rollover's date, which is 0.9% of the rows.
 Seven epochs were short, down to 8,971, and said `complete: true`. Release 0.5.0 said `false`.
@@ -16,8 +16,14 @@ An epoch still lacks at least its even share, since sorted rows have no true nei
 In the tester's two scripts, and a third with a slow spell in a pipe, no short epoch now says `true`.
 
 **Cost.** A pipe that pauses can't tell a fast clock from a few phones whose rows come over a minute before everybody else's. If those are over 1% of the rows, it now reads `false`.
+With 2.1% of clocks two minutes fast, in three files that followed each other, about 39 whole epochs now read `false`: the strays' phones were counted there, by their earlier rows.
 
 The fix at first crashed when both `--from` and `--to` were given, as the same tester found. `aRecordingWithBothEndsStatedHasNone` failed first.
 
-A wrong time that lies inside the recording is taken for true, so its phone seems to be off meanwhile. The tester's spell of clocks five minutes slow still reads 10% short, and `true`.
+## Still open
+
+A wrong time that lies inside the recording is taken for true, so its phone seems to be off meanwhile. The tester's spell of clocks five minutes slow reads 10% short, and `true`.
+So do the first epochs of each of those three files, at 2% short. `aSpellOfClocksThatAreMinutesSlowIsMissingToo` is expected to fail.
+
+No fix was tried. Charging every row that is out of place to its neighbours would make a true backlog read `false`. It would take a check of whether each such phone has a row of its own there.
 A sorted input can't say when its wrong rows were made, so a spell in it is still spread evenly.

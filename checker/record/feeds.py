@@ -168,7 +168,7 @@ class JsonFeed(Feed):
     """Posts twice a second, to each proxy in turn.
 
     As the manual says, it sends the body to another proxy if the connection breaks, or it gets 429,
-    503 or only `unknown`; also if it can't connect in 0.7 s, or times out.
+    503 or an `unknown`; also if it can't connect in 0.7 s, or times out.
     """
 
     def __init__(self, name, run):
@@ -211,7 +211,7 @@ class JsonFeed(Feed):
             self.run.posts.append((began, time.time(), proxies[at], status, len(ids), problem))
             verdicts = json.loads(reply)["verdicts"] if status == 200 else []
             kinds = {each["verdict"] for each in verdicts}
-            unknown = kinds == {"unknown"} and attempt + 1 < len(proxies)
+            unknown = "unknown" in kinds and attempt + 1 < len(proxies)
             if status == 200 and not unknown:
                 self.read(ids, verdicts)
                 return

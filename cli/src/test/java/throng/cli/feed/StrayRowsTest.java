@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StrayRowsTest {
   private static final long START = 1_000_000;
@@ -67,6 +68,19 @@ class StrayRowsTest {
       assertThat(wrong).isPositive();
       assertThat(strays.missingFrom(START + n, new Span(START, START + n))).isEqualTo(wrong);
     }
+  }
+
+  @Test
+  @ExpectedToFail("feed-53: a spell of wrong times that lie inside the recording is not missed")
+  void aSpellOfClocksThatAreMinutesSlowIsMissingToo() {
+    for (int n = 0; n < EPOCHS; n++) {
+      for (int phone = 0; phone < PHONES; phone++) {
+        strays.read(START + n - (n == 40 && phone % 10 == 5 ? 30 : 0));
+      }
+    }
+    strays.missingFrom(START + 39, WHOLE);
+
+    assertThat(strays.missingFrom(START + 40, WHOLE)).isEqualTo(PHONES / 10);
   }
 
   @Test
