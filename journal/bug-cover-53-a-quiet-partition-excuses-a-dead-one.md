@@ -8,10 +8,24 @@
 
 **Fix.** A partition whose last five waits are alike, but for one, has a stream or a timer behind it. It goes by its own wait, and has no excuse once more phones than usual run out.
 Rows that went to another partition would keep nobody out.
-A model tester then showed a producer that flushes every 3 to 8 s. So any partition loses its excuse, while phones run out, once its wait exceeds its longest by more than that exceeds its shortest.
-A producer whose waits differ tenfold is still missed late, which `ThinLossesTest` has as expected to fail. The cost is that a healthy keyless topic may read `false` while a crowd switches off.
+A model tester then showed a producer that flushes every 3 to 8 s. So any partition loses its excuse, while phones run out, once its wait is over twice the longest of the partitions with a tenth of its rows or more.
 
-**What lost.** The median partition's wait made a healthy topic of 24 partitions read `false`.
+Each rule below was run on two kinds of simulated topic. The healthy ones had 3 to 24 partitions that took turns by chance, and 5% of their phones switched off every 150 s.
+In the others, a producer with waits of 0.5 to 18 s died, in half of the runs beside a quiet one.
+
+| The excuse ends at | Healthy epochs that read `false`, of 975 | Short epochs that read `true`, of 107 |
+|---|---|---|
+| Its longest wait, times its longest over its shortest, which was the first rule | 57 | 77 |
+| That, or twice the longest wait of the partitions like it | 63 | 13 |
+| **The latter alone** | 9 | 13 |
+
+Twice its own longest wait lost on other seeds: 147 healthy epochs read `false`, against 60.
+
+**What lost before.** The median partition's wait made a healthy topic of 24 partitions read `false`.
 Twenty times the partition's own longest wait would be passed by chance about once in 50,000 waits, which is daily on such a topic. That figure is calculated.
 
-**Tests.** `OldLossesTest.aKeylessPartitionThatDiesBesideAQuietOneIsMissed` and `PartitionsTest.asIsOneThatHadThemInBatches`. Both failed before.
+**Still open.** Phones that run out before twice that wait has passed are not missed yet. `ThinLossesTest.andAsSoonAsItsPhonesRunOut` is expected to fail.
+A shorter limit makes healthy topics read `false`, and those of three partitions already can while a crowd switches off.
+
+**Tests.** `OldLossesTest.aKeylessPartitionThatDiesBesideAQuietOneIsMissed`, `PartitionsTest.asIsOneThatHadThemInBatches` and `ThinLossesTest.aKeylessPartitionWithUnevenWaitsIsMissed`.
+`PartitionsTest.recordsWithNoKeyMayFillOnePartitionAtATime` holds the other half. All four failed before.

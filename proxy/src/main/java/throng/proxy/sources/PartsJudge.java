@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -24,8 +25,8 @@ final class PartsJudge {
   private final Findings findings;
   private final FlowRules flow;
 
-  /** Parts that take turns by chance wait about as long as each other. */
-  private final long longestWaitMillis;
+  /** Parts that take turns by chance wait about as long as others with as many rows. */
+  private final NavigableMap<Double, Long> longestWaits = new TreeMap<>();
 
   private final Map<PartId, Part> parts =
       new TreeMap<>(Comparator.comparing(PartId::named).thenComparingLong(PartId::id));
@@ -35,13 +36,15 @@ final class PartsJudge {
     this.findings = findings;
     facts = subject.facts();
     flow = new FlowRules(subject, findings);
-    longestWaitMillis =
-        subject.before().parts().stream()
-            .flatMap(part -> Stream.ofNullable(part.rhythm()))
-            .flatMap(rhythm -> rhythm.samples().stream())
-            .mapToLong(Rhythm.Sample::silenceMillis)
-            .max()
-            .orElse(0);
+    subject.before().parts().stream()
+        .flatMap(part -> Stream.ofNullable(part.rhythm()))
+        .forEach(
+            each -> longestWaits.merge(rowsAnEpoch(each), each.longestWaitMillis(), Math::max));
+    long longest = 0;
+    for (Map.Entry<Double, Long> each : longestWaits.descendingMap().entrySet()) {
+      longest = Math.max(longest, each.getValue());
+      each.setValue(longest);
+    }
   }
 
   /** Adds to the findings, and gives the parts as they now are. */
@@ -163,12 +166,22 @@ final class PartsJudge {
       return false;
     }
     // A regular part seems to have a producer of its own.
-    long usual = rhythm.regular() ? rhythm.usualWaitMillis() : longestWaitMillis;
+    long usual = rhythm.regular() ? rhythm.usualWaitMillis() : longestWaitMillis(0);
     // Rows that went to other parts would keep nobody out.
     boolean costsPhones =
-        (rhythm.regular() || rhythm.standsOut(gapMillis))
-            && subject.before().attrition().isUnusual(subject, subject.phonesOf(rhythm));
+        subject.before().attrition().isUnusual(subject, subject.phonesOf(rhythm))
+            && (rhythm.regular() || gapMillis > 2 * longestWaitMillis(rowsAnEpoch(rhythm) / 10));
     return gapMillis <= Rhythm.TELLING_ROWS * usual && !costsPhones;
+  }
+
+  /** Of the parts with at least so many rows in an epoch. */
+  private long longestWaitMillis(double leastRows) {
+    Map.Entry<Double, Long> found = longestWaits.ceilingEntry(leastRows);
+    return found == null ? 0 : found.getValue();
+  }
+
+  private double rowsAnEpoch(Rhythm rhythm) {
+    return rhythm.rowsIn(facts.epochMillis(), facts.epochMillis());
   }
 
   /** Named parts come as a set, so they go as one. */

@@ -1,7 +1,6 @@
 package throng.proxy.sources;
 
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -65,13 +64,8 @@ public record Rhythm(long arrivalMillis, long newestMillis, List<Sample> samples
         && samples.stream().allMatch(each -> each.lagMillis <= lagMillis);
   }
 
-  /** Whether a wait exceeds the longest of late by more than that exceeds the shortest. */
-  boolean standsOut(long waitMillis) {
-    LongSummaryStatistics waits =
-        samples.stream().mapToLong(Sample::silenceMillis).summaryStatistics();
-    double spread =
-        (double) (waits.getMax() + JITTER_MILLIS) / (double) (waits.getMin() + JITTER_MILLIS);
-    return samples.size() == SAMPLES && (double) waitMillis > spread * (double) waits.getMax();
+  long longestWaitMillis() {
+    return samples.stream().mapToLong(Sample::silenceMillis).max().orElse(0);
   }
 
   /** Those of all its samples. */

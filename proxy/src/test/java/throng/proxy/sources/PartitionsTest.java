@@ -95,15 +95,17 @@ class PartitionsTest extends TwoTowns {
     assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
   }
 
-  @Test
-  void recordsWithNoKeyMayFillOnePartitionAtATime() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void recordsWithNoKeyMayFillOnePartitionAtATime(int percentSwitchingOff) {
     build(memberOf(TOPIC, "a", 24));
     east.periodMillis = 10_000;
-    east.churn = 12;
+    east.churn = percentSwitchingOff == 0 ? 12 : 3;
     ContiguousSet.closedOpen(0, 24).forEach(part -> east.feed.parts().describe(part, false, true));
     Random random = new Random(1);
     for (int batch = 0; batch < 800; batch++) {
       before = batch == 100 ? released().size() : before;
+      east.phones -= batch % 300 == 299 ? east.phones * percentSwitchingOff / 100 : 0;
       east.feed.parts().turnTo(random.nextInt(24));
       run(Town.STEP_MILLIS);
     }
