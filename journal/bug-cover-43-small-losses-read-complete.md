@@ -18,11 +18,12 @@ The cost is that a trial of that size, under a running source's name, must be en
 | A feed is added on new ground, or an incomplete source reaches some | That ground is incomplete | `YoungFeedsTest` |
 | Under 160 phones in each tile | A dead feed's phones and refused ones are also summed over larger patches | `SuccessorsTest`, `ThinLossesTest` |
 | A small feed dies under a long carry | Its phones still stand, so any growth of the count is the others' | `SuccessorsTest` |
+| A new town makes up the number of a dead feed that shared its ground | Phones on new ground don't count, if they are over a quarter of the dead feed's and the tables still have its own | `ThinLossesTest` |
 | A sole feed is followed by another town's | A restart that brings strangers is watched until a census shows them on the old ground | `SuccessorsTest` |
 
 **Still open.** An added feed's first epoch reads `true` if too few of its phones have reported to show.
 So does a named part that is killed with half a second of rows unsent, at 97.5%. An independent oracle, by a model, found both.
-A model tester found that a dead unnamed feed which shared its ground is forgotten if a new town or fast growth makes up the number. `ThinLossesTest` has the first.
+A model tester found that a dead unnamed feed which shared its ground is forgotten if fast growth on that ground makes up the number. Nothing was tried: it looks like a failover while phones come and go.
 
 An independent reviewer, a model, agreed that a next run that lacks phones, the brief hole and under 100 phones of a source [can't be seen](../docs/promises.md#losses-that-nobody-can-see).
 

@@ -173,14 +173,15 @@ final class NextState {
         awaited,
         sizeable,
         judge.findings().missedMillis(),
-        mean(last.reporting(), (double) subject.heldReporting()),
+        mean(last.reporting(), (double) subject.heldReporting(), meanOfReportingMillis()),
         subject.received() == 0
             ? last.vitalShare()
             : mean(
                 last.vitalShare(),
                 (2.0 * count.seldom() + count.newcomers())
                     / facts.admittedShare()
-                    / subject.received()),
+                    / subject.received(),
+                MEAN_MILLIS),
         judge.usual,
         trend(),
         judge.opening,
@@ -193,13 +194,26 @@ final class NextState {
         : subject.trend().plus(subject, judge.parts);
   }
 
-  private double mean(double mean, double now) {
+  /** A young source's mean would otherwise still rise from 0, which passes for growth. */
+  private double meanOfReportingMillis() {
+    long began =
+        judge.parts.stream()
+            .flatMap(part -> Stream.ofNullable(part.first()))
+            .mapToLong(Part.First::arrivalMillis)
+            .min()
+            .orElse(0);
+    // Its first epoch is only partly filled.
+    long age = Math.max(1, facts.endMillis() - began - facts.epochMillis());
+    return facts.keepsTrends() ? Math.min(MEAN_MILLIS, (double) age) : MEAN_MILLIS;
+  }
+
+  private double mean(double mean, double now, double overMillis) {
     // A stopped part's phones are looked for in the mean, so it can't stand still for that part.
     boolean balancing = judge.parts.stream().anyMatch(part -> part.handover() != null);
     if (facts.gap() || (judge.findings().stalled() && !balancing)) {
       return mean;
     }
-    return mean + (now - mean) * Math.min(1, facts.epochMillis() / MEAN_MILLIS);
+    return mean + (now - mean) * Math.min(1, facts.epochMillis() / overMillis);
   }
 
   /** The one that it had, while a run still uses that. Else the catalog would change by turns. */

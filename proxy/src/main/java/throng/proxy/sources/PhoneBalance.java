@@ -162,12 +162,15 @@ final class PhoneBalance {
   }
 
   /** How much of the balance can't be a stopped part's. While its phones linger, no new one is. */
-  long gained(Terms terms, long expected) {
+  long gained(Terms terms, long expected, double share) {
+    // Phones that have only moved there have not run out, and the tables tell that.
+    boolean newTown =
+        terms.restart() || (isTraced() && elsewhere.get() > ROUGHLY * share * (double) expected);
     double growth = (double) subject.heldPhones() / (double) Math.max(1, terms.counted()) - 1;
     return Math.round(
         Math.max(
             phonesLinger() ? Math.min(growth * (double) expected, (double) now()) : 0,
-            terms.restart() ? Math.min(elsewhere.get(), (double) now()) : 0));
+            newTown ? Math.min(elsewhere.get(), (double) now()) : 0));
   }
 
   /** Whether the source has its usual rows, though a part that had so many has stopped. */
@@ -202,6 +205,14 @@ final class PhoneBalance {
     return (double) shown <= most + (atLast ? 0 : subject.noise().floor())
         && !subject.over(Counted.FEWER, lacking(expected), Subject.SLACK, expected)
         && emptied.get() <= (spare ? ROUGHLY : Subject.SLACK) * own;
+  }
+
+  /**
+   * Whether it lacks many of a part's own reports while its phones linger. Idle phones send so few
+   * that {@link #holds} puts that down to chance.
+   */
+  boolean lacksReports(long expected, double share) {
+    return facts.keepsTrends() && phonesLinger() && !lacksAtMost(ROUGHLY, expected, share);
   }
 
   /** Whether it lacks at most some share of a part's own phones, and no town. */

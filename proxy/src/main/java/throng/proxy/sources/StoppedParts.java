@@ -120,13 +120,16 @@ final class StoppedParts {
       boolean fresh = last == null || !last.isOpenIn(facts) || last.terms() == null;
       Terms terms =
           fresh ? new Terms(earlier.feeds(), false, balance.counted(expected), 0, 0) : earlier;
-      long wanted = expected + balance.gained(terms, expected);
+      long wanted = expected + balance.gained(terms, expected, share);
       long through = last == null || changing || blurred ? balance.through() : last.through();
       boolean spare = (last == null || part.spare()) && balance.rowsHoldUp(rowsOf(part));
       boolean due = through <= facts.epoch() && !running.isEmpty();
       boolean sameTown = terms.restart() && !balance.isElsewhere();
       long reports = subject.count().reporting();
-      boolean back = sameTown || balance.holds(wanted, share, spare, due);
+      boolean back =
+          sameTown
+              || (balance.holds(wanted, share, spare, due)
+                  && !(leavesFewerFeeds(part) && balance.lacksReports(wanted, share)));
       boolean replaced = !back && isReplaced(part, wanted, due);
       boolean doubt =
           replaced
@@ -184,6 +187,15 @@ final class StoppedParts {
       parts.put(part.id(), part.handingOver(part.spare(), owed, last.through(), last.terms()));
       findings.fail(doubt ? Fall.FAILURE : silent(part));
       return doubt;
+    }
+
+    /** Whether no run can be its successor, so that the older ones must have taken its phones. */
+    private boolean leavesFewerFeeds(Part part) {
+      long lately = rhythm(part).arrivalMillis() - EpochFacts.ESTABLISHED_MILLIS;
+      return running.size() < feeds
+          && part.kept()
+          && !part.requests()
+          && running.stream().allMatch(each -> began(each) < lately);
     }
 
     /** Whether a run has taken its place, with most of its phones. */

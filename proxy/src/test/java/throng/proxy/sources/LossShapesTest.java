@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.Report;
@@ -138,6 +139,20 @@ class LossShapesTest {
     lose(false);
 
     assertThat(errors(3000)).hasSize(200).allMatch(error -> error < 0.02);
+  }
+
+  @Test
+  @ExpectedToFail("cover-29: a loss that differs within a sixteenth of a tile is taken for even")
+  void twoCrowdsThatAreCloseTogetherDoNotShareTheirLoss() {
+    begin(1, CITY);
+    Box tile = middleTile();
+    int y = tile.south() + 200 * METRE;
+    town(tile.west() + 100 * METRE, y, 10, 8000, phone -> false);
+    town(tile.west() + 300 * METRE, y, 10, 8000, phone -> true);
+    lose(false);
+
+    double said = scenario.coverage(newest(), square(tile.west() + 300 * METRE, y, 180)).share();
+    assertThat(said).matches(share -> share.isNaN() || share < 0.05);
   }
 
   @Test

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.Report;
@@ -263,6 +264,18 @@ class SmallSignsTest {
 
     assertThat(towns.failed("east")).isEmpty();
     assertThat(towns.since(towns.east)).allMatch(each -> each.said().equals(Coverage.COMPLETE));
+  }
+
+  @Test
+  @ExpectedToFail("cover-48: phones that opt out just before a harmless hole count as lost in it")
+  void norDoThoseThatOptOutCountAsLostInAHole() {
+    towns.start(towns.cluster.feed("east"));
+    towns.east.feed.optOut(phone -> phone % 8 == 0);
+    towns.run(12_000);
+    towns.silence(2000);
+    towns.run(50_000);
+
+    towns.assertCompleteThroughout(towns.east);
   }
 
   @Test

@@ -94,6 +94,53 @@ class SuccessorsTest {
     towns.assertNoShortCountIsWhole();
   }
 
+  /** Its phones are two fifths of the source's, and send under 3% of the rows. */
+  @ParameterizedTest
+  @CsvSource({"330000, false", "700000, false", "700000, true"})
+  void soIsAFeedOfIdlePhonesBesideABusyOne(long ageMillis, boolean closes) {
+    startIdleBesideBusy(ageMillis, 264_000);
+    towns.stop(towns.east, closes);
+    towns.run(400_000);
+
+    towns.assertNoShortCountIsComplete(towns.east);
+    towns.assertNoShortCountIsWhole();
+  }
+
+  @Test
+  @ExpectedToFail("cover-64: idle phones that run out at once do so before their feed is missed")
+  void evenIfTheyReportOnlyJustInTime() {
+    startIdleBesideBusy(330_000, 330_000);
+    towns.kill(towns.east);
+    towns.run(100_000);
+
+    towns.assertNoShortCountIsWhole();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unlessItIsDeployedOrTheBusyOneTakesItsPhones(boolean merged) {
+    startIdleBesideBusy(330_000, 264_000);
+    if (merged) {
+      towns.close(towns.east);
+      towns.east.feed = towns.west.feed;
+    } else {
+      deploy(towns.east, 15_000);
+    }
+    towns.run(400_000);
+
+    towns.assertCompleteThroughout(towns.east);
+  }
+
+  private void startIdleBesideBusy(long ageMillis, long periodMillis) {
+    towns.use(ProxyCluster.withCarry(330_000, 33, Long.MAX_VALUE));
+    towns.west = towns.town(Town.WEST, 2400, towns.runOf("city"));
+    towns.east = towns.town(Town.EAST, 1800, towns.runOf("city"));
+    towns.west.periodMillis = 10_000;
+    towns.east.periodMillis = periodMillis;
+    towns.run(ageMillis);
+    towns.settle();
+  }
+
   @Test
   void theOthersGrowthDoesNotHideASmallFeedUnderALongCarry() {
     useALongCarry();
@@ -211,6 +258,7 @@ class SuccessorsTest {
 
   private void deploy(Town town, long overlapMillis) {
     Town copy = towns.town(town.longitude, town.phones, towns.runOf("city"));
+    copy.periodMillis = town.periodMillis;
     towns.run(overlapMillis);
     towns.scenario.towns.remove(copy);
     towns.close(town);

@@ -84,6 +84,19 @@ class ThinLossesTest {
   }
 
   @Test
+  @ExpectedToFail("cover-26: a town of seldom phones is forgotten while many others come and go")
+  void aTownOfSeldomPhonesShowsAmongPhonesThatComeAndGo() {
+    towns.west = towns.town(Town.WEST, 4 * PHONES, towns.cluster.feed("all"));
+    towns.west.churn = 150;
+    towns.west.periodMillis = 10_000;
+    towns.east = towns.town(Town.EAST, 60, towns.west.feed);
+    towns.east.periodMillis = 500_000;
+    towns.run(1_100_000);
+
+    assertThat(towns.now(towns.east).whole()).isFalse();
+  }
+
+  @Test
   @ExpectedToFail("cover-63: one of two runs of a named part is killed, and is not missed")
   void aSecondRunOfANamedPartIsMissed() {
     FeedSource part = FeedSource.named("city").part(0, 1);
@@ -97,7 +110,6 @@ class ThinLossesTest {
   }
 
   @Test
-  @ExpectedToFail("cover-43: a new town's phones make up for a dead feed that shared its ground")
   void aNewTownDoesNotMakeUpForPartOfAnother() {
     towns.west = towns.town(Town.WEST, PHONES, towns.runOf("city"));
     Town part = towns.town(Town.WEST + 1e-5, PHONES / 2, towns.runOf("city"));
@@ -111,6 +123,16 @@ class ThinLossesTest {
 
   @Test
   void idlePhonesThatAreNoLongerLateLeaveNothingBehind() {
+    stopBeingLate(false);
+  }
+
+  @Test
+  @ExpectedToFail("cover-36: a new run can't say that returning phones had been late")
+  void evenIfTheirFeedIsRestarted() {
+    stopBeingLate(true);
+  }
+
+  private void stopBeingLate(boolean restart) {
     towns.use(ProxyCluster.withCarry(60_000, 6, Long.MAX_VALUE));
     towns.west = towns.town(Town.WEST, PHONES, towns.cluster.feed("all"));
     towns.east = towns.town(Town.EAST, 100, towns.west.feed);
@@ -120,6 +142,11 @@ class ThinLossesTest {
     towns.east.lagMillis = 120_000;
     towns.run(200_000);
     towns.east.lagMillis = 0;
+    if (restart) {
+      towns.close(towns.west);
+      towns.west.feed = towns.runOf("all");
+      towns.east.feed = towns.west.feed;
+    }
     towns.run(90_000);
     assertThat(towns.failed("all")).isEmpty();
   }
@@ -141,8 +168,24 @@ class ThinLossesTest {
   }
 
   @Test
-  @ExpectedToFail("cover-53: a keyless partition whose waits differ tenfold is missed late")
   void aKeylessPartitionWithUnevenWaitsIsMissed() {
+    loseAPartitionWithUnevenWaits();
+
+    assertThat(towns.since(towns.east))
+        .filteredOn(each -> each.counted() < 0.7)
+        .isNotEmpty()
+        .noneMatch(Reading::whole);
+  }
+
+  @Test
+  @ExpectedToFail("cover-53: a keyless partition is missed only after twice its longest wait")
+  void andAsSoonAsItsPhonesRunOut() {
+    loseAPartitionWithUnevenWaits();
+
+    towns.assertNoShortCountIsWhole();
+  }
+
+  private void loseAPartitionWithUnevenWaits() {
     FeedSource topic = FeedSource.named("topic");
     towns.west = towns.town(Town.WEST, 10 * PHONES, towns.memberOf(topic, "a", 2));
     towns.east = towns.town(Town.EAST, PHONES, towns.memberOf(topic, "a", 2));
@@ -153,6 +196,5 @@ class ThinLossesTest {
       towns.run(10_000);
     }
     towns.silence(60_000);
-    towns.assertNoShortCountIsWhole();
   }
 }

@@ -157,6 +157,28 @@ class UnseenLossesTest {
         runWith(garbled, towns, 160);
       }
     },
+    A_FEW_PHONES_THAT_NEVER_HAD_A_FIX_ARE_ALL_FROM_ONE_TOWN {
+      @Override
+      void tell(TwoTowns towns, IntConsumer remove) {
+        towns.build(null);
+        towns.east.phones = 10;
+        remove.accept(10);
+        Town blind = new Town(Town.EAST, 10, towns.west.feed);
+        blind.spoil = Flaw.NO_FIX;
+        runWith(blind, towns, 160);
+      }
+    },
+    A_KILLED_RUN_RETURNS_LATER_WITHOUT_A_FEW_PHONES {
+      @Override
+      void tell(TwoTowns towns, IntConsumer remove) {
+        towns.start(towns.runOf("west"));
+        towns.kill(towns.east);
+        towns.run(150_000);
+        remove.accept(PHONES / 25);
+        towns.east.feed = towns.runOf("west");
+        towns.run(400_000);
+      }
+    },
     A_BRIEF_HOLE_TAKES_FIRST_REPORTS {
       @Override
       void tell(TwoTowns towns, IntConsumer remove) {
