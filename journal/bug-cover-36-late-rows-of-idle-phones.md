@@ -18,4 +18,9 @@ Where they exceed what the refused rows stand for, by 1% of the counted phones, 
 
 **Tests.** `SmallSignsTest.idlePhonesWhoseRowsAreAllLateAreMissed`, which failed before, and `RefusedJsonTest`. `aFewLateRowsOfAnyPhonesChangeNothingUnderALongCarry` holds the other half.
 
-**What remains.** When those phones come back, their absence can count as `carry-too-short`, so a whole source reads `false` for a while. `ThinLossesTest` has that, as expected to fail.
+**When those phones came back,** their absence counted as `carry-too-short`, so a whole source read `false` for a while.
+An epoch's returns now count for nothing if the feed's refused phones fell by over half as many. That number can't fall for long, so it hides no carry that is really too short.
+`ThinLossesTest.idlePhonesThatAreNoLongerLateLeaveNothingBehind` failed before, and `butPhonesThatAreAlwaysLateHideNoCarryThatIsTooShort` holds the other half.
+
+**Still open** for JSON clients, and for a feed that is restarted as its rows are mended. No run then has the last epoch's number, and keeping it in the ledger would be a new stored fact.
+`ThinLossesTest.evenIfTheirFeedIsRestarted` is expected to fail.

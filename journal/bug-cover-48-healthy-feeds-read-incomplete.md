@@ -22,7 +22,8 @@ That needs tables which have followed the loss, so not an hour later, or under a
 
 **Ended opt-outs: fixed.** Those phones counted as having been silent, which is `carry-too-short`. New phones are now excused if about as many fewer rows are left out than a carry before.
 `SmallSignsTest.phonesThatEndTheirOptOutsDoNotMakeTheCarryTooShort` had passed only because it never ended them: `Feed.optOut` adds to the list.
-Phones that opt out during a hole still count as lost in it, as those that switch off do.
+Phones that opt out during a hole still count as lost in it, as those that switch off do. **That is open:** `SmallSignsTest.norDoThoseThatOptOutCountAsLostInAHole` is expected to fail.
+No fix was tried. The proxies know how many rows are left out, but not of how many phones, or when those run out.
 
 ## What the fixes broke
 
