@@ -10,6 +10,7 @@ In a pipe that paused, 3.5% of the phones were an hour fast throughout, and 96 o
 A pipe's were spread only once it had ended, unless they were over a day off.
 
 **Fix.** `StrayRows` declares each such row in the epoch of its neighbours, if the rows before and after it are within a minute of each other. That is one rule for files and pipes, and for any size of error.
+The row is declared at its position, since another model tester's town lacked 8% of its phones, which were under 1% of the source's rows.
 An epoch still lacks at least its even share, since sorted rows have no true neighbours.
 
 **Tests.** `SourcesIT.aSpellOfWrongClocksInARecordingIsNotComplete` failed first. `StrayRowsTest` has files and streams in several orders.
@@ -26,4 +27,6 @@ A wrong time that lies inside the recording is taken for true, so its phone seem
 So do the first epochs of each of those three files, at 2% short. `aSpellOfClocksThatAreMinutesSlowIsMissingToo` is expected to fail.
 
 No fix was tried. Charging every row that is out of place to its neighbours would make a true backlog read `false`. It would take a check of whether each such phone has a row of its own there.
-A sorted input can't say when its wrong rows were made, so a spell in it is still spread evenly.
+
+Neighbours also mislead where phones upload batches of two minutes. Seven epochs at 94 to 97% read `true`, and as many whole ones before them `false`.
+A spell in a file that is sorted by phone is still spread evenly, and seven short epochs read `true`. In one that is sorted by time, nothing says when the wrong rows were made.

@@ -7,8 +7,11 @@ A file of 3 million rows that was sorted by phone lost a third of them so.
 
 **Cause.** A replay holds 2 million rows, and then closes the earlier half's epochs. The manual states that limit, but nothing checked it, though the whole file had been read.
 
-**Fix.** `OrderCheck` replays a sample of the phones through a smaller window, before anything is sent. The file is refused if some five minutes would lack over 1% of their rows,
+**Fix.** `OrderCheck` replays a sample of the phones through a smaller window, before anything is sent. The file is refused if some five minutes would lack over 1% of their rows or phones,
 and those are of more phones than can have wrong clocks. It uses `Replay` itself, so a file beyond the stated limit that lost nothing is still taken.
+
+At first only rows were counted. Another model tester's town of idle phones had 17.5% of the phones and 0.8% of the rows, and was still lost.
+That tester also had a file refused whose late rows were all within a long carry, and so would have counted. Those now pass.
 
 **Rejected.** Sorting on disk: nothing about a phone may go to one. Refusing any row that is out of place: one slow clock would stop a large file.
 

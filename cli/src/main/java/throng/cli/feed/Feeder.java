@@ -268,7 +268,7 @@ final class Feeder {
       }
       Row row = Row.of(number, valid, feed);
       if (row != null && row.placed() && target.replay) {
-        target.strayRows.read(epoch);
+        target.strayRows.read(epoch, row.latitude(), row.longitude());
         if (!span.isEmpty() && !span.contains(epoch)) {
           target.refuseStray(row, epoch < span.first() ? Verdict.LATE : Verdict.FUTURE);
           return;
@@ -344,8 +344,12 @@ final class Feeder {
     public void advanceTo(long epoch) {
       feed.advanceTo(epoch);
       unsent.reach(epoch);
-      for (long rows = strayRows.missingFrom(epoch, span.get()); rows > 0; rows--) {
-        feed.noteInvalid();
+      for (StrayRows.Position missing : strayRows.missingFrom(epoch, span.get())) {
+        if (missing.equals(StrayRows.Position.ANYWHERE)) {
+          feed.noteInvalid();
+        } else {
+          feed.noteInvalid(missing.latitude(), missing.longitude());
+        }
       }
     }
 

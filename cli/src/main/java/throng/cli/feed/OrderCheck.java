@@ -1,11 +1,11 @@
 package throng.cli.feed;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import throng.client.Verdict;
 import throng.model.Epochs;
 
@@ -17,7 +17,7 @@ final class OrderCheck {
   private static final int WINDOWS_IN_SAMPLE = 2;
   private static final long STRETCH_MILLIS = Duration.ofMinutes(5).toMillis();
 
-  /** A source is incomplete once it lacks one row in so many. */
+  /** A source is incomplete once it lacks one row or phone in so many. */
   private static final int LOSS_ONE_IN = 100;
 
   /** Fewer rows of a stretch may be out of place by chance. */
@@ -70,7 +70,7 @@ final class OrderCheck {
     if (rows < capacity || window < TELLING_ROWS) {
       return false;
     }
-    Tally tally = new Tally(clock);
+    Tally tally = new Tally(replay, clock);
     Replay trial = replay.trial(window, tally);
     for (int i = 0; i < phones.size(); i++) {
       if (replay.span().contains(epochs.at(times.getLong(i)))) {
@@ -78,29 +78,43 @@ final class OrderCheck {
       }
     }
     trial.releaseThrough(Long.MAX_VALUE);
-    return tally.lacksAStretch()
+    return tally.stretches.values().stream().anyMatch(Stretch::isShort)
         && Survey.exceedsWrongClocks(tally.lostPhones.size(), new LongOpenHashSet(phones).size());
   }
 
-  private final class Tally implements Replay.Target {
-    final Multiset<Long> sent = HashMultiset.create();
-    final Multiset<Long> lost = HashMultiset.create();
+  /** The rows and phones of five minutes that were sent, and those that were not. */
+  private static final class Stretch {
+    final LongSet sentPhones = new LongOpenHashSet();
     final LongSet lostPhones = new LongOpenHashSet();
+    long sentRows;
+    long lostRows;
+
+    /** Idle phones have few rows, and a loss of under five minutes takes no phone wholly. */
+    boolean isShort() {
+      long gone = lostPhones.longStream().filter(phone -> !sentPhones.contains(phone)).count();
+      return isLoss(lostRows, sentRows) || isLoss(gone, sentPhones.size());
+    }
+
+    private static boolean isLoss(long lost, long sent) {
+      return lost >= TELLING_ROWS && lost * LOSS_ONE_IN > sent;
+    }
+  }
+
+  private final class Tally implements Replay.Target {
+    final Map<Long, Stretch> stretches = new HashMap<>();
+    final LongSet lostPhones = new LongOpenHashSet();
+    private final Replay replay;
     private final long firstClock;
     private long clock;
 
-    Tally(long clock) {
+    Tally(Replay replay, long clock) {
+      this.replay = replay;
       firstClock = clock;
       this.clock = clock;
     }
 
-    boolean lacksAStretch() {
-      return lost.entrySet().stream()
-          .anyMatch(
-              stretch ->
-                  stretch.getCount() >= TELLING_ROWS
-                      && (long) stretch.getCount() * LOSS_ONE_IN
-                          > sent.count(stretch.getElement()));
+    private Stretch stretchOf(Row row) {
+      return stretches.computeIfAbsent(row.timeMillis() / STRETCH_MILLIS, none -> new Stretch());
     }
 
     @Override
@@ -110,17 +124,21 @@ final class OrderCheck {
 
     @Override
     public void send(Row row) {
-      if (epochs.at(row.timeMillis()) < clock) {
+      if (epochs.at(row.timeMillis()) < clock && !replay.canStandIn(row, clock)) {
         refuse(row, Verdict.LATE);
       } else {
-        sent.add(row.timeMillis() / STRETCH_MILLIS);
+        Stretch stretch = stretchOf(row);
+        stretch.sentRows++;
+        stretch.sentPhones.add(row.phone());
       }
     }
 
     @Override
     public void refuse(Row row, Verdict verdict) {
       if (epochs.at(row.timeMillis()) >= firstClock) {
-        lost.add(row.timeMillis() / STRETCH_MILLIS);
+        Stretch stretch = stretchOf(row);
+        stretch.lostRows++;
+        stretch.lostPhones.add(row.phone());
         lostPhones.add(row.phone());
       }
     }

@@ -126,9 +126,7 @@ final class Replay {
       send(row);
     } else {
       // A late row that the open epoch would take waits too: sending it would close that epoch.
-      boolean carried =
-          epoch < clock
-              && row.timeMillis() >= epochs.referenceMillis(clock) - rules.get().carryMillis();
+      boolean carried = epoch < clock && canStandIn(row, clock);
       waiting.computeIfAbsent(carried ? clock : epoch, at -> new EpochBuffer(at, clock)).add(row);
       held++;
     }
@@ -142,6 +140,11 @@ final class Replay {
     if (held >= capacity) {
       makeRoom(row.number());
     }
+  }
+
+  /** Whether a row of an earlier epoch is still within the carry of this one. */
+  boolean canStandIn(Row row, long epoch) {
+    return row.timeMillis() >= epochs.referenceMillis(epoch) - rules.get().carryMillis();
   }
 
   /** At a pause in the input, moves time with the crowd. Rows ahead of it go on waiting. */

@@ -1,12 +1,16 @@
 package throng.cli.feed;
 
-import com.google.common.collect.BoundType;
+import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.SortedMultiset;
-import com.google.common.collect.TreeMultiset;
 import com.google.common.math.IntMath;
+import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import throng.model.Epochs;
 
 /**
@@ -18,32 +22,39 @@ final class StrayRows {
   private static final int MAX_RUNS = Replay.WINDOW_ROWS / 4;
 
   /** Rows that follow each other, both in the input and in time. */
-  private record Run(long first, long last, int rows) {}
+  private record Run(long first, long last, int rows, Position position) {}
+
+  /** Where a missing row was. It is {@link #ANYWHERE} if that is not known. */
+  record Position(double latitude, double longitude) {
+    static final Position ANYWHERE = new Position(Double.NaN, Double.NaN);
+  }
 
   private final long disorderEpochs;
 
   /** A stream's span is not known as it is read, so these wait to be judged. */
   private final Deque<Run> runs = new ArrayDeque<>();
 
-  private final SortedMultiset<Long> byNeighbour = TreeMultiset.create();
+  private final NavigableMap<Long, List<Run>> byNeighbour = new TreeMap<>();
+  private final List<Run> sinceInside = new ArrayList<>();
+  private Position position = Position.ANYWHERE;
   private long first = Epochs.NONE;
   private long last = Epochs.NONE;
   private int rows;
   private long lastInside = Epochs.NONE;
-  private int sinceInside;
   private long evenShare;
 
   StrayRows(long epochMillis) {
     disorderEpochs = UnsentRows.DISORDER_MILLIS / epochMillis;
   }
 
-  /** Notes the epoch of each row that could count, in the input's order. */
-  void read(long epoch) {
+  /** Notes each row that could count, in the input's order. A run is placed by its first. */
+  void read(long epoch, double latitude, double longitude) {
     if (!isNear(epoch, last)) {
       if (last != Epochs.NONE && runs.size() < MAX_RUNS) {
-        runs.add(new Run(first, last, rows));
+        runs.add(new Run(first, last, rows, position));
       }
       first = epoch;
+      position = new Position(latitude, longitude);
       rows = 0;
     }
     last = epoch;
@@ -59,16 +70,18 @@ final class StrayRows {
   }
 
   /** The rows that an epoch lacks. Ask once for each, in order, with the span as it then is. */
-  long missingFrom(long epoch, Span span) {
+  Multiset<Position> missingFrom(long epoch, Span span) {
     while (!runs.isEmpty()) {
       judge(runs.remove(), span);
     }
     if (span.contains(first)) {
       comeBackTo(first);
     }
-    Multiset<Long> due = byNeighbour.headMultiset(epoch, BoundType.CLOSED);
-    long missing = Math.max(evenShare, due.size());
+    Multiset<Position> missing = LinkedHashMultiset.create();
+    Map<Long, List<Run>> due = byNeighbour.headMap(epoch, true);
+    due.values().stream().flatMap(List::stream).forEach(run -> missing.add(run.position, run.rows));
     due.clear();
+    missing.add(Position.ANYWHERE, Ints.saturatedCast(Math.max(0, evenShare - missing.size())));
     return missing;
   }
 
@@ -77,16 +90,16 @@ final class StrayRows {
         && Math.max(run.first, run.last) >= span.first()) {
       comeBackTo(run.first);
       lastInside = run.last;
-    } else {
-      sinceInside = IntMath.saturatedAdd(sinceInside, run.rows);
+    } else if (sinceInside.size() < MAX_RUNS) {
+      sinceInside.add(run);
     }
   }
 
   private void comeBackTo(long epoch) {
-    if (isNear(epoch, lastInside)) {
-      byNeighbour.add(epoch, sinceInside);
+    if (!sinceInside.isEmpty() && isNear(epoch, lastInside)) {
+      byNeighbour.computeIfAbsent(epoch, none -> new ArrayList<>()).addAll(sinceInside);
     }
-    sinceInside = 0;
+    sinceInside.clear();
   }
 
   private boolean isNear(long epoch, long other) {

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Epochs;
@@ -68,13 +69,39 @@ class OrderCheckTest extends Recordings {
     assertThat(fails(sorted(seed, EPOCHS), NOW + EPOCHS / 2)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aTownOfIdlePhonesIsMissedThoughItHasFewRows(long seed) throws TimeInDoubt {
+    List<Row> rows = sorted(seed, EPOCHS);
+    for (int i = 0; i < 1000; i++) {
+      long time = NOW * 10_000 + 1500L * i;
+      rows.add(new Row(rows.size() + 1, -1 - i % 200, time, true, 45, 10, 0, 0));
+    }
+
+    assertThat(fails(rows, Epochs.NONE)).isTrue();
+  }
+
+  @Test
+  void rowsThatAreLateByLessThanTheCarryAreNoLoss() throws TimeInDoubt {
+    List<Row> rows = sorted(1, EPOCHS);
+    rows.sort(Comparator.comparingLong(row -> row.timeMillis() + row.phone() % 4 / 3 * 280_000));
+    Cluster longCarry = new Cluster(Epochs.NONE, CAPACITY);
+    longCarry.longerCarryFrom = Epochs.NONE;
+
+    assertThat(fails(rows, Epochs.NONE)).isTrue();
+    assertThat(fails(rows, longCarry)).isFalse();
+  }
+
   private static boolean fails(List<Row> rows, long clock) throws TimeInDoubt {
-    Cluster cluster = new Cluster(clock, CAPACITY);
+    return fails(rows, new Cluster(clock, CAPACITY));
+  }
+
+  private static boolean fails(List<Row> rows, Cluster cluster) throws TimeInDoubt {
     OrderCheck order = new OrderCheck(PARAMETERS.epochs(), CAPACITY);
     rows.forEach(cluster.survey::add);
     rows.forEach(order::add);
     cluster.replay.settle();
-    boolean fails = order.fails(cluster.replay, clock);
+    boolean fails = order.fails(cluster.replay, cluster.clock);
     assertThat(cluster.visited).as("epochs that the check closed").isEmpty();
     return fails;
   }

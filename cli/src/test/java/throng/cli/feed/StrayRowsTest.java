@@ -2,6 +2,7 @@ package throng.cli.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Multiset;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -9,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import throng.cli.feed.StrayRows.Position;
 
 class StrayRowsTest {
   private static final long START = 1_000_000;
@@ -25,21 +27,21 @@ class StrayRowsTest {
   @Test
   void sortedOnesAreMissingFromEachEpoch() {
     Span span = new Span(1001, 1003);
-    IntStream.range(0, 300).forEach(row -> strays.read(1));
-    LongStream.rangeClosed(1001, 1003).forEach(strays::read);
+    IntStream.range(0, 300).forEach(row -> read(1));
+    LongStream.rangeClosed(1001, 1003).forEach(this::read);
     strays.spread(300, span);
 
-    assertThat(LongStream.rangeClosed(1001, 1003).map(epoch -> strays.missingFrom(epoch, span)))
+    assertThat(LongStream.rangeClosed(1001, 1003).map(epoch -> missing(epoch, span)))
         .containsExactly(100L, 100L, 100L);
   }
 
   @Test
   void rowsOfAnotherDayAreMissingFromTheEpochOfTheirNeighbours() {
     Span span = new Span(50_000, 50_002);
-    LongStream.of(50_000, 50_001, 7, 50_001, 99_000, 50_001, 50_002).forEach(strays::read);
+    LongStream.of(50_000, 50_001, 7, 50_001, 99_000, 50_001, 50_002).forEach(this::read);
 
-    assertThat(strays.missingFrom(50_000, span)).isZero();
-    assertThat(strays.missingFrom(50_001, span)).isEqualTo(2);
+    assertThat(missing(50_000, span)).isZero();
+    assertThat(missing(50_001, span)).isEqualTo(2);
   }
 
   @ParameterizedTest
@@ -54,7 +56,7 @@ class StrayRowsTest {
     strays.spread(all, WHOLE);
 
     for (int n = 0; n < EPOCHS; n++) {
-      assertThat(strays.missingFrom(START + n, WHOLE)).isEqualTo(Math.max(wrong[n], all / EPOCHS));
+      assertThat(missing(START + n, WHOLE)).isEqualTo(Math.max(wrong[n], all / EPOCHS));
     }
   }
 
@@ -66,7 +68,7 @@ class StrayRowsTest {
       long wrong = readEpoch(n, 0.035, random);
 
       assertThat(wrong).isPositive();
-      assertThat(strays.missingFrom(START + n, new Span(START, START + n))).isEqualTo(wrong);
+      assertThat(missing(START + n, new Span(START, START + n))).isEqualTo(wrong);
     }
   }
 
@@ -75,40 +77,60 @@ class StrayRowsTest {
   void aSpellOfClocksThatAreMinutesSlowIsMissingToo() {
     for (int n = 0; n < EPOCHS; n++) {
       for (int phone = 0; phone < PHONES; phone++) {
-        strays.read(START + n - (n == 40 && phone % 10 == 5 ? 30 : 0));
+        read(START + n - (n == 40 && phone % 10 == 5 ? 30 : 0));
       }
     }
-    strays.missingFrom(START + 39, WHOLE);
+    missing(START + 39, WHOLE);
 
-    assertThat(strays.missingFrom(START + 40, WHOLE)).isEqualTo(PHONES / 10);
+    assertThat(missing(START + 40, WHOLE)).isEqualTo(PHONES / 10);
   }
 
   @Test
   void aRecordingWithBothEndsStatedHasNone() {
     Span all = new Span(Long.MIN_VALUE, Long.MAX_VALUE);
-    LongStream.of(START, 7, START).forEach(strays::read);
+    LongStream.of(START, 7, START).forEach(this::read);
     strays.spread(0, all);
 
-    assertThat(strays.missingFrom(START, all)).isZero();
+    assertThat(missing(START, all)).isZero();
   }
 
   @Test
   void aShuffledFileWithRightClocksLacksNothing() {
-    new Random(1).longs(10_000, START, START + EPOCHS).forEach(strays::read);
+    new Random(1).longs(10_000, START, START + EPOCHS).forEach(this::read);
 
-    assertThat(strays.missingFrom(WHOLE.last(), WHOLE)).isZero();
+    assertThat(missing(WHOLE.last(), WHOLE)).isZero();
   }
 
   @Test
   void inAFileSortedByPhoneNeighboursTellNothing() {
     for (int phone = 0; phone < 100; phone++) {
       long from = START + (phone % 50 == 7 ? 360 : 0);
-      LongStream.range(from, from + EPOCHS).forEach(strays::read);
+      LongStream.range(from, from + EPOCHS).forEach(this::read);
     }
     strays.spread(2 * EPOCHS, WHOLE);
 
-    assertThat(LongStream.range(0, EPOCHS).map(n -> strays.missingFrom(START + n, WHOLE)))
-        .containsOnly(2L);
+    assertThat(LongStream.range(0, EPOCHS).map(n -> missing(START + n, WHOLE))).containsOnly(2L);
+  }
+
+  @Test
+  void aTownsStraysAreMissingFromThatTown() {
+    for (int phone = 0; phone < 100; phone++) {
+      boolean off = phone % 10 == 5;
+      strays.read(START - (off ? 360 : 0), off ? 44 : 45, 10);
+    }
+    strays.spread(12 * EPOCHS, WHOLE);
+    Multiset<Position> missing = strays.missingFrom(START, WHOLE);
+
+    assertThat(missing.count(new Position(44, 10))).isEqualTo(10);
+    assertThat(missing.count(Position.ANYWHERE)).isEqualTo(2);
+  }
+
+  private void read(long epoch) {
+    strays.read(epoch, 45, 10);
+  }
+
+  private long missing(long epoch, Span span) {
+    return strays.missingFrom(epoch, span).size();
   }
 
   /** Gives how many rows had a wrong clock. The first and the last have a right one. */
@@ -116,7 +138,7 @@ class StrayRowsTest {
     long wrong = 0;
     for (int phone = 0; phone < PHONES; phone++) {
       boolean off = phone > 0 && phone < PHONES - 1 && random.nextDouble() < wrongShare;
-      strays.read(START + n + (off ? SKEWS[random.nextInt(SKEWS.length)] : 0));
+      read(START + n + (off ? SKEWS[random.nextInt(SKEWS.length)] : 0));
       wrong += off ? 1 : 0;
     }
     return wrong;
