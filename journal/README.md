@@ -34,6 +34,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Strict CSV](strict-csv.md)
 - [What named sources, raced sealing and the new forecaster cost together](cost-of-stated-facts.md)
 - [What the fixes of 0.6.0 cost](cost-of-0.6.0.md)
+- [The scripts of 0.5.0's bugs, run on 0.6.0](scripts-of-known-bugs-on-0.6.0.md)
 - [Cloaking on the sealer, or shuffled across proxies](cloaking-on-the-sealer.md)
 - [How an epoch knew what it lacked, up to 0.4.0](coverage.md)
 - [Named sources, and when one is complete](named-sources.md)
@@ -384,6 +385,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-61: a feed that is short of a core declares a hole](bug-cover-61-a-feeds-own-stall-reads-as-a-hole.md)
 - [cover-62: a brief fault of a large source hides a town's loss](bug-cover-62-a-brief-fault-in-a-slow-town.md)
 - [cover-63: one of two runs of a named part is killed, and is not missed](bug-cover-63-a-second-run-of-a-named-part.md)
+- [cover-64: a dead feed of idle phones passes for replaced](bug-cover-64-a-dead-feed-of-idle-phones.md)
 
 ### Leaks and ways in
 

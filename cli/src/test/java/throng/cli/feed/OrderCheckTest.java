@@ -84,7 +84,7 @@ class OrderCheckTest extends Recordings {
   @Test
   void rowsThatAreLateByLessThanTheCarryAreNoLoss() throws TimeInDoubt {
     List<Row> rows = sorted(1, EPOCHS);
-    rows.sort(Comparator.comparingLong(row -> row.timeMillis() + row.phone() % 4 / 3 * 280_000));
+    rows.sort(Comparator.comparingLong(row -> row.timeMillis() + row.phone() % 4 / 3 * 340_000));
     Cluster longCarry = new Cluster(Epochs.NONE, CAPACITY);
     longCarry.longerCarryFrom = Epochs.NONE;
 
