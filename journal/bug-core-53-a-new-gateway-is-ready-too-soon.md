@@ -25,3 +25,12 @@ The last row was not traced. Its storage servers were cold, as they were in the 
 **Cost.** A gateway with over 20 hours of history can be ready up to 90 s later.
 
 **Not covered.** The sweep ends after those 90 s. Of a country it reads only 16 partitions, as the rest of the warm-up does. A gateway that started before any data does not sweep.
+
+## Trying to show the last row again
+
+A whole cluster was started three times, with 15 days of history, 500,000 live phones and three cores. Its first gateway was ready after 36 to 39 s, and the slowest of 60 forecasts took 0.16, 0.17 and 0.27 s.
+So that row is still not traced.
+
+**One way is still open.** The sweep reads the hours around the newest stored epoch. After an outage of hours, a gateway that starts before the proxies have published again reads the wrong ones.
+`FirstForecastTest.soDoesOneThatStartsBeforeTheFirstEpochAfterAnOutageOfHours` is expected to fail: its first area takes 1.7 s, and the next 0.6 s. Without the outage it passes. That was not run on real processes.
+No fix was tried. Staying unready until an epoch is fresh would also hold back every answer about the past.

@@ -3,8 +3,10 @@ package throng.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Preconditions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.testkit.SimMachine;
 
 /** A small town on thin links stands for a city on ordinary ones. */
@@ -19,26 +21,53 @@ class FirstForecastTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aGatewayThatIsReadyAnswersItsFirstAreaAboutAsSoonAsItsSecond(boolean startsInAGap) {
-    for (int day = DAYS; day >= 0; day--) {
-      for (int slot = -12; slot <= (day == 0 ? 0 : 13); slot++) {
-        long mark = (long) (DAYS - day) * DAY + (long) slot * SLOT;
-        station.standing = 3000 + 100 * slot;
-        station.publish(mark, mark + 1);
-      }
-    }
+    publishDays(-12, 0);
     long next = (long) DAYS * DAY + 3;
     if (startsInAGap) {
       cluster.publisher.publishGap(cluster.publisher.newest() + 1);
     }
-    SimMachine<GatewayService> gateway = cluster.gateways.get(0);
-    cluster.world.throttle(gateway.name(), 5000);
-    gateway.restart();
-    cluster.world.runUntil(() -> gateway.service().status().ready(), 120_000);
+    restartUntilReady();
     if (startsInAGap) {
       station.publish(next, next + 1);
       cluster.world.runFor(2000);
     }
 
+    assertFirstAreaIsAsQuick();
+  }
+
+  /** As when a whole cluster starts, and storage is up before the proxies. */
+  @Test
+  @ExpectedToFail(
+      value = "core-53: after an outage, a gateway is ready before it has read the right hours",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatStartsBeforeTheFirstEpochAfterAnOutageOfHours() {
+    publishDays(-84, -72);
+    restartUntilReady();
+    station.publish((long) DAYS * DAY + 3, (long) DAYS * DAY + 4);
+    cluster.world.runFor(2000);
+    cluster.world.runUntil(() -> cluster.gateways.get(0).service().status().ready(), 120_000);
+
+    assertFirstAreaIsAsQuick();
+  }
+
+  private void publishDays(int firstSlot, int lastSlotToday) {
+    for (int day = DAYS; day >= 0; day--) {
+      for (int slot = firstSlot; slot <= (day == 0 ? lastSlotToday : 13); slot++) {
+        long mark = (long) (DAYS - day) * DAY + (long) slot * SLOT;
+        station.standing = 3000 + 100 * Math.max(-12, slot);
+        station.publish(mark, mark + 1);
+      }
+    }
+  }
+
+  private void restartUntilReady() {
+    SimMachine<GatewayService> gateway = cluster.gateways.get(0);
+    cluster.world.throttle(gateway.name(), 5000);
+    gateway.restart();
+    cluster.world.runUntil(() -> gateway.service().status().ready(), 120_000);
+  }
+
+  private void assertFirstAreaIsAsQuick() {
     long first = millisToForecast(500);
     long second = millisToForecast(490);
 
