@@ -40,3 +40,15 @@ A remembered rate would save the padding, but knows nothing of a link that has j
 **Test.** The marked test in `JsonFaultsTest` passes, now at 5, 50 and 130 kB/s. The command above, with four more faults, gave 14.3 s at worst in one run. Its bodies are small, so it may not have reached the trial.
 
 **Cost.** 24 bytes of traffic between proxies for each JSON report, in bodies of over 43 reports for each proxy in another site. A link that thins between the padding and the reports still delays that one body.
+
+## Late reports that the harness made
+
+    checker/record/record.py --rough 1 --warm 35 rate:follower:10+60
+
+Three such runs, each with a second thin link, broke C7 with 15.6 to 16.2 s, and C20. Busy cores were suspected, but a run on three cores of its own broke both too.
+
+**C7.** Only JSON reports were late. `relay.py` holds all that it has read until the last byte is due. So a request's head often came with its body, 5 s after it was sent, and could not be refused sooner.
+A real link delivers the head first. With a copy of the relay that passes on 1,460 bytes at a time, the slowest report took 11.1 s, and 11.8 s on another seed. The relay is unchanged, so it still shows this.
+A real forwarder that buffers whole requests on a thin link would do the same.
+
+**C20.** The source was `delayed`, and rightly. With `--rough 1`, 1.2% of its rows are over 25 s old before they are sent, and the rule allows 1%. With the default load and that copy of the relay, nothing was broken.

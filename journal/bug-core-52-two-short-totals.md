@@ -29,3 +29,6 @@ That run's checker, `checker/record`, assumes the same within the fault budget. 
 
 A follower on 10 kB/s was run three times on 01f42df4. With a fifth of the phones sending old reports, it was run twice on 363c5cad, and once on the parent of f3b30309. No report was `unavailable`, and no total was short.
 So that checker is unchanged, and there is no test.
+
+Five more runs had a follower on 10 kB/s for 50 or 60 s. In two of them, 30% of the reports were 24 to 36 s old and 15% were poor. Again no report was `unavailable`, so the suspected cause was never reached.
+No total was short, but for a run's first epoch, whose 2 phones were under k. **It stays open, with no test.**

@@ -149,3 +149,17 @@ They were not run apart, and the scans became faster meanwhile. The script then 
 
 `BusyFailoverTest` runs each simulated proxy for a quarter of the time, with the tally's 1.1 s and the election's 2.8 s from above. A report is stored after 12.8 s with no fault.
 If the leader dies 1.1 s after the close, it takes 15.2 s, and that case is expected to fail. The election's length is given, so a quicker election must be measured on real processes, and then put into the test.
+
+## Copying tables later
+
+After a leader's death, other proxies begin to copy its shards' tables at the decision, just as the new leader publishes on the same cores. So one attempt began no copy for 1.5 s after a decision.
+Five proxies, four servers and two gateways shared two cores with three busy loops. They had 1.6 million phones, and the leader was killed at the freeze. Each figure is one run's slowest verdict, in seconds.
+
+| Code | The epoch before | The epoch of the kill |
+|---|---|---|
+| As it is | 12.8, 12.8, 12.7, 13.0 | 15.1, 14.5, 14.4, 14.5 |
+| Copies wait | 13.4, 12.9, 13.5 | 14.7, 14.2, 13.6 |
+
+**It was not kept.** The runs overlap, and it leaves tables with one holder for longer, which is what [core-58](bug-core-58-a-short-pause-stops-sealing.md) turned on.
+In the first run, the stand-in's release took 1.6 s, a leader was ready 0.6 s later, and the verdicts took 1.9 s more. So a quicker election alone would gain little.
+Two more kills in that run came while the last victim was still starting, which is beyond the budget. They took 19.3 and 16.9 s.
