@@ -54,6 +54,9 @@ No leader wrote that entry, so its term is its predecessor's, one generation on.
 
 The first attempt showed another flaw. A new voter that its own log or settings list without a vote gives none, so the election rested on a race. Such a member now copies the newest log too.
 
+A model tester then saw a survivor with old settings wait for its revoked voters without end. It hears of storage's catalog and of its old log's in either order, and kept the last.
+`Founders` now keeps the one with fewer revoked voters (`FoundersTest`). `Absentees` had the same flaw, and could have passed over a slow proxy with a newer log. It now keeps every catalog's names (`AbsenteesTest`).
+
 **Tests.** `RecoveryTest.andOneWhoseOtherVotersHaveSinceBeenRevoked` was expected to fail. `evenIfItHasASnapshotAndNoVote` and two cases of `QuorumProbeTest` are new.
 On real clusters, the log was kept with old and new settings, at versions 5 and 6, and with its proxy killed just after the entry. Closed answers and later revocations stood.
 

@@ -26,16 +26,16 @@ public final class Absentees {
   private final Stopwatch recovering;
   private final Map<String, LogPosition> shown = new HashMap<>();
   private final Set<String> callers = new HashSet<>();
-  private Set<String> inCatalog = Set.of();
+  private final Set<String> inCatalog = new HashSet<>();
 
   public Absentees(Predicate<String> revoked, Ticker ticker) {
     this.revoked = revoked;
     this.recovering = Stopwatch.createUnstarted(ticker);
   }
 
-  /** Takes the proxies of the newest catalog, which may be in no log or settings that are left. */
+  /** Adds a catalog's proxies, which may be in no log or settings that are left. */
   public synchronized void expect(Set<String> names) {
-    inCatalog = Set.copyOf(names);
+    inCatalog.addAll(names);
   }
 
   public synchronized void calledBy(Set<String> names) {

@@ -20,13 +20,18 @@ final class Founders {
     this.inCatalog = inSettings;
   }
 
-  void hearOf(MemberConfiguration members) {
-    if (members.everyone().containsKey(self)) {
+  /** Storage's catalog and an old log's come in any order. The older has more revoked voters. */
+  synchronized void hearOf(MemberConfiguration members) {
+    if (members.everyone().containsKey(self) && revokedIn(members) <= revokedIn(inCatalog)) {
       inCatalog = members;
     }
   }
 
   MemberConfiguration get() {
-    return inSettings.voters().keySet().stream().anyMatch(revoked) ? inCatalog : inSettings;
+    return revokedIn(inSettings) > 0 ? inCatalog : inSettings;
+  }
+
+  private long revokedIn(MemberConfiguration members) {
+    return members.voters().keySet().stream().filter(revoked).count();
   }
 }

@@ -59,6 +59,13 @@ class AbsenteesTest {
   }
 
   @Test
+  void evenIfAnOldLogsCatalogIsHeardOfLast() {
+    absentees.expect(Set.of("d"));
+    absentees.expect(Set.of("revoked"));
+    assertThat(round(marked(), SURVIVOR).orElseThrow()).contains("up to a minute for d,");
+  }
+
+  @Test
   void oneThatHadNothingIsNotWaitedFor() {
     assertThat(round(empty("b"), empty("c"))).isEmpty();
     assertThat(round(marked())).isEmpty();
