@@ -4,10 +4,16 @@ import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import throng.cluster.folder.FolderResolver;
+import throng.model.Node;
+import throng.model.Quorum;
 import throng.model.Role;
 import throng.net.CallException;
 import throng.net.Settings;
@@ -40,26 +46,41 @@ final class OperatorChooser {
     return first;
   }
 
-  /** Goes by the first node that says either, so that a silent one costs no time. */
+  /**
+   * Goes by most of the nodes that say either, since a removed one that still runs has not heard.
+   * Once most of all agree, a silent one is not waited for.
+   */
   private static boolean isRefused(Path folder) throws IOException {
     try (ClientEndpoint endpoint = ClientEndpoint.open(folder)) {
-      CompletableFuture<Boolean> refused = new CompletableFuture<>();
-      CompletableFuture<?>[] calls =
+      List<Node> nodes =
           endpoint.settings().catalog().nodes().stream()
               .filter(node -> node.role() != Role.GATEWAY)
+              .toList();
+      AtomicInteger answers = new AtomicInteger();
+      AtomicInteger refusals = new AtomicInteger();
+      CompletableFuture<Void> settled = new CompletableFuture<>();
+      BiConsumer<@Nullable NodeStatus, @Nullable Throwable> count =
+          (answer, failure) -> {
+            if (failure == null || isRefusal(failure)) {
+              int alike = (failure == null ? answers : refusals).incrementAndGet();
+              if (Quorum.reached(alike, nodes.size())) {
+                settled.complete(null);
+              }
+            }
+          };
+      CompletableFuture<?>[] calls =
+          nodes.stream()
               .map(
                   node ->
-                      endpoint.network().call(node, NodeStatus.METHOD, Empty.VALUE, TIMEOUT_MILLIS))
-              .map(
-                  call ->
-                      call.handle(
-                          (answer, failure) ->
-                              failure == null
-                                  ? refused.complete(false)
-                                  : isRefusal(failure) && refused.complete(true)))
+                      endpoint
+                          .network()
+                          .call(node, NodeStatus.METHOD, Empty.VALUE, TIMEOUT_MILLIS)
+                          .whenComplete(count))
               .toArray(CompletableFuture<?>[]::new);
-      CompletableFuture.anyOf(refused, CompletableFuture.allOf(calls)).join();
-      return refused.getNow(false);
+      CompletableFuture.anyOf(settled, CompletableFuture.allOf(calls))
+          .handle((done, failed) -> true)
+          .join();
+      return refusals.get() > answers.get();
     }
   }
 

@@ -56,6 +56,17 @@ class RevokedOperatorTest extends StubbedCluster {
   }
 
   @Test
+  void oneNodeThatDisagreesWithTheOthersDecidesNothing() throws IOException {
+    // A refusal is quicker than an answer, so the node that is alone tends to be the first.
+    FolderResolver.remember(cluster.folder().node("proxy-1"), revoking);
+    run("proxy-1", "proxy-2", "proxy-3");
+
+    try (AdminClient admin = AdminClient.open(dir)) {
+      assertThat(admin.name()).isEqualTo("operator");
+    }
+  }
+
+  @Test
   void butAsTheFirstWhileNoNodeRefusesThat() throws IOException {
     try (AdminClient whileDown = AdminClient.open(dir)) {
       assertThat(whileDown.name()).isEqualTo("operator");
