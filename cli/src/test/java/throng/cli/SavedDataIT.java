@@ -146,6 +146,8 @@ class SavedDataIT {
             .extracting(Catalog::version, Catalog::nodes, Catalog::revoked, Catalog::changes)
             .containsExactly(
                 catalog.version(), catalog.nodes(), catalog.revoked(), catalog.changes());
+        assertThat(settings.catalog().get(CatalogPart.SUPERSEDED))
+            .isEqualTo(catalog.get(CatalogPart.SUPERSEDED));
       } else {
         assertThat(settings.catalog()).isEqualTo(catalog);
       }
