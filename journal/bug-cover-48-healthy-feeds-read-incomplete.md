@@ -37,3 +37,9 @@ A model tester found the first three. Each is mended.
 | On a simulated day, one deploy on a falling count left a small source `false` for 7,329 of 8,641 epochs | The steady fall is a mean, rounded up. The next deploy no longer measures from a baseline that is hours old. |
 
 That day has 2,000 phones that fall to 600 in two hours and come back, with a deploy about every half hour.
+
+## `carry-too-short` on a simulated day
+
+Another simulated day was squeezed into four hours, and 229 of its 1,441 epochs read `carry-too-short`. They lie 22 to 61 minutes after its quietest moment.
+In so short a night, phones that switch off are back within the hour, and up to 12% were out between two reports. That is the same input as phones that report too seldom, so it is no bug.
+The four hours around the quietest moment of a day at its true pace, with no sudden dips, read `true` in all 1,500 epochs.

@@ -109,6 +109,44 @@ class ThinLossesTest {
     assertThat(towns.now(towns.east).whole()).isFalse();
   }
 
+  /**
+   * Under these names, the holdback shows the hamlet in the whole area's count, and in no other.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"city14", "city25", "city38"})
+  void aHamletThatBarelyShowsDoesNotMakeItsSourceServeEverywhere(String name) {
+    towns.use(ProxyCluster.lifeSize(1, new Bounds(10, 45, 10.9, 45.05), Long.MAX_VALUE));
+    FeedSource city = FeedSource.named(name);
+    towns.west = towns.town(10.05, PHONES, towns.runOf(city.part(0, 2)));
+    towns.town(10.025, 145, towns.west.feed);
+    Town dying = towns.town(10.05 + 1e-5, PHONES / 2, towns.runOf(city.part(1, 2)));
+    towns.east = towns.town(10.85, PHONES / 2, towns.runOf("far"));
+    towns.settle();
+    towns.kill(dying);
+    towns.run(60_000);
+
+    assertThat(towns.now(towns.west).whole()).isFalse();
+    towns.assertCompleteThroughout(towns.east);
+  }
+
+  @Test
+  @ExpectedToFail("cover-66: an added part that connects before it gets rows reads as silent")
+  void anAddedPartMayWaitForItsShareOfThePhones() {
+    FeedSource city = FeedSource.named("city");
+    towns.west = towns.town(Town.WEST, PHONES, towns.runOf(city.part(0, 1)));
+    towns.east = towns.town(Town.EAST, PHONES, towns.west.feed);
+    towns.settle();
+    Feed first = towns.runOf(city.part(0, 2));
+    Feed second = towns.runOf(city.part(1, 2));
+    towns.run(12_000);
+    towns.close(towns.west);
+    towns.west.feed = first;
+    towns.east.feed = second;
+    towns.run(60_000);
+
+    towns.assertCompleteThroughout(towns.east);
+  }
+
   @Test
   void aNewTownDoesNotMakeUpForPartOfAnother() {
     towns.west = towns.town(Town.WEST, PHONES, towns.runOf("city"));
