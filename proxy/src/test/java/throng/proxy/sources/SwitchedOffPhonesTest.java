@@ -108,7 +108,7 @@ class SwitchedOffPhonesTest extends TwoTowns {
     run(9500);
     east.heldUntil = cluster.world.nowMillis() + 2000;
     cluster.world.machine("east").pause();
-    run(1500);
+    run(2000);
     cluster.world.machine("east").resume();
     run(70_000);
 
