@@ -386,6 +386,8 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-62: a brief fault of a large source hides a town's loss](bug-cover-62-a-brief-fault-in-a-slow-town.md)
 - [cover-63: one of two runs of a named part is killed, and is not missed](bug-cover-63-a-second-run-of-a-named-part.md)
 - [cover-64: a dead feed of idle phones passes for replaced](bug-cover-64-a-dead-feed-of-idle-phones.md)
+- [cover-65: one source's fault makes far, healthy towns incomplete](bug-cover-65-a-hamlet-makes-a-source-serve-everywhere.md)
+- [cover-66: an added part that waits for its rows reads incomplete](bug-cover-66-an-added-part-that-waits-for-rows.md)
 
 ### Leaks and ways in
 
