@@ -1,6 +1,6 @@
 # core-52: two short totals were never explained
 
-**Found by** a model that read the journal, the manual and the history of release 0.5.0. **One was most likely the checker's mistake. The other is open.**
+**Found by** a model that read the journal, the manual and the history of release 0.5.0. **One was most likely the checker's mistake. The other is open.** A later run's two were the checker's mistake.
 
 **How it showed.** [Seed 42109](running-the-sources-checks.md), on starved cores, stored 66 phones fewer than the checker expected. [A run with a thin link](bug-core-38-no-time-for-a-detour.md) stored one too few.
 The runs' records are gone.
@@ -22,6 +22,46 @@ A patched build named the phones whose only reports were poor fixes that the fee
 That leaves room for the up to six phones an epoch that were not named, and does not explain them.
 
 **Test.** `ReportCheckTest.aPoorFixMayBeMissingOnlyIfAParcelMissedItsEpoch`.
+
+## The same mistake, beside a late parcel
+
+[A later run](bug-test-22-a-check-with-no-work-passes.md#all-38-planted-bugs-on-386a1fa2) on starved cores stored too few phones in two epochs. Its record was kept, and **shows that none was lost.**
+The checker handed its western feed reports up to 14 s old, under a carry of 12 s. Some went into the last epoch that could carry them, 0.2 to 0.6 s before its grace ended, and their parcels missed it.
+The good fixes in them were `late`. The poor ones kept the verdict `inaccurate` and had no effect, as [the manual says](../docs/feeds.md#verdicts).
+No report of those epochs was `unavailable`, and none of these was sent after the grace, so the checker took their phones for sure.
+
+The verdicts' times tell the two kinds of poor fix apart. These were answered together with the `late` rows, over 0.2 s before any feed heard `counted` for that epoch.
+
+| Epoch | The checker's range | `late` rows | Phones with only such a poor fix | Sure phones, less those, and 5 unsure ones whose poor fixes were answered with their epochs | Stored |
+|---|---|---|---|---|---|
+| 899762405 | 28,365 to 28,372 | 942 | 14: 2423, 5537, 5555, 6041, 6359, 7853, 7985, 11879, 12233, 12515, 12713, 14621, 25595, 29303 | 28,356 | 28,356 |
+| 899762406 | 28,502 to 28,508 | 722 | 11: 6923, 8063, 14711, 15197, 16415, 16817, 21047, 22733, 26939, 27647, 27971 | 28,496 | 28,496 |
+
+The same sum gives the stored totals of the two epochs before and the three after, to the phone. That leaves no room for a lost `counted` or carried report, unless a phone too many made up for it.
+The proxies' logs have no restart, election or rebuilt table in those epochs, and no report was `overloaded` or `unknown`.
+
+**Fix.** A poor fix that may have become too old is now also unknown if another report of its feed was `late` for the same epoch, and that was not the report's own epoch.
+Another feed's does not count: the unruly feed has such reports in many epochs. On the kept record, the old checker gives the ranges above, and the new one 28,282 to 28,415 and 28,423 to 28,511. No cluster was run with it.
+
+**Test.** `ReportCheckTest.aPoorFixMayBeMissingIfAParcelOfItsFeedCameLate`.
+
+**Cost.** Around such an epoch the total is checked less closely: on that record, to within 155 phones at worst, where it was 28.
+
+### That run's coverages
+
+They were no fault of the cluster's either. The checker misses a phone only if its feed was handed a report before the epoch closed.
+Here its own sending ran so late that up to 2,212 phones ran out before their next reports were handed over. They were on and not counted, and the cluster said so. The checker left them out of the area's phones.
+
+| Epoch | Area | `coverage` | The checker's share | With those phones |
+|---|---|---|---|---|
+| 899762404 | whole | 0.9240 | 0.9985 | 0.9250 |
+| 899762407 | whole | 0.9687 | 0.9992 | 0.9702 |
+| 899762403 | a western circle | 0.9397 | 0.9991 | 0.9275 |
+| 899762405 | the same | 0.8635 | 0.9373 | 0.8608 |
+| 899762406 | the same | 0.8777 | 0.9483 | 0.8751 |
+| 899762407 | the same | 0.9168 | 0.9995 | 0.9131 |
+
+All are within the promised 0.02. The third area with this finding, a western polygon, was not worked out. **The checker still does this,** so a run whose sending falls nearly a carry behind can fail P3 with no bug. This one failed availability too.
 
 ## The thin link
 

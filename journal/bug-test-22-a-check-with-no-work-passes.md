@@ -32,6 +32,7 @@ So was `P3-wait-for-a-replaced-run`, in one run there, after it had moved with i
 With either patch, `P3-ignore-a-break` also gave "coverage is null with no cause" in the epoch in which the feed came back, in all four runs whose findings were read in full.
 With no patch, the same fault never did, in nine runs (eight of seed 1, one of seed 2). Three passed. Six were starved of CPU on purpose, and broke only freshness or availability.
 
-**Not explained.** One run of the old `P3-ignore-a-break`, among three on six cores, had findings before its fault, while its western feed ran late.
+**A false alarm.** One run of the old `P3-ignore-a-break`, among three on six cores, had findings before its fault, while its western feed ran late.
 Two epochs stored at least 9 and 6 phones fewer than the record gives them (P5), and coverages were up to 0.09 too low.
 The patch changes no stored count. The six starved runs were meant to repeat this, and did not.
+The run's record [shows that both findings were the checker's mistakes](bug-core-52-two-short-totals.md#the-same-mistake-beside-a-late-parcel), and names the phones.

@@ -1,5 +1,7 @@
 package throng.checker.promise;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.math.LongMath;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +21,7 @@ import throng.checker.evidence.EpochPhones.Position;
 import throng.checker.evidence.EpochPhones.Presence;
 import throng.checker.evidence.Exclusions;
 import throng.checker.evidence.FaultTimes;
+import throng.checker.evidence.FeedSpec;
 import throng.checker.evidence.ReportSheet;
 import throng.checker.evidence.Reports;
 import throng.checker.evidence.TimeInterval;
@@ -44,6 +47,9 @@ public final class CarryModel {
 
   /** The epochs that some parcel missed, as its other reports' verdicts show. */
   private final Set<Long> missed = new HashSet<>();
+
+  /** The epochs for which some parcel of a feed came late, as those verdicts show too. */
+  private final SetMultimap<FeedSpec, Long> cameLate = HashMultimap.create();
 
   /** Says which phones an overloaded epoch left out. */
   public interface Shed {
@@ -99,6 +105,11 @@ public final class CarryModel {
         (sheet, phone) -> {
           if (sheet.verdict(phone) == Verdict.UNAVAILABLE && sheet.received(phone)) {
             missed.add(sheet.epoch(phone));
+          }
+          // A report that is refused at once is in no parcel, and gets its own epoch's number.
+          if (sheet.verdict(phone) == Verdict.LATE
+              && sheet.epoch(phone) > epochs.at(sheet.timeMillis(phone))) {
+            cameLate.put(sheet.lane(), sheet.epoch(phone));
           }
         });
   }
@@ -343,6 +354,7 @@ public final class CarryModel {
           && tooOldAt(answered, sheet, phone)
           && (afterGrace(sheet, phone)
               || missed.contains(sheet.epoch(phone))
+              || cameLate.containsEntry(sheet.lane(), sheet.epoch(phone))
               || TimeInterval.anyOverlaps(times.all(), sheet.sentMillis(phone), answered));
     }
     return verdict == null || verdict == Verdict.UNKNOWN;

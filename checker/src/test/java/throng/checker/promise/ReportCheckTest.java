@@ -21,7 +21,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import throng.checker.evidence.FeedSpec;
 import throng.checker.evidence.Reading;
+import throng.checker.evidence.ReportSheet;
 import throng.checker.evidence.TimeInterval;
 import throng.client.Verdict;
 import throng.model.Completeness;
@@ -214,6 +216,25 @@ class ReportCheckTest {
     assertThat(broken(0, 20)).isEmpty();
     assertThat(broken(0, 21)).isEmpty();
     assertThat(broken(0, 19)).isNotEmpty();
+  }
+
+  /** Epoch 3 is the last that can carry these reports. */
+  @Test
+  void aPoorFixMayBeMissingIfAParcelOfItsFeedCameLate() throws IOException {
+    run.send(20, 0, 0, COUNTED);
+    run.publish(0, 20, Completeness.COMPLETE);
+    run.send(20, new Reading(5_000, 10, 45, 0, 0, true), INACCURATE, 3);
+    assertThat(broken(3, 20)).containsExactly(Promise.P5);
+
+    ReportSheet other = run.reports.newSheet(new FeedSpec("other", 22, 1, true), 0);
+    other.send(22, run.at(5_000, 0, 0), 35_000);
+    other.answer(22, LATE, 3, 41_000);
+    assertThat(broken(3, 20)).as("beside another feed's").containsExactly(Promise.P5);
+
+    run.send(21, run.at(5_000, 0, 0), LATE, 3);
+    assertThat(broken(3, 20)).as("without the poor fix").isEmpty();
+    assertThat(broken(3, 21)).isEmpty();
+    assertThat(broken(3, 19)).isNotEmpty();
   }
 
   @Test
