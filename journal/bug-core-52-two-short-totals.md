@@ -42,6 +42,7 @@ The proxies' logs have no restart, election or rebuilt table in those epochs, an
 
 **Fix.** A poor fix that may have become too old is now also unknown if another report of its feed was `late` for the same epoch, and that was not the report's own epoch.
 Another feed's does not count: the unruly feed has such reports in many epochs. On the kept record, the old checker gives the ranges above, and the new one 28,282 to 28,415 and 28,423 to 28,511. No cluster was run with it.
+A second model read the change, and agreed: it excuses only reports that were never acknowledged.
 
 **Test.** `ReportCheckTest.aPoorFixMayBeMissingIfAParcelOfItsFeedCameLate`.
 
