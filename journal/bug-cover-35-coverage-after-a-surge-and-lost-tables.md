@@ -26,3 +26,7 @@ The same now holds for a surge that was not shed, if fewer of its phones were re
 That sign alone lost: a fault that begins late in the baseline's epoch gives it too, and 19 tests lost their numbers.
 
 The three numbers that were too high are not explained.
+
+**Run again** with the fixes, on three cores. The command above passed, but ended before its kill.
+With `--duration 115s`, two proxies were killed 17 epochs after the overload. None of 56 coverages of uneven losses was far off, and the worst was off by 0.006. That run skipped its clock jumps.
+Nothing shows the bug now, so no test is marked.

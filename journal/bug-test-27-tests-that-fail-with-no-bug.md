@@ -10,6 +10,9 @@
 
 These causes are from reading: none of the three was seen to fail in this way.
 
+`PromisesIT.stoppedFeeds…` also failed now and then, for real bugs. Its kept record showed [cover-60](bug-cover-60-thin-tiles-make-an-even-loss-uneven.md).
+Its load then ran 10 times on three cores, and failed once, for [cover-61](bug-cover-61-a-feeds-own-stall-reads-as-a-hole.md). The 3 runs with both fixes passed, which is too few to show a rate.
+
 **Still open.** `PromisesIT` fails on shared cores, since the cluster is then really late. At a load average of about 140 on 32 cores, its larger night counted two epochs 22 s late, with no fault.
 The record check can raise a false alarm at a tile's edge. Why [a ledger's segment was once missing](bug-test-20-a-member-stopped-between-two-segments.md) is only reasoned.
 No test is marked, since these fail only now and then.
