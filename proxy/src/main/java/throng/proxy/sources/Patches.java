@@ -168,18 +168,6 @@ public record Patches(Grid grid, SourceNoise noise) {
     return found;
   }
 
-  /** The same, of phones that are outside their source's ground. A few such are nowhere. */
-  Set<PatchId> footprintOfStrays(Map<PatchId, Double> shown) {
-    return shown.size() == 1 && !beyondNoise(shown.getOrDefault(WHOLE, 0.0) - secondLook(), 0)
-        ? new HashSet<>()
-        : footprint(shown);
-  }
-
-  /** By how much the whole area's count can exceed that of a district which has all its phones. */
-  private double secondLook() {
-    return DEVIATIONS * Math.sqrt(2) * noise.patchSd();
-  }
-
   /**
    * Adds the patches in which some phones were too few to show, by sharing out what their parents
    * have beyond their other children. {@code present} says where people are.
@@ -279,9 +267,7 @@ public record Patches(Grid grid, SourceNoise noise) {
       terms += some.terms;
     }
     double own = shown.getOrDefault(key, 0.0);
-    // Phones that one district just fails to show must not seem to be in all of them.
-    double margin = key.equals(WHOLE) && shown.size() > 1 ? secondLook() : 0;
-    if (key.level == PatchLevel.TILE || beyondNoise(own - phones - margin, terms)) {
+    if (key.level == PatchLevel.TILE || beyondNoise(own - phones, terms)) {
       found.add(key);
       return new Covered(own, 1);
     }

@@ -229,7 +229,7 @@ public final class Shortfall {
     if (source.subject().limits().area() == null) {
       // It also serves the ground that its phones have reached since.
       Set<PatchId> reached =
-          patches.footprintOfStrays(new SourceGround(source.subject()).elsewhere().shown());
+          patches.footprint(new SourceGround(source.subject()).elsewhere().shown());
       reached.removeIf(key -> patches.within(key, ground));
       if (!reached.isEmpty()) {
         served.add(new Served(reached, state));
@@ -312,7 +312,7 @@ public final class Shortfall {
                 tile -> tile != TileCounts.NO_TILE && !patches.within(Patches.tile(tile), ground));
     return Sets.union(
         ground,
-        patches.footprintOfStrays(
+        patches.footprint(
             patches
                 .hold(Counted.STRAYED, source.subject().number(), patches.sum(strayed))
                 .shown()));

@@ -75,6 +75,6 @@ final class SourceGround {
     Layer now = subject.present(patches);
     return patches.footprint(now.shown()).stream()
         .filter(key -> now.of(key) > 2 * had.getOrDefault(key, 0.0))
-        .collect(Collectors.toCollection(() -> patches.footprintOfStrays(elsewhere().shown())));
+        .collect(Collectors.toCollection(() -> patches.footprint(elsewhere().shown())));
   }
 }
