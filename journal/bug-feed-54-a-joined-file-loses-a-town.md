@@ -18,6 +18,7 @@ That tester also had a file refused whose late rows were all within a long carry
 **Tests.** `OrderCheckTest` has both sides. It was written with the fix. The tester's file is now refused, and no epoch is published.
 
 **Cost.** The sample takes up to 4 million rows of 16 bytes, and its replay as much memory as the real one.
+A large file in which many phones each have a few slow times, 1.5% of its rows in all, is now refused too. Before, the other rows were counted, and `feed` exited with 1.
 
 **Not seen.** A pipe can't be read ahead. Neither there, nor for about 2% of a file's phones, can rows that come too late be told from slow clocks before their epochs close.
 They are `late`, and `feed` exits with 1, but those epochs can say `true`. That is the [stated loss](../docs/promises.md#losses-that-nobody-can-see) of reports that are held up before the feed.

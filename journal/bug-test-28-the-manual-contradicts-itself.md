@@ -11,6 +11,7 @@ A later reviewer, a model, found about 20 more. No promise was weakened for them
 The licence for upgrades to change closed answers is gone, and `limits.md` no longer understates how many true rows can be taken for wrong clocks.
 
 **Still open.** P3 promises a `coverage` whenever a source that was complete fails. The product gives `null` in [five kinds of case](../docs/coverage.md#when-coverage-is-unknown), and the checker excuses them. No fix was tried.
+The record's check shows one: `record.py deploy:csv:5 wait+110` broke its rule C19 in one run of three, with no `coverage` for a true 0.95. Release 0.5.0 gave a number.
 
 ## The 50 weaker promises
 
