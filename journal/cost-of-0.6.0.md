@@ -29,7 +29,7 @@ An earlier three runs, of b13c9911, took 2.06, 1.85 and 1.94 cores against 1.76,
 
 ## Answers withheld
 
-[The record](../checker/record/README.md) of 8f3a34d6 drove both builds, with `THRONG` naming each. These three ran side by side, each with about three minutes of load and the default seed.
+The record of 8f3a34d6 drove both builds, with `THRONG` naming each. These three ran side by side, each with about three minutes of load and the default seed.
 
 ```sh
 BASE_PORT=20000 taskset -c 0-9   checker/record/record.py wait+120
