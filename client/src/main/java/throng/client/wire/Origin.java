@@ -1,6 +1,7 @@
 package throng.client.wire;
 
 import com.google.common.base.Preconditions;
+import com.google.common.hash.Hashing;
 import throng.model.SourceNames;
 
 /**
@@ -36,6 +37,16 @@ public record Origin(
 
   public Origin withLog(int other) {
     return new Origin(source, certificate, parts, request, declared, other);
+  }
+
+  /**
+   * The id of the <em>sender</em> that a run's rows of a part are from, which each phone's entry
+   * keeps. A log's partition and a JSON part are the same sender in every run. Any other run is a
+   * sender of its own. The ids of a log's partitions are consecutive.
+   */
+  public int sender(long feed, int part) {
+    long whose = request ? parts == 0 ? -1 : -2 : log != 0 ? log : (int) feed + (1L << 40);
+    return Hashing.murmur3_32_fixed(SourceNames.number(source)).hashLong(whose).asInt() + part;
   }
 
   /** The id of a run, which its parcels and calls carry. */

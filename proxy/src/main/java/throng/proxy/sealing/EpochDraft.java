@@ -27,6 +27,7 @@ import throng.proxy.sources.Judgement;
 import throng.proxy.sources.Patches;
 import throng.proxy.sources.SourceMemory;
 import throng.proxy.sources.SourceNoise;
+import throng.proxy.wire.Doubts;
 import throng.proxy.wire.ProxyProtocol.Inventory;
 import throng.proxy.wire.ProxyProtocol.Terms;
 import throng.proxy.wire.SourceCount;
@@ -90,8 +91,7 @@ record EpochDraft(
         forgetsVisitors,
         keepsShed,
         leastAdmitted(),
-        leastAdmitted() == admitted
-            && before.sources().wantsCensus(epoch, parameters.epochMillis()));
+        Doubts.NONE);
   }
 
   /** Whether all that was reported in the last epoch with reports still stands in some epoch. */
@@ -126,7 +126,7 @@ record EpochDraft(
             keepsShed,
             inventories.stream().map(Inventory::sources).toList(),
             counts,
-            terms.census(),
+            false,
             tally);
     SourceNoise noise = new SourceNoise(holdback, rules.k(), epoch);
     return new Judgement(before.sources(), facts, new Patches(parameters.grid(rules), noise));

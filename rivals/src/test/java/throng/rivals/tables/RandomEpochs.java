@@ -253,7 +253,7 @@ final class RandomEpochs {
             random.nextInt(150) == 0,
             keepsShed,
             Math.min(share, leastBefore),
-            random.nextInt(4) == 0);
+            throng.proxy.wire.Doubts.NONE);
     return new ScanContext(terms, epochs, geography, past);
   }
 
