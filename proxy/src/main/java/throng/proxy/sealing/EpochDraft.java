@@ -91,7 +91,8 @@ record EpochDraft(
         forgetsVisitors,
         keepsShed,
         leastAdmitted(),
-        Doubts.NONE);
+        Doubts.NONE,
+        false);
   }
 
   /** Whether all that was reported in the last epoch with reports still stands in some epoch. */

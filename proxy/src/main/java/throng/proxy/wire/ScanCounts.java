@@ -4,6 +4,7 @@ import com.google.common.collect.Multimaps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
@@ -23,7 +24,8 @@ import java.util.function.Function;
  *     and were not shed in the last carry
  * @param carriedBack the same, for those that were
  * @param hidden the marked phones on excluded ground, which are in no other count
- * @param forgot a table had to evict phones that had lived for less than a carry
+ * @param forgot a table had to evict phones that were expected back, or had lived for less than a
+ *     carry
  */
 public record ScanCounts(
     Map<Long, Run> runs,
@@ -55,8 +57,17 @@ public record ScanCounts(
    * @param missing the {@linkplain SenderCount#missing missing} phones of all
    */
   public record Ground(int group, TileCounts standing, TileCounts missing) {
-    static Ground sum(int group, List<Ground> some) {
-      return new Ground(group, tiles(some, Ground::standing), tiles(some, Ground::missing));
+    /** Adds up those of each group, in order of the groups. */
+    public static List<Ground> byGroup(List<Ground> some) {
+      return new TreeMap<>(Multimaps.asMap(Multimaps.index(some, Ground::group)))
+          .entrySet().stream()
+              .map(
+                  each ->
+                      new Ground(
+                          each.getKey(),
+                          tiles(each.getValue(), Ground::standing),
+                          tiles(each.getValue(), Ground::missing)))
+              .toList();
     }
   }
 
@@ -69,9 +80,7 @@ public record ScanCounts(
         by(some, ScanCounts::senders, SenderCount::sender).entrySet().stream()
             .map(each -> SenderCount.sum(each.getKey(), each.getValue()))
             .toList(),
-        by(some, ScanCounts::grounds, Ground::group).entrySet().stream()
-            .map(each -> Ground.sum(each.getKey(), each.getValue()))
-            .toList(),
+        Ground.byGroup(some.stream().flatMap(each -> each.grounds.stream()).toList()),
         tiles(some, ScanCounts::ranOut),
         tiles(some, ScanCounts::marked),
         tiles(some, ScanCounts::nameless),

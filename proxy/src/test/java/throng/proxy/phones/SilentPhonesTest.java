@@ -3,6 +3,7 @@ package throng.proxy.phones;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,10 +19,12 @@ import throng.model.Place;
 import throng.model.Rules;
 import throng.proxy.catalog.Geography;
 import throng.proxy.places.PlaceIndex;
+import throng.proxy.wire.Doubts;
+import throng.proxy.wire.Doubts.Doubt;
 import throng.proxy.wire.ProxyProtocol.Terms;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.SenderCount;
 
-/** What a scan remembers of one phone, whose source is failing. */
+/** What a scan remembers of one phone, whose sender vouches for nothing. */
 class SilentPhonesTest {
   private static final long PHONE = 7;
   private static final int SHARD = Shards.of(PHONE);
@@ -122,9 +125,22 @@ class SilentPhonesTest {
       Parcel parcel = new Parcel((long) SOURCE << Integer.SIZE, 0, SHARD, rows.bytes());
       parcels = List.of(HeldParcel.keep(parcel, pool.arena()));
     }
+    Doubts doubts =
+        new Doubts(
+            IntStream.of(failing).mapToObj(id -> new Doubt(id, Doubts.NEVER, 0, false)).toList());
     ScanContext context =
         new ScanContext(
-            new Terms(epoch++, rules, 1, Shedding.ALL, failing),
+            new Terms(
+                epoch++,
+                rules,
+                1,
+                Shedding.ALL,
+                failing,
+                false,
+                false,
+                Shedding.ALL,
+                doubts,
+                false),
             PARAMETERS.epochs(),
             new Geography(
                 rules,
@@ -137,6 +153,6 @@ class SilentPhonesTest {
     table = output.shards().get(0).table();
     return new Found(
         output.shards().get(0).phones(),
-        SourceCount.sum(SOURCE, output.sources()).absent().byTile().total());
+        output.counts().senders().stream().mapToLong(SenderCount::missing).sum());
   }
 }

@@ -1,4 +1,4 @@
-package throng.rivals.tables;
+package throng.proxy.phones;
 
 import com.google.common.collect.Lists;
 import java.nio.ByteBuffer;
@@ -6,9 +6,12 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.GeometryFactory;
 import throng.client.wire.CoarseFix;
@@ -26,10 +29,9 @@ import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.Rules;
 import throng.proxy.catalog.Geography;
-import throng.proxy.phones.HeldParcel;
-import throng.proxy.phones.PastShares;
-import throng.proxy.phones.ScanContext;
 import throng.proxy.places.PlaceIndex;
+import throng.proxy.wire.Doubts;
+import throng.proxy.wire.Doubts.Doubt;
 import throng.proxy.wire.ProxyProtocol.Terms;
 
 /** A seeded run of epochs for a few shards, in which all that a scan depends on keeps changing. */
@@ -50,6 +52,7 @@ final class RandomEpochs {
   private final List<Exclusion> exclusions = new ArrayList<>();
   private final Set<Integer> down = new TreeSet<>();
   private final Set<Integer> failing = new TreeSet<>();
+  private final Map<Integer, Long> through = new TreeMap<>();
 
   /** One epoch in so many has each kind of change. Calm runs let phones sleep for long. */
   private final int calm;
@@ -62,6 +65,7 @@ final class RandomEpochs {
   private int admitted = Shedding.ALL;
   private int leastBefore = Shedding.ALL;
   private boolean keepsShed;
+  private boolean evictsAll;
   private PastShares past = PastShares.NONE;
   private Geography geography;
   private int sequence;
@@ -114,6 +118,7 @@ final class RandomEpochs {
     }
     leastBefore = Math.min(Shedding.ALL, leastBefore + (random.nextInt(8) == 0 ? 3000 : 0));
     keepsShed ^= changes();
+    evictsAll = evictsAll ? random.nextInt(5) > 0 : changes();
     for (int source = 0; source < SOURCES; source++) {
       if (random.nextInt(40) == 0 && !down.remove(source)) {
         down.add(source);
@@ -124,17 +129,31 @@ final class RandomEpochs {
         failing.remove(source);
       }
     }
-    return context(admitted, failing);
+    IntStream.range(0, SOURCES).forEach(this::vouch);
+    return context(admitted, failing, through);
+  }
+
+  /** A sender that is down stands still, and others lag or vouch for nothing now and then. */
+  private void vouch(int sender) {
+    long now = epochs.startMillis(epoch);
+    if (down.contains(sender) && random.nextInt(calm) > 0) {
+      through.putIfAbsent(sender, pick(now, Doubts.NEVER));
+    } else if (random.nextInt(restless) == 0) {
+      through.put(sender, pick(Doubts.NEVER, now - pick(0, 15_000, 60_000, 900_000, 4_000_000)));
+    } else if (random.nextInt(calm) < 12) {
+      through.remove(sender);
+    }
   }
 
   /** The same epoch, perhaps before its share fell. */
   ScanContext earlierTerms() {
-    return context(Math.min(Shedding.ALL, admitted + pick(0, 500, Shedding.ALL)), failing);
+    return context(Math.min(Shedding.ALL, admitted + pick(0, 500, Shedding.ALL)), failing, through);
   }
 
   /** The same epoch under other terms. */
   ScanContext otherTerms() {
-    return context(pick(admitted, 5000), pick(failing, Set.of(0)));
+    return context(
+        pick(admitted, 5000), pick(failing, Set.of(0)), pick(through, Map.of(0, Doubts.NEVER)));
   }
 
   /** A shard's parcels of the epoch, in the order in which they come. Each call gives others. */
@@ -242,7 +261,10 @@ final class RandomEpochs {
     return new Rules(Rules.CURRENT, bounds, 50, 1, carry);
   }
 
-  private ScanContext context(int share, Set<Integer> faulty) {
+  private ScanContext context(int share, Set<Integer> faulty, Map<Integer, Long> vouched) {
+    List<Doubt> doubts = new ArrayList<>();
+    vouched.forEach(
+        (sender, time) -> doubts.add(new Doubt(sender, time, pick(0, 7), random.nextBoolean())));
     Terms terms =
         new Terms(
             epoch,
@@ -253,7 +275,8 @@ final class RandomEpochs {
             random.nextInt(150) == 0,
             keepsShed,
             Math.min(share, leastBefore),
-            throng.proxy.wire.Doubts.NONE);
+            new Doubts(doubts),
+            evictsAll);
     return new ScanContext(terms, epochs, geography, past);
   }
 

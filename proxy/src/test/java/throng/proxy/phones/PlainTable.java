@@ -1,0 +1,464 @@
+package throng.proxy.phones;
+
+import static throng.proxy.phones.Halves.high;
+import static throng.proxy.phones.PositionRule.EXCLUDED;
+import static throng.proxy.phones.PositionRule.HIDDEN;
+import static throng.proxy.phones.PositionRule.LEFT;
+import static throng.proxy.phones.PositionRule.NOWHERE;
+import static throng.proxy.phones.PositionRule.OUTSIDE;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import throng.client.Verdict;
+import throng.client.wire.CoarseFix;
+import throng.client.wire.Rows;
+import throng.client.wire.Shards;
+import throng.model.Epochs;
+import throng.proxy.phones.PlainCounts.Count;
+import throng.proxy.phones.PlainCounts.Ground;
+import throng.proxy.phones.PlainPhone.State;
+import throng.proxy.places.Visits;
+import throng.proxy.places.WatchedPhone;
+import throng.proxy.wire.CarrySteps;
+import throng.proxy.wire.SenderCount;
+
+/**
+ * One shard's table as a map, in Unix time. Every epoch goes through all its phones and counts them
+ * from nothing, so it has no alarm, short cut, undo log or running sum to get wrong.
+ */
+final class PlainTable {
+  private static final long HOUR = 3_600_000;
+  private static final int MOST_SECONDS = 4095;
+
+  private final int shard;
+  private final Map<Long, PlainPhone> phones = new HashMap<>();
+  private final Map<Long, long[]> watched = new HashMap<>();
+  private final Multiset<Sum> sums = HashMultiset.create();
+  private Visits visits = Visits.NONE;
+  private long lastEpoch = Epochs.NONE;
+
+  // Of the epoch in hand.
+  private ScanContext context;
+  private ScanWindow window;
+  private PositionRule positions;
+  private Visits.Step step;
+  private PlainCounts counts;
+  private int[] outcomes;
+  private long middle;
+  private long oldest;
+
+  private record Sum(int sender, long position) {}
+
+  private record Row(int number, int sender, long time, long position, int word, boolean mark) {}
+
+  PlainTable(int shard) {
+    this.shard = shard;
+  }
+
+  int size() {
+    return phones.size();
+  }
+
+  Visits visits() {
+    return visits;
+  }
+
+  /** Goes on to an epoch, and adds it to some counts. */
+  RowOutcomes scan(ScanContext next, List<HeldParcel> unsorted, PlainCounts into) {
+    context = next;
+    counts = into;
+    window = next.window();
+    positions = next.positions();
+    middle = next.epochs().referenceMillis(next.epoch());
+    oldest = middle + window.oldest();
+    step = next.stepFrom(visits);
+    step.startCounting();
+    List<HeldParcel> parcels = unsorted.stream().sorted(HeldParcel.ORDER).toList();
+    Map<Long, List<Row>> rows = read(parcels);
+    chooseEvicted();
+    if (lastEpoch != Epochs.NONE && next.epochs().referenceMillis(lastEpoch) < oldest - HOUR) {
+      phones.entrySet().removeIf(each -> rows.containsKey(each.getKey()) || !each.getValue().seen);
+      phones.values().forEach(phone -> phone.heardLongAgo(oldest - HOUR - 1));
+    }
+    sums.removeIf(sum -> through(sum.sender) > middle - HOUR);
+    phones.keySet().forEach(rank -> rows.putIfAbsent(rank, List.of()));
+    watched.keySet().forEach(rank -> rows.putIfAbsent(rank, List.of()));
+    rows.forEach(this::settle);
+    sums.forEach(sum -> counts.miss(sum.sender, positions.nearestTile(sum.position)));
+    visits = next.terms().forgetsVisitors() ? step.finish().afresh() : step.finish();
+    lastEpoch = next.epoch();
+    return new RowOutcomes(shard, parcels, outcomes);
+  }
+
+  private Map<Long, List<Row>> read(List<HeldParcel> parcels) {
+    outcomes = new int[parcels.stream().mapToInt(HeldParcel::size).sum()];
+    Map<Long, List<Row>> rows = new HashMap<>();
+    int number = 0;
+    for (HeldParcel parcel : parcels) {
+      counts.addRun(parcel);
+      for (int row = 0; row < parcel.size(); row++) {
+        read(parcel, row, number++, rows);
+      }
+    }
+    return rows;
+  }
+
+  private void read(HeldParcel parcel, int row, int number, Map<Long, List<Row>> rows) {
+    long phone = parcel.word(row, 0);
+    long position = HeldParcel.positionOf(parcel.word(row, 1));
+    long third = parcel.word(row, 2);
+    int word = HeldParcel.velocityOf(third);
+    long time = window.fromMiddle(parcel.time(row));
+    Verdict refusal = parcel.isReport(third) ? window.refusal(shard, phone, time) : null;
+    boolean fixless = position == Halves.pack(Rows.NO_POSITION, Rows.NO_FIX);
+    if (!parcel.isReport(third)) {
+      outcomes[number] = RowOutcomes.NO_REPORT;
+      time = Math.max(window.start(), Math.min(window.end(), time));
+    } else if (refusal != null) {
+      outcomes[number] = RowOutcomes.of(refusal);
+      time = 0;
+    } else if (high(position) == Rows.NO_POSITION) {
+      outcomes[number] = RowOutcomes.of(Verdict.INACCURATE);
+    }
+    long point = PositionRule.pointOf(position, word);
+    if (parcel.isNameless(third)) {
+      if (point == NOWHERE || positions.cellOf(point) >= 0) {
+        counts.add(Ground.NAMELESS, positions.nearestTile(point));
+      }
+    } else if (Shards.of(phone) == shard
+        && !window.sheds(HeldParcel.rank(phone))
+        && refusal != Verdict.OVERLOADED) {
+      boolean mark = fixless || refusal != null || !parcel.isReport(third);
+      rows.computeIfAbsent(HeldParcel.rank(phone), unused -> new ArrayList<>())
+          .add(new Row(number, parcel.senderOf(third), middle + time, position, word, mark));
+    }
+  }
+
+  /** It goes by the last table alone, and takes all of a priority or none. */
+  private void chooseEvicted() {
+    long then = context.epochs().referenceMillis(lastEpoch == Epochs.NONE ? 0 : lastEpoch);
+    TreeMap<Long, Integer> off = new TreeMap<>();
+    phones.values().stream()
+        .filter(PlainPhone::isOff)
+        .forEach(phone -> off.merge(phone.priority(then), 1, Integer::sum));
+    long room = 8 + phones.values().stream().filter(PlainPhone::stands).count() / 4;
+    while (!off.isEmpty() && room >= off.firstEntry().getValue()) {
+      room -= off.pollFirstEntry().getValue();
+    }
+    long cutoff = off.isEmpty() ? Long.MAX_VALUE : off.firstKey();
+    phones
+        .values()
+        .forEach(
+            phone -> phone.evicted = context.terms().evictsAll() || phone.priority(then) >= cutoff);
+  }
+
+  private long through(int sender) {
+    return context.terms().doubts().senders().stream()
+        .filter(doubt -> doubt.sender() == sender)
+        .mapToLong(doubt -> doubt.throughMillis())
+        .findAny()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private boolean isVouchedFor(PlainPhone phone) {
+    return through(phone.sender) >= phone.heard + middle - oldest;
+  }
+
+  private void settle(long rank, List<Row> rows) {
+    PlainPhone phone = phones.computeIfAbsent(rank, unused -> new PlainPhone());
+    phone.begin(second());
+    if (phone.state == State.MISSING && isVouchedFor(phone)) {
+      phone.state = State.OFF;
+    }
+    PlainPhone before = phone.copy();
+    takeAll(phone, before, rows);
+    boolean kept;
+    if (window.sheds(rank)) {
+      kept = context.terms().keepsShed() && before.stands() && phone.heard >= oldest;
+      missPlaces(rank, true, false);
+    } else if (phone.standsFrom >= oldest) {
+      kept = locate(rank, phone, before);
+    } else if (phone.heard >= oldest && (before.stands() || phone.reported())) {
+      kept = countRoughly(rank, phone, before);
+    } else {
+      kept = runOut(rank, phone);
+      missPlaces(rank, false, kept && phone.state == State.MISSING);
+    }
+    if (!kept) {
+      phones.remove(rank);
+    }
+  }
+
+  private long second() {
+    return context.epochs().startMillis(context.epoch()) / 1000;
+  }
+
+  private void takeAll(PlainPhone phone, PlainPhone before, List<Row> rows) {
+    Row coarse = null;
+    for (Row row : rows) {
+      if (row.mark) {
+        takeMark(phone, row);
+      } else {
+        if (!phone.reported()) {
+          noteReturn(phone, row);
+        }
+        coarse = take(phone, before, row, coarse);
+      }
+    }
+    if (coarse != null && coarse.time > phone.fixTime) {
+      takeCoarse(phone, coarse, Math.max(before.standsFrom, phone.fixTime) >= oldest);
+    }
+    if (before.state == State.UNKNOWN && phone.reported()) {
+      phone.youngUntil = (phone.firstReport >> 10) + ((middle - oldest) >> 10);
+    }
+    phone.keepOneNote();
+  }
+
+  private void takeMark(PlainPhone phone, Row row) {
+    long point = PositionRule.pointOf(row.position, row.word);
+    if (row.time <= phone.heard || (point != NOWHERE && positions.cellOf(point) == OUTSIDE)) {
+      return;
+    }
+    phone.markedUntil = Math.max(phone.markedUntil, second() + (row.time - oldest) / 1000 + 1);
+    phone.heard = Math.max(phone.heard, oldest - 1);
+    if (!phone.stands() && !phone.reported()) {
+      if (point != NOWHERE) {
+        phone.position = point;
+        phone.word =
+            point == row.position && CoarseFix.is(row.word) ? row.word & ~Renewal.EXTENDED : 0;
+      }
+      if (phone.state != State.MISSING) {
+        phone.state = State.OFF;
+        phone.sender = row.sender;
+      }
+    }
+  }
+
+  private void noteReturn(PlainPhone phone, Row row) {
+    int carry = (int) (middle - oldest) / 1000;
+    int heard = (int) (phone.heard - middle);
+    if (phone.stands() || phone.state == State.MISSING) {
+      counts.add(phone.sender, Count.SELDOM, phone.stands() && window.seldom(heard) ? 1 : 0);
+      phone.expectedSeconds = (int) (0.9 * (phone.expectedSeconds + carry)) - carry;
+    } else if (!phone.isMarked()) {
+      phone.newcomer = true;
+      if (phone.state != State.UNKNOWN) {
+        counts.addReturn(
+            phone.sender,
+            phone.state == State.SAMPLED ? 16 : 1,
+            CarrySteps.covering(-heard - window.length()),
+            window.epochsOut(heard));
+        long wait = 4 * (row.time - phone.heard) / 1000 - carry;
+        phone.expectedSeconds = (int) Math.min(MOST_SECONDS, Math.max(phone.expectedSeconds, wait));
+      }
+    }
+  }
+
+  /** Gives the coarse fix that wins so far. */
+  private Row take(PlainPhone phone, PlainPhone before, Row row, Row coarse) {
+    boolean poor = high(row.position) == Rows.NO_POSITION;
+    phone.firstReport = Math.min(phone.firstReport, row.time);
+    if (row.time > phone.heard) {
+      phone.heard = row.time;
+      phone.sender = row.sender;
+      phone.markedUntil = 0;
+      phone.rough = poor ? PositionRule.pointOf(row.position, row.word) : phone.rough;
+    }
+    if (poor) {
+      return coarse;
+    }
+    boolean wins = row.time > phone.standsFrom;
+    outcomes[row.number] = RowOutcomes.of(Verdict.DUPLICATE);
+    if (wins) {
+      phone.winner = row.number;
+      phone.standsFrom = row.time;
+    }
+    if (CoarseFix.is(row.word)) {
+      return wins ? row : coarse;
+    }
+    if (row.time > Math.max(phone.fixTime, before.standsFrom)) {
+      phone.fix(row.time, row.position, row.word & ~Renewal.EXTENDED);
+    }
+    return coarse;
+  }
+
+  private void takeCoarse(PlainPhone phone, Row row, boolean positionStands) {
+    int since = (int) (row.time - phone.fixTime);
+    switch (positionStands
+        ? Renewal.of(positions, phone.position, phone.word, since, row.position, row.word)
+        : Renewal.REPLACES) {
+      case EXTENDS -> phone.word |= Renewal.EXTENDED;
+      case CONFIRMS ->
+          phone.fix(
+              row.time,
+              Renewal.confirmedPosition(positions, phone.position, phone.word, since),
+              Renewal.confirmedWord(phone.word, row.word));
+      case REPLACES -> phone.fix(row.time, row.position, row.word);
+    }
+  }
+
+  private boolean locate(long rank, PlainPhone phone, PlainPhone before) {
+    phone.state = State.STANDS;
+    long cell = positions.cellOf(phone.position);
+    if (cell < 0) {
+      rule(phone, RowOutcomes.of(cell == EXCLUDED ? Verdict.EXCLUDED : Verdict.OUTSIDE));
+      if (cell == EXCLUDED) {
+        return exclude(rank, phone);
+      }
+      phone.position = LEFT;
+      missPlaces(rank, false, false);
+      return true;
+    }
+    int age = phone.fixTime < middle + window.start() ? (int) (middle - phone.fixTime) : 0;
+    long at = positions.at(rank, phone.position, phone.word, age);
+    long seenIn = positions.cellOf(at);
+    long key = positions.key(context.geography().motions(), rank, cell, seenIn, phone.word, age);
+    int tile = positions.grid().tileOfCell(seenIn);
+    rule(phone, tile);
+    counts.addCell(key);
+    if (PositionRule.inDoubt(phone.word, age)
+        || (phone.word & ~Renewal.EXTENDED) == Rows.NO_VELOCITY) {
+      counts.add(Ground.WITHOUT_VELOCITY, tile);
+    }
+    boolean near = step.isNear((int) at, high(at));
+    if (near || watched.containsKey(rank)) {
+      long[] words = watched.getOrDefault(rank, new long[] {WatchedPhone.unwatched(rank), 0, 0, 0});
+      step.see(words, 0, (int) at, high(at), !PhoneRule.isStill(key), phone.winner >= 0, near);
+      watch(rank, words);
+    }
+    return count(rank, phone, before, tile);
+  }
+
+  private void rule(PlainPhone phone, int outcome) {
+    if (phone.winner >= 0) {
+      outcomes[phone.winner] = outcome;
+    }
+  }
+
+  private boolean countRoughly(long rank, PlainPhone phone, PlainPhone before) {
+    phone.state = State.STANDS;
+    phone.fixTime = PlainPhone.NEVER;
+    if (phone.rough != NOWHERE || phone.position == LEFT) {
+      phone.position = phone.rough;
+    }
+    if (positions.cellOf(phone.position) == EXCLUDED) {
+      return exclude(rank, phone);
+    }
+    int tile = positions.nearestTile(phone.position);
+    counts.add(phone.sender, Count.UNPLACED, 1);
+    counts.add(Ground.UNPLACED, tile);
+    missPlaces(rank, false, false);
+    return count(rank, phone, before, tile);
+  }
+
+  private boolean exclude(long rank, PlainPhone phone) {
+    phone.position = HIDDEN;
+    counts.addExcluded(phone.sender, window.neverShed(rank));
+    if (watched.containsKey(rank)) {
+      step.remove(watched.get(rank), 0);
+      watch(rank, watched.get(rank));
+    }
+    return true;
+  }
+
+  private boolean count(long rank, PlainPhone phone, PlainPhone before, int tile) {
+    int sender = phone.sender;
+    phone.seen = true;
+    counts.stand(sender, tile);
+    if (window.neverShed(rank)) {
+      counts.add(sender, Count.NEVER_SHED, 1);
+      counts.add(sender, Count.LATELY, phone.heard >= middle - SenderCount.LATELY_MILLIS ? 1 : 0);
+    }
+    if (phone.reported()) {
+      counts.add(sender, Count.REPORTING, 1);
+      counts.add(sender, Count.NEWCOMERS, phone.newcomer ? 1 : 0);
+      if ((before.stands() || before.state == State.MISSING) && before.sender != sender) {
+        counts.add(sender, Count.GAINED, 1);
+        counts.add(before.sender, Count.DEPARTED, 1);
+      }
+    }
+    if (window.eases() && (!phone.reported() || phone.heard < middle + window.takenOfAllFrom())) {
+      counts.add(window.neverShed(rank) ? Ground.CARRIED_UNSHED : Ground.CARRIED_BACK, tile);
+    }
+    return true;
+  }
+
+  private boolean runOut(long rank, PlainPhone phone) {
+    if (phone.state == State.UNKNOWN || phone.position == LEFT) {
+      return false;
+    }
+    boolean stood = phone.stands();
+    phone.fixTime = PlainPhone.NEVER;
+    if (positions.cellOf(phone.position) == EXCLUDED) {
+      phone.state = State.OFF;
+      phone.fix(PlainPhone.NEVER, HIDDEN, 0);
+      counts.addHidden(phone.isMarked() ? 1 : 0);
+      return phone.isMarked();
+    }
+    phone.state = stood ? State.MISSING : phone.state;
+    int tile = tileOf(rank, phone);
+    if (phone.isMarked()) {
+      counts.mark(phone.sender, tile);
+      phone.seen = false;
+      return true;
+    }
+    boolean tooOld = phone.heard < oldest - HOUR;
+    boolean expected =
+        phone.expectedSeconds > 0 && phone.heard + 1000L * phone.expectedSeconds > oldest;
+    if (phone.state != State.MISSING) {
+      return !tooOld && switchOff(rank, phone, expected, tile);
+    }
+    counts.add(phone.sender, Count.RAN_OUT, stood ? 1 : 0);
+    if (tooOld) {
+      sums.add(new Sum(phone.sender, positions.middleOf(tile)));
+      return false;
+    }
+    phone.seen = true;
+    counts.miss(phone.sender, tile);
+    if (expected && isVouchedFor(phone)) {
+      counts.lapse(phone.sender, tile);
+    }
+    return true;
+  }
+
+  private boolean switchOff(long rank, PlainPhone phone, boolean expected, int tile) {
+    if (phone.evicted && phone.state == State.OFF) {
+      phone.state = State.SAMPLED;
+      counts.addForgotten(expected || phone.isYoung());
+    }
+    if (phone.state == State.SAMPLED && (context.terms().evictsAll() || rank % 16 != 0)) {
+      return false;
+    }
+    if (expected) {
+      counts.lapse(phone.sender, tile);
+    } else {
+      phone.expectedSeconds = 0;
+      phone.fix(PlainPhone.NEVER, NOWHERE, 0);
+    }
+    return true;
+  }
+
+  private int tileOf(long rank, PlainPhone phone) {
+    if (positions.cellOf(phone.position) < 0) {
+      return positions.nearestTile(phone.position);
+    }
+    long at = positions.at(rank, phone.position, phone.word, 0);
+    return positions.grid().tileOfCell(positions.cellOf(at));
+  }
+
+  private void missPlaces(long rank, boolean shed, boolean awaited) {
+    if (watched.containsKey(rank)) {
+      step.miss(watched.get(rank), 0, shed, awaited);
+      watch(rank, watched.get(rank));
+    }
+  }
+
+  private void watch(long rank, long[] words) {
+    watched.compute(rank, (key, old) -> WatchedPhone.watched(words[0]) == 0 ? null : words);
+  }
+}
