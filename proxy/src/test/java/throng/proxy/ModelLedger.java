@@ -90,7 +90,7 @@ public final class ModelLedger {
           && release.decision().manifest().previous() == decided
           && release.decision().epoch() < before) {
         decided = release.decision().epoch();
-        for (SourceState source : release.decision().memory().sources()) {
+        for (SourceState source : release.decision().memory().states()) {
           source.failures().forEach(failure -> rules.add(failure.rule()));
         }
       }

@@ -84,4 +84,10 @@ public record Account(
     tiles = List.copyOf(tiles);
     refusedPhones = List.copyOf(refusedPhones);
   }
+
+  public List<Span> stretches() { return times == null ? List.of() : List.of(times); }
+
+  public long nameless() { return skipped; }
+
+  public boolean gap() { return false; }
 }

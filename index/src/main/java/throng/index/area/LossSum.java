@@ -15,6 +15,9 @@ final class LossSum {
   /** The smallest area whose coverage is promised. A smaller one may be off by as many phones. */
   private static final double FEWEST_PHONES = 8_000;
 
+  /** Where areas are bounded, a coverage is given only if it is surely this near. */
+  private static final double MOST_ERROR = 0.05;
+
   /** A loss counts as lower or higher than another's only beyond so many deviations of noise. */
   private static final double CLEAR = 3;
 
@@ -23,7 +26,12 @@ final class LossSum {
    * @param noise the deviation of its phones that the holdback causes
    * @param spread the deviation of the loss within it, as far as the proxies saw
    */
-  private record Piece(double phones, double inside, double loss, double noise, double spread) {}
+  private record Piece(double phones, double inside, double loss, double noise, double spread) {
+    /** A few phones are always missing, all over. So are the differences of noisy numbers. */
+    boolean isUneven() {
+      return spread > 0 || (loss > Completeness.MOST_MISSING && loss * phones > CLEAR * noise);
+    }
+  }
 
   private final double noise;
   private final List<Piece> pieces = new ArrayList<>();
@@ -92,5 +100,42 @@ final class LossSum {
       variance += each.phones * each.phones * each.inside * (1 - each.inside) * spread;
     }
     return Math.sqrt(variance) > MOST_DOUBT * Math.max(FEWEST_PHONES, phones);
+  }
+
+  /**
+   * The area's coverage, wherever the missing phones are in the patches that it cuts. The counted
+   * phones of those may all be outside it, so only whole patches can make up for a loss.
+   */
+  Coverage bounded(Completeness epoch) {
+    double inWhole = 0;
+    double surely = 0;
+    double perhaps = 0;
+    double evenly = 0;
+    for (Piece each : pieces) {
+      double lost = each.phones * each.loss;
+      if (each.inside == 1) {
+        inWhole += each.phones;
+        surely += lost;
+      } else if (each.isUneven()) {
+        perhaps += lost;
+      } else {
+        evenly += each.inside * lost;
+      }
+    }
+    double counted = phones - missing;
+    double least = share(surely + evenly, counted);
+    double most = share(surely + evenly + perhaps, counted);
+    boolean tooMany = surely + perhaps > Completeness.MOST_MISSING * (inWhole + perhaps);
+    State state = tooMany ? worst().worse(State.SHORT) : worst();
+    // An area that has no counted phones has lost all that it had, however many that is.
+    double loss = counted < 1 ? loss() : (least + most) / 2;
+    Coverage coverage = epoch.of(state, loss);
+    return coverage.isIncomplete() && counted >= 1 && most - least > 2 * MOST_ERROR
+        ? Coverage.incomplete(Double.NaN)
+        : coverage;
+  }
+
+  private static double share(double some, double others) {
+    return some / Math.max(1, some + others);
   }
 }

@@ -51,6 +51,9 @@ public final class PatchCover {
         epoch.whole(),
         List.of(epoch.districts(), epoch.squares(), epoch.tiles()),
         sum);
+    if (epoch.bounded()) {
+      return sum.bounded(epoch);
+    }
     Coverage coverage = epoch.of(sum.worst(), sum.loss());
     return coverage.isIncomplete() && sum.isInDoubt() ? Coverage.incomplete(Double.NaN) : coverage;
   }

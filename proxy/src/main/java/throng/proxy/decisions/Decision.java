@@ -1,5 +1,7 @@
 package throng.proxy.decisions;
 
+import throng.proxy.wire.Doubts;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +23,7 @@ import throng.proxy.sources.SourceMemory;
  * @param denseTiles the tiles with k or more phones, rising
  * @param forgotVisitors whether named places count their visitors afresh from this epoch
  * @param keptShed whether the tables kept the phones that were shed
+ * @param doubts those of its scan's terms; null if there were none
  * @param memory null but in the newest decision, and if an earlier release made that
  */
 public record Decision(
@@ -32,7 +35,8 @@ public record Decision(
     ImmutableIntArray denseTiles,
     boolean forgotVisitors,
     boolean keptShed,
-    @Nullable SourceMemory memory) {
+    @Nullable SourceMemory memory,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Doubts doubts) {
   /** The digest of no parcels, and the name of no table. */
   public static final long NONE = 0;
 
@@ -63,9 +67,7 @@ public record Decision(
         before.failing(),
         memory.failing(),
         ImmutableIntArray.of(),
-        false,
-        false,
-        memory);
+        false, false, memory, null);
   }
 
   /** Without its memory, which only the next epoch's sealer needs. */
@@ -83,8 +85,7 @@ public record Decision(
         failing,
         denseTiles,
         forgotVisitors,
-        keptShed,
-        memory);
+        keptShed, memory, doubts);
   }
 
   Decision withClosed(Set<Integer> sources) {
@@ -105,8 +106,7 @@ public record Decision(
         failing,
         denseTiles,
         forgotVisitors,
-        keptShed,
-        other);
+        keptShed, other, doubts);
   }
 
   /** The share of phones that the epoch took, of {@link Shedding#ALL}. */

@@ -1,5 +1,9 @@
 package throng.proxy.sealing;
 
+import throng.proxy.wire.TileCounts;
+import throng.proxy.wire.SenderCount;
+import throng.proxy.wire.ScanCounts;
+import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -91,8 +95,7 @@ record EpochDraft(
         forgetsVisitors,
         keepsShed,
         leastAdmitted(),
-        Doubts.NONE,
-        false);
+before.sources().doubts(), false);
   }
 
   /** Whether all that was reported in the last epoch with reports still stands in some epoch. */
@@ -112,9 +115,13 @@ record EpochDraft(
 
   /** Holds the sources to their rule. */
   Judgement judge(
-      Collection<Inventory> inventories, List<SourceCount> counts, Tally tally, Holdback holdback) {
-    Terms terms = terms();
-    Rules rules = terms.rules();
+      Collection<Inventory> inventories,
+      ScanCounts counts,
+      TileCounts present,
+      long stored,
+      Tally tally,
+      Holdback holdback) {
+    Rules rules = rules();
     EpochFacts facts =
         new EpochFacts(
             epoch,
@@ -123,19 +130,21 @@ record EpochDraft(
             rules,
             catalog,
             admitted,
-            terms.leastAdmitted(),
+            leastAdmitted(),
             keepsShed,
             inventories.stream().map(Inventory::sources).toList(),
             counts,
-            false,
+            Maps.uniqueIndex(counts.senders(), SenderCount::sender),
+            present,
+            stored,
             tally);
     SourceNoise noise = new SourceNoise(holdback, rules.k(), epoch);
-    return new Judgement(before.sources(), facts, new Patches(parameters.grid(rules), noise));
+    return Judgement.of(before.sources(), facts, new Patches(parameters.grid(rules), noise));
   }
 
   Release gap(Collection<Inventory> inventories) {
     // A gap counts no phones, and tells storage nothing of its sources.
-    SourceMemory memory = judge(inventories, List.of(), Tally.GAP, Holdback.NONE).memory();
+    SourceMemory memory = judge(inventories, ScanCounts.NONE, TileCounts.NONE, 0, Tally.GAP, Holdback.NONE).memory();
     Manifest manifest = manifest(Map.of(), EpochTotals.V2.ofGap(rules()));
     return new Release(Decision.gap(manifest, before, memory), List.of());
   }

@@ -1,5 +1,6 @@
 package throng.proxy.sources;
 
+import throng.proxy.wire.SenderCount;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -48,7 +49,7 @@ public record Absences(long carryMillis, List<Minute> minutes, List<Double> bySt
         carry == carryMillis ? byStep : NONE.byStep);
   }
 
-  Absences plus(EpochFacts facts, SourceCount count) {
+  Absences plus(EpochFacts facts, SenderCount count) {
     List<Minute> all = new ArrayList<>(minutes);
     boolean begun = !all.isEmpty() && all.get(all.size() - 1).number == minute(facts);
     Minute last = begun ? all.remove(all.size() - 1) : new Minute(minute(facts), 0, 0, 0, 0);
@@ -62,7 +63,7 @@ public record Absences(long carryMillis, List<Minute> minutes, List<Double> bySt
     double left = 1 - (double) facts.epochMillis() / (MINUTES * MINUTE_MILLIS);
     List<Double> steps =
         IntStream.range(0, CarrySteps.COUNT)
-            .mapToObj(step -> left * byStep.get(step) + count.absentByStep()[step])
+            .mapToObj(step -> left * byStep.get(step) + count.absentEpochs(step))
             .toList();
     return new Absences(carryMillis, all, steps);
   }

@@ -54,11 +54,9 @@ final class PatchSums {
     }
   }
 
-  /** Drops the other patches, and leaves their parents as they are. */
-  void retain(Predicate<PatchId> kept) {
-    for (PatchLevel level : PatchLevel.values()) {
-      at(level).keySet().removeIf((int id) -> !kept.test(new PatchId(level, id)));
-    }
+  /** Adds to one patch, and leaves its parents as they are. */
+  void addTo(PatchId key, double phones) {
+    at(key.level()).addTo(key.id(), phones);
   }
 
   private Int2DoubleOpenHashMap at(PatchLevel level) {

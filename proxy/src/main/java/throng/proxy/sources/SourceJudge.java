@@ -1,302 +1,470 @@
 package throng.proxy.sources;
 
-import com.google.common.math.LongMath;
-import java.util.Collection;
+import static throng.model.Completeness.MOST_MISSING;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
-import throng.client.wire.Shedding;
-import throng.model.Completeness;
-import throng.model.Parameters;
+import throng.client.wire.Account.Span;
+import throng.client.wire.Origin;
+import throng.model.Completeness.State;
 import throng.model.SourceRule;
 import throng.model.SourceStatus.Failure;
+import throng.proxy.sources.Declarations.Accounts;
 import throng.proxy.sources.Declarations.Declared;
 import throng.proxy.sources.EpochFacts.Tally;
 import throng.proxy.sources.SourceNoise.Counted;
-import throng.proxy.wire.SourceCount;
-import throng.proxy.wire.SourceNews.Refusals;
+import throng.proxy.sources.SourceState.Marks;
+import throng.proxy.wire.Doubts;
+import throng.proxy.wire.SenderCount;
 
-/** Holds one source to each rule of {@code docs/coverage.md}, for one epoch. */
+/** Holds one source to the rule of {@code docs/coverage.md}, for one epoch. */
 final class SourceJudge {
   /** The share of phones that may be new, or out between two of their reports. */
-  static final double MOST_NOT_STANDING = 0.05;
+  private static final double MOST_NOT_STANDING = 0.05;
 
-  /** The share of an epoch's phones that may be counted only in a later one, for being late. */
-  private static final double MOST_LATE = 0.02;
+  /** The usual share of phones that run out is the median of so many epochs. */
+  private static final int USUAL_EPOCHS = 31;
 
-  private final Subject subject;
+  private static final double MILLION = 1e6;
+
+  /** A decision keeps so many of a source's senders. */
+  private static final int MAX_SENDERS = 2 * Origin.MAX_PARTS;
+
+  final Subject subject;
+  final List<SenderJudge> senders;
+
+  /** What holds in all its area, since nobody knows where the phones are that it may lack. */
+  State state = State.COMPLETE;
+
   private final EpochFacts facts;
   private final SourceState before;
-  private final SourceCount count;
-  private final Findings findings;
+  private final SenderCount count;
+  private final Accounts accounts;
+  private final long end;
+  private final List<Failure> failures = new ArrayList<>();
+  private @Nullable Rhythm rhythm;
+  private @Nullable SourceRule held;
+  private long heldThrough;
+  private long unheardSince;
+  private boolean restored;
+  private long undeclaredThrough;
+  private List<Integer> runOuts;
+  private Absences absences;
+  private Fall.@Nullable Usual usual;
 
-  final List<Part> parts;
-  final @Nullable Rhythm rhythm;
-  final @Nullable Interruption interruption;
-  final Absences absences;
-  final LostRows lost;
-  final Attrition attrition;
-  final long undeclaredThrough;
-  final @Nullable Opening opening;
-  final Fall.@Nullable Usual usual;
-
-  SourceJudge(Subject subject) {
+  /**
+   * @param burst in some tile, many phones have just run out at once
+   * @param emptied some tile has few phones but those that replaced senders left
+   * @param placedShare of all sources' nameless rows, the share that the tables could place
+   */
+  SourceJudge(
+      Subject subject, List<Sender> known, boolean burst, boolean emptied, double placedShare) {
     this.subject = subject;
     facts = subject.facts();
     before = subject.before();
     count = subject.count();
-    findings = new Findings(facts, before);
-    judgeProxies();
-    lost = judgeLostRows();
-    parts = new PartsJudge(subject, findings).judge();
-    rhythm = judgeFlow();
-    opening = Opening.judge(subject, findings, parts, rhythm);
-    judgeRows();
-    attrition = before.attrition().judge(subject, findings, lost.suspect(facts, before.phones()));
-    interruption = judgeInterruption();
-    judgePhones();
-    absences = judgeAbsences();
-    undeclaredThrough = judgeDeclaring();
-    usual = new Fall(subject, findings).judge();
-    if (findings.settling() && findings.failures().stream().noneMatch(SourceState::isFault)) {
-      findings.fail(whole(SourceRule.SETTLING, Double.NaN));
+    accounts = subject.declared().all();
+    end = facts.endMillis();
+    held = before.marks().held();
+    heldThrough = before.marks().heldThrough();
+    runOuts = before.runOuts();
+    absences = before.absences();
+    senders = listen(known, burst);
+    if (!facts.gap()) {
+      settle(emptied);
     }
+    vouch();
+    judgeUnheard();
+    judgeUnknown(placedShare);
+    judgeDeclaring();
+    judgeStatistics();
   }
 
-  Findings findings() {
-    return findings;
-  }
-
-  private void judgeProxies() {
-    if (facts.shed()) {
-      findings.fail(whole(SourceRule.SHED, Double.NaN));
-    }
-    if (facts.admitted() < Shedding.ALL) {
-      findings.suspect(whole(SourceRule.SHED, Double.NaN), before.phones());
-    }
-    if (facts.tally() == Tally.TABLE_LOST && before.rhythm() != null) {
-      findings.hold(whole(SourceRule.TABLE_LOST, Double.NaN));
-    }
-    // The phones that a shorter carry let run out have yet to report again.
-    if (facts.rules().carryMillis() > before.absences().carryMillis()
-        && before.rhythm() != null
-        && Boolean.FALSE.equals(before.complete())) {
-      findings.settle();
-    }
-    long stood = count.phones() + count.ranOut();
-    if (facts.rules().carryMillis() < before.absences().carryMillis()
-        && subject.over(Counted.RAN_OUT, count.ranOut(), Completeness.MOST_MISSING, stood)) {
-      findings.hold(whole(SourceRule.CARRY_TOO_SHORT, (double) count.ranOut() / stood));
-    }
-  }
-
-  private LostRows judgeLostRows() {
+  private List<SenderJudge> listen(List<Sender> known, boolean burst) {
     Declarations declared = subject.declared();
-    long missed = declared.lost(count);
-    LostRows lately = before.lost().plus(facts, declared.due(), missed, declared.sentAgain());
-    if (subject.beyondSlack(Counted.LOST, missed, declared.due()) > 0) {
-      lately = lately.lastingThrough(facts.heldThrough());
+    Map<Integer, SenderJudge> all = new TreeMap<>();
+    known.forEach(each -> all.put(each.id(), new SenderJudge(subject, each, false)));
+    Stream.concat(declared.senders().stream(), Stream.of(subject.number()))
+        .filter(id -> !all.containsKey(id) && !stretches(id).isEmpty())
+        .forEach(
+            id ->
+                all.put(
+                    id,
+                    new SenderJudge(
+                        subject, SenderJudge.born(id, declared.of(id), stretches(id)), true)));
+    List<Span> together = new ArrayList<>();
+    all.forEach(
+        (id, each) -> {
+          List<Span> own = stretches(id);
+          each.listen(own);
+          each.rhythm = burst ? each.rhythm.confirmed() : each.rhythm;
+          together.addAll(own);
+        });
+    Rhythm stream = before.rhythm();
+    if (stream == null && !together.isEmpty()) {
+      stream = Rhythm.startingAt(together.stream().mapToLong(Span::first).min().orElseThrow());
     }
-    long phones = Math.max(before.phones(), count.phones());
-    if (lately.through() >= facts.epoch() && lately.share() > Subject.SLACK) {
-      // While tables fill, a lost row's phone may be in none, and so can't be seen to run out.
-      long unseen = findings.settling() || before.rhythm() == null ? missed : 0;
-      findings.interrupt(
-          new Interruption(whole(SourceRule.LOST, lately.share()), facts.epoch(), phones, unseen));
-    }
-    // A request that never reached this side declares nothing here either.
-    boolean unheard =
-        declared.turnedAway()
-            || (facts.tally() == Tally.IN_DOUBT
-                && before.parts().stream().anyMatch(Part::requests));
-    if (unheard && findings.miss((double) facts.epochMillis())) {
-      findings.interrupt(
-          new Interruption(whole(SourceRule.LOST, Double.NaN), facts.heldThrough(), phones, 0));
-    } else if (unheard) {
-      findings.suspect(whole(SourceRule.LOST, Double.NaN), phones);
-    }
-    return lately;
-  }
-
-  private @Nullable Rhythm judgeFlow() {
-    FlowRules flow = new FlowRules(subject, findings);
-    Rhythm last = before.rhythm();
-    Optional<Rhythm> came =
-        Arrivals.of(subject.declared().all(), last, false, count, facts).map(Arrivals::rhythm);
-    Rhythm now = came.orElse(last);
-    if (now == null) {
-      findings.fail(whole(SourceRule.SILENT, Double.NaN));
-      return null;
-    }
-    if (last == null) {
-      findings.settle();
-    } else if (came.isPresent()) {
-      flow.judgeHole(
-          last, now.last().holeMillis(), now.last().silenceMillis(), Failure.WHOLE, true);
-    }
-    if (parts.isEmpty() || !parts.stream().allMatch(Part::ended)) {
-      flow.judgeSilence(now, Failure.WHOLE, true);
-    }
-    return now;
-  }
-
-  private void judgeRows() {
-    Collection<Refusals> refusals = subject.declared().refusals();
-    for (Refusals each : refusals) {
-      int part = each.part().named() ? (int) each.part().id() : Failure.WHOLE;
-      failBeyondSlack(SourceRule.REFUSED, part, Counted.REFUSED, each.refused(), each.received());
-    }
-    long refused = refusals.stream().mapToLong(Refusals::refused).reduce(0, LongMath::saturatedAdd);
-    failBeyondSlack(
-        SourceRule.REFUSED,
-        Failure.WHOLE,
-        Counted.REFUSED,
-        refused,
-        refusals.stream().mapToLong(Refusals::received).reduce(0, LongMath::saturatedAdd));
-    // Refusals are in the proxies' memory alone, and a rolling restart fits into a long carry.
-    if (Parameters.isLongCarry(facts.rules().carryMillis())
-        && findings.fails(SourceRule.REFUSED)
-        && subject.declared().refusedShare() > Subject.SLACK) {
-      findings.interrupt(
-          new Interruption(
-              whole(SourceRule.REFUSED, Double.NaN), facts.heldThrough(), count.phones(), 0));
-    } else if (subject.declared().refusedShare() > Subject.SLACK
-        && subject.over(Counted.REFUSED, refused, Subject.SLACK, count.phones())) {
-      findings.suspect(whole(SourceRule.REFUSED, Double.NaN), count.phones());
-    }
-    List<Declared> entries = subject.declared().all();
-    failBeyondSlack(
-        SourceRule.DELAYED,
-        Failure.WHOLE,
-        Counted.DELAYED,
-        Declared.sum(entries, Account::delayed),
-        Declared.sum(entries, Account::received));
-  }
-
-  private void failBeyondSlack(SourceRule rule, int part, Counted kind, long some, long all) {
-    double share = subject.beyondSlack(kind, some, all);
-    if (share > 0) {
-      findings.fail(new Failure(rule, part, share));
-    }
-  }
-
-  private @Nullable Interruption judgeInterruption() {
-    Interruption earlier = before.interruption();
-    Interruption now = findings.interruption();
-    if (now == null && earlier != null && earlier.through() >= facts.epoch()) {
-      now = earlier;
-    } else if (now != null && earlier != null) {
-      if (earlier.over() && keepsOut(earlier)) {
-        // Of the phones that it kept out, the next inherits only those that are not back.
-        findings.settleThrough(earlier.through());
-        now = now.plus(stillOut());
-      } else if (!earlier.over() || earlier.through() >= facts.epoch()) {
-        now = now.and(earlier);
+    if (stream != null) {
+      stream = stream.after(facts, together, rows(), subject.longestPause(), true);
+      // What a partition loses of phones that come through any, the others can't vouch for.
+      if (all.values().stream().anyMatch(each -> each.shares() && (each.lost != null || stalled(each)))) {
+        stream = stream.losing(facts, facts.epochMillis(), end);
       }
-    } else if (now != null && before.marks().settlingThrough() >= facts.previous()) {
-      // Phones that an earlier fault kept out are not back, and can't run out again.
-      now = now.plus(stillOut());
+      rhythm = burst ? stream.confirmed() : stream;
     }
-    if (now == null) {
-      return null;
-    }
-    // While requests are lost, the phones that switch off stand for the new ones in those requests.
-    boolean past = findings.interruption() == null && now.mayBeResent() && !keepsOut(now);
-    long switchedOff = past && facts.keepsTrends() ? (long) before.attrition().mean() : 0;
-    now = now.plus(Math.max(-now.ranOut(), count.ranOut() - switchedOff));
-    if (keepsOut(now)) {
-      findings.fail(now.cause());
-    }
-    return now;
+    return List.copyOf(all.values());
   }
 
-  private long stillOut() {
-    Baseline then = before.baseline();
-    long absent = count.absent().byTile().total();
-    long fewer = then == null ? absent : then.phones() - then.moved() - subject.heldPhones();
-    return Math.max(0, Math.min(absent, fewer) - count.ranOut());
+  private static boolean stalled(SenderJudge partition) {
+    return !partition.wentOn
+        && !partition.forgotten()
+        && (partition.accounts.all().isEmpty() || partition.accounts.any(Account::awaited));
   }
 
-  private boolean keepsOut(Interruption some) {
-    return subject.over(Counted.RAN_OUT, some.ranOut(), Subject.SLACK, some.phones());
+  /** Feeds that name no sender state no times, so they are taken to flow while they bring phones. */
+  private List<Span> stretches(int sender) {
+    if (sender != subject.number()) {
+      return subject.declared().stretches(subject.declared().of(sender));
+    }
+    return facts.countOf(sender).reporting() == 0
+        ? List.of()
+        : List.of(new Span(facts.parameters().epochs().endMillis(facts.epoch() - 1), end));
   }
 
-  private void judgePhones() {
-    if (!facts.gap() && subject.heldWithExcluded() < subject.limits().minPhones()) {
-      findings.hold(whole(SourceRule.MIN_PHONES, Double.NaN));
-    }
-    long unplaced = count.unplaced().total();
-    if (subject.over(Counted.UNPLACED, unplaced, Completeness.MOST_MISSING, count.phones())) {
-      findings.fail(whole(SourceRule.UNPLACED, (double) unplaced / count.phones()));
-    }
-    long fixless = count.fixless().total();
-    if (subject.over(
-        Counted.FIXLESS, fixless, Completeness.MOST_MISSING, count.phones() + fixless)) {
-      findings.fail(whole(SourceRule.NO_FIX, subject.fixlessShare()));
-    }
-    // While tables fill for a known reason, new phones say nothing more.
-    if (findings.settling() || facts.leastAdmitted() < facts.admitted()) {
+  private void settle(boolean emptied) {
+    List<SenderJudge> running = those(each -> !each.silent());
+    ListMultimap<Long, SenderJudge> byName = Multimaps.index(running, each -> each.name.key());
+    List<SenderJudge> kept = those(each -> !each.forgotten());
+    kept.forEach(each -> each.count(byName.get(each.name.key())));
+    kept.forEach(
+        each ->
+            each.settle(
+                each.isOldId() ? running : byName.get(each.name.key()), emptied, running.isEmpty()));
+    // A few phones are not waited for. Many small senders together may be no few.
+    List<SenderJudge> over =
+        those(each -> !each.forgotten() && (each.closed || each.silence() > EpochFacts.HOUR_MILLIS));
+    long theirs = over.stream().mapToLong(SenderJudge::peakPhones).sum();
+    boolean few = subject.noise().shown(Counted.HEARD, subject.number(), theirs) == 0;
+    over.stream().filter(each -> few || (facts.replay() && each.closed)).forEach(SenderJudge::forget);
+  }
+
+  /** Works out up to when each sender's phones have switched off, and how many usually do. */
+  private void vouch() {
+    boolean doubted = rhythm != null && rhythm.throughMillis() == Doubts.NEVER;
+    List<SenderJudge> kept = those(each -> !each.forgotten());
+    kept.forEach(each -> each.throughMillis = doubted ? Doubts.NEVER : each.rhythm.throughMillis());
+    long least = kept.stream().mapToLong(each -> each.throughMillis).reduce(Long.MAX_VALUE, Math::min);
+    those(SenderJudge::forgotten).forEach(each -> each.throughMillis = least);
+    if (facts.gap()) {
       return;
     }
+    Predicate<SenderJudge> vouches =
+        each -> each.wentOn && each.throughMillis > end - 2 * facts.epochMillis();
+    double share = runOuts.stream().sorted().skip(runOuts.size() / 2).findFirst().orElse(0) / MILLION;
+    senders.forEach(each -> each.excused = each.forgotten() ? 0 : each.excused);
+    kept.forEach(each -> each.excuse(share, vouches.test(each)));
+    // A few idle senders, as of a topic with no keys, leave the others' word good.
+    long inDoubt = kept.stream().filter(vouches.negate()).mapToLong(each -> each.count.phones() + each.count.missing()).sum();
+    if (count.phones() > 0 && 2 * inDoubt <= count.phones() && !facts.shed()) {
+      List<SenderJudge> sound = kept.stream().filter(vouches).toList();
+      long ranOut = sum(sound, SenderCount::ranOut);
+      int now = (int) Math.min(MILLION, MILLION * (double) ranOut / (double) Math.max(1, sum(sound, SenderCount::phones)));
+      runOuts =
+          Stream.concat(runOuts.stream().skip(runOuts.size() < USUAL_EPOCHS ? 0 : 1), Stream.of(now))
+              .toList();
+    }
+  }
+
+  /** A part that a run states, and that has no sender, may have any phones. */
+  private void judgeUnheard() {
+    Set<List<Integer>> heard = new HashSet<>();
+    those(each -> !each.forgotten() || (each.name.log() != 0 && !each.accounts.all().isEmpty() && !each.accounts.any(Account::awaited)))
+        .forEach(each -> heard.add(List.of(each.name.log(), each.name.part())));
+    restored = false;
+    for (Declared each : accounts.all()) {
+      Account account = each.account();
+      List<Integer> part = List.of(each.run().origin().log(), account.part());
+      boolean forgotten = before.marks().restored() && account.used() && !heard.contains(part);
+      restored |= forgotten;
+      if (!account.awaited() && !forgotten && !each.run().origin().request()) {
+        heard.add(part);
+      }
+    }
+    restored |= before.marks().restored() && (accounts.all().isEmpty() || !before.listed() || young());
+    List<Integer> unheard =
+        accounts.all().stream()
+            .map(each -> each.run().origin())
+            .distinct()
+            .flatMap(origin -> IntStream.range(0, origin.parts()).mapToObj(part -> List.of(origin.log(), part)))
+            .filter(part -> !heard.contains(part))
+            .map(part -> part.get(1))
+            .toList();
+    long since = before.marks().unheardSince();
+    boolean open = !unheard.isEmpty() || (since > 0 && accounts.all().isEmpty());
+    unheardSince = !open ? 0 : since > 0 ? since : end - facts.epochMillis() / 2;
+    // A part that is added to a running source has max-delay to start in.
+    if (!namesNoSenders() && (end > unheardSince + subject.longestPause() || young())) {
+      unheard.forEach(part -> failEverywhere(new Failure(SourceRule.SILENT, part, Double.NaN)));
+    }
+  }
+
+  private boolean young() {
+    return senders.stream().noneMatch(SenderJudge::established);
+  }
+
+  private boolean namesNoSenders() {
+    return senders.stream().anyMatch(each -> each.isOldId() && each.wentOn);
+  }
+
+  /** The ways in which it may lack phones that no table has. */
+  private void judgeUnknown(double placedShare) {
+    if (rhythm == null && before.listed()) {
+      failEverywhere(SourceRule.SILENT, Double.NaN);
+    }
+    for (SenderJudge each : those(each -> !each.forgotten())) {
+      if (each.blind()) {
+        failEverywhere(new Failure(each.away ? SourceRule.SILENT : SourceRule.TABLE_LOST, each.away ? each.name.part() : Failure.WHOLE, Double.NaN));
+      } else if (each.filling()) {
+        failEverywhere(SourceRule.SETTLING, Double.NaN);
+      }
+    }
+    long carry = before.absences().carryMillis();
+    long stood = count.phones() + count.ranOut();
+    if (facts.tally() == Tally.TABLE_LOST && before.phones() > 0) {
+      hold(SourceRule.TABLE_LOST);
+    } else if (facts.carryMillis() < carry && subject.over(Counted.RAN_OUT, (double) count.ranOut(), MOST_MISSING, (double) stood)) {
+      hold(SourceRule.CARRY_TOO_SHORT);
+    } else if (facts.carryMillis() > carry && carry > 0 && Boolean.FALSE.equals(before.complete())) {
+      // The phones that a shorter carry let run out have yet to report again.
+      hold(SourceRule.SETTLING);
+    } else if (those(each -> !each.forgotten()).size() > MAX_SENDERS) {
+      hold(SourceRule.TABLE_LOST);
+    }
+    held = end <= heldThrough ? held : null;
+    if (held != null) {
+      failEverywhere(held, Double.NaN);
+    }
+    double nameless = (double) accounts.sum(Account::nameless) * (1 - placedShare);
+    if (subject.over(Counted.REFUSED, nameless, Subject.SLACK, (double) rows())) {
+      failEverywhere(SourceRule.REFUSED, Math.min(1, nameless / (double) Math.max(1, rows())));
+    }
+    if (subject.over(Counted.FIXLESS, (double) count.nowhere(), MOST_MISSING, (double) count.phones())) {
+      failEverywhere(causeOfMarks(), shareOfPhones(count.nowhere()));
+    }
+    if (!facts.gap() && subject.heldWithExcluded() < subject.limits().minPhones()) {
+      failEverywhere(SourceRule.MIN_PHONES, Double.NaN);
+    }
+  }
+
+  private void hold(SourceRule rule) {
+    held = rule;
+    heldThrough = end + (facts.carryEpochs() - 1) * facts.epochMillis();
+  }
+
+  private void judgeDeclaring() {
+    undeclaredThrough = before.marks().undeclaredThrough();
+    if (accounts.undeclared()) {
+      // A stray request is soon forgotten. Each further epoch of them adds one, up to a carry.
+      long least = end + Math.min(facts.carryMillis(), EpochFacts.WATCH_MILLIS);
+      long more = undeclaredThrough + 2 * facts.epochMillis();
+      undeclaredThrough = Math.min(end + facts.carryMillis(), Math.max(least, more));
+    }
+    if (undeclared()) {
+      failures.add(new Failure(SourceRule.UNDECLARED, Failure.WHOLE, Double.NaN));
+    }
+    if (namesNoSenders()) {
+      failEverywhere(SourceRule.OUTDATED, Double.NaN);
+    }
+  }
+
+  /** These can only take {@code true} away. */
+  private void judgeStatistics() {
+    boolean faulty = state.compareTo(State.SHORT) >= 0 || (double) absent() > MOST_MISSING * (double) count.phones();
+    if (facts.shed()) {
+      failures.add(new Failure(SourceRule.SHED, Failure.WHOLE, Double.NaN));
+    }
+    boolean welcomed = wereLeftOut(count.newcomers());
     if (count.reporting() == 0) {
       before.failures().stream()
-          .filter(each -> each.rule() == SourceRule.NOT_STANDING)
-          .forEach(findings::fail);
-    } else if (subject.over(
-            Counted.NEWCOMERS, count.newcomers(), MOST_NOT_STANDING, count.reporting())
-        && !subject.wereLeftOut(count.newcomers())) {
-      findings.fail(whole(SourceRule.NOT_STANDING, (double) count.newcomers() / count.reporting()));
-    } else if (!facts.shed()
-        && subject.over(Counted.LATE, count.lateEpochs(), MOST_LATE, count.phones())) {
-      // Under shedding they are a surge's stragglers, and no sign that the source has a fault.
-      findings.fail(whole(SourceRule.DELAYED, Double.NaN));
+          .filter(each -> each.rule() == SourceRule.NOT_STANDING && count.phones() > 0)
+          .forEach(this::failEverywhere);
+    } else if (state != State.UNKNOWN
+        && facts.leastAdmitted() == facts.admitted()
+        && !welcomed
+        && subject.over(Counted.NEWCOMERS, (double) count.newcomers(), MOST_NOT_STANDING, (double) count.reporting())) {
+      failEverywhere(SourceRule.NOT_STANDING, (double) count.newcomers() / (double) count.reporting());
     }
-  }
-
-  /** Phones that come back from a fault say nothing of how often they report. */
-  private Absences judgeAbsences() {
-    Absences all = before.absences().at(facts);
-    if (!facts.gap()
-        && !findings.faulty()
-        && interruption == null
-        && !before.troubled()
-        && !before.awaitsPhones()
-        && !subject.wereLeftOut(count.returned())
-        && !subject.wereRefused(count.returned())) {
-      all = all.plus(facts, count);
+    absences = absences.at(facts);
+    // Phones that come back from a fault say nothing of how often they report.
+    if (!facts.gap() && !faulty && !before.faulty() && !facts.shed() && !wereLeftOut(count.returned())) {
+      absences = absences.plus(facts, count);
     }
-    all.windows()
-        .filter(
-            some ->
-                subject.over(
-                    Counted.OUT,
-                    Math.round(some.out()),
-                    MOST_NOT_STANDING,
-                    Math.round(some.phones())))
+    absences
+        .windows()
+        .filter(some -> subject.over(Counted.OUT, some.out(), MOST_NOT_STANDING, some.phones()))
         .mapToDouble(some -> some.out() / some.phones())
         .max()
-        .ifPresent(share -> findings.fail(whole(SourceRule.CARRY_TOO_SHORT, share)));
-    return all;
+        .ifPresent(share -> failEverywhere(SourceRule.CARRY_TOO_SHORT, share));
+    Fall fall = new Fall(subject, faulty || facts.shed());
+    usual = facts.replay() && senders.stream().anyMatch(each -> each.closed) ? null : fall.usual;
+    if (usual != null && fall.fallen) {
+      failEverywhere(SourceRule.FALLEN, Double.NaN);
+    }
   }
 
-  private long judgeDeclaring() {
-    boolean mute =
-        subject.declared().withRows().stream().anyMatch(each -> !each.run().origin().declared());
-    long through = before.marks().undeclaredThrough();
-    if (mute) {
-      // A stray request is soon forgotten. Each further epoch of them adds one, up to a carry.
-      through =
-          Math.min(
-              facts.heldThrough(), Math.max(through + 2, facts.epoch() + facts.probationEpochs()));
-    }
-    if (through >= facts.epoch()) {
-      findings.fail(whole(SourceRule.UNDECLARED, Double.NaN));
-    }
-    return through;
+  /** Whether so many fewer rows are left out than of late that some new phones are theirs. */
+  private boolean wereLeftOut(long phones) {
+    double usually = (double) before.marks().leftOut();
+    double fewer = usually - (double) accounts.sum(Account::leftOut);
+    double chance = 3 * Math.sqrt(usually);
+    return fewer > chance && fewer + chance >= (double) phones;
   }
 
-  private static Failure whole(SourceRule rule, double share) {
-    return new Failure(rule, Failure.WHOLE, share);
+  private void failEverywhere(SourceRule rule, double share) {
+    failEverywhere(new Failure(rule, Failure.WHOLE, share));
+  }
+
+  private void failEverywhere(Failure failure) {
+    failures.add(failure);
+    state = state.worse(failure.rule().onlyDoubts() ? State.FALLEN : State.UNKNOWN);
+  }
+
+  /** Adds a rule that only the sums over all sources show it to break. */
+  void blame(SourceRule rule, double share) {
+    failures.add(new Failure(rule, Failure.WHOLE, share));
+  }
+
+  /**
+   * Names the causes of its missing phones, if they matter.
+   *
+   * @param somewhere some area has too many missing
+   */
+  void explain(boolean somewhere) {
+    double limit = somewhere ? 0 : MOST_MISSING;
+    double phones = (double) count.phones();
+    List<SenderJudge> behind = those(each -> each.behind() && (double) each.count.missing() > each.excused);
+    double missing = behind.stream().mapToDouble(each -> (double) each.count.missing() - each.excused).sum();
+    List<SenderJudge> away = those(each -> each.away);
+    long theirs = sum(away, each -> each.phones() + each.missing());
+    boolean lacks = subject.over(Counted.ABSENT, missing, limit, phones);
+    // Its forgotten senders are behind only since another is.
+    Stream.concat(
+            lacks ? behind.stream().filter(each -> !each.forgotten()) : Stream.empty(),
+            subject.over(Counted.AWAY, (double) theirs, 0, 0) ? away.stream() : Stream.empty())
+        .forEach(each -> failures.add(new Failure(each.cause(rhythm == null ? each.rhythm : rhythm), each.name.part(), refusedShare())));
+    if (subject.over(Counted.FIXLESS, (double) count.marked(), limit, phones)) {
+      blame(causeOfMarks(), causeOfMarks() == SourceRule.NO_FIX ? shareOfPhones(count.marked()) : refusedShare());
+    } else if (subject.over(Counted.REFUSED, (double) accounts.sum(Account::nameless), limit / 2, (double) rows())) {
+      blame(SourceRule.REFUSED, refusedShare());
+    }
+    if (subject.over(Counted.UNPLACED, (double) count.unplaced(), MOST_MISSING, phones)) {
+      blame(SourceRule.UNPLACED, (double) count.unplaced() / phones);
+    }
+  }
+
+  private SourceRule causeOfMarks() {
+    long refused = accounts.sum(Account::refused);
+    long delayed = accounts.sum(Account::delayed);
+    if ((double) (refused + delayed) > Subject.SLACK * (double) count.marked()) {
+      return refused >= delayed ? SourceRule.REFUSED : SourceRule.DELAYED;
+    }
+    return EnumSet.of(SourceRule.REFUSED, SourceRule.DELAYED).stream()
+        .filter(before::fails)
+        .findFirst()
+        .orElse(SourceRule.NO_FIX);
+  }
+
+  private double refusedShare() {
+    double refused = (double) accounts.sum(Account::refused) + (double) accounts.sum(Account::skipped);
+    return refused == 0 ? Double.NaN : Math.min(1, refused / (double) Math.max(1, accounts.sum(Account::received)));
+  }
+
+  private double shareOfPhones(long some) {
+    return (double) some / (double) (count.phones() + some);
+  }
+
+  /** Its phones that nobody vouches for, or that are marked. */
+  private long absent() {
+    return sum(those(SenderJudge::behind), SenderCount::missing) + count.marked();
+  }
+
+  private long rows() {
+    return accounts.sum(Account::received) + accounts.sum(Account::leftOut);
+  }
+
+  boolean undeclared() {
+    return end <= undeclaredThrough;
+  }
+
+  /** Whether it has, or had, enough phones to make an area short. */
+  boolean sizeable() {
+    return subject.noise().shown(Counted.HEARD, subject.number(), Math.round(subject.unshed(count.neverShed())) + count.missing()) > 0;
+  }
+
+  /**
+   * What the ledger keeps; nothing if the source is forgotten.
+   *
+   * @param listed whether the catalog has it
+   * @param room whether the catalog can take another
+   */
+  Optional<SourceState> next(boolean listed, boolean room) {
+    List<Sender> kept =
+        senders.stream()
+            .filter(each -> !each.forgotten() || facts.gap() || each.count.phones() + each.count.missing() > 0)
+            .sorted(Comparator.comparing(SenderJudge::forgotten).thenComparingLong(SenderJudge::silence))
+            .limit(MAX_SENDERS)
+            .map(each -> each.next(undeclared()))
+            .sorted(Comparator.comparingInt(Sender::id))
+            .toList();
+    long heard = accounts.arrivals().mapToLong(Span::last).reduce(before.marks().heardMillis(), Math::max);
+    boolean over = kept.stream().allMatch(Sender::forgotten) && end > heard + Math.min(facts.carryMillis(), EpochFacts.WATCH_MILLIS);
+    if (over && (!listed || facts.replay())) {
+      return Optional.empty();
+    }
+    int parts = accounts.all().stream().mapToInt(each -> each.run().origin().parts()).max().orElse(before.marks().parts());
+    long leftOut = Math.max(accounts.sum(Account::leftOut), (long) (0.9 * (double) before.marks().leftOut()));
+    return Optional.of(
+        new SourceState(
+            before.name(),
+            certificate(),
+            listed || (room && (sizeable() || !young())),
+            facts.gap() && end <= heard + facts.carryMillis() ? before.phones() : subject.heldPhones(),
+            failures.stream().distinct().toList(),
+            kept,
+            rhythm,
+            new Marks(heard, parts, unheardSince, restored, held, heldThrough, undeclaredThrough, leftOut),
+            runOuts,
+            usual,
+            absences));
+  }
+
+  /** The one that it had, while a run still uses that. Else the catalog would change by turns. */
+  private @Nullable String certificate() {
+    List<String> used = accounts.all().stream().map(each -> each.run().origin().certificate()).toList();
+    boolean same = before.certificate() != null && used.contains(before.certificate());
+    return used.isEmpty() || same ? before.certificate() : used.get(0);
+  }
+
+  List<SenderJudge> those(Predicate<SenderJudge> test) {
+    return senders.stream().filter(test).toList();
+  }
+
+  static long sum(List<SenderJudge> some, ToLongFunction<SenderCount> number) {
+    return some.stream().map(each -> each.count).mapToLong(number).sum();
   }
 }

@@ -1,5 +1,7 @@
 package throng.rivals.privacy;
 
+import throng.proxy.wire.ScanCounts;
+import throng.model.CatalogPart;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMaps;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -38,7 +40,7 @@ import throng.proxy.wire.TileCounts;
 final class PatchObserver {
   private static final int MAX_AROUND = 1500;
   private static final int AROUND_A_STEP = 16;
-  private static final Catalog CATALOG = new Catalog(1, List.of(), List.of(), List.of(), List.of());
+  private static final Catalog CATALOG = new Catalog(1, List.of(), List.of(), List.of(), List.of()).with(CatalogPart.CLUSTER_VERSION, 7);
 
   /** The numbers that the observer reads. */
   enum View {
@@ -132,48 +134,16 @@ final class PatchObserver {
   private Completeness store(long epoch, Holdback noise, int more) {
     Rules rules = phones.parameters.initialRules();
     TileCounts poor = TileCounts.of(Map.of(tile, own + (view == View.MISSING ? more : 0)));
-    SourceCount count =
-        new SourceCount(
-            1,
-            Map.of(),
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            new long[CarrySteps.COUNT],
-            PlotCounts.NONE,
-            PlotCounts.NONE,
-            PlotCounts.NONE,
-            PlotCounts.NONE,
-            TileCounts.NONE,
-            TileCounts.NONE,
-            poor,
-            TileCounts.NONE);
+    TileCounts none = TileCounts.NONE;
     EpochFacts facts =
         new EpochFacts(
-            epoch,
-            epoch - 1,
-            phones.parameters,
-            rules,
-            CATALOG,
-            Shedding.ALL,
-            Shedding.ALL,
-            false,
-            List.of(),
-            List.of(count),
-            false,
+            epoch, epoch - 1, phones.parameters, rules, CATALOG, Shedding.ALL, Shedding.ALL, false, List.of(),
+            new ScanCounts(Map.of(), List.of(), List.of(), none, none, none, none, poor, none, none, none, 0, false),
+            Map.of(),
+            TileCounts.of(Map.of(tile, own + (view == View.MISSING ? 0 : more))),
+            2L * own + 1,
             EpochFacts.Tally.WHOLE);
     Patches patches = new Patches(phones.grid, new SourceNoise(noise, rules.k(), epoch));
-    TileCounts placed = TileCounts.of(Map.of(tile, own + (view == View.MISSING ? 0 : more)));
-    return new Shortfall(new Judgement(SourceMemory.NONE, facts, patches))
-        .state(List.of(new PlotCounts(placed, TileCounts.NONE)), 2L * own + 1)
-        .completeness();
+    return Judgement.of(SourceMemory.NONE, facts, patches).completeness();
   }
 }

@@ -1,0 +1,381 @@
+package throng.proxy.sources;
+
+import static throng.model.Completeness.MOST_MISSING;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import throng.client.wire.Account;
+import throng.client.wire.Account.Span;
+import throng.model.SourceRule;
+import throng.proxy.sources.Declarations.Accounts;
+import throng.proxy.sources.Declarations.Lost;
+import throng.proxy.sources.EpochFacts.Tally;
+import throng.proxy.sources.Sender.Group;
+import throng.proxy.sources.Sender.Handover;
+import throng.proxy.sources.Sender.Name;
+import throng.proxy.sources.Sender.Peak;
+import throng.proxy.sources.SourceNoise.Counted;
+import throng.proxy.wire.Doubts;
+import throng.proxy.wire.SenderCount;
+
+/** Follows one sender through an epoch. Its source's judge calls the steps in their order here. */
+final class SenderJudge {
+  /** Under a long carry, those heard lately vary by more than a count of all phones does. */
+  private static final double MOST_LACKING_LATELY = 0.04;
+
+  final Sender last;
+  final SenderCount count;
+  final Accounts accounts;
+  final Name name;
+  final boolean closed;
+  private final Subject source;
+  private final EpochFacts facts;
+  private final long end;
+  private final boolean isNew;
+
+  Rhythm rhythm;
+  long throughMillis;
+  double excused;
+  @Nullable Handover handover;
+
+  /** How it lost rows in this epoch, if it did. */
+  @Nullable SourceRule lost;
+
+  /** It has newer rows than in the epoch before. */
+  boolean wentOn;
+
+  /** It is silent, and nobody has taken its place. */
+  boolean away;
+
+  private Peak peak;
+  private long sharing;
+  private double passedOn;
+  private long fillingSince;
+  private boolean fresh;
+  private long blindMillis;
+  private boolean taken;
+
+  SenderJudge(Subject source, Sender last, boolean isNew) {
+    this.source = source;
+    this.last = last;
+    this.isNew = isNew;
+    facts = source.facts();
+    end = facts.endMillis();
+    count = facts.countOf(last.id());
+    accounts = source.declared().of(last.id());
+    name = accounts.all().isEmpty() ? last.name() : accounts.all().get(0).name();
+    closed =
+        source.declared().closed(last.id())
+            || (last.closed() && accounts.arrivals().findAny().isEmpty());
+    rhythm = last.rhythm();
+    peak = last.peak();
+    passedOn = (double) last.passedOn();
+    excused = last.excused();
+    fillingSince = last.fillingSince();
+    fresh = last.fresh();
+    handover = last.handover();
+    boolean blinded = facts.tally() == Tally.TABLE_LOST && !isNew;
+    blindMillis = blinded ? end - facts.epochMillis() : last.blindMillis();
+  }
+
+  /** A sender before the first of its good rows. */
+  static Sender born(int id, Accounts accounts, List<Span> stretches) {
+    long oldest = stretches.stream().mapToLong(Span::first).min().orElseThrow();
+    long start = accounts.arrivals().mapToLong(Span::first).min().orElse(oldest);
+    return new Sender(
+        id, Name.NONE, start, Rhythm.startingAt(oldest), Long.MAX_VALUE, false, Group.RUNNING,
+        new Peak(0, 0, 0, true), 0, 0, 0, 0, false, 0, null);
+  }
+
+  /** Follows its rows' times, and notes those that were lost. */
+  void listen(List<Span> stretches) {
+    sharing = Math.round(0.9 * (double) last.sharing()) + count.gained() - count.reporting() / 2;
+    long rows = accounts.sum(Account::received) + accounts.sum(Account::leftOut);
+    rhythm = rhythm.after(facts, stretches, rows, source.longestPause(), !shares());
+    wentOn = rhythm.newestMillis() > last.rhythm().newestMillis();
+    lost = rhythm.doubtMillis() > last.rhythm().doubtMillis() ? SourceRule.HOLE : null;
+    if (lost != null && (last.rhythm().known() || rhythm.lastPause() > source.longestPause())) {
+      refill(rhythm.doubtMillis() - facts.carryMillis());
+    }
+    Lost sent = source.declared().lost(accounts);
+    if (source.noise().over(Counted.LOST, last.id(), sent.rows(), Subject.SLACK, sent.due())) {
+      lose(SourceRule.LOST, (double) sent.rows() / (double) sent.due());
+    }
+    // A request that never reached this side declares nothing here either.
+    if (name.requests() && facts.mayLackRequestsOf(source.number())) {
+      lose(SourceRule.LOST, 1);
+    }
+    if (accounts.any(Account::gap)) {
+      lose(SourceRule.HOLE, 1);
+    }
+    long nameless = accounts.sum(Account::nameless);
+    if (source.noise().over(Counted.REFUSED, last.id(), nameless, Subject.SLACK, rows)) {
+      lose(SourceRule.REFUSED, Math.min(1, (double) nameless / (double) Math.max(1, rows)));
+    }
+    if (wentOn) {
+      handover = null;
+      blindMillis = rhythm.throughMillis() > blindMillis + facts.carryMillis() ? 0 : blindMillis;
+    }
+  }
+
+  private void lose(SourceRule how, double share) {
+    lost = how;
+    rhythm = rhythm.losing(facts, Math.round(share * (double) facts.epochMillis()), end);
+    if (how != SourceRule.REFUSED) {
+      refill(rhythm.doubtMillis() - facts.carryMillis());
+    }
+  }
+
+  private void refill(long sinceMillis) {
+    fillingSince = fillingSince == 0 ? 0 : Math.max(fillingSince, sinceMillis);
+  }
+
+  /** Takes the tables' word on its phones. */
+  void count(List<SenderJudge> peers) {
+    double fade = wentOn ? 1 - 1.0 / facts.carryEpochs() : 1;
+    double moved = (double) (count.departed() - count.gained()) / facts.admittedShare();
+    passedOn = Math.max(0, passedOn * fade + moved);
+    if (wentOn && (blindMillis == 0 || !isOldId())) {
+      peak =
+          new Peak(
+              source.noise().phones(Counted.OF_SENDER, last.id(), standing() + passedOn),
+              source.heldPhones(),
+              source.heldLately(),
+              peers.stream().allMatch(each -> each == this || each.closed));
+      noteFilling();
+    } else if (!facts.shed() && standing() + missing() + passedOn < (double) peak.phones() / 2) {
+      // The tables have let its phones go, as they do after an overload or a very long gap.
+      blindMillis = handover == null && !sendsRows() && shows() ? end : blindMillis;
+    }
+    if (end > fillingSince + facts.carryMillis() && !silent()) {
+      fillingSince = 0;
+    }
+  }
+
+  private void noteFilling() {
+    long age = end - last.startMillis();
+    // The rows that it sent in the grace were tallied before it declared any.
+    long newcomers = count.newcomers() + (isNew ? count.phones() - count.reporting() : 0);
+    double pace = age > facts.epochMillis() ? 1 : (double) facts.carryMillis() / (double) Math.max(1, age);
+    if (!fresh
+        && fillingSince == 0
+        && age <= Math.min(2 * facts.epochMillis() + source.longestPause(), facts.carryMillis() + facts.epochMillis())
+        && 2 * newcomers > count.reporting()
+        && (isNew || facts.leastAdmitted() == facts.admitted())
+        && source.shown(Counted.YOUNG, last.id(), standing() * (newcomers > facts.rules().k() ? Math.max(1, pace) : 1)) > 0) {
+      fresh = true;
+      // A backlog that comes in order has every report since it began.
+      long backlog = isNew ? last.rhythm().newestMillis() + source.longestPause() : Long.MAX_VALUE;
+      fillingSince = Math.min(last.startMillis(), backlog);
+      if (lost == SourceRule.LOST || rhythm.lastPause() > source.longestPause()) {
+        refill(Math.max(last.startMillis(), rhythm.doubtMillis() - facts.carryMillis()));
+      }
+    }
+  }
+
+  /**
+   * Judges it if it has no newer rows, or is far behind.
+   *
+   * @param peers the running senders of its name
+   * @param emptied some tile has few phones but those that replaced senders left
+   * @param sourceSilent the source as a whole is silent
+   */
+  void settle(List<SenderJudge> peers, boolean emptied, boolean sourceSilent) {
+    if (wentOn && !silent()) {
+      return;
+    }
+    double stale = standing();
+    double gone = blind() ? Math.max(missing(), (double) peak.phones() - passedOn - stale) : missing();
+    List<SenderJudge> others = peers.stream().filter(each -> each != this).toList();
+    taken = !others.isEmpty() && passedOnOver(gone);
+    if (!replaced()) {
+      boolean most =
+          passedOnOver(stale + gone)
+              || (stale + gone == 0 && count.marked() == 0)
+              || findsHeir(others, stale + gone);
+      long pause = Math.max(0, silence() - 2 * facts.epochMillis());
+      if (taken || most) {
+        Handover open = handover == null ? new Handover(pause, 0, false, false) : handover;
+        handover = new Handover(open.pauseMillis(), most ? end : 0, open.whole(), false);
+      }
+    }
+    if (handover != null) {
+      handover = handOver(handover, stale + gone, emptied && !blind());
+    }
+    away = silent() && !taken && !replaced() && (sourceSilent || rhythm.tells(silence()));
+  }
+
+  /** When the tables can't tell where its phones went, a successor of its name stands in. */
+  private boolean findsHeir(List<SenderJudge> others, double left) {
+    if (blind() && name.named()) {
+      return !others.isEmpty();
+    }
+    boolean some = (peak.alone() && silence() > EpochFacts.HOUR_MILLIS) || shownPassedOn() > left / 10;
+    long after = rhythm.newestMillis() + (blind() ? 0 : EpochFacts.WATCH_MILLIS);
+    for (SenderJudge heir : others) {
+      if ((blind() || some) && heir.last.startMillis() > after && (heir.fresh || peak.alone())) {
+        heir.fresh = false;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Handover handOver(Handover open, double left, boolean emptied) {
+    long hold = facts.harmless(open.pauseMillis()) ? 0 : facts.carryMillis();
+    long took = Math.max(0, open.replacedMillis() - rhythm.newestMillis() - 2 * facts.epochMillis());
+    double slack = MOST_MISSING + Fall.drift(took + hold);
+    boolean whole = open.whole();
+    // A slow handover would excuse any loss. Those heard lately show one as soon as it has begun.
+    if (facts.carryMillis() > EpochFacts.WATCH_MILLIS && !whole) {
+      long due = open.pauseMillis() + SenderCount.LATELY_MILLIS + 2 * facts.epochMillis();
+      slack = MOST_LACKING_LATELY + Fall.drift(open.pauseMillis());
+      whole = silence() >= due && lacking() <= slack;
+      if (silence() < due) {
+        return open;
+      }
+    }
+    boolean due =
+        open.replacedMillis() > 0 && end > Math.max(open.replacedMillis() + hold, rhythm.doubtMillis());
+    boolean lacks =
+        Math.min(left - excused, lacking() * (double) peak.ofSource()) > slack * (double) peak.phones()
+            && (!closed || end < open.replacedMillis() + EpochFacts.WATCH_MILLIS);
+    boolean forgotten = due && !lacks && !(emptied && open.pauseMillis() < EpochFacts.WATCH_MILLIS);
+    return new Handover(open.pauseMillis(), open.replacedMillis(), whole, forgotten);
+  }
+
+  /** The share of its phones that its source has lost since its last row. */
+  private double lacking() {
+    boolean byLately = peak.lately() > 0;
+    long then = byLately ? peak.lately() : peak.ofSource();
+    long fewer = then - (byLately ? source.heldLately() : source.heldPhones());
+    return (double) source.shown(Counted.FEWER, last.id(), (double) fewer) / (double) Math.max(1, then);
+  }
+
+  /** The holdback never hides a clear majority. */
+  private boolean passedOnOver(double others) {
+    return shownPassedOn() > others || passedOn >= Math.max(facts.rules().k(), 4 * others);
+  }
+
+  private double shownPassedOn() {
+    return (double) source.noise().shown(Counted.MOVED, last.id(), Math.round(passedOn));
+  }
+
+  /** Adds the phones that usually run out in an epoch to those that are excused, while some do. */
+  void excuse(double usualShare, boolean vouches) {
+    double anEpoch = usualShare * (double) peak.phones();
+    double most = (double) Math.min(facts.carryMillis(), EpochFacts.WATCH_MILLIS) / (double) facts.epochMillis() + 2;
+    if (vouches) {
+      // The tables hear of its word an epoch later.
+      double behind = (double) facts.middleMillis() - (double) Math.min(last.throughMillis(), throughMillis);
+      excused = behind() ? anEpoch * Math.min(most, behind / (double) facts.epochMillis()) : 0;
+    } else if (end <= rhythm.newestMillis() + facts.carryMillis() + facts.epochMillis()) {
+      excused = Math.max(excused, Math.min(most * anEpoch, excused + anEpoch));
+    }
+  }
+
+  void forget() {
+    handover = new Handover(0, end, true, true);
+    away = false;
+  }
+
+  /** Whether it is a partition whose pauses are other partitions' turns. */
+  boolean shares() {
+    return name.keyless() && sharing > 0;
+  }
+
+  /** Whether its phones that have run out by now may be missing. */
+  boolean behind() {
+    return throughMillis < facts.middleMillis();
+  }
+
+  boolean silent() {
+    return silence() > source.longestPause();
+  }
+
+  boolean sendsRows() {
+    return accounts.arrivals().findAny().isPresent();
+  }
+
+  boolean replaced() {
+    return handover != null && handover.replacedMillis() > 0;
+  }
+
+  boolean forgotten() {
+    return handover != null && handover.forgotten();
+  }
+
+  /** Whether phones that it serves may never have reached the tables. */
+  boolean filling() {
+    return fillingSince > 0 && !forgotten() && (!silent() || wentOn);
+  }
+
+  /** Whether the tables have lost phones of its. */
+  boolean blind() {
+    return blindMillis > 0 && peak.phones() > 0;
+  }
+
+  /** Whether it has been running for a whole carry. */
+  boolean established() {
+    return fillingSince == 0 && rhythm.newestMillis() > last.startMillis() + facts.carryMillis();
+  }
+
+  /** Whether it stands for the rows of feeds that name no sender. */
+  boolean isOldId() {
+    return last.id() == source.number();
+  }
+
+  long peakPhones() {
+    return peak.phones();
+  }
+
+  long silence() {
+    return end - rhythm.newestMillis();
+  }
+
+  private boolean shows() {
+    return source.noise().shown(Counted.YOUNG, last.id(), peak.phones()) > 0;
+  }
+
+  private double standing() {
+    return source.unshed(count.neverShed());
+  }
+
+  private double missing() {
+    return (double) count.missing() / facts.admittedShare();
+  }
+
+  Sender next(boolean undeclared) {
+    return new Sender(
+        last.id(), name, last.startMillis(), rhythm,
+        behind() ? throughMillis : Long.MAX_VALUE,
+        closed, group(undeclared), peak, name.keyless() ? sharing : 0, Math.round(passedOn), excused,
+        fillingSince, fresh, blindMillis, handover);
+  }
+
+  private Group group(boolean undeclared) {
+    if (forgotten()) {
+      return Group.RUNNING;
+    } else if (replaced()) {
+      return Group.REPLACED;
+    } else if (silence() + facts.epochMillis() > source.longestPause()) {
+      return taken ? Group.TAKEN : Group.QUIET;
+    }
+    return undeclared ? Group.UNDECLARED : Group.RUNNING;
+  }
+
+  /** Why phones of its are missing. */
+  SourceRule cause(Rhythm ofSource) {
+    if (lost != null) {
+      return lost;
+    } else if (!sendsRows()) {
+      return SourceRule.SILENT;
+    } else if (2 * accounts.sum(Account::refused) > accounts.sum(Account::received)) {
+      return SourceRule.REFUSED;
+    } else if (rhythm.throughMillis() == Doubts.NEVER || ofSource.throughMillis() == Doubts.NEVER) {
+      return source.before().fails(SourceRule.LOST) ? SourceRule.LOST : SourceRule.HOLE;
+    }
+    boolean flowing = accounts.arrivals().anyMatch(each -> each.last() >= facts.middleMillis());
+    return flowing ? SourceRule.DELAYED : SourceRule.SILENT;
+  }
+}
