@@ -44,7 +44,8 @@ public sealed interface EpochTotals {
 
   /** Where its count is whole; nothing for a gap, and before version 5. */
   default Optional<Completeness> completeness() {
-    return completenessIn(parts()); }
+    return completenessIn(parts());
+  }
 
   private static Optional<Completeness> completenessIn(ManifestParts parts) {
     Optional<Completeness> stated = parts.get(ManifestPart.COMPLETENESS);
@@ -134,13 +135,18 @@ public sealed interface EpochTotals {
           secretVersion,
           restWeight,
           releasingTiles,
-          ManifestParts.NONE.with(completeness.bounded() ? ManifestPart.BOUNDED_COMPLETENESS : ManifestPart.COMPLETENESS, completeness));
+          ManifestParts.NONE.with(
+              completeness.bounded()
+                  ? ManifestPart.BOUNDED_COMPLETENESS
+                  : ManifestPart.COMPLETENESS,
+              completeness));
     }
 
     /** From version 5, all that is left of the earlier kind of coverage is the admitted share. */
     public static V2 of(
         Rules rules, int secretVersion, int restWeight, int releasingTiles, ManifestParts parts) {
-      EpochCoverage admitted = completenessIn(parts)
+      EpochCoverage admitted =
+          completenessIn(parts)
               .map(stated -> new EpochCoverage(stated.admitted(), EpochCoverage.WHOLE, List.of()))
               .orElse(EpochCoverage.UNKNOWN);
       return new V2(rules, secretVersion, restWeight, releasingTiles, admitted, parts);

@@ -109,7 +109,8 @@ public final class SourceAdvice {
       case NOT_STANDING ->
           "That passes once every phone has reported. If it lasts, run 'throng set carry=TIME'.";
       case OUTDATED -> "Upgrade its feeds.";
-      case CARRY_TOO_SHORT, LAPSED, FLEETING -> "Raise carry, up to 1h, with 'throng set carry=TIME'.";
+      case CARRY_TOO_SHORT, LAPSED, FLEETING ->
+          "Raise carry, up to 1h, with 'throng set carry=TIME'.";
       case UNPLACED -> "Send finer fixes, or raise its feed's --max-error.";
       case NO_FIX -> "Raise carry, or leave out the phones that never have a fix.";
       case MIN_PHONES -> "Look for a loss upstream, or run " + set + " min-phones=N'.";

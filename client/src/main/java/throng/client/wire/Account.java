@@ -85,9 +85,15 @@ public record Account(
     refusedPhones = List.copyOf(refusedPhones);
   }
 
-  public List<Span> stretches() { return times == null ? List.of() : List.of(times); }
+  public List<Span> stretches() {
+    return times == null ? List.of() : List.of(times);
+  }
 
-  public long nameless() { return skipped; }
+  public long nameless() {
+    return skipped;
+  }
 
-  public boolean gap() { return false; }
+  public boolean gap() {
+    return false;
+  }
 }

@@ -26,7 +26,8 @@ public final class StoredHour {
   /** The parts that a place's sums do not read, or that {@link #ofAll} allows for. */
   private static final List<ManifestPart<?>> MAY_DIFFER =
       List.of(
-          ManifestPart.COMPLETENESS, ManifestPart.BOUNDED_COMPLETENESS,
+          ManifestPart.COMPLETENESS,
+          ManifestPart.BOUNDED_COMPLETENESS,
           ManifestPart.VAGUE_PHONES,
           ManifestPart.NO_VELOCITY_PATCHES,
           ManifestPart.IN_BLANK_TILES,

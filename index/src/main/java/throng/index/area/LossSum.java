@@ -3,6 +3,7 @@ package throng.index.area;
 import java.util.ArrayList;
 import java.util.List;
 import throng.model.Completeness;
+import throng.model.Coverage;
 import throng.model.Completeness.Patch;
 import throng.model.Completeness.State;
 import throng.model.HoldbackSpec;

@@ -1,6 +1,5 @@
 package throng.proxy.decisions;
 
-import throng.proxy.wire.Doubts;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.List;
@@ -12,6 +11,7 @@ import throng.client.wire.Shedding;
 import throng.model.EpochTotals;
 import throng.model.Manifest;
 import throng.proxy.sources.SourceMemory;
+import throng.proxy.wire.Doubts;
 
 /**
  * The ledger's word on one epoch: what storage is told, and what a holder needs to come to the same
@@ -67,7 +67,10 @@ public record Decision(
         before.failing(),
         memory.failing(),
         ImmutableIntArray.of(),
-        false, false, memory, null);
+        false,
+        false,
+        memory,
+        null);
   }
 
   /** Without its memory, which only the next epoch's sealer needs. */
@@ -85,7 +88,9 @@ public record Decision(
         failing,
         denseTiles,
         forgotVisitors,
-        keptShed, memory, doubts);
+        keptShed,
+        memory,
+        doubts);
   }
 
   Decision withClosed(Set<Integer> sources) {
@@ -106,7 +111,9 @@ public record Decision(
         failing,
         denseTiles,
         forgotVisitors,
-        keptShed, other, doubts);
+        keptShed,
+        other,
+        doubts);
   }
 
   /** The share of phones that the epoch took, of {@link Shedding#ALL}. */

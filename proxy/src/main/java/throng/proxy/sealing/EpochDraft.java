@@ -1,8 +1,5 @@
 package throng.proxy.sealing;
 
-import throng.proxy.wire.TileCounts;
-import throng.proxy.wire.SenderCount;
-import throng.proxy.wire.ScanCounts;
 import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.List;
@@ -31,10 +28,11 @@ import throng.proxy.sources.Judgement;
 import throng.proxy.sources.Patches;
 import throng.proxy.sources.SourceMemory;
 import throng.proxy.sources.SourceNoise;
-import throng.proxy.wire.Doubts;
 import throng.proxy.wire.ProxyProtocol.Inventory;
 import throng.proxy.wire.ProxyProtocol.Terms;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.ScanCounts;
+import throng.proxy.wire.SenderCount;
+import throng.proxy.wire.TileCounts;
 
 /**
  * What is settled about an epoch before anything is tallied: its rules, its share of the phones and
@@ -95,7 +93,8 @@ record EpochDraft(
         forgetsVisitors,
         keepsShed,
         leastAdmitted(),
-before.sources().doubts(), false);
+        before.sources().doubts(),
+        false);
   }
 
   /** Whether all that was reported in the last epoch with reports still stands in some epoch. */
@@ -144,7 +143,8 @@ before.sources().doubts(), false);
 
   Release gap(Collection<Inventory> inventories) {
     // A gap counts no phones, and tells storage nothing of its sources.
-    SourceMemory memory = judge(inventories, ScanCounts.NONE, TileCounts.NONE, 0, Tally.GAP, Holdback.NONE).memory();
+    SourceMemory memory =
+        judge(inventories, ScanCounts.NONE, TileCounts.NONE, 0, Tally.GAP, Holdback.NONE).memory();
     Manifest manifest = manifest(Map.of(), EpochTotals.V2.ofGap(rules()));
     return new Release(Decision.gap(manifest, before, memory), List.of());
   }

@@ -1,16 +1,11 @@
 package throng.proxy.sealing;
 
-import throng.proxy.wire.ProxyProtocol.Inventory;
-import throng.proxy.wire.ScanCounts;
-import throng.proxy.wire.Doubts;
-import throng.proxy.sources.Judgement;
-import throng.proxy.sources.EpochFacts.Tally;
-import java.util.Collection;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +19,6 @@ import throng.cloak.Holdback;
 import throng.cloak.RestObject;
 import throng.cloak.ThinTiles;
 import throng.cloak.VagueCloak;
-import throng.model.Completeness;
 import throng.model.Digest;
 import throng.model.EpochTotals;
 import throng.model.Manifest;
@@ -34,14 +28,16 @@ import throng.proxy.catalog.Geography;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.peers.PeerClient;
-import throng.proxy.sources.Shortfall;
+import throng.proxy.sources.EpochFacts.Tally;
+import throng.proxy.sources.Judgement;
 import throng.proxy.sources.SourceMemory;
-import throng.proxy.wire.PlotCounts;
+import throng.proxy.wire.Doubts;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.CloakTask;
 import throng.proxy.wire.ProxyProtocol.Cloaked;
 import throng.proxy.wire.ProxyProtocol.CloakedBlock;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.ProxyProtocol.Inventory;
+import throng.proxy.wire.ScanCounts;
 import throng.proxy.wire.TileCounts;
 
 /**
@@ -64,7 +60,8 @@ final class ReleaseBuilder {
       EpochDraft draft,
       Geography geography,
       TalliedEpoch tallied,
-      Collection<Inventory> inventories, Tally tally,
+      Collection<Inventory> inventories,
+      Tally tally,
       Holdback holdback) {
     this.loop = loop;
     this.peers = peers;
@@ -123,7 +120,8 @@ final class ReleaseBuilder {
           cloak(proxy, List.of(heaviest), true)
               .thenAccept(again -> blocks.put(heaviest, again.blocks().get(0)));
     }
-    return takenBack.thenCompose(done -> loop.offload(() -> release(blocks, cloaked, rest.weight())));
+    return takenBack.thenCompose(
+        done -> loop.offload(() -> release(blocks, cloaked, rest.weight())));
   }
 
   /** Not the phones that were tallied, since fewer than k in all are not stored. */
@@ -131,7 +129,8 @@ final class ReleaseBuilder {
     return restWeight + blocks.values().stream().mapToLong(CloakedBlock::weight).sum();
   }
 
-  private EpochTotals.V2 withVaguePhones(EpochTotals.V2 totals, ScanCounts counts, TileCounts present) {
+  private EpochTotals.V2 withVaguePhones(
+      EpochTotals.V2 totals, ScanCounts counts, TileCounts present) {
     return VagueCloak.statePatches(
         VagueCloak.state(totals, tallied.vague(), holdback, draft.epoch()),
         TileCounts.byTile(List.of(counts.withoutVelocity())),
@@ -155,12 +154,12 @@ final class ReleaseBuilder {
 
   /** Its work grows with the map. */
   private Release release(
-      SortedMap<Integer, CloakedBlock> blocks,
-      List<Cloaked> cloaked,
-      int restWeight) {
+      SortedMap<Integer, CloakedBlock> blocks, List<Cloaked> cloaked, int restWeight) {
     ScanCounts counts = ScanCounts.sum(tallied.counts());
-    TileCounts present = TileCounts.sum(cloaked.stream().map(some -> some.present().byTile()).toList());
-    Judgement judged = draft.judge(inventories, counts, present, stored(blocks, restWeight), tally, holdback);
+    TileCounts present =
+        TileCounts.sum(cloaked.stream().map(some -> some.present().byTile()).toList());
+    Judgement judged =
+        draft.judge(inventories, counts, present, stored(blocks, restWeight), tally, holdback);
     SourceMemory memory = judged.memory();
     Doubts doubts = draft.terms().doubts();
     Map<Integer, Digest> digests = new TreeMap<>();
@@ -168,7 +167,11 @@ final class ReleaseBuilder {
     int releasingTiles = blocks.values().stream().mapToInt(CloakedBlock::releasingTiles).sum();
     EpochTotals.V2 totals =
         EpochTotals.V2.of(
-            draft.rules(), HoldbackSecret.VERSION, restWeight, releasingTiles, judged.completeness());
+            draft.rules(),
+            HoldbackSecret.VERSION,
+            restWeight,
+            releasingTiles,
+            judged.completeness());
     totals = withDoubt(withVaguePhones(totals, counts, present), cloaked);
     if (draft.excludesGround()) {
       int inBlankTiles = blocks.values().stream().mapToInt(CloakedBlock::inBlankTiles).sum();
@@ -189,7 +192,9 @@ final class ReleaseBuilder {
             memory.failing(),
             dense,
             draft.forgetsVisitors(),
-            draft.keepsShed(), memory, doubts.equals(Doubts.NONE) ? null : doubts);
+            draft.keepsShed(),
+            memory,
+            doubts.equals(Doubts.NONE) ? null : doubts);
     return new Release(decision, blocks.values().stream().map(CloakedBlock::bytes).toList());
   }
 }

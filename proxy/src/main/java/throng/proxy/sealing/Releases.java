@@ -10,7 +10,6 @@ import throng.proxy.catalog.GeographyCache;
 import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.sources.EpochFacts.Tally;
-import throng.proxy.sources.Shortfall;
 import throng.proxy.wire.ProxyProtocol.Inventory;
 
 /**
@@ -53,7 +52,8 @@ final class Releases {
         .get(draft.rules(), draft.catalog().version())
         .thenCompose(
             geography ->
-                new ReleaseBuilder(loop, peers, draft, geography, tallied, inventories, tally, holdback)
+                new ReleaseBuilder(
+                        loop, peers, draft, geography, tallied, inventories, tally, holdback)
                     .build(cloakers));
   }
 }

@@ -1,7 +1,7 @@
 package throng.proxy.sealing;
 
 import static java.util.Objects.requireNonNullElse;
-import throng.proxy.wire.ScanCounts;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +14,7 @@ import throng.proxy.sealing.TallyPlan.Task;
 import throng.proxy.wire.ProxyProtocol.Duty;
 import throng.proxy.wire.ProxyProtocol.ShardTally;
 import throng.proxy.wire.ProxyProtocol.Tallied;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.ScanCounts;
 
 /**
  * The holders' replies to one attempt, put together.

@@ -1,6 +1,5 @@
 package throng.proxy.sources;
 
-import throng.proxy.wire.SenderCount;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,7 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import throng.model.Parameters;
 import throng.proxy.wire.CarrySteps;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.SenderCount;
 
 /**
  * For how long a source's phones were out between two of their reports, over the last hour. An

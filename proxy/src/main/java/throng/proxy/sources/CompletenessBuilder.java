@@ -2,7 +2,6 @@ package throng.proxy.sources;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
@@ -10,7 +9,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import throng.model.Completeness;
 import throng.model.Completeness.Patch;
@@ -19,7 +17,6 @@ import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.Shortfall.Served;
 import throng.proxy.sources.SourceNoise.Counted;
-import throng.proxy.wire.PlotCounts;
 
 /** Sums a {@link Shortfall} over its sources, and lists the patches that it touches. */
 final class CompletenessBuilder {
@@ -33,7 +30,7 @@ final class CompletenessBuilder {
   private final Map<PatchId, Double> unreached;
 
   private final int reached;
-  
+
   private final Map<PatchId, Double> lapsed = new HashMap<>();
   private final Map<PatchId, Double> missing = new HashMap<>();
   private final Map<PatchId, Double> hidden = new HashMap<>();
@@ -44,7 +41,8 @@ final class CompletenessBuilder {
     this.shortfall = shortfall;
     this.plain = plain;
     patches = shortfall.patches;
-    present = patches.hold(Counted.PRESENT, Shortfall.ALL_SOURCES, shortfall.grounds.present()).shown();
+    present =
+        patches.hold(Counted.PRESENT, Shortfall.ALL_SOURCES, shortfall.grounds.present()).shown();
     present.put(Patches.WHOLE, (double) shortfall.facts.stored());
     unreached = shortfall.refill.ifUneven(present);
     reached = unreached.isEmpty() ? plain.reached() : Completeness.WHOLE;
@@ -78,7 +76,8 @@ final class CompletenessBuilder {
         patch(Patches.WHOLE),
         list(PatchLevel.DISTRICT),
         list(PatchLevel.SQUARE),
-        list(PatchLevel.TILE), true);
+        list(PatchLevel.TILE),
+        true);
   }
 
   private void addMissing() {

@@ -142,7 +142,9 @@ final class Declarations {
     for (Declared each : some.all) {
       List<Span> own = each.account.stretches();
       all.addAll(own);
-      if (!own.isEmpty() && each.account.epoch() == facts.epoch() && !each.run.passed(facts.epoch())) {
+      if (!own.isEmpty()
+          && each.account.epoch() == facts.epoch()
+          && !each.run.passed(facts.epoch())) {
         long last = own.get(own.size() - 1).last();
         long newest = Math.min(tallied(each.run).newestMillis(), facts.endMillis());
         // Its other parts' rows say nothing of one that had stopped before them.

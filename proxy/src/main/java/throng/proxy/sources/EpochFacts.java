@@ -1,13 +1,10 @@
 package throng.proxy.sources;
 
-import throng.proxy.wire.TileCounts;
-import throng.proxy.wire.SenderCount;
-import throng.proxy.wire.ScanCounts;
-import java.util.Map;
 import com.google.common.math.LongMath;
 import java.math.RoundingMode;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import throng.client.wire.Shedding;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
@@ -15,8 +12,10 @@ import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Parameters;
 import throng.model.Rules;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.ScanCounts;
+import throng.proxy.wire.SenderCount;
 import throng.proxy.wire.SourceNews;
+import throng.proxy.wire.TileCounts;
 
 /**
  * All that the rule needs to know of one epoch.
@@ -41,7 +40,10 @@ public record EpochFacts(
     int leastAdmitted,
     boolean keptShed,
     Collection<SourceNews> news,
-    ScanCounts counts, Map<Integer, SenderCount> bySender, TileCounts present, long stored,
+    ScanCounts counts,
+    Map<Integer, SenderCount> bySender,
+    TileCounts present,
+    long stored,
     Tally tally) {
 
   /** A longer carry is long. Nothing that only might be a loss holds for longer than this. */

@@ -73,7 +73,11 @@ final class Grounds {
   private boolean findBurst() {
     TileCounts ranOut = facts.counts().ranOut();
     return facts.carryMillis() > EpochFacts.WATCH_MILLIS
-        && patches.hold(Counted.RAN_OUT, Shortfall.ALL_SOURCES, patches.sum(ranOut)).shown().entrySet().stream()
+        && patches
+            .hold(Counted.RAN_OUT, Shortfall.ALL_SOURCES, patches.sum(ranOut))
+            .shown()
+            .entrySet()
+            .stream()
             .anyMatch(each -> each.getValue() > MOST_MISSING * present().of(each.getKey()));
   }
 
@@ -85,7 +89,9 @@ final class Grounds {
     return patches.hold(Counted.LEFT, Shortfall.ALL_SOURCES, left).shown().keySet().stream()
         .filter(key -> key.level() == PatchLevel.TILE)
         .map(Patches.PatchId::id)
-        .anyMatch(tile -> lost.in(tile) + stale.in(tile) / 10.0 > facts.present().in(tile) - silent.in(tile));
+        .anyMatch(
+            tile ->
+                lost.in(tile) + stale.in(tile) / 10.0 > facts.present().in(tile) - silent.in(tile));
   }
 
   private TileCounts sum(Function<Ground, TileCounts> part, Group... groups) {

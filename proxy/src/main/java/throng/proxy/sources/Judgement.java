@@ -36,7 +36,8 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
     List<SourceMemory.Shed> shed = memory.shedThrough(facts, patches.noise());
     double shedMillis = memory.shedMillisThrough(facts, patches.noise());
     if (!facts.namesSenders()) {
-      State state = facts.shed() ? State.UNKNOWN : facts.inVersion(6) ? State.FALLEN : State.UNDECLARED;
+      State state =
+          facts.shed() ? State.UNKNOWN : facts.inVersion(6) ? State.FALLEN : State.UNDECLARED;
       return new Judgement(
           Completeness.unlisted(facts.admitted(), Completeness.WHOLE, state),
           new SourceMemory(memory.sources(), List.of(), shed, shedMillis, List.of()));
@@ -44,7 +45,9 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
     Grounds grounds = new Grounds(memory, facts, patches);
     List<SourceJudge> judges = new Sources(memory, facts, patches).judge(grounds);
     Completeness completeness =
-        facts.gap() ? Completeness.everywhere(State.UNKNOWN) : new Shortfall(facts, patches, grounds, judges).state();
+        facts.gap()
+            ? Completeness.everywhere(State.UNKNOWN)
+            : new Shortfall(facts, patches, grounds, judges).state();
     boolean somewhere = completeness.listed() > 0;
     Catalog catalog = facts.catalog();
     List<SourceState> states = new ArrayList<>();
@@ -59,12 +62,15 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
               state -> {
                 states.add(state);
                 if (state.listed()
-                    && listed.filter(each -> Objects.equals(each.certificate(), state.certificate())).isEmpty()) {
+                    && listed
+                        .filter(each -> Objects.equals(each.certificate(), state.certificate()))
+                        .isEmpty()) {
                   entering.add(state.name());
                 }
               });
     }
-    return new Judgement(completeness, new SourceMemory(List.of(), entering, shed, shedMillis, states));
+    return new Judgement(
+        completeness, new SourceMemory(List.of(), entering, shed, shedMillis, states));
   }
 
   /** Finds the sources that there are, and what each is judged from. */
@@ -94,11 +100,15 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
       facts.catalog().sources().forEach(source -> names.add(source.name()));
       List<Subject> subjects = names.stream().flatMap(name -> subject(name).stream()).toList();
       double nameless =
-          subjects.stream().mapToDouble(each -> (double) each.declared().all().sum(Account::nameless)).sum();
+          subjects.stream()
+              .mapToDouble(each -> (double) each.declared().all().sum(Account::nameless))
+              .sum();
       double placed =
           Math.min(1, grounds.placedNameless() / facts.admittedShare() / Math.max(1, nameless));
       return subjects.stream()
-          .map(each -> new SourceJudge(each, senders(each), grounds.burst(), grounds.emptied(), placed))
+          .map(
+              each ->
+                  new SourceJudge(each, senders(each), grounds.burst(), grounds.emptied(), placed))
           .toList();
     }
 
@@ -109,7 +119,11 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
       }
       long unnamed =
           subject.declared().all().all().stream()
-              .map(each -> each.run().origin().request() ? 0 : each.run().origin().parts() == 0 ? each.run().feed() : null)
+              .map(
+                  each ->
+                      each.run().origin().request()
+                          ? 0
+                          : each.run().origin().parts() == 0 ? each.run().feed() : null)
               .filter(Objects::nonNull)
               .distinct()
               .count();
@@ -126,8 +140,10 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
                 Set<Integer> ids = new HashSet<>(declared.senders());
                 ids.add(number);
                 before.senders().forEach(each -> ids.add(each.id()));
-                SenderCount count = SenderCount.sum(number, ids.stream().map(facts::countOf).toList());
-                return new Subject(facts, patches.noise(), before, limits, declared, count, everybody);
+                SenderCount count =
+                    SenderCount.sum(number, ids.stream().map(facts::countOf).toList());
+                return new Subject(
+                    facts, patches.noise(), before, limits, declared, count, everybody);
               });
     }
 

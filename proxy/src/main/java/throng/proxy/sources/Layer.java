@@ -1,6 +1,5 @@
 package throng.proxy.sources;
 
-import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;

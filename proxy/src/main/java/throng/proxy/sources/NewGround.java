@@ -1,17 +1,14 @@
 package throng.proxy.sources;
 
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
-import throng.client.wire.Account;
 import throng.model.Bounds;
 import throng.model.CatalogPart;
 import throng.model.Epochs;
 import throng.model.Exclusion;
-import throng.proxy.sources.Declarations.Declared;
 import throng.proxy.sources.Patches.PatchId;
 
 /**

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.Int2DoubleMaps;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import java.util.List;
 import java.util.function.ObjDoubleConsumer;
-import java.util.function.Predicate;
 import throng.model.Grid;
 import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Patches.PatchLevel;

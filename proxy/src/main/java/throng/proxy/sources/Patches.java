@@ -9,15 +9,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import throng.model.Box;
 import throng.model.Grid;
 import throng.proxy.sources.SourceNoise.Counted;
-import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.TileCounts;
 
 /**

@@ -1,7 +1,5 @@
 package throng.proxy.sources;
 
-import throng.proxy.wire.SenderCount;
-import throng.proxy.wire.TileCounts;
 import static throng.proxy.sources.Shortfall.ALL_SOURCES;
 
 import com.google.common.collect.ListMultimap;
@@ -14,8 +12,8 @@ import java.util.Map;
 import throng.model.Completeness;
 import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.SourceNoise.Counted;
-import throng.proxy.wire.PlotCounts;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.SenderCount;
+import throng.proxy.wire.TileCounts;
 
 /**
  * The phones that are admitted again as shedding eases, and that the tables lack because they have
@@ -69,8 +67,7 @@ final class Refill {
    * report from before the last phones were dropped is not new.
    */
   private double lacking() {
-    return Math.max(
-        0, weight() * (double) unshed.total() - (double) back.total());
+    return Math.max(0, weight() * (double) unshed.total() - (double) back.total());
   }
 
   /** How many phones were admitted again for each that was never shed. */

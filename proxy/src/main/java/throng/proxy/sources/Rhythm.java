@@ -63,7 +63,8 @@ public record Rhythm(
   /** Whether so many rows were due in a length of time that chance can't explain their absence. */
   boolean tells(long millis) {
     double rows = samples.stream().mapToDouble(Sample::rows).sum();
-    return rows * (double) millis >= TELLING_ROWS * samples.stream().mapToDouble(Sample::millis).sum();
+    return rows * (double) millis
+        >= TELLING_ROWS * samples.stream().mapToDouble(Sample::millis).sum();
   }
 
   /**

@@ -102,7 +102,20 @@ public record Sender(
 
   Sender asClosed() {
     return new Sender(
-        id, name, startMillis, rhythm, throughMillis, true, group, peak, sharing, passedOn, excused,
-        fillingSince, fresh, blindMillis, handover);
+        id,
+        name,
+        startMillis,
+        rhythm,
+        throughMillis,
+        true,
+        group,
+        peak,
+        sharing,
+        passedOn,
+        excused,
+        fillingSince,
+        fresh,
+        blindMillis,
+        handover);
   }
 }

@@ -83,8 +83,21 @@ final class SenderJudge {
     long oldest = stretches.stream().mapToLong(Span::first).min().orElseThrow();
     long start = accounts.arrivals().mapToLong(Span::first).min().orElse(oldest);
     return new Sender(
-        id, Name.NONE, start, Rhythm.startingAt(oldest), Long.MAX_VALUE, false, Group.RUNNING,
-        new Peak(0, 0, 0, true), 0, 0, 0, 0, false, 0, null);
+        id,
+        Name.NONE,
+        start,
+        Rhythm.startingAt(oldest),
+        Long.MAX_VALUE,
+        false,
+        Group.RUNNING,
+        new Peak(0, 0, 0, true),
+        0,
+        0,
+        0,
+        0,
+        false,
+        0,
+        null);
   }
 
   /** Follows its rows' times, and notes those that were lost. */
@@ -156,13 +169,21 @@ final class SenderJudge {
     long age = end - last.startMillis();
     // The rows that it sent in the grace were tallied before it declared any.
     long newcomers = count.newcomers() + (isNew ? count.phones() - count.reporting() : 0);
-    double pace = age > facts.epochMillis() ? 1 : (double) facts.carryMillis() / (double) Math.max(1, age);
+    double pace =
+        age > facts.epochMillis() ? 1 : (double) facts.carryMillis() / (double) Math.max(1, age);
     if (!fresh
         && fillingSince == 0
-        && age <= Math.min(2 * facts.epochMillis() + source.longestPause(), facts.carryMillis() + facts.epochMillis())
+        && age
+            <= Math.min(
+                2 * facts.epochMillis() + source.longestPause(),
+                facts.carryMillis() + facts.epochMillis())
         && 2 * newcomers > count.reporting()
         && (isNew || facts.leastAdmitted() == facts.admitted())
-        && source.shown(Counted.YOUNG, last.id(), standing() * (newcomers > facts.rules().k() ? Math.max(1, pace) : 1)) > 0) {
+        && source.shown(
+                Counted.YOUNG,
+                last.id(),
+                standing() * (newcomers > facts.rules().k() ? Math.max(1, pace) : 1))
+            > 0) {
       fresh = true;
       // A backlog that comes in order has every report since it began.
       long backlog = isNew ? last.rhythm().newestMillis() + source.longestPause() : Long.MAX_VALUE;
@@ -185,7 +206,8 @@ final class SenderJudge {
       return;
     }
     double stale = standing();
-    double gone = blind() ? Math.max(missing(), (double) peak.phones() - passedOn - stale) : missing();
+    double gone =
+        blind() ? Math.max(missing(), (double) peak.phones() - passedOn - stale) : missing();
     List<SenderJudge> others = peers.stream().filter(each -> each != this).toList();
     taken = !others.isEmpty() && passedOnOver(gone);
     if (!replaced()) {
@@ -210,7 +232,8 @@ final class SenderJudge {
     if (blind() && name.named()) {
       return !others.isEmpty();
     }
-    boolean some = (peak.alone() && silence() > EpochFacts.HOUR_MILLIS) || shownPassedOn() > left / 10;
+    boolean some =
+        (peak.alone() && silence() > EpochFacts.HOUR_MILLIS) || shownPassedOn() > left / 10;
     long after = rhythm.newestMillis() + (blind() ? 0 : EpochFacts.WATCH_MILLIS);
     for (SenderJudge heir : others) {
       if ((blind() || some) && heir.last.startMillis() > after && (heir.fresh || peak.alone())) {
@@ -223,7 +246,8 @@ final class SenderJudge {
 
   private Handover handOver(Handover open, double left, boolean emptied) {
     long hold = facts.harmless(open.pauseMillis()) ? 0 : facts.carryMillis();
-    long took = Math.max(0, open.replacedMillis() - rhythm.newestMillis() - 2 * facts.epochMillis());
+    long took =
+        Math.max(0, open.replacedMillis() - rhythm.newestMillis() - 2 * facts.epochMillis());
     double slack = MOST_MISSING + Fall.drift(took + hold);
     boolean whole = open.whole();
     // A slow handover would excuse any loss. Those heard lately show one as soon as it has begun.
@@ -236,9 +260,11 @@ final class SenderJudge {
       }
     }
     boolean due =
-        open.replacedMillis() > 0 && end > Math.max(open.replacedMillis() + hold, rhythm.doubtMillis());
+        open.replacedMillis() > 0
+            && end > Math.max(open.replacedMillis() + hold, rhythm.doubtMillis());
     boolean lacks =
-        Math.min(left - excused, lacking() * (double) peak.ofSource()) > slack * (double) peak.phones()
+        Math.min(left - excused, lacking() * (double) peak.ofSource())
+                > slack * (double) peak.phones()
             && (!closed || end < open.replacedMillis() + EpochFacts.WATCH_MILLIS);
     boolean forgotten = due && !lacks && !(emptied && open.pauseMillis() < EpochFacts.WATCH_MILLIS);
     return new Handover(open.pauseMillis(), open.replacedMillis(), whole, forgotten);
@@ -249,7 +275,8 @@ final class SenderJudge {
     boolean byLately = peak.lately() > 0;
     long then = byLately ? peak.lately() : peak.ofSource();
     long fewer = then - (byLately ? source.heldLately() : source.heldPhones());
-    return (double) source.shown(Counted.FEWER, last.id(), (double) fewer) / (double) Math.max(1, then);
+    return (double) source.shown(Counted.FEWER, last.id(), (double) fewer)
+        / (double) Math.max(1, then);
   }
 
   /** The holdback never hides a clear majority. */
@@ -264,10 +291,14 @@ final class SenderJudge {
   /** Adds the phones that usually run out in an epoch to those that are excused, while some do. */
   void excuse(double usualShare, boolean vouches) {
     double anEpoch = usualShare * (double) peak.phones();
-    double most = (double) Math.min(facts.carryMillis(), EpochFacts.WATCH_MILLIS) / (double) facts.epochMillis() + 2;
+    double most =
+        (double) Math.min(facts.carryMillis(), EpochFacts.WATCH_MILLIS)
+                / (double) facts.epochMillis()
+            + 2;
     if (vouches) {
       // The tables hear of its word an epoch later.
-      double behind = (double) facts.middleMillis() - (double) Math.min(last.throughMillis(), throughMillis);
+      double behind =
+          (double) facts.middleMillis() - (double) Math.min(last.throughMillis(), throughMillis);
       excused = behind() ? anEpoch * Math.min(most, behind / (double) facts.epochMillis()) : 0;
     } else if (end <= rhythm.newestMillis() + facts.carryMillis() + facts.epochMillis()) {
       excused = Math.max(excused, Math.min(most * anEpoch, excused + anEpoch));
@@ -347,10 +378,21 @@ final class SenderJudge {
 
   Sender next(boolean undeclared) {
     return new Sender(
-        last.id(), name, last.startMillis(), rhythm,
+        last.id(),
+        name,
+        last.startMillis(),
+        rhythm,
         behind() ? throughMillis : Long.MAX_VALUE,
-        closed, group(undeclared), peak, name.keyless() ? sharing : 0, Math.round(passedOn), excused,
-        fillingSince, fresh, blindMillis, handover);
+        closed,
+        group(undeclared),
+        peak,
+        name.keyless() ? sharing : 0,
+        Math.round(passedOn),
+        excused,
+        fillingSince,
+        fresh,
+        blindMillis,
+        handover);
   }
 
   private Group group(boolean undeclared) {

@@ -92,7 +92,8 @@ final class Shortfall {
     unplaced = patches.hold(Counted.UNPLACED, ALL_SOURCES, rough);
     nowhere = noise.shown(Counted.UNPLACED, ALL_SOURCES, noTile);
 
-    sources.forEach(each -> serve(each.state == State.COMPLETE ? Set.of() : area(each), each.state));
+    sources.forEach(
+        each -> serve(each.state == State.COMPLETE ? Set.of() : area(each), each.state));
     addAway();
     addUndeclared();
     addUnknown();
@@ -131,10 +132,16 @@ final class Shortfall {
         .filter(each -> SourceMemory.isDoubted(each.last))
         .collect(Collectors.groupingBy(each -> each.last.group()))
         .forEach((group, some) -> addAtMost(theirs, ground(source, group).missing(), some));
-    addAtMost(theirs, counts.ranOut(), behind.stream().filter(each -> !SourceMemory.isDoubted(each.last)).toList());
+    addAtMost(
+        theirs,
+        counts.ranOut(),
+        behind.stream().filter(each -> !SourceMemory.isDoubted(each.last)).toList());
     double number = behind.stream().mapToDouble(each -> each.excused).sum() * facts.admittedShare();
     double share =
-        behind.stream().mapToDouble(each -> each.excused / (double) Math.max(1, each.peakPhones())).max().orElse(0);
+        behind.stream()
+            .mapToDouble(each -> each.excused / (double) Math.max(1, each.peakPhones()))
+            .max()
+            .orElse(0);
     PatchSums beyond = patches.sum(TileCounts.NONE);
     theirs.forEach(
         (key, missing) -> {
@@ -156,14 +163,22 @@ final class Shortfall {
   /** Rows that name no phone may be of phones that no table has. Only a guess says how many. */
   private void addNameless(PatchSums out) {
     Layer rows = patches.hold(Counted.REFUSED, ALL_SOURCES, patches.sum(counts.nameless()));
-    double good = sources.stream().mapToDouble(each -> (double) each.subject.declared().all().sum(Account::received) - (double) each.subject.declared().all().sum(Account::nameless)).sum();
-    double perRow = Math.min(facts.carryEpochs(), (double) phones / facts.admittedShare() / Math.max(1, good));
+    double good =
+        sources.stream()
+            .mapToDouble(
+                each ->
+                    (double) each.subject.declared().all().sum(Account::received)
+                        - (double) each.subject.declared().all().sum(Account::nameless))
+            .sum();
+    double perRow =
+        Math.min(facts.carryEpochs(), (double) phones / facts.admittedShare() / Math.max(1, good));
     Map<PatchId, Double> unexplained = new HashMap<>();
     rows.shown()
         .forEach(
             (key, some) -> {
               double guess = some * Math.max(1, perRow);
-              if (guess > MOST_MISSING * grounds.present().of(key) && (1 - GUESSED) * guess > out.of(key)) {
+              if (guess > MOST_MISSING * grounds.present().of(key)
+                  && (1 - GUESSED) * guess > out.of(key)) {
                 unexplained.put(key, some);
               }
             });
@@ -191,23 +206,35 @@ final class Shortfall {
     }
     PatchSums sums = patches.sum(TileCounts.sum(tiles));
     Layer away = patches.hold(Counted.AWAY, ALL_SOURCES, sums);
-    serve(away.isEmpty() && 2 * sums.of(Patches.WHOLE) > (double) phones ? EVERYWHERE : patches.footprint(away.shown()), State.SHORT);
+    serve(
+        away.isEmpty() && 2 * sums.of(Patches.WHOLE) > (double) phones
+            ? EVERYWHERE
+            : patches.footprint(away.shown()),
+        State.SHORT);
   }
 
   private void addUndeclared() {
     boolean onlySlight = sources.stream().noneMatch(SourceJudge::sizeable);
-    if (sources.stream().filter(each -> onlySlight || each.sizeable()).allMatch(SourceJudge::undeclared)) {
+    if (sources.stream()
+        .filter(each -> onlySlight || each.sizeable())
+        .allMatch(SourceJudge::undeclared)) {
       serve(EVERYWHERE, State.UNDECLARED);
       return;
     }
     for (SourceJudge source : sources.stream().filter(SourceJudge::undeclared).toList()) {
-      long unlocated = SourceJudge.sum(source.those(each -> each.last.group() == Group.RUNNING), SenderCount::phones);
-      if (source.subject.limits().area() != null || source.subject.over(Counted.HEARD, (double) unlocated, 0, 0)) {
+      long unlocated =
+          SourceJudge.sum(
+              source.those(each -> each.last.group() == Group.RUNNING), SenderCount::phones);
+      if (source.subject.limits().area() != null
+          || source.subject.over(Counted.HEARD, (double) unlocated, 0, 0)) {
         serve(area(source), State.UNDECLARED);
       } else {
         PatchSums theirs = patches.sum(ground(source, Group.UNDECLARED).standing());
         theirs.add(ground(source, Group.QUIET).standing());
-        serve(patches.footprint(patches.hold(Counted.PHONES, source.subject.number(), theirs).shown()), State.UNDECLARED);
+        serve(
+            patches.footprint(
+                patches.hold(Counted.PHONES, source.subject.number(), theirs).shown()),
+            State.UNDECLARED);
       }
     }
   }
@@ -221,7 +248,9 @@ final class Shortfall {
             .filter(each -> !known.contains(each.sender()))
             .mapToLong(SenderCount::newcomers)
             .sum();
-    if (noise.shown(Counted.HEARD, ALL_SOURCES, strangers) > 0 || 2 * strangers > phones || refill.deviation() > MOST_SD) {
+    if (noise.shown(Counted.HEARD, ALL_SOURCES, strangers) > 0
+        || 2 * strangers > phones
+        || refill.deviation() > MOST_SD) {
       serve(EVERYWHERE, State.UNKNOWN);
     }
     serve(NewGround.in(facts, patches), State.UNKNOWN);
@@ -240,7 +269,8 @@ final class Shortfall {
     if (lapsed.isEmpty()) {
       return lapsed;
     }
-    ToDoubleFunction<PatchId> present = patches.noisy(Counted.PRESENT, ALL_SOURCES, grounds.present());
+    ToDoubleFunction<PatchId> present =
+        patches.noisy(Counted.PRESENT, ALL_SOURCES, grounds.present());
     double worst = 0;
     for (Map.Entry<PatchId, Double> each : lapsed.shown().entrySet()) {
       double others = Math.max(0, present.applyAsDouble(each.getKey()));
@@ -258,7 +288,8 @@ final class Shortfall {
   /** Has the source with the most of some phones say that it breaks a rule. */
   private void blame(ToLongFunction<SenderCount> some, SourceRule rule, double share) {
     if (!sources.isEmpty()) {
-      Collections.max(sources, Comparator.comparingLong(each -> some.applyAsLong(each.subject.count())))
+      Collections.max(
+              sources, Comparator.comparingLong(each -> some.applyAsLong(each.subject.count())))
           .blame(rule, share);
     }
   }

@@ -122,7 +122,8 @@ final class SourceJudge {
     if (stream != null) {
       stream = stream.after(facts, together, rows(), subject.longestPause(), true);
       // What a partition loses of phones that come through any, the others can't vouch for.
-      if (all.values().stream().anyMatch(each -> each.shares() && (each.lost != null || stalled(each)))) {
+      if (all.values().stream()
+          .anyMatch(each -> each.shares() && (each.lost != null || stalled(each)))) {
         stream = stream.losing(facts, facts.epochMillis(), end);
       }
       rhythm = burst ? stream.confirmed() : stream;
@@ -136,7 +137,9 @@ final class SourceJudge {
         && (partition.accounts.all().isEmpty() || partition.accounts.any(Account::awaited));
   }
 
-  /** Feeds that name no sender state no times, so they are taken to flow while they bring phones. */
+  /**
+   * Feeds that name no sender state no times, so they are taken to flow while they bring phones.
+   */
   private List<Span> stretches(int sender) {
     if (sender != subject.number()) {
       return subject.declared().stretches(subject.declared().of(sender));
@@ -154,13 +157,18 @@ final class SourceJudge {
     kept.forEach(
         each ->
             each.settle(
-                each.isOldId() ? running : byName.get(each.name.key()), emptied, running.isEmpty()));
+                each.isOldId() ? running : byName.get(each.name.key()),
+                emptied,
+                running.isEmpty()));
     // A few phones are not waited for. Many small senders together may be no few.
     List<SenderJudge> over =
-        those(each -> !each.forgotten() && (each.closed || each.silence() > EpochFacts.HOUR_MILLIS));
+        those(
+            each -> !each.forgotten() && (each.closed || each.silence() > EpochFacts.HOUR_MILLIS));
     long theirs = over.stream().mapToLong(SenderJudge::peakPhones).sum();
     boolean few = subject.noise().shown(Counted.HEARD, subject.number(), theirs) == 0;
-    over.stream().filter(each -> few || (facts.replay() && each.closed)).forEach(SenderJudge::forget);
+    over.stream()
+        .filter(each -> few || (facts.replay() && each.closed))
+        .forEach(SenderJudge::forget);
   }
 
   /** Works out up to when each sender's phones have switched off, and how many usually do. */
@@ -168,24 +176,37 @@ final class SourceJudge {
     boolean doubted = rhythm != null && rhythm.throughMillis() == Doubts.NEVER;
     List<SenderJudge> kept = those(each -> !each.forgotten());
     kept.forEach(each -> each.throughMillis = doubted ? Doubts.NEVER : each.rhythm.throughMillis());
-    long least = kept.stream().mapToLong(each -> each.throughMillis).reduce(Long.MAX_VALUE, Math::min);
+    long least =
+        kept.stream().mapToLong(each -> each.throughMillis).reduce(Long.MAX_VALUE, Math::min);
     those(SenderJudge::forgotten).forEach(each -> each.throughMillis = least);
     if (facts.gap()) {
       return;
     }
     Predicate<SenderJudge> vouches =
         each -> each.wentOn && each.throughMillis > end - 2 * facts.epochMillis();
-    double share = runOuts.stream().sorted().skip(runOuts.size() / 2).findFirst().orElse(0) / MILLION;
+    double share =
+        runOuts.stream().sorted().skip(runOuts.size() / 2).findFirst().orElse(0) / MILLION;
     senders.forEach(each -> each.excused = each.forgotten() ? 0 : each.excused);
     kept.forEach(each -> each.excuse(share, vouches.test(each)));
     // A few idle senders, as of a topic with no keys, leave the others' word good.
-    long inDoubt = kept.stream().filter(vouches.negate()).mapToLong(each -> each.count.phones() + each.count.missing()).sum();
+    long inDoubt =
+        kept.stream()
+            .filter(vouches.negate())
+            .mapToLong(each -> each.count.phones() + each.count.missing())
+            .sum();
     if (count.phones() > 0 && 2 * inDoubt <= count.phones() && !facts.shed()) {
       List<SenderJudge> sound = kept.stream().filter(vouches).toList();
       long ranOut = sum(sound, SenderCount::ranOut);
-      int now = (int) Math.min(MILLION, MILLION * (double) ranOut / (double) Math.max(1, sum(sound, SenderCount::phones)));
+      int now =
+          (int)
+              Math.min(
+                  MILLION,
+                  MILLION
+                      * (double) ranOut
+                      / (double) Math.max(1, sum(sound, SenderCount::phones)));
       runOuts =
-          Stream.concat(runOuts.stream().skip(runOuts.size() < USUAL_EPOCHS ? 0 : 1), Stream.of(now))
+          Stream.concat(
+                  runOuts.stream().skip(runOuts.size() < USUAL_EPOCHS ? 0 : 1), Stream.of(now))
               .toList();
     }
   }
@@ -193,7 +214,12 @@ final class SourceJudge {
   /** A part that a run states, and that has no sender, may have any phones. */
   private void judgeUnheard() {
     Set<List<Integer>> heard = new HashSet<>();
-    those(each -> !each.forgotten() || (each.name.log() != 0 && !each.accounts.all().isEmpty() && !each.accounts.any(Account::awaited)))
+    those(
+            each ->
+                !each.forgotten()
+                    || (each.name.log() != 0
+                        && !each.accounts.all().isEmpty()
+                        && !each.accounts.any(Account::awaited)))
         .forEach(each -> heard.add(List.of(each.name.log(), each.name.part())));
     restored = false;
     for (Declared each : accounts.all()) {
@@ -205,12 +231,16 @@ final class SourceJudge {
         heard.add(part);
       }
     }
-    restored |= before.marks().restored() && (accounts.all().isEmpty() || !before.listed() || young());
+    restored |=
+        before.marks().restored() && (accounts.all().isEmpty() || !before.listed() || young());
     List<Integer> unheard =
         accounts.all().stream()
             .map(each -> each.run().origin())
             .distinct()
-            .flatMap(origin -> IntStream.range(0, origin.parts()).mapToObj(part -> List.of(origin.log(), part)))
+            .flatMap(
+                origin ->
+                    IntStream.range(0, origin.parts())
+                        .mapToObj(part -> List.of(origin.log(), part)))
             .filter(part -> !heard.contains(part))
             .map(part -> part.get(1))
             .toList();
@@ -238,7 +268,11 @@ final class SourceJudge {
     }
     for (SenderJudge each : those(each -> !each.forgotten())) {
       if (each.blind()) {
-        failEverywhere(new Failure(each.away ? SourceRule.SILENT : SourceRule.TABLE_LOST, each.away ? each.name.part() : Failure.WHOLE, Double.NaN));
+        failEverywhere(
+            new Failure(
+                each.away ? SourceRule.SILENT : SourceRule.TABLE_LOST,
+                each.away ? each.name.part() : Failure.WHOLE,
+                Double.NaN));
       } else if (each.filling()) {
         failEverywhere(SourceRule.SETTLING, Double.NaN);
       }
@@ -247,9 +281,12 @@ final class SourceJudge {
     long stood = count.phones() + count.ranOut();
     if (facts.tally() == Tally.TABLE_LOST && before.phones() > 0) {
       hold(SourceRule.TABLE_LOST);
-    } else if (facts.carryMillis() < carry && subject.over(Counted.RAN_OUT, (double) count.ranOut(), MOST_MISSING, (double) stood)) {
+    } else if (facts.carryMillis() < carry
+        && subject.over(Counted.RAN_OUT, (double) count.ranOut(), MOST_MISSING, (double) stood)) {
       hold(SourceRule.CARRY_TOO_SHORT);
-    } else if (facts.carryMillis() > carry && carry > 0 && Boolean.FALSE.equals(before.complete())) {
+    } else if (facts.carryMillis() > carry
+        && carry > 0
+        && Boolean.FALSE.equals(before.complete())) {
       // The phones that a shorter carry let run out have yet to report again.
       hold(SourceRule.SETTLING);
     } else if (those(each -> !each.forgotten()).size() > MAX_SENDERS) {
@@ -263,7 +300,8 @@ final class SourceJudge {
     if (subject.over(Counted.REFUSED, nameless, Subject.SLACK, (double) rows())) {
       failEverywhere(SourceRule.REFUSED, Math.min(1, nameless / (double) Math.max(1, rows())));
     }
-    if (subject.over(Counted.FIXLESS, (double) count.nowhere(), MOST_MISSING, (double) count.phones())) {
+    if (subject.over(
+        Counted.FIXLESS, (double) count.nowhere(), MOST_MISSING, (double) count.phones())) {
       failEverywhere(causeOfMarks(), shareOfPhones(count.nowhere()));
     }
     if (!facts.gap() && subject.heldWithExcluded() < subject.limits().minPhones()) {
@@ -294,7 +332,9 @@ final class SourceJudge {
 
   /** These can only take {@code true} away. */
   private void judgeStatistics() {
-    boolean faulty = state.compareTo(State.SHORT) >= 0 || (double) absent() > MOST_MISSING * (double) count.phones();
+    boolean faulty =
+        state.compareTo(State.SHORT) >= 0
+            || (double) absent() > MOST_MISSING * (double) count.phones();
     if (facts.shed()) {
       failures.add(new Failure(SourceRule.SHED, Failure.WHOLE, Double.NaN));
     }
@@ -306,12 +346,21 @@ final class SourceJudge {
     } else if (state != State.UNKNOWN
         && facts.leastAdmitted() == facts.admitted()
         && !welcomed
-        && subject.over(Counted.NEWCOMERS, (double) count.newcomers(), MOST_NOT_STANDING, (double) count.reporting())) {
-      failEverywhere(SourceRule.NOT_STANDING, (double) count.newcomers() / (double) count.reporting());
+        && subject.over(
+            Counted.NEWCOMERS,
+            (double) count.newcomers(),
+            MOST_NOT_STANDING,
+            (double) count.reporting())) {
+      failEverywhere(
+          SourceRule.NOT_STANDING, (double) count.newcomers() / (double) count.reporting());
     }
     absences = absences.at(facts);
     // Phones that come back from a fault say nothing of how often they report.
-    if (!facts.gap() && !faulty && !before.faulty() && !facts.shed() && !wereLeftOut(count.returned())) {
+    if (!facts.gap()
+        && !faulty
+        && !before.faulty()
+        && !facts.shed()
+        && !wereLeftOut(count.returned())) {
       absences = absences.plus(facts, count);
     }
     absences
@@ -357,8 +406,10 @@ final class SourceJudge {
   void explain(boolean somewhere) {
     double limit = somewhere ? 0 : MOST_MISSING;
     double phones = (double) count.phones();
-    List<SenderJudge> behind = those(each -> each.behind() && (double) each.count.missing() > each.excused);
-    double missing = behind.stream().mapToDouble(each -> (double) each.count.missing() - each.excused).sum();
+    List<SenderJudge> behind =
+        those(each -> each.behind() && (double) each.count.missing() > each.excused);
+    double missing =
+        behind.stream().mapToDouble(each -> (double) each.count.missing() - each.excused).sum();
     List<SenderJudge> away = those(each -> each.away);
     long theirs = sum(away, each -> each.phones() + each.missing());
     boolean lacks = subject.over(Counted.ABSENT, missing, limit, phones);
@@ -366,10 +417,19 @@ final class SourceJudge {
     Stream.concat(
             lacks ? behind.stream().filter(each -> !each.forgotten()) : Stream.empty(),
             subject.over(Counted.AWAY, (double) theirs, 0, 0) ? away.stream() : Stream.empty())
-        .forEach(each -> failures.add(new Failure(each.cause(rhythm == null ? each.rhythm : rhythm), each.name.part(), refusedShare())));
+        .forEach(
+            each ->
+                failures.add(
+                    new Failure(
+                        each.cause(rhythm == null ? each.rhythm : rhythm),
+                        each.name.part(),
+                        refusedShare())));
     if (subject.over(Counted.FIXLESS, (double) count.marked(), limit, phones)) {
-      blame(causeOfMarks(), causeOfMarks() == SourceRule.NO_FIX ? shareOfPhones(count.marked()) : refusedShare());
-    } else if (subject.over(Counted.REFUSED, (double) accounts.sum(Account::nameless), limit / 2, (double) rows())) {
+      blame(
+          causeOfMarks(),
+          causeOfMarks() == SourceRule.NO_FIX ? shareOfPhones(count.marked()) : refusedShare());
+    } else if (subject.over(
+        Counted.REFUSED, (double) accounts.sum(Account::nameless), limit / 2, (double) rows())) {
       blame(SourceRule.REFUSED, refusedShare());
     }
     if (subject.over(Counted.UNPLACED, (double) count.unplaced(), MOST_MISSING, phones)) {
@@ -390,8 +450,11 @@ final class SourceJudge {
   }
 
   private double refusedShare() {
-    double refused = (double) accounts.sum(Account::refused) + (double) accounts.sum(Account::skipped);
-    return refused == 0 ? Double.NaN : Math.min(1, refused / (double) Math.max(1, accounts.sum(Account::received)));
+    double refused =
+        (double) accounts.sum(Account::refused) + (double) accounts.sum(Account::skipped);
+    return refused == 0
+        ? Double.NaN
+        : Math.min(1, refused / (double) Math.max(1, accounts.sum(Account::received)));
   }
 
   private double shareOfPhones(long some) {
@@ -413,7 +476,13 @@ final class SourceJudge {
 
   /** Whether it has, or had, enough phones to make an area short. */
   boolean sizeable() {
-    return subject.noise().shown(Counted.HEARD, subject.number(), Math.round(subject.unshed(count.neverShed())) + count.missing()) > 0;
+    return subject
+            .noise()
+            .shown(
+                Counted.HEARD,
+                subject.number(),
+                Math.round(subject.unshed(count.neverShed())) + count.missing())
+        > 0;
   }
 
   /**
@@ -425,29 +494,53 @@ final class SourceJudge {
   Optional<SourceState> next(boolean listed, boolean room) {
     List<Sender> kept =
         senders.stream()
-            .filter(each -> !each.forgotten() || facts.gap() || each.count.phones() + each.count.missing() > 0)
-            .sorted(Comparator.comparing(SenderJudge::forgotten).thenComparingLong(SenderJudge::silence))
+            .filter(
+                each ->
+                    !each.forgotten()
+                        || facts.gap()
+                        || each.count.phones() + each.count.missing() > 0)
+            .sorted(
+                Comparator.comparing(SenderJudge::forgotten)
+                    .thenComparingLong(SenderJudge::silence))
             .limit(MAX_SENDERS)
             .map(each -> each.next(undeclared()))
             .sorted(Comparator.comparingInt(Sender::id))
             .toList();
-    long heard = accounts.arrivals().mapToLong(Span::last).reduce(before.marks().heardMillis(), Math::max);
-    boolean over = kept.stream().allMatch(Sender::forgotten) && end > heard + Math.min(facts.carryMillis(), EpochFacts.WATCH_MILLIS);
+    long heard =
+        accounts.arrivals().mapToLong(Span::last).reduce(before.marks().heardMillis(), Math::max);
+    boolean over =
+        kept.stream().allMatch(Sender::forgotten)
+            && end > heard + Math.min(facts.carryMillis(), EpochFacts.WATCH_MILLIS);
     if (over && (!listed || facts.replay())) {
       return Optional.empty();
     }
-    int parts = accounts.all().stream().mapToInt(each -> each.run().origin().parts()).max().orElse(before.marks().parts());
-    long leftOut = Math.max(accounts.sum(Account::leftOut), (long) (0.9 * (double) before.marks().leftOut()));
+    int parts =
+        accounts.all().stream()
+            .mapToInt(each -> each.run().origin().parts())
+            .max()
+            .orElse(before.marks().parts());
+    long leftOut =
+        Math.max(accounts.sum(Account::leftOut), (long) (0.9 * (double) before.marks().leftOut()));
     return Optional.of(
         new SourceState(
             before.name(),
             certificate(),
             listed || (room && (sizeable() || !young())),
-            facts.gap() && end <= heard + facts.carryMillis() ? before.phones() : subject.heldPhones(),
+            facts.gap() && end <= heard + facts.carryMillis()
+                ? before.phones()
+                : subject.heldPhones(),
             failures.stream().distinct().toList(),
             kept,
             rhythm,
-            new Marks(heard, parts, unheardSince, restored, held, heldThrough, undeclaredThrough, leftOut),
+            new Marks(
+                heard,
+                parts,
+                unheardSince,
+                restored,
+                held,
+                heldThrough,
+                undeclaredThrough,
+                leftOut),
             runOuts,
             usual,
             absences));
@@ -455,7 +548,8 @@ final class SourceJudge {
 
   /** The one that it had, while a run still uses that. Else the catalog would change by turns. */
   private @Nullable String certificate() {
-    List<String> used = accounts.all().stream().map(each -> each.run().origin().certificate()).toList();
+    List<String> used =
+        accounts.all().stream().map(each -> each.run().origin().certificate()).toList();
     boolean same = before.certificate() != null && used.contains(before.certificate());
     return used.isEmpty() || same ? before.certificate() : used.get(0);
   }

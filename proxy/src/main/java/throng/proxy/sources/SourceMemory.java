@@ -1,21 +1,15 @@
 package throng.proxy.sources;
 
-import throng.proxy.wire.SenderCount;
-import throng.proxy.wire.Doubts.Doubt;
-import throng.proxy.wire.Doubts;
-import throng.proxy.sources.Sender.Group;
-import java.util.ArrayList;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Iterables;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.google.common.collect.Multimaps;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableIntArray;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import throng.client.wire.Shedding;
@@ -23,8 +17,11 @@ import throng.model.Catalog;
 import throng.model.Parameters;
 import throng.model.Source;
 import throng.model.SourceNames;
+import throng.proxy.sources.Sender.Group;
 import throng.proxy.sources.SourceNoise.Counted;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.Doubts;
+import throng.proxy.wire.Doubts.Doubt;
+import throng.proxy.wire.SenderCount;
 
 /**
  * What the ledger remembers of the sources from one epoch to the next. Only the newest decision
@@ -38,9 +35,14 @@ import throng.proxy.wire.SourceCount;
  * @param states from cluster version 7, in order of their names
  */
 public record SourceMemory(
-    List<ObjectNode> sources, List<String> entering, List<Shed> shed, double shedMillis,
- @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<SourceState> states) {
-  public static final SourceMemory NONE = new SourceMemory(List.of(), List.of(), List.of(), 0, List.of());
+    List<ObjectNode> sources,
+    List<String> entering,
+    List<Shed> shed,
+    double shedMillis,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<SourceState> states) {
+  public static final SourceMemory NONE =
+      new SourceMemory(List.of(), List.of(), List.of(), 0, List.of());
 
   /** An epoch, and the share of phones that it took. */
   public record Shed(long epoch, int admitted) {}
@@ -79,11 +81,17 @@ public record SourceMemory(
   private double vitalShare(EpochFacts facts, SourceNoise noise) {
     Stream<SenderCount> bySource =
         states.stream()
-            .map(each -> SenderCount.sum(each.number(), Lists.transform(each.senders(), sender -> facts.countOf(sender.id()))));
+            .map(
+                each ->
+                    SenderCount.sum(
+                        each.number(),
+                        Lists.transform(each.senders(), sender -> facts.countOf(sender.id()))));
     return Stream.concat(bySource, Stream.of(SenderCount.sum(0, facts.counts().senders())))
         .mapToDouble(
             count ->
-                (double) noise.shown(Counted.NEWCOMERS, count.sender(), count.newcomers() + count.seldom())
+                (double)
+                        noise.shown(
+                            Counted.NEWCOMERS, count.sender(), count.newcomers() + count.seldom())
                     / (double) Math.max(1, count.phones()))
         .max()
         .orElse(0);
@@ -96,7 +104,8 @@ public record SourceMemory(
       for (Sender each : states.get(source).senders()) {
         if (isDoubted(each)) {
           int group = Grounds.number(source, each.group());
-          doubts.add(new Doubt(each.id(), each.throughMillis(), group, each.group() != Group.RUNNING));
+          doubts.add(
+              new Doubt(each.id(), each.throughMillis(), group, each.group() != Group.RUNNING));
         }
       }
     }
@@ -128,18 +137,26 @@ public record SourceMemory(
   public SourceMemory ending(Set<Integer> numbers) {
     return new SourceMemory(
         sources.stream()
-            .map(each -> numbers.contains(OldSources.state(each).number()) ? OldSources.ended(each) : each)
+            .map(
+                each ->
+                    numbers.contains(OldSources.state(each).number())
+                        ? OldSources.ended(each)
+                        : each)
             .toList(),
         entering,
         shed,
         shedMillis,
-        states.stream().map(each -> numbers.contains(each.number()) ? each.ended() : each).toList());
+        states.stream()
+            .map(each -> numbers.contains(each.number()) ? each.ended() : each)
+            .toList());
   }
 
   /** The next version of a catalog, if some sources enter it; else the same. */
   public Catalog enterInto(Catalog catalog) {
     Catalog next = catalog;
-    for (SourceState state : Iterables.concat(Lists.transform(sources, OldSources::state), states)) { if (entering.contains(state.name())) {
+    for (SourceState state :
+        Iterables.concat(Lists.transform(sources, OldSources::state), states)) {
+      if (entering.contains(state.name())) {
         Source known = catalog.source(state.name()).orElse(Source.named(state.name(), null));
         next =
             next.withSource(

@@ -1,6 +1,5 @@
 package throng.proxy.sources;
 
-import java.util.stream.IntStream;
 import throng.cloak.Holdback;
 import throng.cloak.SmoothNoise;
 import throng.model.HoldbackSpec;
@@ -20,18 +19,36 @@ public final class SourceNoise {
   private final int k;
   private final SmoothNoise counts;
   private final SmoothNoise patches;
-  
 
   /** What is counted. Each has draws of its own. */
   enum Counted {
-    PHONES, OF_SENDER, PRESENT, ABSENT, AWAY, UNPLACED, REFUSED, YOUNG, LOST, RAN_OUT, NEWCOMERS, LEFT, OUT, FEWER, LAPSED, HEARD, CARRIED_UNSHED, CARRIED_BACK, FIXLESS, EXCLUDED, MOVED
+    PHONES,
+    OF_SENDER,
+    PRESENT,
+    ABSENT,
+    AWAY,
+    UNPLACED,
+    REFUSED,
+    YOUNG,
+    LOST,
+    RAN_OUT,
+    NEWCOMERS,
+    LEFT,
+    OUT,
+    FEWER,
+    LAPSED,
+    HEARD,
+    CARRIED_UNSHED,
+    CARRIED_BACK,
+    FIXLESS,
+    EXCLUDED,
+    MOVED
   }
 
   public SourceNoise(Holdback holdback, int k, long epoch) {
     this.k = k;
     counts = holdback.noise(Holdback.Stream.SOURCE_COUNTS, HoldbackSpec.STILL, epoch);
     patches = holdback.noise(Holdback.Stream.SOURCE_PATCHES, OF_PATCH, epoch);
-    
   }
 
   /** Some phones, with noise; 0 if they are fewer than k. */

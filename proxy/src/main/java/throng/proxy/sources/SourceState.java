@@ -55,7 +55,16 @@ public record SourceState(
   static SourceState unheard(String name, @Nullable String certificate, boolean listed) {
     Marks marks = new Marks(0, 0, 0, certificate != null, null, 0, 0, 0);
     return new SourceState(
-        name, certificate, listed, 0, List.of(), List.of(), null, marks, List.of(), null,
+        name,
+        certificate,
+        listed,
+        0,
+        List.of(),
+        List.of(),
+        null,
+        marks,
+        List.of(),
+        null,
         Absences.NONE);
   }
 
@@ -89,7 +98,16 @@ public record SourceState(
   /** With its recording at an end. */
   SourceState ended() {
     return new SourceState(
-        name, certificate, listed, phones, failures,
-        senders.stream().map(Sender::asClosed).toList(), rhythm, marks, runOuts, usual, absences);
+        name,
+        certificate,
+        listed,
+        phones,
+        failures,
+        senders.stream().map(Sender::asClosed).toList(),
+        rhythm,
+        marks,
+        runOuts,
+        usual,
+        absences);
   }
 }

@@ -1,12 +1,12 @@
 package throng.proxy.sources;
 
-import throng.model.SourceStatus.Failure;
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 import throng.model.Catalog;
 import throng.model.Source;
 import throng.model.SourceRule;
 import throng.model.SourceStatus;
+import throng.model.SourceStatus.Failure;
 
 /** Tells feeds and the operator how the sources stood in the newest decided epoch. */
 public final class SourceStatuses {

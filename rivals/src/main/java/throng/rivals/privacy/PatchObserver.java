@@ -1,7 +1,5 @@
 package throng.rivals.privacy;
 
-import throng.proxy.wire.ScanCounts;
-import throng.model.CatalogPart;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMaps;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -16,6 +14,7 @@ import throng.cloak.CellTally;
 import throng.cloak.Holdback;
 import throng.cloak.Spectrum;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.Completeness;
 import throng.model.Completeness.Patch;
 import throng.model.HoldbackSpec;
@@ -24,12 +23,9 @@ import throng.model.Rules;
 import throng.proxy.sources.EpochFacts;
 import throng.proxy.sources.Judgement;
 import throng.proxy.sources.Patches;
-import throng.proxy.sources.Shortfall;
 import throng.proxy.sources.SourceMemory;
 import throng.proxy.sources.SourceNoise;
-import throng.proxy.wire.CarrySteps;
-import throng.proxy.wire.PlotCounts;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.ScanCounts;
 import throng.proxy.wire.TileCounts;
 
 /**
@@ -40,7 +36,9 @@ import throng.proxy.wire.TileCounts;
 final class PatchObserver {
   private static final int MAX_AROUND = 1500;
   private static final int AROUND_A_STEP = 16;
-  private static final Catalog CATALOG = new Catalog(1, List.of(), List.of(), List.of(), List.of()).with(CatalogPart.CLUSTER_VERSION, 7);
+  private static final Catalog CATALOG =
+      new Catalog(1, List.of(), List.of(), List.of(), List.of())
+          .with(CatalogPart.CLUSTER_VERSION, 7);
 
   /** The numbers that the observer reads. */
   enum View {
@@ -137,8 +135,18 @@ final class PatchObserver {
     TileCounts none = TileCounts.NONE;
     EpochFacts facts =
         new EpochFacts(
-            epoch, epoch - 1, phones.parameters, rules, CATALOG, Shedding.ALL, Shedding.ALL, false, List.of(),
-            new ScanCounts(Map.of(), List.of(), List.of(), none, none, none, none, poor, none, none, none, 0, false),
+            epoch,
+            epoch - 1,
+            phones.parameters,
+            rules,
+            CATALOG,
+            Shedding.ALL,
+            Shedding.ALL,
+            false,
+            List.of(),
+            new ScanCounts(
+                Map.of(), List.of(), List.of(), none, none, none, none, poor, none, none, none, 0,
+                false),
             Map.of(),
             TileCounts.of(Map.of(tile, own + (view == View.MISSING ? 0 : more))),
             2L * own + 1,

@@ -139,7 +139,8 @@ public final class LegacyLedger {
         denseTiles,
         forgot,
         false,
-        null, null);
+        null,
+        null);
   }
 
   /** Its sources were numbered by run, so nothing in it says anything of a named one. */
@@ -170,7 +171,8 @@ public final class LegacyLedger {
       shards.add(new Shard(in.signed(), NONE, NONE, 0, List.of()));
     }
     ImmutableIntArray none = ImmutableIntArray.of();
-    return new Decision(manifest, List.copyOf(shards), 0, none, none, tiles, false, false, null, null);
+    return new Decision(
+        manifest, List.copyOf(shards), 0, none, none, tiles, false, false, null, null);
   }
 
   private static ImmutableIntArray readRising(Input in) {
