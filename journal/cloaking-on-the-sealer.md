@@ -8,7 +8,7 @@ tallies would have to be shuffled by tile range and cloaked on all proxies.
 
 ## What was measured
 
-`SealingBenchmark` (in `rivals`) cloaks one rush-hour epoch of Halvern both ways and checks that the
+`SealingBenchmark` (in `retired`) cloaks one rush-hour epoch of Halvern both ways and checks that the
 releases are equal. Times are CPU milliseconds of one thread on a busy AMD EPYC. "Shuffled" is the
 slowest range plus the join, and leaves out the extra round of calls that a shuffle needs.
 
@@ -25,7 +25,7 @@ The guess was wrong: tallies saturate. Most phones are still and share a few hun
 
 The sealer cloaks alone. A shuffle would save 30 to 60 ms of a budget of 4 s. For that it would need a
 round in which every proxy calls every other, which one more failure can spoil, and a second step for
-the rest object when a range leaves fewer than k users over. The rival stays in `rivals` as `Shuffle`.
+the rest object when a range leaves fewer than k users over. The rival is in `retired` as `Shuffle`.
 
 A service area with tens of times more occupied cells would change the answer.
 

@@ -52,7 +52,7 @@ On one warm thread, with 200 moments, the sum took 0.33 ms, the 24 estimates 0.1
 The warm-up now asks about places, and learns some areas. Places share the summaries of the marks.
 
 A board's places are summed on the loop, and then each is handed to a thread for its prediction. [Handing the sums over too had failed](city-with-history.md#the-gateway).
-A trial takes them along with the prediction, in the same hand-over, and learns in each key's turn. It is `rivals/board-side-by-side.patch`, and **not in the release**. These changes were not measured apart.
+A trial takes them along with the prediction, in the same hand-over, and learns in each key's turn. It is `retired/board-side-by-side.patch`, and **not in the release**. These changes were not measured apart.
 
 ## On a quiet machine
 

@@ -9,7 +9,7 @@ used 3.3 cores, and 1.9 of them were storage.
 ## The options
 
 **Predictions** need every partition, since a vehicle crosses half the city in 15 minutes. Fanning one out is 16 calls a
-question, against 16 calls an *epoch* for a gateway that fetches the newest epoch and indexes it itself. `FanOut` in `rivals`
+question, against 16 calls an *epoch* for a gateway that fetches the newest epoch and indexes it itself. `FanOut` in `retired`
 is the first design: 16 servers, each with a `DualSpaceIndex` of its own block, called over `net`'s TLS sockets. Both give the
 same bytes for all 1,200 questions below. Times are in microseconds a question, from two runs.
 

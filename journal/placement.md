@@ -9,7 +9,7 @@ publisher, a gateway and a repairing server all reach the same answer, with or w
 ## Options
 
 Both rank the servers by rendezvous hashing. They differ only in whether the hour is part of the key.
-The loser is a patch of one line (`rivals/space-alone.patch`). Each ran `throng bench-history` once: a day of a
+The loser is a patch of one line (`retired/space-alone.patch`). Each ran `throng bench-history` once: a day of a
 simulated rush hour (4 million phones) on 40 servers, on 7 cores of a busy machine.
 
 | | Space alone | **Space and time** |

@@ -75,4 +75,4 @@ In the bold rows nobody comes or goes, so there is no noise for the stop to be l
 
 ## Planted bugs
 
-Six patches no longer applied, nor did `rivals/space-alone.patch`. All are renewed, and `checker/planted/run` caught all six. The others apply, and were not run.
+Six patches no longer applied, nor did `retired/space-alone.patch`. All are renewed, and `checker/planted/run` caught all six. The others apply, and were not run.

@@ -9,7 +9,7 @@ to copy, compare or recognise a resend is the main cost of the whole system.
 ## By phone or by place
 
 The cloak needs density, which suggests giving each proxy a part of the city. But it needs only counts
-per cell, and counts add up, so any split works. `ShardingBenchmark` (in `rivals`) deals 4 million
+per cell, and counts add up, so any split works. `ShardingBenchmark` (in `retired`) deals 4 million
 phones both ways ten minutes into the stadium scenario. The split by place is into ranges of tiles
 that were equally busy that morning.
 

@@ -1,6 +1,6 @@
 # The cloak: exact weights, multiples of k, or multiples with a margin
 
-This is version 1's cloak, whose code is in `rivals`. [The holdback](holdback.md) replaced it.
+This is version 1's cloak, whose code is in `retired`. [The holdback](holdback.md) replaced it.
 
 ## The problem
 

@@ -7,7 +7,7 @@
     <version>0.6.0</version>
   </parent>
   <artifactId>throng-rivals</artifactId>
-  <description>Designs that lost, and benchmarks of the indexes and of other databases. Built and tested, not shipped.</description>
+  <description>The accuracy and privacy studies, and benchmarks against other indexes and databases. Built and tested, not shipped.</description>
   <properties>
     <throng.trusted>true</throng.trusted>
   </properties>

@@ -6,9 +6,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
@@ -16,9 +14,6 @@ import throng.city.City;
 import throng.city.Fix;
 import throng.city.Scenario;
 import throng.city.Simulation;
-import throng.cloak.CellTally;
-import throng.cloak.Holdback;
-import throng.cloak.PartitionCloak;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.estimate.OutlineSum;
@@ -47,7 +42,6 @@ import throng.model.Partitions;
  */
 public final class CountryBenchmark {
   private static final long START = Instant.parse("2027-01-05T17:00:00Z").toEpochMilli();
-  private static final int PHONES_PER_TALLY = 4_000_000;
   private static final int QUARTER_HOUR = 90;
   private static final int AREAS = 100;
   private static final int POSITIONS = 100_000;
@@ -264,47 +258,6 @@ public final class CountryBenchmark {
   }
 
   private List<Block> cloak(long epoch) {
-    Map<Integer, List<CellTally>> tallies = new TreeMap<>();
-    long[] keys = new long[PHONES_PER_TALLY];
-    Fix fix = new Fix();
-    for (int from = 0; from < simulation.phones(); from += PHONES_PER_TALLY) {
-      int size = 0;
-      for (int phone = from;
-          phone < Math.min(simulation.phones(), from + PHONES_PER_TALLY);
-          phone++) {
-        simulation.report(phone, frame.epochs(), epoch, fix);
-        long cell =
-            grid.cellAt(FixReducer.units(fix.longitude()), FixReducer.units(fix.latitude()));
-        if (cell >= 0) {
-          int motion =
-              frame
-                  .motions()
-                  .classify(
-                      FixReducer.hundredths(fix.speed()), FixReducer.hundredths(fix.heading()));
-          keys[size++] = CellTally.key(cell, motion);
-        }
-      }
-      CellTally.byPartition(grid, keys, size)
-          .forEach(
-              (partition, tally) ->
-                  tallies.computeIfAbsent(partition, none -> new ArrayList<>()).add(tally));
-    }
-    Holdback holdback = new Holdback(new byte[32], frame.rules().holdback());
-    return partitions.stream()
-        .map(
-            partition ->
-                new Block(
-                    epoch,
-                    partition,
-                    PartitionCloak.apply(
-                            parameters,
-                            frame.rules(),
-                            grid,
-                            holdback,
-                            epoch,
-                            partition,
-                            tallies.getOrDefault(partition, List.of()))
-                        .objects()))
-        .toList();
+    return SimulatedCloak.blocks(parameters, frame, simulation, epoch);
   }
 }

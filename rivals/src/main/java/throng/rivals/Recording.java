@@ -5,11 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import throng.city.City;
-import throng.city.Fix;
 import throng.city.Scenario;
 import throng.city.Simulation;
 import throng.index.geometry.ReferenceFrame;
@@ -18,9 +16,6 @@ import throng.model.ClockSource;
 import throng.model.Input;
 import throng.model.Output;
 import throng.model.Parameters;
-import throng.model.Partitions;
-import throng.rivals.margin.Cloak;
-import throng.rivals.margin.Tally;
 
 /** Halvern's evening rush from 17:00, cloaked at the default settings. */
 final class Recording {
@@ -43,20 +38,7 @@ final class Recording {
 
   /** One epoch's blocks. */
   List<Block> epoch(long epoch) {
-    int[] keys = Arrays.stream(keys(epoch)).filter(key -> key >= 0).toArray();
-    Tally tally = Tally.of(frame.grid(), keys, keys.length);
-    return Partitions.split(frame.grid(), epoch, Cloak.apply(parameters, List.of(tally)).objects());
-  }
-
-  /** Each phone's {@link Tally#key} in an epoch, or -1 if it is outside the service area. */
-  int[] keys(long epoch) {
-    int[] keys = new int[simulation.phones()];
-    Fix fix = new Fix();
-    for (int phone = 0; phone < keys.length; phone++) {
-      simulation.report(phone, frame.epochs(), epoch, fix);
-      keys[phone] = FixReducer.of(frame.grid(), frame.motions(), fix);
-    }
-    return keys;
+    return SimulatedCloak.blocks(parameters, frame, simulation, epoch);
   }
 
   /** The first hour's blocks, in order. Simulating them takes minutes, so a file keeps them. */

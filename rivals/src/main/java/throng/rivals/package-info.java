@@ -1,4 +1,7 @@
-/** Designs that lost, and the benchmarks of the indexes. Built and tested, not shipped. */
+/**
+ * The benchmarks of the indexes, and the TPR-tree that they are compared with. Built and tested,
+ * not shipped.
+ */
 @NullMarked
 package throng.rivals;
 
