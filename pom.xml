@@ -255,6 +255,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
@@ -403,31 +408,36 @@
         </plugins>
       </build>
     </profile>
-    <!-- Its tools are the last versions that run on JDK 17. -->
     <profile>
-      <id>lint</id>
+      <!-- Writes the class path that ./test runs each module's tests with. -->
+      <id>suites</id>
       <build>
         <plugins>
-          <!-- Classes left by a plain build would count as up to date, and go unchecked. -->
           <plugin>
-            <artifactId>maven-clean-plugin</artifactId>
+            <artifactId>maven-dependency-plugin</artifactId>
             <executions>
               <execution>
-                <phase>initialize</phase>
+                <id>tests</id>
+                <phase>package</phase>
                 <goals>
-                  <goal>clean</goal>
+                  <goal>build-classpath</goal>
                 </goals>
                 <configuration>
-                  <excludeDefaultDirectories>true</excludeDefaultDirectories>
-                  <filesets>
-                    <fileset>
-                      <directory>${project.build.outputDirectory}</directory>
-                    </fileset>
-                  </filesets>
+                  <outputFile>${project.build.directory}/test-classpath</outputFile>
                 </configuration>
               </execution>
             </executions>
           </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- Its tools are the last versions that run on JDK 17. -->
+    <profile>
+      <id>lint</id>
+      <build>
+        <!-- Apart, since a plain build's classes would count as up to date, and its tests may be running. -->
+        <directory>${project.basedir}/target/lint</directory>
+        <plugins>
           <plugin>
             <groupId>com.diffplug.spotless</groupId>
             <artifactId>spotless-maven-plugin</artifactId>
