@@ -24,6 +24,7 @@ import throng.proxy.wire.Doubts;
  * @param forgotVisitors whether named places count their visitors afresh from this epoch
  * @param keptShed whether the tables kept the phones that were shed
  * @param doubts those of its scan's terms; null if there were none
+ * @param crowding null unless some proxy is short of room in its tables
  * @param memory null but in the newest decision, and if an earlier release made that
  */
 public record Decision(
@@ -36,7 +37,8 @@ public record Decision(
     boolean forgotVisitors,
     boolean keptShed,
     @Nullable SourceMemory memory,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Doubts doubts) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Doubts doubts,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Crowding crowding) {
   /** The digest of no parcels, and the name of no table. */
   public static final long NONE = 0;
 
@@ -52,6 +54,12 @@ public record Decision(
   public record Shard(long parcels, long base, long table, int phones, List<String> holders) {
     public static final Shard EMPTY = new Shard(NONE, NONE, NONE, 0, List.of());
   }
+
+  /**
+   * The {@link throng.proxy.wire.ProxyProtocol.Terms#crowding} of its own scan, and of the next.
+   * That is settled an epoch ahead, so that early scans know it.
+   */
+  public record Crowding(int ofEpoch, int ofNext) {}
 
   /** A gap, which leaves the tables as they are. */
   public static Decision gap(Manifest manifest, LedgerState before, SourceMemory memory) {
@@ -70,6 +78,7 @@ public record Decision(
         false,
         false,
         memory,
+        null,
         null);
   }
 
@@ -90,7 +99,8 @@ public record Decision(
         forgotVisitors,
         keptShed,
         memory,
-        doubts);
+        doubts,
+        crowding);
   }
 
   Decision withClosed(Set<Integer> sources) {
@@ -113,7 +123,8 @@ public record Decision(
         forgotVisitors,
         keptShed,
         other,
-        doubts);
+        doubts,
+        crowding);
   }
 
   /** The share of phones that the epoch took, of {@link Shedding#ALL}. */

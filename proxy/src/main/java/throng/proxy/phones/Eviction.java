@@ -2,9 +2,9 @@ package throng.proxy.phones;
 
 import static throng.proxy.phones.PhoneEntries.STANDING;
 import static throng.proxy.phones.PhoneEntries.TIMES;
+import static throng.proxy.wire.ProxyProtocol.Terms.ROOM_PARTS;
 
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import throng.proxy.wire.ProxyProtocol.Terms;
 
 /**
  * Which of a table's phones that have switched off the next table has room for. Those that are
@@ -17,38 +17,41 @@ import java.util.stream.LongStream;
  */
 record Eviction(int cutoff, boolean samples) {
   static final int SAMPLE = 16;
-  static final Eviction NONE = new Eviction(Integer.MAX_VALUE, true);
-  static final Eviction ALL = new Eviction(0, false);
 
+  private static final int NO_CUTOFF = Integer.MAX_VALUE;
   private static final int STANDING_PER_KEPT = 4;
   private static final int ALWAYS_KEPT = 8;
   private static final int STEP_MILLIS = 10_000;
   private static final int STEPS = 2 * PhoneTable.MISSING_MILLIS / STEP_MILLIS;
 
-  static Eviction of(Standing.Totals totals, PhoneEntries entries, TableAge age) {
-    int standing = totals.of(Standing.STANDS);
-    return totals.off() <= room(standing)
-        ? NONE
-        : of(
-            standing,
-            IntStream.range(0, entries.size())
-                .filter(slot -> Standing.isOff(entries.word(slot, STANDING)))
-                .mapToLong(
-                    slot -> age.before(entries.word(slot, TIMES), entries.word(slot, STANDING))));
+  /** Under any {@linkplain Terms#crowding crowding} it keeps no sample, since that has no bound. */
+  static Eviction of(Standing.Totals totals, PhoneEntries entries, TableAge age, int crowding) {
+    int room = room(totals.of(Standing.STANDS)) * (ROOM_PARTS - crowding) / ROOM_PARTS;
+    int cutoff = room == 0 ? 0 : totals.off() <= room ? NO_CUTOFF : cutoff(entries, age, room);
+    return new Eviction(cutoff, crowding == 0);
   }
 
-  /** For a table in which so many phones stand, given the {@link EntryTimes} of those off. */
-  static Eviction of(int standing, LongStream off) {
+  private static int cutoff(PhoneEntries entries, TableAge age, int room) {
     int[] byPriority = new int[3 * STEPS];
-    off.forEach(times -> byPriority[priority(times)]++);
-    int room = room(standing);
-    for (int priority = 0; priority < byPriority.length; priority++) {
-      room -= byPriority[priority];
-      if (room < 0) {
-        return new Eviction(priority, true);
+    for (int slot = 0; slot < entries.size(); slot++) {
+      long standing = entries.word(slot, STANDING);
+      if (Standing.isOff(standing)) {
+        byPriority[priority(age.before(entries.word(slot, TIMES), standing))]++;
       }
     }
-    return NONE;
+    int left = room;
+    for (int priority = 0; priority < byPriority.length; priority++) {
+      left -= byPriority[priority];
+      if (left < 0) {
+        return priority;
+      }
+    }
+    return NO_CUTOFF;
+  }
+
+  /** Whether it may take any phone of a table that has so many off, and so many samples. */
+  boolean touches(int off, int sampled) {
+    return (off > 0 && cutoff != NO_CUTOFF) || (sampled > 0 && !samples);
   }
 
   /** Takes an entry's {@link EntryTimes}, as that table has them. */

@@ -48,6 +48,7 @@ final class PhoneRule {
   private final RowRule rowRule;
   private final Doubts doubts;
   private final boolean keepsShed;
+  private final boolean crowded;
   private final TableAge tableAge;
   private final boolean forgetsAll;
   private final Eviction eviction;
@@ -69,6 +70,7 @@ final class PhoneRule {
     doubts = context.terms().doubts();
     rowRule = new RowRule(window, positions);
     keepsShed = context.terms().keepsShed();
+    crowded = context.terms().crowding() > 0;
     forgetsAll = window.forgetsAfter(tableAge.millis());
   }
 
@@ -135,9 +137,16 @@ final class PhoneRule {
     batch.seenAt[i] = seenAt;
   }
 
-  /** A shed phone may be kept for as long as its report stands. It is in no count meanwhile. */
+  /**
+   * A shed phone may be kept for as long as its report stands, and a missing one is while there is
+   * room. They are in no count meanwhile.
+   */
   private long shed() {
     signs = PhoneBatch.SHED;
+    if (phone.missing && !crowded && phone.heardTime >= window.oldest() - MISSING_MILLIS) {
+      quietMillis = isWatched() ? 0 : phone.heardTime - window.oldest() + MISSING_MILLIS;
+      return Standing.REMEMBERED | Standing.MISSING | Standing.ONCE_SHED;
+    }
     if (!keepsShed || !phone.stood || phone.heardTime < window.oldest()) {
       return 0;
     }
@@ -212,6 +221,10 @@ final class PhoneRule {
     return window.neverShed(rank) ? 0 : Standing.ONCE_SHED;
   }
 
+  private boolean isWatched() {
+    return phone.heardTime >= window.oldest() - WATCHED_MILLIS;
+  }
+
   /** Whether its sender vouches for the time at which it ran out. */
   private boolean isVouchedFor() {
     return doubts.throughMillis(phone.sender)
@@ -252,8 +265,7 @@ final class PhoneRule {
       phone.news |= PhoneNews.SUMMED;
       return where;
     }
-    boolean watched = phone.stood || phone.heardTime >= window.oldest() - WATCHED_MILLIS;
-    quietMillis = watched ? 0 : quietMillis;
+    quietMillis = phone.stood || isWatched() ? 0 : quietMillis;
     phone.fixTime = MISSING;
     signs = PhoneBatch.AWAITED;
     if (phone.isMarked()) {

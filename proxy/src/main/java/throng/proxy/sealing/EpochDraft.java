@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shedding;
 import throng.cloak.Holdback;
 import throng.model.Catalog;
@@ -20,6 +21,7 @@ import throng.model.Placement;
 import throng.model.RestoreNotes;
 import throng.model.Rules;
 import throng.proxy.decisions.Decision;
+import throng.proxy.decisions.Decision.Crowding;
 import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.decisions.LedgerState;
 import throng.proxy.sources.EpochFacts;
@@ -46,14 +48,23 @@ record EpochDraft(
     LedgerState before,
     boolean forgetsVisitors,
     boolean keepsShed,
+    int nextCrowding,
     long leastMark) {
   EpochDraft(long epoch, int admitted, Parameters parameters, Catalog catalog, LedgerState before) {
-    this(epoch, admitted, parameters, catalog, before, false, false, Epochs.NONE);
+    this(epoch, admitted, parameters, catalog, before, false, false, 0, Epochs.NONE);
   }
 
   EpochDraft expiringBefore(long mark) {
     return new EpochDraft(
-        epoch, admitted, parameters, catalog, before, forgetsVisitors, keepsShed, mark);
+        epoch,
+        admitted,
+        parameters,
+        catalog,
+        before,
+        forgetsVisitors,
+        keepsShed,
+        nextCrowding,
+        mark);
   }
 
   /**
@@ -69,7 +80,9 @@ record EpochDraft(
         admitted < Shedding.ALL
             && Parameters.isLongCarry(rules().carryMillis())
             && inventories.stream().noneMatch(Inventory::tablesFull);
-    return new EpochDraft(epoch, admitted, parameters, catalog, before, forgets, keeps, leastMark);
+    int crowding = inventories.stream().mapToInt(Inventory::crowding).max().orElse(0);
+    return new EpochDraft(
+        epoch, admitted, parameters, catalog, before, forgets, keeps, crowding, leastMark);
   }
 
   /** An hour has one set of rules, even if a change for it is decided only after it has begun. */
@@ -94,7 +107,13 @@ record EpochDraft(
         keepsShed,
         leastAdmitted(),
         before.sources().doubts(),
-        false);
+        before.lastDecision().map(Decision::crowding).map(Crowding::ofNext).orElse(0));
+  }
+
+  /** What its decision says of the tables' room. */
+  @Nullable Crowding crowding() {
+    int crowding = terms().crowding();
+    return crowding == 0 && nextCrowding == 0 ? null : new Crowding(crowding, nextCrowding);
   }
 
   /** Whether all that was reported in the last epoch with reports still stands in some epoch. */

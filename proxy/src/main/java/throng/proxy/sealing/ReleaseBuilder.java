@@ -194,7 +194,8 @@ final class ReleaseBuilder {
             draft.forgetsVisitors(),
             draft.keepsShed(),
             memory,
-            doubts.equals(Doubts.NONE) ? null : doubts);
+            doubts.equals(Doubts.NONE) ? null : doubts,
+            draft.crowding());
     return new Release(decision, blocks.values().stream().map(CloakedBlock::bytes).toList());
   }
 }

@@ -147,14 +147,13 @@ final class PlainTable {
         .filter(PlainPhone::isOff)
         .forEach(phone -> off.merge(phone.priority(then), 1, Integer::sum));
     long room = 8 + phones.values().stream().filter(PlainPhone::stands).count() / 4;
+    room = room * (4 - context.terms().crowding()) / 4;
+    boolean all = room == 0;
     while (!off.isEmpty() && room >= off.firstEntry().getValue()) {
       room -= off.pollFirstEntry().getValue();
     }
     long cutoff = off.isEmpty() ? Long.MAX_VALUE : off.firstKey();
-    phones
-        .values()
-        .forEach(
-            phone -> phone.evicted = context.terms().evictsAll() || phone.priority(then) >= cutoff);
+    phones.values().forEach(phone -> phone.evicted = all || phone.priority(then) >= cutoff);
   }
 
   private long through(int sender) {
@@ -179,7 +178,12 @@ final class PlainTable {
     takeAll(phone, before, rows);
     boolean kept;
     if (window.sheds(rank)) {
-      kept = context.terms().keepsShed() && before.stands() && phone.heard >= oldest;
+      phone.seen =
+          phone.state == State.MISSING
+              && context.terms().crowding() == 0
+              && phone.heard >= oldest - HOUR;
+      kept =
+          phone.seen || (context.terms().keepsShed() && before.stands() && phone.heard >= oldest);
       missPlaces(rank, true, false);
     } else if (phone.standsFrom >= oldest) {
       kept = locate(rank, phone, before);
@@ -431,7 +435,7 @@ final class PlainTable {
       phone.state = State.SAMPLED;
       counts.addForgotten(expected || phone.isYoung());
     }
-    if (phone.state == State.SAMPLED && (context.terms().evictsAll() || rank % 16 != 0)) {
+    if (phone.state == State.SAMPLED && (context.terms().crowding() > 0 || rank % 16 != 0)) {
       return false;
     }
     if (expected) {

@@ -65,7 +65,7 @@ final class RandomEpochs {
   private int admitted = Shedding.ALL;
   private int leastBefore = Shedding.ALL;
   private boolean keepsShed;
-  private boolean evictsAll;
+  private int crowding;
   private PastShares past = PastShares.NONE;
   private Geography geography;
   private int sequence;
@@ -118,7 +118,8 @@ final class RandomEpochs {
     }
     leastBefore = Math.min(Shedding.ALL, leastBefore + (random.nextInt(8) == 0 ? 3000 : 0));
     keepsShed ^= changes();
-    evictsAll = evictsAll ? random.nextInt(5) > 0 : changes();
+    crowding =
+        changes() || (crowding > 0 && random.nextInt(5) == 0) ? pick(0, 0, 1, 3, 4) : crowding;
     for (int source = 0; source < SOURCES; source++) {
       if (random.nextInt(40) == 0 && !down.remove(source)) {
         down.add(source);
@@ -276,7 +277,7 @@ final class RandomEpochs {
             keepsShed,
             Math.min(share, leastBefore),
             new Doubts(doubts),
-            evictsAll);
+            crowding);
     return new ScanContext(terms, epochs, geography, past);
   }
 

@@ -131,16 +131,7 @@ class SilentPhonesTest {
     ScanContext context =
         new ScanContext(
             new Terms(
-                epoch++,
-                rules,
-                1,
-                Shedding.ALL,
-                failing,
-                false,
-                false,
-                Shedding.ALL,
-                doubts,
-                false),
+                epoch++, rules, 1, Shedding.ALL, failing, false, false, Shedding.ALL, doubts, 0),
             PARAMETERS.epochs(),
             new Geography(
                 rules,

@@ -68,6 +68,7 @@ class TallyPlanTest {
             false,
             false,
             false,
+            0,
             false,
             Map.of(),
             new SourceNews(List.of(), List.of(), List.of()));

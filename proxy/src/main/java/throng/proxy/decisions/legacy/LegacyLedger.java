@@ -140,6 +140,7 @@ public final class LegacyLedger {
         forgot,
         false,
         null,
+        null,
         null);
   }
 
@@ -172,7 +173,7 @@ public final class LegacyLedger {
     }
     ImmutableIntArray none = ImmutableIntArray.of();
     return new Decision(
-        manifest, List.copyOf(shards), 0, none, none, tiles, false, false, null, null);
+        manifest, List.copyOf(shards), 0, none, none, tiles, false, false, null, null, null);
   }
 
   private static ImmutableIntArray readRising(Input in) {
