@@ -8,11 +8,14 @@ public final class Build {
   public static final String RELEASE =
       Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "unpackaged");
 
+  /** The cluster version that release 0.7.0 brings. */
+  public static final int VERSION_7 = 7;
+
   private Build() {}
 
   /** The highest {@linkplain CatalogPart#CLUSTER_VERSION cluster version} that it knows. */
   public static int newestVersion() {
-    return 6;
+    return VERSION_7;
   }
 
   /** Throws a {@link FormatException} if a cluster's version is too new for this release. */
