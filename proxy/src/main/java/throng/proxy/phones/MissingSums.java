@@ -51,7 +51,7 @@ final class MissingSums {
             sums.forEach(
                 (position, phones) -> {
                   all.add(pack(sender, phones));
-                  all.add((long) position);
+                  all.add(position);
                 }));
     return Lists.partition(all, PIECE_LONGS).stream().map(Longs::toArray).toList();
   }

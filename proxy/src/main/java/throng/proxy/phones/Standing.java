@@ -61,7 +61,7 @@ final class Standing {
 
   /** The key of a phone that has run out in some tile, or in none. */
   static long ofTile(int tile) {
-    return tile - TileCounts.NO_TILE;
+    return (long) tile - TileCounts.NO_TILE;
   }
 
   static int tile(long standing) {

@@ -5,26 +5,22 @@ import static throng.proxy.phones.PositionRule.EXCLUDED;
 import static throng.proxy.phones.PositionRule.HIDDEN;
 import static throng.proxy.phones.PositionRule.LEFT;
 import static throng.proxy.phones.PositionRule.NOWHERE;
-import static throng.proxy.phones.PositionRule.OUTSIDE;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import throng.client.Verdict;
-import throng.client.wire.CoarseFix;
 import throng.client.wire.Rows;
-import throng.client.wire.Shards;
 import throng.model.Epochs;
 import throng.proxy.phones.PlainCounts.Count;
 import throng.proxy.phones.PlainCounts.Ground;
 import throng.proxy.phones.PlainPhone.State;
+import throng.proxy.phones.PlainRows.Row;
 import throng.proxy.places.Visits;
 import throng.proxy.places.WatchedPhone;
-import throng.proxy.wire.CarrySteps;
 import throng.proxy.wire.SenderCount;
 
 /**
@@ -33,7 +29,6 @@ import throng.proxy.wire.SenderCount;
  */
 final class PlainTable {
   private static final long HOUR = 3_600_000;
-  private static final int MOST_SECONDS = 4095;
 
   private final int shard;
   private final Map<Long, PlainPhone> phones = new HashMap<>();
@@ -48,13 +43,11 @@ final class PlainTable {
   private PositionRule positions;
   private Visits.Step step;
   private PlainCounts counts;
-  private int[] outcomes;
+  private PlainRows taken;
   private long middle;
   private long oldest;
 
   private record Sum(int sender, long position) {}
-
-  private record Row(int number, int sender, long time, long position, int word, boolean mark) {}
 
   PlainTable(int shard) {
     this.shard = shard;
@@ -79,7 +72,8 @@ final class PlainTable {
     step = next.stepFrom(visits);
     step.startCounting();
     List<HeldParcel> parcels = unsorted.stream().sorted(HeldParcel.ORDER).toList();
-    Map<Long, List<Row>> rows = read(parcels);
+    taken = new PlainRows(shard, next, into);
+    Map<Long, List<Row>> rows = taken.read(parcels);
     chooseEvicted();
     if (lastEpoch != Epochs.NONE && next.epochs().referenceMillis(lastEpoch) < oldest - HOUR) {
       phones.entrySet().removeIf(each -> rows.containsKey(each.getKey()) || !each.getValue().seen);
@@ -92,51 +86,7 @@ final class PlainTable {
     sums.forEach(sum -> counts.miss(sum.sender, positions.nearestTile(sum.position)));
     visits = next.terms().forgetsVisitors() ? step.finish().afresh() : step.finish();
     lastEpoch = next.epoch();
-    return new RowOutcomes(shard, parcels, outcomes);
-  }
-
-  private Map<Long, List<Row>> read(List<HeldParcel> parcels) {
-    outcomes = new int[parcels.stream().mapToInt(HeldParcel::size).sum()];
-    Map<Long, List<Row>> rows = new HashMap<>();
-    int number = 0;
-    for (HeldParcel parcel : parcels) {
-      counts.addRun(parcel);
-      for (int row = 0; row < parcel.size(); row++) {
-        read(parcel, row, number++, rows);
-      }
-    }
-    return rows;
-  }
-
-  private void read(HeldParcel parcel, int row, int number, Map<Long, List<Row>> rows) {
-    long phone = parcel.word(row, 0);
-    long position = HeldParcel.positionOf(parcel.word(row, 1));
-    long third = parcel.word(row, 2);
-    int word = HeldParcel.velocityOf(third);
-    long time = window.fromMiddle(parcel.time(row));
-    Verdict refusal = parcel.isReport(third) ? window.refusal(shard, phone, time) : null;
-    boolean fixless = position == Halves.pack(Rows.NO_POSITION, Rows.NO_FIX);
-    if (!parcel.isReport(third)) {
-      outcomes[number] = RowOutcomes.NO_REPORT;
-      time = Math.max(window.start(), Math.min(window.end(), time));
-    } else if (refusal != null) {
-      outcomes[number] = RowOutcomes.of(refusal);
-      time = 0;
-    } else if (high(position) == Rows.NO_POSITION) {
-      outcomes[number] = RowOutcomes.of(Verdict.INACCURATE);
-    }
-    long point = PositionRule.pointOf(position, word);
-    if (parcel.isNameless(third)) {
-      if (point == NOWHERE || positions.cellOf(point) >= 0) {
-        counts.add(Ground.NAMELESS, positions.nearestTile(point));
-      }
-    } else if (Shards.of(phone) == shard
-        && !window.sheds(HeldParcel.rank(phone))
-        && refusal != Verdict.OVERLOADED) {
-      boolean mark = fixless || refusal != null || !parcel.isReport(third);
-      rows.computeIfAbsent(HeldParcel.rank(phone), unused -> new ArrayList<>())
-          .add(new Row(number, parcel.senderOf(third), middle + time, position, word, mark));
-    }
+    return new RowOutcomes(shard, parcels, taken.outcomes());
   }
 
   /** It goes by the last table alone, and takes all of a priority or none. */
@@ -170,12 +120,12 @@ final class PlainTable {
 
   private void settle(long rank, List<Row> rows) {
     PlainPhone phone = phones.computeIfAbsent(rank, unused -> new PlainPhone());
-    phone.begin(second());
+    phone.begin(taken.second());
     if (phone.state == State.MISSING && isVouchedFor(phone)) {
       phone.state = State.OFF;
     }
     PlainPhone before = phone.copy();
-    takeAll(phone, before, rows);
+    taken.takeAll(phone, before, rows);
     boolean kept;
     if (window.sheds(rank)) {
       phone.seen =
@@ -198,119 +148,11 @@ final class PlainTable {
     }
   }
 
-  private long second() {
-    return context.epochs().startMillis(context.epoch()) / 1000;
-  }
-
-  private void takeAll(PlainPhone phone, PlainPhone before, List<Row> rows) {
-    Row coarse = null;
-    for (Row row : rows) {
-      if (row.mark) {
-        takeMark(phone, row);
-      } else {
-        if (!phone.reported()) {
-          noteReturn(phone, row);
-        }
-        coarse = take(phone, before, row, coarse);
-      }
-    }
-    if (coarse != null && coarse.time > phone.fixTime) {
-      takeCoarse(phone, coarse, Math.max(before.standsFrom, phone.fixTime) >= oldest);
-    }
-    if (before.state == State.UNKNOWN && phone.reported()) {
-      phone.youngUntil = (phone.firstReport >> 10) + ((middle - oldest) >> 10);
-    }
-    phone.keepOneNote();
-  }
-
-  private void takeMark(PlainPhone phone, Row row) {
-    long point = PositionRule.pointOf(row.position, row.word);
-    if (row.time <= phone.heard || (point != NOWHERE && positions.cellOf(point) == OUTSIDE)) {
-      return;
-    }
-    phone.markedUntil = Math.max(phone.markedUntil, second() + (row.time - oldest) / 1000 + 1);
-    phone.heard = Math.max(phone.heard, oldest - 1);
-    if (!phone.stands() && !phone.reported()) {
-      if (point != NOWHERE) {
-        phone.position = point;
-        phone.word =
-            point == row.position && CoarseFix.is(row.word) ? row.word & ~Renewal.EXTENDED : 0;
-      }
-      if (phone.state != State.MISSING) {
-        phone.state = State.OFF;
-        phone.sender = row.sender;
-      }
-    }
-  }
-
-  private void noteReturn(PlainPhone phone, Row row) {
-    int carry = (int) (middle - oldest) / 1000;
-    int heard = (int) (phone.heard - middle);
-    if (phone.stands() || phone.state == State.MISSING) {
-      counts.add(phone.sender, Count.SELDOM, phone.stands() && window.seldom(heard) ? 1 : 0);
-      phone.expectedSeconds = (int) (0.9 * (phone.expectedSeconds + carry)) - carry;
-    } else if (!phone.isMarked()) {
-      phone.newcomer = true;
-      if (phone.state != State.UNKNOWN) {
-        counts.addReturn(
-            phone.sender,
-            phone.state == State.SAMPLED ? 16 : 1,
-            CarrySteps.covering(-heard - window.length()),
-            window.epochsOut(heard));
-        long wait = 4 * (row.time - phone.heard) / 1000 - carry;
-        phone.expectedSeconds = (int) Math.min(MOST_SECONDS, Math.max(phone.expectedSeconds, wait));
-      }
-    }
-  }
-
-  /** Gives the coarse fix that wins so far. */
-  private Row take(PlainPhone phone, PlainPhone before, Row row, Row coarse) {
-    boolean poor = high(row.position) == Rows.NO_POSITION;
-    phone.firstReport = Math.min(phone.firstReport, row.time);
-    if (row.time > phone.heard) {
-      phone.heard = row.time;
-      phone.sender = row.sender;
-      phone.markedUntil = 0;
-      phone.rough = poor ? PositionRule.pointOf(row.position, row.word) : phone.rough;
-    }
-    if (poor) {
-      return coarse;
-    }
-    boolean wins = row.time > phone.standsFrom;
-    outcomes[row.number] = RowOutcomes.of(Verdict.DUPLICATE);
-    if (wins) {
-      phone.winner = row.number;
-      phone.standsFrom = row.time;
-    }
-    if (CoarseFix.is(row.word)) {
-      return wins ? row : coarse;
-    }
-    if (row.time > Math.max(phone.fixTime, before.standsFrom)) {
-      phone.fix(row.time, row.position, row.word & ~Renewal.EXTENDED);
-    }
-    return coarse;
-  }
-
-  private void takeCoarse(PlainPhone phone, Row row, boolean positionStands) {
-    int since = (int) (row.time - phone.fixTime);
-    switch (positionStands
-        ? Renewal.of(positions, phone.position, phone.word, since, row.position, row.word)
-        : Renewal.REPLACES) {
-      case EXTENDS -> phone.word |= Renewal.EXTENDED;
-      case CONFIRMS ->
-          phone.fix(
-              row.time,
-              Renewal.confirmedPosition(positions, phone.position, phone.word, since),
-              Renewal.confirmedWord(phone.word, row.word));
-      case REPLACES -> phone.fix(row.time, row.position, row.word);
-    }
-  }
-
   private boolean locate(long rank, PlainPhone phone, PlainPhone before) {
     phone.state = State.STANDS;
     long cell = positions.cellOf(phone.position);
     if (cell < 0) {
-      rule(phone, RowOutcomes.of(cell == EXCLUDED ? Verdict.EXCLUDED : Verdict.OUTSIDE));
+      taken.rule(phone, RowOutcomes.of(cell == EXCLUDED ? Verdict.EXCLUDED : Verdict.OUTSIDE));
       if (cell == EXCLUDED) {
         return exclude(rank, phone);
       }
@@ -323,7 +165,7 @@ final class PlainTable {
     long seenIn = positions.cellOf(at);
     long key = positions.key(context.geography().motions(), rank, cell, seenIn, phone.word, age);
     int tile = positions.grid().tileOfCell(seenIn);
-    rule(phone, tile);
+    taken.rule(phone, tile);
     counts.addCell(key);
     if (PositionRule.inDoubt(phone.word, age)
         || (phone.word & ~Renewal.EXTENDED) == Rows.NO_VELOCITY) {
@@ -336,12 +178,6 @@ final class PlainTable {
       watch(rank, words);
     }
     return count(rank, phone, before, tile);
-  }
-
-  private void rule(PlainPhone phone, int outcome) {
-    if (phone.winner >= 0) {
-      outcomes[phone.winner] = outcome;
-    }
   }
 
   private boolean countRoughly(long rank, PlainPhone phone, PlainPhone before) {
