@@ -47,6 +47,11 @@ public final class FeedParts {
     session.accumulator.changeParts(held -> held.of(part).noteUsed());
   }
 
+  /** Says that records of a held part are lost, and that nobody knows how many. */
+  public void noteGap(int part) {
+    session.accumulator.addGap(part);
+  }
+
   /** Says which part the next reports and notes belong to. It must follow each {@link #hold}. */
   public void turnTo(int part) {
     session.accumulator.changeParts(held -> held.turnTo(part));
@@ -71,9 +76,5 @@ public final class FeedParts {
   /** The time of the oldest report that could still count; empty while no proxy answers. */
   public OptionalLong oldestUsefulMillis() {
     return session.oldestUseful;
-  }
-
-  void share(RefusedPhones refused) {
-    session.accumulator.changeParts(held -> held.refusedPhones = refused);
   }
 }

@@ -121,9 +121,10 @@ final class FeedSession {
     proxies =
         new ProxyMetadata(
             settings, former, run.origin().source(), loop, network, this::flush, this::restarted);
-    HeldParts parts =
-        new HeldParts(run.origin(), run.part(), parameters, proxies.rules(), proxies.exclusions);
-    accumulator = new ReportAccumulator(loop, parameters, parts, this::early, this::flush);
+    HeldParts parts = new HeldParts(run.origin(), run.part(), epochs);
+    accumulator =
+        new ReportAccumulator(
+            loop, parameters, parts, proxies.exclusions, this::early, this::flush);
     refusals = new Refusals(loop, listener);
     tracker = new VerdictTracker(loop, accumulator, proxies, listener);
     sender = new Sender(feed, loop, proxies, accumulator, tracker, sentCounts, this::review);
@@ -248,12 +249,15 @@ final class FeedSession {
     firstOpen = first;
     OpenEpochs open =
         new OpenEpochs(
-            now, closed, first, closing, proxies.rules().carryMillis(), proxies.admitted());
+            now,
+            closed,
+            first,
+            closing,
+            proxies.rules().carryMillis(),
+            proxies.admitted(),
+            proxies.takeLabels());
     accumulator.follow(
-        open,
-        new ArrivalClock(now, proxies::nowMillis),
-        proxies.rules(),
-        proxies.source().maxDelayMillis());
+        open, new ArrivalClock(now, proxies::nowMillis), proxies.source().maxDelayMillis());
     oldestUseful =
         now == View.NO_TIME || proxies.silentMillis() >= OUT_OF_TOUCH_MILLIS
             ? OptionalLong.empty()

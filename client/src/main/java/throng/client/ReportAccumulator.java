@@ -11,6 +11,8 @@ import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.FeedProtocol.View;
+import throng.client.wire.Label;
+import throng.client.wire.Label.Kind;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
 import throng.client.wire.Shards;
@@ -18,7 +20,6 @@ import throng.client.wire.Shedding;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Parameters;
-import throng.model.Rules;
 import throng.net.loop.Loop;
 
 /**
@@ -28,6 +29,8 @@ import throng.net.loop.Loop;
 final class ReportAccumulator {
   /** So many buffered rows are sent without waiting for the next tick. */
   private static final int FLUSH_ROWS = 128 * 1024;
+
+  private static final int LEAST_CAPACITY = 16;
 
   private static final int MAX_UNRECEIPTED_ROWS = 1024 * 1024;
 
@@ -42,12 +45,22 @@ final class ReportAccumulator {
 
   private static final int MAX_LARGE_EPOCHS_BEHIND = 2;
 
+  /** An epoch fills a parcel a shard of each: reports, urgent ones, marks and nameless rows. */
+  private static final int REPORTS = 0;
+
+  private static final int URGENT = 1;
+  private static final int MARKS = 2;
+  private static final int NAMELESS = 3;
+  private static final Kind[] LANES = {Kind.REPORTS, Kind.REPORTS, Kind.MARKS, Kind.NAMELESS};
+
   private final Loop loop;
   private final Epochs epochs;
   private final boolean feedClock;
   private final LongPredicate early;
   private final Runnable flush;
   private final HeldParts parts;
+  private final ExclusionFollower exclusions;
+  private final MarkQuota quota = new MarkQuota();
 
   private final Map<Long, PendingParcel[]> filling = new HashMap<>();
   private final TreeMap<Long, Integer> unansweredParcels = new TreeMap<>();
@@ -57,7 +70,7 @@ final class ReportAccumulator {
   private int lastAdmitted;
   private OpenEpochs open = OpenEpochs.UNKNOWN;
   private ArrivalClock clock = new ArrivalClock(View.NO_TIME, () -> View.NO_TIME);
-  private int capacity = 16;
+  private int capacity = LEAST_CAPACITY;
   private long moved;
   private int buffered;
   private long unreceipted;
@@ -81,7 +94,13 @@ final class ReportAccumulator {
 
   /** {@code early} says whether an epoch is too far off for its reports to wait for it. */
   ReportAccumulator(
-      Loop loop, Parameters parameters, HeldParts parts, LongPredicate early, Runnable flush) {
+      Loop loop,
+      Parameters parameters,
+      HeldParts parts,
+      ExclusionFollower exclusions,
+      LongPredicate early,
+      Runnable flush) {
+    this.exclusions = exclusions;
     this.early = early;
     this.loop = loop;
     this.parts = parts;
@@ -90,22 +109,22 @@ final class ReportAccumulator {
     feedClock = parameters.clock() == ClockSource.FEED;
   }
 
-  synchronized void follow(
-      OpenEpochs now, ArrivalClock arrivals, Rules rules, long maxDelayMillis) {
+  synchronized void follow(OpenEpochs now, ArrivalClock arrivals, long maxDelayMillis) {
     open = now;
     clock = arrivals;
     lastEpoch = Epochs.NONE;
-    parts.follow(rules, maxDelayMillis);
+    parts.follow(maxDelayMillis);
+    quota.turnTo(firstOpen());
     if (!ended && !feedClock && now.nowMillis() != View.NO_TIME) {
       // Rows that come now may still go into the epoch that has just ended.
       parts.hold(now.first());
-      parts.holdPresent(epochs.at(now.nowMillis()));
+      parts.hold(epochs.at(now.nowMillis()));
     }
   }
 
   /**
    * Adds a row to its own epoch or, if it is late or early for that, to the open one. Returns null,
-   * or why it is refused.
+   * or why it is refused. One that is late or future leaves a mark.
    *
    * @param future its epoch is too far ahead for the wall clock
    * @param inside it is in the service area
@@ -126,24 +145,103 @@ final class ReportAccumulator {
     Verdict refusal =
         future ? Verdict.FUTURE : pack(tag, phone, timeMillis, latitude, longitude, speed, heading);
     long believed = refusal == Verdict.FUTURE ? PartAccounts.NEVER : timeMillis;
-    parts.refusedPhones.forget(phone);
+    PartAccounts part = parts.current();
     if (!inside) {
-      parts.current().leftOut(arrival(believed), believed);
+      part.leftOut(arrival(believed), believed);
     } else if (refusal == null || refusal == Verdict.OVERLOADED) {
-      parts.current().sent(arrival(believed), believed);
+      boolean hasFix = latitude != Rows.NO_POSITION || longitude != Rows.NO_FIX;
+      part.sent(arrival(believed), believed, hasFix);
+    } else if (isExcluded(latitude, longitude)) {
+      part.leftOut(arrival(believed), believed);
     } else {
-      PartAccounts.TileRows tile =
-          parts.current().refused(arrival(believed), believed, latitude, longitude);
-      if (tile != null) {
-        parts.refusedPhones.refused(phone, arrival(believed), tile.latitude, tile.longitude);
-      }
+      int word = speed << Short.SIZE | heading;
+      boolean marked = mark(phone, PartAccounts.NEVER, latitude, longitude, word, part.part);
+      part.refused(arrival(believed), believed, marked);
     }
     return refusal;
   }
 
-  /** Enters a row that can't be sent. Its position is as in {@link Rows}. */
-  synchronized void addUnusable(int latitude, int longitude) {
-    parts.current().refused(arrival(PartAccounts.NEVER), PartAccounts.NEVER, latitude, longitude);
+  /** See {@link Feed#mark}. Its position and its word of velocity are as in {@link Rows}. */
+  synchronized void addMark(long phone, long timeMillis, int latitude, int longitude, int word) {
+    if (ended) {
+      throw new IllegalStateException("the feed is closed");
+    }
+    if (!mark(phone, timeMillis, latitude, longitude, word, parts.current().part)) {
+      parts.current().refused(arrival(PartAccounts.NEVER), PartAccounts.NEVER, false);
+    }
+  }
+
+  /** Enters a row that names no phone, or can't be trusted to. */
+  synchronized void addNameless(int latitude, int longitude) {
+    PartAccounts part = parts.current();
+    if (isExcluded(latitude, longitude)) {
+      part.leftOut(arrival(PartAccounts.NEVER), PartAccounts.NEVER);
+      return;
+    }
+    part.refused(arrival(PartAccounts.NEVER), PartAccounts.NEVER, false);
+    long epoch = firstOpen();
+    if (latitude != Rows.NO_POSITION && takesMarks() && !ended) {
+      int number = quota.nextNameless(epoch);
+      if (number >= 0) {
+        turnTo(epoch);
+        parcelOf(number, NAMELESS)
+            .add(0, number, latitude, longitude, 0, Rows.NO_VELOCITY, Rows.stamp(0, part.part));
+        added();
+      }
+    }
+  }
+
+  private boolean isExcluded(int latitude, int longitude) {
+    return latitude != Rows.NO_POSITION && exclusions.excludes(latitude, longitude);
+  }
+
+  private boolean takesMarks() {
+    return open.marks() && (feedClock ? position : open.first()) != Epochs.NONE;
+  }
+
+  /**
+   * Marks a phone from a time in the open epoch or the next, and for any other time from the open
+   * one's middle. Says whether the proxies will know what they should: a shed phone needs no mark.
+   */
+  private boolean mark(
+      long phone, long timeMillis, int latitude, int longitude, int word, int part) {
+    if (!takesMarks()) {
+      return false;
+    }
+    long first = firstOpen();
+    long own = timeMillis == PartAccounts.NEVER ? Epochs.NONE : epochs.at(timeMillis);
+    long epoch = own == first + 1 ? own : first;
+    long from = own == epoch ? timeMillis : epochs.referenceMillis(epoch);
+    if (admits(phone, epoch) && quota.takesMark(epoch, phone)) {
+      int stamp = Rows.stamp((int) (from - epochs.startMillis(epoch)), part);
+      parcelOf(phone, MARKS)
+          .add(0, phone, latitude, longitude, word >>> Short.SIZE, (char) word, stamp);
+      added();
+    }
+    return true;
+  }
+
+  /**
+   * Marks the phones of a parcel that missed its epoch, but for some rows. That is needless if the
+   * parcel was due, since the proxies then know that it was lost.
+   */
+  synchronized void markUnheard(PendingParcel missed, BitSet except) {
+    if (missed.due || !missed.hasReports() || (feedClock && ended)) {
+      return;
+    }
+    Rows rows = missed.rows();
+    for (int row = except.nextClearBit(0);
+        row < missed.size();
+        row = except.nextClearBit(row + 1)) {
+      int word = rows.speed(row) << Short.SIZE | rows.heading(row);
+      mark(
+          rows.phone(row),
+          PartAccounts.NEVER,
+          rows.latitude(row),
+          rows.longitude(row),
+          word,
+          missed.part(row));
+    }
   }
 
   /** Enters a row that is no loss. In a replay, a time far ahead must not open an account. */
@@ -155,6 +253,10 @@ final class ReportAccumulator {
 
   synchronized void addSkipped(long rows) {
     parts.current().skipped(arrival(PartAccounts.NEVER), rows);
+  }
+
+  synchronized void addGap(int part) {
+    parts.of(part).gap(arrival(PartAccounts.NEVER));
   }
 
   synchronized void changeParts(Consumer<HeldParts> change) {
@@ -192,7 +294,7 @@ final class ReportAccumulator {
     if (!admits(phone, epoch)) {
       return Verdict.OVERLOADED;
     }
-    parcelOf(phone, isLastChance(timeMillis, epoch))
+    parcelOf(phone, isLastChance(timeMillis, epoch) ? URGENT : REPORTS)
         .add(
             tag,
             phone,
@@ -200,7 +302,7 @@ final class ReportAccumulator {
             longitude,
             speed,
             heading,
-            (int) (timeMillis - epochs.startMillis(epoch)));
+            Rows.stamp((int) (timeMillis - epochs.startMillis(epoch)), parts.current().part));
     moved += epoch > own ? 1 : 0;
     newest.addRow(epoch);
     added();
@@ -212,18 +314,18 @@ final class ReportAccumulator {
 
   /**
    * Adds the rows of a parcel that missed its epoch to the open one, if they are recent enough.
-   * Under the feed clock, a feed that has ended opens no further epoch.
+   * Under the feed clock, a feed that has ended opens no further epoch. Marks get one more try.
    */
   synchronized SecondTry addAgain(PendingParcel missed) {
     long epoch = epochAfter(missed);
     SecondTry result = new SecondTry(epoch, new BitSet(), new BitSet());
-    if (feedClock && ended) {
+    if ((feedClock && ended) || (missed.again && !missed.hasReports())) {
       return result;
     }
     Rows rows = missed.rows();
     PendingParcel parcel = null;
     for (int row = 0; row < missed.size(); row++) {
-      long timeMillis = epochs.startMillis(missed.epoch) + rows.time(row);
+      long timeMillis = epochs.startMillis(missed.epoch) + missed.time(row);
       if (!carried(timeMillis, epoch)) {
         continue;
       }
@@ -232,7 +334,9 @@ final class ReportAccumulator {
       } else {
         // A parcel of their own, so that they keep the time at which they were first sent.
         if (parcel == null) {
-          parcel = new PendingParcel(epoch, missed.shard, missed.sentMillis, missed.size());
+          parcel =
+              new PendingParcel(
+                  epoch, missed.shard, missed.label, missed.sentMillis, missed.size());
           parcel.again = true;
           enter(parcel);
         }
@@ -243,8 +347,8 @@ final class ReportAccumulator {
             rows.longitude(row),
             rows.speed(row),
             rows.heading(row),
-            (int) (timeMillis - epochs.startMillis(epoch)));
-        moved += rows.time(row) < 0 ? 0 : 1;
+            Rows.stamp((int) (timeMillis - epochs.startMillis(epoch)), missed.part(row)));
+        moved += missed.time(row) < 0 || !missed.hasReports() ? 0 : 1;
         added();
         result.taken.set(row);
       }
@@ -257,7 +361,7 @@ final class ReportAccumulator {
    * again}.
    */
   synchronized boolean tooOld(PendingParcel missed, int row) {
-    return !carried(epochs.startMillis(missed.epoch) + missed.rows().time(row), epochAfter(missed));
+    return !carried(epochs.startMillis(missed.epoch) + missed.time(row), epochAfter(missed));
   }
 
   synchronized boolean hasLastChanceRow(PendingParcel parcel) {
@@ -283,6 +387,7 @@ final class ReportAccumulator {
     if (own > first
         && first != Epochs.NONE
         && carried(epochs.startMillis(own), own)
+        && timeMillis - epochs.startMillis(own - 1) <= Rows.NEWEST_TIME
         && early.test(own)) {
       return own - 1;
     }
@@ -299,21 +404,28 @@ final class ReportAccumulator {
 
   /** Turns to an epoch, and says whether it takes a phone. */
   private boolean admits(long phone, long epoch) {
-    if (epoch != lastEpoch) {
-      lastFilling = filling.computeIfAbsent(epoch, unused -> new PendingParcel[2 * Shards.COUNT]);
-      lastAdmitted = open.admitted(epoch);
-      lastEpoch = epoch;
-    }
+    turnTo(epoch);
     return lastAdmitted == Shedding.ALL || Shedding.admits(phone, lastAdmitted);
   }
 
-  /** One with room, of the epoch that was last turned to. Urgent rows have their own. */
-  private PendingParcel parcelOf(long phone, boolean urgent) {
+  private void turnTo(long epoch) {
+    if (epoch != lastEpoch) {
+      lastFilling =
+          filling.computeIfAbsent(epoch, unused -> new PendingParcel[LANES.length * Shards.COUNT]);
+      lastAdmitted = open.admitted(epoch);
+      lastEpoch = epoch;
+    }
+  }
+
+  /** One with room, of the epoch that was last turned to. */
+  private PendingParcel parcelOf(long phone, int lane) {
     int shard = Shards.of(phone);
-    int slot = urgent ? Shards.COUNT + shard : shard;
+    int slot = lane * Shards.COUNT + shard;
     PendingParcel parcel = lastFilling[slot];
     if (parcel == null || parcel.size() == Parcel.MAX_ROWS) {
-      parcel = new PendingParcel(lastEpoch, shard, loop.wallMillis(), capacity);
+      Label label = new Label(LANES[lane], parts.origin().series());
+      int room = lane < MARKS ? capacity : LEAST_CAPACITY;
+      parcel = new PendingParcel(lastEpoch, shard, label, loop.wallMillis(), room);
       lastFilling[slot] = parcel;
       enter(parcel);
     }
@@ -323,7 +435,9 @@ final class ReportAccumulator {
   private void enter(PendingParcel parcel) {
     parcels.add(parcel);
     unansweredParcels.merge(parcel.epoch, 1, Integer::sum);
-    newest.open(parcel.epoch);
+    if (parcel.hasReports()) {
+      newest.open(parcel.epoch);
+    }
   }
 
   private void added() {
@@ -340,7 +454,7 @@ final class ReportAccumulator {
   synchronized void advanceTo(long epoch) {
     if (epoch > position && !abandoned) {
       if (feedClock) {
-        parts.holdPresent(position);
+        parts.hold(position);
       }
       position = epoch;
       loop.execute(flush);
@@ -380,7 +494,7 @@ final class ReportAccumulator {
   synchronized Contents take() {
     Contents contents = new Contents(parcels, moved, position, ended);
     // The next parcels will be about as large as these, so most never have to grow.
-    capacity = Math.min(Parcel.MAX_ROWS, 16 + buffered / Shards.COUNT * 5 / 4);
+    capacity = Math.min(Parcel.MAX_ROWS, LEAST_CAPACITY + buffered / Shards.COUNT * 5 / 4);
     parcels = new ArrayList<>();
     filling.clear();
     lastEpoch = Epochs.NONE;

@@ -67,6 +67,7 @@ public final class FeedProtocol {
    * @param excluded the version of the {@link Excluded} ground; 0 if there is none
    * @param room how many of the source's reports of an epoch this proxy can hold beside those of
    *     other sources, before it sheds. Proxies of 0.5.0 don't say.
+   * @param version the cluster's. Proxies of 0.6.0 give 0.
    */
   public record View(
       long boot,
@@ -79,12 +80,13 @@ public final class FeedProtocol {
       @Nullable Map<Long, Integer> admitted,
       @Nullable SourceStatus source,
       long excluded,
-      @Nullable Long room) {
+      @Nullable Long room,
+      int version) {
     public static final long NO_TIME = Long.MIN_VALUE;
 
     /** A view that leaves the rules as a feed has them. */
     public View(long boot, long nowMillis, long published, long catalog, List<Node> proxies) {
-      this(boot, nowMillis, published, catalog, proxies, null, null, null, null, 0, null);
+      this(boot, nowMillis, published, catalog, proxies, null, null, null, null, 0, null, 0);
     }
   }
 

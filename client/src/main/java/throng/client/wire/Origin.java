@@ -45,8 +45,23 @@ public record Origin(
    * sender of its own. The ids of a log's partitions are consecutive.
    */
   public int sender(long feed, int part) {
-    long whose = request ? parts == 0 ? -1 : -2 : log != 0 ? log : (int) feed + (1L << 40);
-    return Hashing.murmur3_32_fixed(SourceNames.number(source)).hashLong(whose).asInt() + part;
+    return firstSender(feed, series()) + part;
+  }
+
+  /**
+   * What the runs that are the same senders have in common: their log, -1 for JSON requests, or -2
+   * for those that name a part. It is 0 for a run that is a sender of its own.
+   */
+  public int series() {
+    if (request) {
+      return parts == 0 ? -1 : -2;
+    }
+    return log;
+  }
+
+  static int firstSender(long feed, int series) {
+    long whose = series != 0 ? series : (int) feed + (1L << 40);
+    return Hashing.murmur3_32_fixed(Parcel.source(feed)).hashLong(whose).asInt();
   }
 
   /** The id of a run, which its parcels and calls carry. */

@@ -1,8 +1,5 @@
 package throng.proxy.intake;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -25,7 +22,6 @@ import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.OptOutNames;
 import throng.client.PhoneHash;
-import throng.client.RefusedPhones;
 import throng.client.Report;
 import throng.client.Verdict;
 import throng.model.Catalog;
@@ -33,7 +29,6 @@ import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Role;
-import throng.model.Source;
 import throng.net.http.Admission;
 import throng.net.http.Request;
 import throng.net.http.Response;
@@ -63,9 +58,6 @@ public final class JsonIntake implements Admission {
 
   private static final int MAX_REQUESTS_PER_FEED = 256;
 
-  /** Of each source, at about 100 bytes each. */
-  private static final int MAX_REFUSED_PHONES = 8192;
-
   /** What a request's feed holds whatever it sends, with a parcel for each shard. */
   private static final int FEED_BYTES = 64 << 10;
 
@@ -88,13 +80,6 @@ public final class JsonIntake implements Admission {
   private final RefusedRequests refused;
   private final Epochs epochs;
   private final Multiset<String> requests = HashMultiset.create();
-
-  /** By source, since a request's feed ends before its phones run out. */
-  private final LoadingCache<String, RefusedPhones> refusedPhones =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumSize(Source.MAX_SOURCES)
-          .build(CacheLoader.from(() -> new RefusedPhones(MAX_REFUSED_PHONES)));
 
   /** A body's tree takes up to twenty times its text, so each is read after the one before. */
   private CompletableFuture<?> lastRead = CompletableFuture.completedFuture(null);
@@ -268,7 +253,6 @@ public final class JsonIntake implements Admission {
                     (int) row,
                     distinct.computeIfAbsent(
                         answer(epoch, verdict, answers.get((int) row).detail()), same -> same)));
-    refusedPhones.getUnchecked(source.origin(certificate(request)).source()).lendTo(feed);
     // Once the feed knows the time, it refuses a stray one itself, at no cost to any proxy.
     CompletableFuture<Void> waited = feed.connected();
     context.loop().timeout(TRY_MILLIS, () -> waited.complete(null));

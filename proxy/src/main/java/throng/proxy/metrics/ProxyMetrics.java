@@ -50,7 +50,11 @@ public final class ProxyMetrics {
   }
 
   public void received(Batch batch, Receipt receipt) {
-    long bytes = batch.parcels().stream().mapToLong(parcel -> parcel.rows().length).sum();
+    long bytes =
+        batch.parcels().stream()
+            .filter(parcel -> parcel.label().kind().isReports())
+            .mapToLong(parcel -> parcel.rows().length)
+            .sum();
     received.labelValues(receipt.name().toLowerCase(Locale.ROOT)).inc(bytes / Rows.BYTES);
   }
 

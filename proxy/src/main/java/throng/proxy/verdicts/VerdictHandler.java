@@ -118,7 +118,8 @@ public final class VerdictHandler {
         shedder.sharesForFeeds(),
         source,
         exclusions.version(catalog, epoch),
-        shedder.roomFor(SourceNames.number(source.name())));
+        shedder.roomFor(SourceNames.number(source.name())),
+        catalog.get(CatalogPart.CLUSTER_VERSION));
   }
 
   private CompletableFuture<Rulings> ask(Ask ask) {
