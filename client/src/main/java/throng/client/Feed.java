@@ -343,20 +343,14 @@ public final class Feed implements AutoCloseable {
 
   /**
    * Says that a phone is on, though no report of it can be sent. For a carry it is then missing
-   * where it was, unless a report of it stands. It has no verdict. The feed does this itself for
-   * reports that are late or future.
+   * where it was, unless a report of it stands. It has no verdict, and never waits. The feed does
+   * this itself for reports that are late or future.
    *
    * @param timeMillis from when, if that is in the open epoch or the next; otherwise from now
    * @param lat with {@code lon}, NaN if it is not known
    */
   public void mark(long phone, long timeMillis, double lat, double lon, double accuracy) {
-    awaitRoom();
     filter.mark(phone, timeMillis, lat, lon, accuracy);
-  }
-
-  /** As {@link #mark}, without waiting. */
-  public void offerMark(long phone, Report report) {
-    filter.mark(phone, report.timeMillis(), report.lat(), report.lon(), report.accuracy());
   }
 
   /** Declares a report that the caller received but could not read, and so can't send. */

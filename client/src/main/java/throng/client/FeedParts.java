@@ -1,5 +1,6 @@
 package throng.client;
 
+import com.google.common.base.Preconditions;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
@@ -47,9 +48,12 @@ public final class FeedParts {
     session.accumulator.changeParts(held -> held.of(part).noteUsed());
   }
 
-  /** Says that records of a held part are lost, and that nobody knows how many. */
-  public void noteGap(int part) {
-    session.accumulator.addGap(part);
+  /**
+   * Says that so many records of a held part may have been lost before the feed could read them.
+   */
+  public void noteGap(int part, long records) {
+    Preconditions.checkArgument(records >= 0, "the number of records is negative");
+    session.accumulator.addGap(part, records);
   }
 
   /** Says which part the next reports and notes belong to. It must follow each {@link #hold}. */

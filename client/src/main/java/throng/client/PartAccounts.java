@@ -1,5 +1,6 @@
 package throng.client;
 
+import com.google.common.math.LongMath;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ final class PartAccounts {
 
   /** Rows come out of order, so among a run's first the newest time jumps with no hole. */
   private static final int FIRST_ROWS = 50;
+
+  /** A part may lack one row in so many, as it may drop them. */
+  private static final int GAP_ONE_IN = 100;
 
   final int part;
   private final Epochs epochs;
@@ -72,7 +76,7 @@ final class PartAccounts {
     boolean scattered;
     boolean used;
     long nameless;
-    boolean gap;
+    long unread;
 
     /** Null while it is out of date. The feed compares finished accounts many times a second. */
     @Nullable Account made;
@@ -91,7 +95,7 @@ final class PartAccounts {
                 leftOut,
                 arrivals.span(),
                 stretches.list(),
-                gap,
+                unread > (received + leftOut) / GAP_ONE_IN,
                 awaited,
                 scattered,
                 used,
@@ -199,8 +203,9 @@ final class PartAccounts {
     entry.nameless += rows;
   }
 
-  void gap(long arrivalMillis) {
-    arrived(arrivalMillis, NEVER).gap = true;
+  void gap(long arrivalMillis, long records) {
+    Entry entry = arrived(arrivalMillis, NEVER);
+    entry.unread = LongMath.saturatedAdd(entry.unread, records);
   }
 
   /** The accounts of the epochs from one and before another. Earlier ones are forgotten. */

@@ -67,11 +67,11 @@ final class PendingParcel {
     tags = new long[capacity];
   }
 
-  void add(long tag, long phone, int latitude, int longitude, int speed, int heading, int stamp) {
+  void add(long tag, long phone, int latitude, int longitude, int word, int stamp) {
     if (size == tags.length) {
       resize(Math.min(Parcel.MAX_ROWS, 2 * size));
     }
-    rows.set(size, phone, latitude, longitude, speed, heading, stamp);
+    rows.set(size, phone, latitude, longitude, word >>> Short.SIZE, (char) word, stamp);
     tags[size++] = tag;
     oldestTime = Math.min(oldestTime, Rows.timeOf(stamp));
   }
@@ -95,6 +95,11 @@ final class PendingParcel {
   /** From its epoch's start. */
   int time(int row) {
     return Rows.timeOf(rows.time(row));
+  }
+
+  /** Its speed in the high half, and its heading in the low. */
+  int word(int row) {
+    return rows.speed(row) << Short.SIZE | rows.heading(row);
   }
 
   int part(int row) {

@@ -1,22 +1,16 @@
 package throng.client;
 
-import java.util.ArrayList;
+import com.google.common.base.Preconditions;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import throng.client.OpenParcels.Lane;
 import throng.client.wire.FeedProtocol.View;
-import throng.client.wire.Label;
-import throng.client.wire.Label.Kind;
-import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
-import throng.client.wire.Shards;
-import throng.client.wire.Shedding;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Parameters;
@@ -29,8 +23,6 @@ import throng.net.loop.Loop;
 final class ReportAccumulator {
   /** So many buffered rows are sent without waiting for the next tick. */
   private static final int FLUSH_ROWS = 128 * 1024;
-
-  private static final int LEAST_CAPACITY = 16;
 
   private static final int MAX_UNRECEIPTED_ROWS = 1024 * 1024;
 
@@ -45,14 +37,6 @@ final class ReportAccumulator {
 
   private static final int MAX_LARGE_EPOCHS_BEHIND = 2;
 
-  /** An epoch fills a parcel a shard of each: reports, urgent ones, marks and nameless rows. */
-  private static final int REPORTS = 0;
-
-  private static final int URGENT = 1;
-  private static final int MARKS = 2;
-  private static final int NAMELESS = 3;
-  private static final Kind[] LANES = {Kind.REPORTS, Kind.REPORTS, Kind.MARKS, Kind.NAMELESS};
-
   private final Loop loop;
   private final Epochs epochs;
   private final boolean feedClock;
@@ -60,17 +44,12 @@ final class ReportAccumulator {
   private final Runnable flush;
   private final HeldParts parts;
   private final ExclusionFollower exclusions;
-  private final MarkQuota quota = new MarkQuota();
+  private final OpenParcels parcels;
+  private final Marks marks;
 
-  private final Map<Long, PendingParcel[]> filling = new HashMap<>();
   private final TreeMap<Long, Integer> unansweredParcels = new TreeMap<>();
-  private List<PendingParcel> parcels = new ArrayList<>();
-  private long lastEpoch = Epochs.NONE;
-  private PendingParcel[] lastFilling = new PendingParcel[0];
-  private int lastAdmitted;
   private OpenEpochs open = OpenEpochs.UNKNOWN;
   private ArrivalClock clock = new ArrivalClock(View.NO_TIME, () -> View.NO_TIME);
-  private int capacity = LEAST_CAPACITY;
   private long moved;
   private int buffered;
   private long unreceipted;
@@ -107,14 +86,16 @@ final class ReportAccumulator {
     this.flush = flush;
     epochs = parameters.epochs();
     feedClock = parameters.clock() == ClockSource.FEED;
+    parcels = new OpenParcels(loop::wallMillis, () -> parts.origin().series(), this::opened);
+    marks = new Marks(epochs, parcels, this::epochOfMarks, this::added);
   }
 
   synchronized void follow(OpenEpochs now, ArrivalClock arrivals, long maxDelayMillis) {
     open = now;
     clock = arrivals;
-    lastEpoch = Epochs.NONE;
+    parcels.follow(now);
     parts.follow(maxDelayMillis);
-    quota.turnTo(firstOpen());
+    marks.follow();
     if (!ended && !feedClock && now.nowMillis() != View.NO_TIME) {
       // Rows that come now may still go into the epoch that has just ended.
       parts.hold(now.first());
@@ -135,15 +116,12 @@ final class ReportAccumulator {
       long timeMillis,
       int latitude,
       int longitude,
-      int speed,
-      int heading,
+      int word,
       boolean future,
       boolean inside) {
-    if (ended) {
-      throw new IllegalStateException("the feed is closed");
-    }
+    Preconditions.checkState(!ended, "the feed is closed");
     Verdict refusal =
-        future ? Verdict.FUTURE : pack(tag, phone, timeMillis, latitude, longitude, speed, heading);
+        future ? Verdict.FUTURE : pack(tag, phone, timeMillis, latitude, longitude, word);
     long believed = refusal == Verdict.FUTURE ? PartAccounts.NEVER : timeMillis;
     PartAccounts part = parts.current();
     if (!inside) {
@@ -154,8 +132,7 @@ final class ReportAccumulator {
     } else if (isExcluded(latitude, longitude)) {
       part.leftOut(arrival(believed), believed);
     } else {
-      int word = speed << Short.SIZE | heading;
-      boolean marked = mark(phone, PartAccounts.NEVER, latitude, longitude, word, part.part);
+      boolean marked = marks.add(phone, PartAccounts.NEVER, latitude, longitude, word, part.part);
       part.refused(arrival(believed), believed, marked);
     }
     return refusal;
@@ -163,10 +140,8 @@ final class ReportAccumulator {
 
   /** See {@link Feed#mark}. Its position and its word of velocity are as in {@link Rows}. */
   synchronized void addMark(long phone, long timeMillis, int latitude, int longitude, int word) {
-    if (ended) {
-      throw new IllegalStateException("the feed is closed");
-    }
-    if (!mark(phone, timeMillis, latitude, longitude, word, parts.current().part)) {
+    Preconditions.checkState(!ended, "the feed is closed");
+    if (!marks.add(phone, timeMillis, latitude, longitude, word, parts.current().part)) {
       parts.current().refused(arrival(PartAccounts.NEVER), PartAccounts.NEVER, false);
     }
   }
@@ -179,15 +154,8 @@ final class ReportAccumulator {
       return;
     }
     part.refused(arrival(PartAccounts.NEVER), PartAccounts.NEVER, false);
-    long epoch = firstOpen();
-    if (latitude != Rows.NO_POSITION && takesMarks() && !ended) {
-      int number = quota.nextNameless(epoch);
-      if (number >= 0) {
-        turnTo(epoch);
-        parcelOf(number, NAMELESS)
-            .add(0, number, latitude, longitude, 0, Rows.NO_VELOCITY, Rows.stamp(0, part.part));
-        added();
-      }
+    if (latitude != Rows.NO_POSITION && !ended) {
+      marks.addNameless(latitude, longitude, part.part);
     }
   }
 
@@ -195,30 +163,8 @@ final class ReportAccumulator {
     return latitude != Rows.NO_POSITION && exclusions.excludes(latitude, longitude);
   }
 
-  private boolean takesMarks() {
-    return open.marks() && (feedClock ? position : open.first()) != Epochs.NONE;
-  }
-
-  /**
-   * Marks a phone from a time in the open epoch or the next, and for any other time from the open
-   * one's middle. Says whether the proxies will know what they should: a shed phone needs no mark.
-   */
-  private boolean mark(
-      long phone, long timeMillis, int latitude, int longitude, int word, int part) {
-    if (!takesMarks()) {
-      return false;
-    }
-    long first = firstOpen();
-    long own = timeMillis == PartAccounts.NEVER ? Epochs.NONE : epochs.at(timeMillis);
-    long epoch = own == first + 1 ? own : first;
-    long from = own == epoch ? timeMillis : epochs.referenceMillis(epoch);
-    if (admits(phone, epoch) && quota.takesMark(epoch, phone)) {
-      int stamp = Rows.stamp((int) (from - epochs.startMillis(epoch)), part);
-      parcelOf(phone, MARKS)
-          .add(0, phone, latitude, longitude, word >>> Short.SIZE, (char) word, stamp);
-      added();
-    }
-    return true;
+  private long epochOfMarks() {
+    return open.marks() && (!feedClock || position != Epochs.NONE) ? firstOpen() : Epochs.NONE;
   }
 
   /**
@@ -226,21 +172,8 @@ final class ReportAccumulator {
    * parcel was due, since the proxies then know that it was lost.
    */
   synchronized void markUnheard(PendingParcel missed, BitSet except) {
-    if (missed.due || !missed.hasReports() || (feedClock && ended)) {
-      return;
-    }
-    Rows rows = missed.rows();
-    for (int row = except.nextClearBit(0);
-        row < missed.size();
-        row = except.nextClearBit(row + 1)) {
-      int word = rows.speed(row) << Short.SIZE | rows.heading(row);
-      mark(
-          rows.phone(row),
-          PartAccounts.NEVER,
-          rows.latitude(row),
-          rows.longitude(row),
-          word,
-          missed.part(row));
+    if (!missed.due && missed.hasReports() && !(feedClock && ended)) {
+      marks.addAll(missed, except);
     }
   }
 
@@ -255,8 +188,8 @@ final class ReportAccumulator {
     parts.current().skipped(arrival(PartAccounts.NEVER), rows);
   }
 
-  synchronized void addGap(int part) {
-    parts.of(part).gap(arrival(PartAccounts.NEVER));
+  synchronized void addGap(int part, long records) {
+    parts.of(part).gap(arrival(PartAccounts.NEVER), records);
   }
 
   synchronized void changeParts(Consumer<HeldParts> change) {
@@ -278,7 +211,7 @@ final class ReportAccumulator {
   }
 
   private @Nullable Verdict pack(
-      long tag, long phone, long timeMillis, int latitude, int longitude, int speed, int heading) {
+      long tag, long phone, long timeMillis, int latitude, int longitude, int word) {
     long own = epochs.at(timeMillis);
     long first = firstOpen();
     long epoch = epochFor(own, timeMillis, first);
@@ -291,18 +224,13 @@ final class ReportAccumulator {
         return Verdict.FUTURE;
       }
     }
-    if (!admits(phone, epoch)) {
+    if (!parcels.admits(phone, epoch)) {
       return Verdict.OVERLOADED;
     }
-    parcelOf(phone, isLastChance(timeMillis, epoch) ? URGENT : REPORTS)
-        .add(
-            tag,
-            phone,
-            latitude,
-            longitude,
-            speed,
-            heading,
-            Rows.stamp((int) (timeMillis - epochs.startMillis(epoch)), parts.current().part));
+    int stamp = Rows.stamp((int) (timeMillis - epochs.startMillis(epoch)), parts.current().part);
+    parcels
+        .of(phone, epoch, isLastChance(timeMillis, epoch) ? Lane.URGENT : Lane.USUAL)
+        .add(tag, phone, latitude, longitude, word, stamp);
     moved += epoch > own ? 1 : 0;
     newest.addRow(epoch);
     added();
@@ -329,24 +257,16 @@ final class ReportAccumulator {
       if (!carried(timeMillis, epoch)) {
         continue;
       }
-      if (!admits(rows.phone(row), epoch)) {
+      if (!parcels.admits(rows.phone(row), epoch)) {
         result.shed.set(row);
       } else {
-        // A parcel of their own, so that they keep the time at which they were first sent.
-        if (parcel == null) {
-          parcel =
-              new PendingParcel(
-                  epoch, missed.shard, missed.label, missed.sentMillis, missed.size());
-          parcel.again = true;
-          enter(parcel);
-        }
+        parcel = parcel == null ? parcels.again(missed, epoch) : parcel;
         parcel.add(
             missed.tag(row),
             rows.phone(row),
             rows.latitude(row),
             rows.longitude(row),
-            rows.speed(row),
-            rows.heading(row),
+            missed.word(row),
             Rows.stamp((int) (timeMillis - epochs.startMillis(epoch)), missed.part(row)));
         moved += missed.time(row) < 0 || !missed.hasReports() ? 0 : 1;
         added();
@@ -402,38 +322,7 @@ final class ReportAccumulator {
     return timeMillis >= open.oldestMillis(epochs, epoch);
   }
 
-  /** Turns to an epoch, and says whether it takes a phone. */
-  private boolean admits(long phone, long epoch) {
-    turnTo(epoch);
-    return lastAdmitted == Shedding.ALL || Shedding.admits(phone, lastAdmitted);
-  }
-
-  private void turnTo(long epoch) {
-    if (epoch != lastEpoch) {
-      lastFilling =
-          filling.computeIfAbsent(epoch, unused -> new PendingParcel[LANES.length * Shards.COUNT]);
-      lastAdmitted = open.admitted(epoch);
-      lastEpoch = epoch;
-    }
-  }
-
-  /** One with room, of the epoch that was last turned to. */
-  private PendingParcel parcelOf(long phone, int lane) {
-    int shard = Shards.of(phone);
-    int slot = lane * Shards.COUNT + shard;
-    PendingParcel parcel = lastFilling[slot];
-    if (parcel == null || parcel.size() == Parcel.MAX_ROWS) {
-      Label label = new Label(LANES[lane], parts.origin().series());
-      int room = lane < MARKS ? capacity : LEAST_CAPACITY;
-      parcel = new PendingParcel(lastEpoch, shard, label, loop.wallMillis(), room);
-      lastFilling[slot] = parcel;
-      enter(parcel);
-    }
-    return parcel;
-  }
-
-  private void enter(PendingParcel parcel) {
-    parcels.add(parcel);
+  private void opened(PendingParcel parcel) {
     unansweredParcels.merge(parcel.epoch, 1, Integer::sum);
     if (parcel.hasReports()) {
       newest.open(parcel.epoch);
@@ -488,16 +377,11 @@ final class ReportAccumulator {
 
   /** Whether a row that has not been taken is of an earlier epoch. */
   synchronized boolean holdsRowsBefore(long epoch) {
-    return filling.keySet().stream().anyMatch(each -> each < epoch);
+    return parcels.hasEpochBefore(epoch);
   }
 
   synchronized Contents take() {
-    Contents contents = new Contents(parcels, moved, position, ended);
-    // The next parcels will be about as large as these, so most never have to grow.
-    capacity = Math.min(Parcel.MAX_ROWS, LEAST_CAPACITY + buffered / Shards.COUNT * 5 / 4);
-    parcels = new ArrayList<>();
-    filling.clear();
-    lastEpoch = Epochs.NONE;
+    Contents contents = new Contents(parcels.take(buffered), moved, position, ended);
     buffered = 0;
     moved = 0;
     return contents;

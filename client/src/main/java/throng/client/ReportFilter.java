@@ -122,8 +122,7 @@ final class ReportFilter {
             timeMillis,
             Rows.units(lat),
             Rows.units(lon),
-            word >>> Short.SIZE,
-            (char) word,
+            word,
             session.future(epoch),
             inside);
     if (refusal != null) {
@@ -167,8 +166,7 @@ final class ReportFilter {
             timeMillis,
             Rows.NO_POSITION,
             rough,
-            remainder >>> Short.SIZE,
-            (char) remainder,
+            remainder,
             session.future(epoch),
             true);
     if (refusal != null) {

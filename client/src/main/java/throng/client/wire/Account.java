@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param stretches how the newest time of the part's good rows rose, split at its longest jumps. A
  *     time that is later than its arrival counts as its arrival. Feeds of 0.6.0 give only {@code
  *     times}.
- * @param gap rows are known to have been lost on their way to the feed
+ * @param gap over 1% of its rows may have been lost on their way to the feed
  * @param awaited the part is not just empty: a feed was started for it alone, or records wait in it
  * @param scattered the source's rows go to any of its parts, whichever phone they are of
  * @param used its log has had records for the part, perhaps long ago

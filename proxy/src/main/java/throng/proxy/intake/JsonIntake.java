@@ -24,7 +24,10 @@ import throng.client.OptOutNames;
 import throng.client.PhoneHash;
 import throng.client.Report;
 import throng.client.Verdict;
+import throng.client.VerdictListener;
+import throng.model.Build;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Node;
@@ -78,6 +81,7 @@ public final class JsonIntake implements Admission {
   private final Supplier<Catalog> catalog;
   private final CallAdmission admission;
   private final RefusedRequests refused;
+  private final RefusedReports marks;
   private final Epochs epochs;
   private final Multiset<String> requests = HashMultiset.create();
 
@@ -107,6 +111,7 @@ public final class JsonIntake implements Admission {
     this.peers = peers;
     this.catalog = catalog;
     refused = new RefusedRequests(turnedAway);
+    marks = new RefusedReports(context.loop());
     this.clock = clock;
     numbers = new RequestNumbers(context.self().name());
     this.phoneKey = phoneKey.clone();
@@ -193,23 +198,9 @@ public final class JsonIntake implements Admission {
       return problem(body.status(), body.problem());
     }
     refused.heard(certificate(request), body.declaration().source());
-    // The reports go on under this proxy's own certificate, so nobody else will check the feed's.
-    Optional<String> closed = admission.closedToFeeds();
-    if (closed.isPresent()) {
-      return CompletableFuture.completedFuture(later(503, closed.get()));
-    }
-    if (admission.isRevoked(certificate(request))) {
-      return problem(403, "this feed's certificate is revoked");
-    }
-    if (!peers.passesReportsOn()) {
-      return CompletableFuture.completedFuture(later(503, TOO_SLOW));
-    }
-    if (clock.nowMillis() == ClusterClock.NO_TIME) {
-      return CompletableFuture.completedFuture(later(503, NO_TIME));
-    }
-    if (optOuts.problem().isPresent()) {
-      return CompletableFuture.completedFuture(
-          later(503, "this proxy can't read its opt-out list; 'throng status' says why"));
+    Optional<Response> refusal = refusalOfAll(request);
+    if (refusal.isPresent()) {
+      return CompletableFuture.completedFuture(refusal.get());
     }
     long details = body.rows().stream().mapToLong(row -> 2L * row.problem().length()).sum();
     return request.memory().resize(bytesForReports(body.rows().size()) + details)
@@ -218,13 +209,86 @@ public final class JsonIntake implements Admission {
             later(429, "this proxy has no memory for the verdicts of so many reports"));
   }
 
+  /** Why this proxy can pass on nothing that a client sends. */
+  private Optional<Response> refusalOfAll(Request request) {
+    // The reports go on under this proxy's own certificate, so nobody else will check the feed's.
+    Optional<String> closed = admission.closedToFeeds();
+    if (closed.isPresent()) {
+      return Optional.of(later(503, closed.get()));
+    }
+    if (admission.isRevoked(certificate(request))) {
+      return Optional.of(Response.problem(403, "this feed's certificate is revoked"));
+    }
+    if (!peers.passesReportsOn()) {
+      return Optional.of(later(503, TOO_SLOW));
+    }
+    if (clock.nowMillis() == ClusterClock.NO_TIME) {
+      return Optional.of(later(503, NO_TIME));
+    }
+    if (optOuts.problem().isPresent()) {
+      return Optional.of(
+          later(503, "this proxy can't read its opt-out list; 'throng status' says why"));
+    }
+    return Optional.empty();
+  }
+
   private Response charged(Request request, Body body, Response response) {
-    if (body.status() != 200 && body.declaration().source().name() == null) {
-      refused.chargeUnread(certificate(request));
-    } else if (response.status() != 200 && !admission.isRevoked(certificate(request))) {
-      refused.charge(certificate(request), body.declaration().source());
+    if (response.status() == 200) {
+      return response;
+    }
+    // After a 503, marks would fare no better than the reports did.
+    if (response.status() != 503
+        && marks.canMark(body)
+        && catalog.get().get(CatalogPart.CLUSTER_VERSION) >= Build.VERSION_7
+        && refusalOfAll(request).isEmpty()) {
+      marks.mark(
+          body,
+          () -> feed(request, body, true, (row, epoch, verdict, sent, answered) -> {}),
+          this::readyForMarks,
+          () -> charge(request, body));
+    } else {
+      charge(request, body);
     }
     return response;
+  }
+
+  private void charge(Request request, Body body) {
+    if (body.status() != 200 && body.declaration().source().name() == null) {
+      refused.chargeUnread(certificate(request));
+    } else if (!admission.isRevoked(certificate(request))) {
+      refused.charge(certificate(request), body.declaration().source());
+    }
+  }
+
+  private CompletableFuture<Boolean> readyForMarks(Feed feed) {
+    return connecting(feed)
+        .thenCompose(
+            over ->
+                knowsTime(feed) ? optOuts.applyTo(feed) : CompletableFuture.completedFuture(false));
+  }
+
+  private Feed feed(Request request, Body body, boolean declared, VerdictListener verdicts) {
+    FeedSource source = body.declaration().source();
+    return Feed.forRequest(
+        nextRun(),
+        source.originOfRequest(certificate(request), declared),
+        source.index(),
+        context.settings(),
+        phoneKey,
+        context.loop(),
+        context.network(),
+        verdicts);
+  }
+
+  /** Once a feed knows the time, it refuses a stray one itself, at no cost to any proxy. */
+  private CompletableFuture<Void> connecting(Feed feed) {
+    CompletableFuture<Void> waited = feed.connected();
+    context.loop().timeout(TRY_MILLIS, () -> waited.complete(null));
+    return waited;
+  }
+
+  private static boolean knowsTime(Feed feed) {
+    return feed.connected().isDone() && feed.clockEpoch() != Epochs.NONE;
   }
 
   private static Response later(int status, String detail) {
@@ -233,29 +297,22 @@ public final class JsonIntake implements Admission {
 
   private CompletableFuture<Response> send(Request request, Body body) {
     List<Row> rows = body.rows();
-    FeedSource source = body.declaration().source();
     Long received = body.declaration().received();
     Answer pending = new Answer(null, Verdict.UNKNOWN.kind(), "", "");
     List<Answer> answers = new ArrayList<>(Collections.nCopies(rows.size(), pending));
     // Nearly all reports get the same few answers.
     Map<Answer, Answer> distinct = new HashMap<>();
     Feed feed =
-        Feed.forRequest(
-            nextRun(),
-            source.originOfRequest(certificate(request), received != null),
-            source.index(),
-            context.settings(),
-            phoneKey,
-            context.loop(),
-            context.network(),
+        feed(
+            request,
+            body,
+            received != null,
             (row, epoch, verdict, sent, answered) ->
                 answers.set(
                     (int) row,
                     distinct.computeIfAbsent(
                         answer(epoch, verdict, answers.get((int) row).detail()), same -> same)));
-    // Once the feed knows the time, it refuses a stray one itself, at no cost to any proxy.
-    CompletableFuture<Void> waited = feed.connected();
-    context.loop().timeout(TRY_MILLIS, () -> waited.complete(null));
+    CompletableFuture<Void> waited = connecting(feed);
     return new LinkTrial(context.loop(), peers)
         .carries(rows.size(), TRY_MILLIS)
         .thenCombine(waited, (carried, over) -> carried)
@@ -264,7 +321,7 @@ public final class JsonIntake implements Admission {
               if (!carried) {
                 return feed.finish().thenApply(done -> later(503, TOO_SLOW));
               }
-              if (!feed.connected().isDone() || feed.clockEpoch() == Epochs.NONE) {
+              if (!knowsTime(feed)) {
                 return feed.finish().thenApply(done -> later(503, NO_TIME));
               }
               return optOuts
