@@ -117,14 +117,17 @@ class AuditTrailTest {
     String padded = square.shape() + " ".repeat((4 << 20) - first.encode().length - 500);
     long slot = cluster.world.nowMillis() / Epochs.SLOT_MILLIS + 2;
     List<Place> places = List.of(square, new Place(2, "Park", padded, slot, Place.FOREVER));
-    call("one", AdminProtocol.PROPOSE, new Catalog(2, first.nodes(), places, List.of(), List.of()));
+    call(
+        "one",
+        AdminProtocol.PROPOSE,
+        cluster.ofItsVersion(new Catalog(2, first.nodes(), places, List.of(), List.of())));
 
     List<String> revoked = new ArrayList<>();
     Catalog last = first;
     for (int version = 3; version < 9; version++) {
       revoked.add("x".repeat(60) + version);
       Catalog next = new Catalog(version, first.nodes(), places, List.of(), revoked);
-      last = call("op" + version, AdminProtocol.PROPOSE, next.with(CatalogPart.CLUSTER_VERSION, 6));
+      last = call("op" + version, AdminProtocol.PROPOSE, cluster.ofItsVersion(next));
     }
 
     assertThat(last.encode()).hasSizeGreaterThan(4 << 20);
@@ -134,7 +137,8 @@ class AuditTrailTest {
 
   private Catalog withKey(long version, KeyScope scope) {
     PartnerKey key = new PartnerKey("transit", PartnerKey.hashOf("secret"), 1, 1, false, scope);
-    return new Catalog(version, first.nodes(), first.places(), List.of(key), List.of());
+    return cluster.ofItsVersion(
+        new Catalog(version, first.nodes(), first.places(), List.of(key), List.of()));
   }
 
   private <Q> Catalog call(String operator, RpcMethod<Q, AdminProtocol.Current> method, Q request) {

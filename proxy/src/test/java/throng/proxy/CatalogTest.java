@@ -240,7 +240,8 @@ class CatalogTest {
   private CompletableFuture<Current> propose(int proxy, Place... places) {
     Catalog next =
         new Catalog(2, cluster.world.catalog().nodes(), List.of(places), List.of(), List.of());
-    return operator.call(cluster.proxies.get(proxy).node(), AdminProtocol.PROPOSE, next, 5000);
+    return operator.call(
+        cluster.proxies.get(proxy).node(), AdminProtocol.PROPOSE, cluster.ofItsVersion(next), 5000);
   }
 
   private Place copyOfSquare(int id) {

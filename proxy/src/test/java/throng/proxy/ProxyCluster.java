@@ -104,6 +104,12 @@ public final class ProxyCluster {
         Long.MAX_VALUE);
   }
 
+  /** Three plain proxies with 10 s epochs, whose upgrade from a version is not finished. */
+  public static ProxyCluster ofVersion(int version, ClockSource clock) {
+    Parameters parameters = small(10_000, clock).withCarry(0).withHoldback(0);
+    return new ProxyCluster(1, "   ", parameters, 1 << 24, Long.MAX_VALUE, Long.MAX_VALUE, version);
+  }
+
   /** With the default carry, and a holdback in proportion to the small k. */
   public static ProxyCluster withDefaults(
       long seed, int proxyCount, long epochMillis, ClockSource clock) {
@@ -193,7 +199,8 @@ public final class ProxyCluster {
         small(10_000, ClockSource.WALL).withHoldback(0.05),
         1 << 26,
         Long.MAX_VALUE,
-        1);
+        1,
+        Build.newestVersion());
   }
 
   private static Parameters small(long epochMillis, ClockSource clock) {
@@ -202,7 +209,7 @@ public final class ProxyCluster {
 
   private ProxyCluster(
       long seed, String racks, Parameters parameters, long maxHeldBytes, long maxReports) {
-    this(seed, racks, parameters, maxHeldBytes, maxReports, Long.MAX_VALUE);
+    this(seed, racks, parameters, maxHeldBytes, maxReports, Long.MAX_VALUE, Build.newestVersion());
   }
 
   private ProxyCluster(
@@ -211,7 +218,8 @@ public final class ProxyCluster {
       Parameters parameters,
       long maxHeldBytes,
       long maxReports,
-      long fewReports) {
+      long fewReports,
+      int version) {
     int proxyCount = racks.length();
     this.parameters = parameters;
     List<Node> nodes = new ArrayList<>();
@@ -220,12 +228,9 @@ public final class ProxyCluster {
       String rack = String.valueOf(racks.charAt(i % proxyCount)).strip();
       nodes.add(new Node(role + "-" + i, role, "host", 1000 + i, rack, i < proxyCount, false));
     }
-    Catalog first = new Catalog(1, nodes, List.of(SQUARE), List.of(), List.of());
-    // The plain cluster, with no holdback, also stands for one whose upgrade is not finished. The
-    // build runs its fault tests again with -Dupgraded.
-    if (parameters.holdback() > 0 || Boolean.getBoolean("upgraded")) {
-      first = first.with(CatalogPart.CLUSTER_VERSION, Build.newestVersion());
-    }
+    Catalog first =
+        new Catalog(1, nodes, List.of(SQUARE), List.of(), List.of())
+            .with(CatalogPart.CLUSTER_VERSION, version);
     world = new World(seed, parameters, first);
     ledger = new ModelLedger(world);
     for (Node node : nodes) {

@@ -208,7 +208,8 @@ class StolenKeyTest {
     Network operator = cluster.world.client("operator", Role.OPERATOR).network();
     Catalog next =
         new Catalog(2, current.nodes(), current.places(), List.of(), List.of(STOLEN.name()));
-    cluster.world.await(operator.call(honest.get(0), AdminProtocol.PROPOSE, next, 5000));
+    cluster.world.await(
+        operator.call(honest.get(0), AdminProtocol.PROPOSE, cluster.ofItsVersion(next), 5000));
     cluster.world.runFor(1000);
     List<Node> before = List.of(STOLEN, honest.get(0), honest.get(1));
     steal(STOLEN, 1, before.toArray(Node[]::new));

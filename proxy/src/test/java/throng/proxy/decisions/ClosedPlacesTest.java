@@ -225,8 +225,9 @@ class ClosedPlacesTest {
     RuleChange longer =
         new RuleChange(
             EPOCH, was.bounds(), was.k(), was.carryMillis() + 10_000, was.retentionMillis());
-    return new Catalog(
-        2, first.nodes(), first.places(), List.of(), List.of(), List.of(), List.of(longer));
+    return cluster.ofItsVersion(
+        new Catalog(
+            2, first.nodes(), first.places(), List.of(), List.of(), List.of(), List.of(longer)));
   }
 
   private void countAndLoseTheLedger(boolean changed) {
@@ -376,6 +377,7 @@ class ClosedPlacesTest {
   }
 
   private Catalog catalog(long version, Place place, String... revoked) {
-    return new Catalog(version, first.nodes(), List.of(place), List.of(), List.of(revoked));
+    return cluster.ofItsVersion(
+        new Catalog(version, first.nodes(), List.of(place), List.of(), List.of(revoked)));
   }
 }

@@ -252,7 +252,8 @@ class LostHistoryTest {
 
   @Test
   void removingTheDeadServerAsStatusSaysEndsTheWaitAfterALostLedger() {
-    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+    // Later versions need not wait.
+    ProxyCluster cluster = ProxyCluster.ofVersion(5, ClockSource.WALL);
     loseTheLedgerAt(PublishProtocol.BLOCKS, cluster, cluster.world.nowMillis());
     Node dead = cluster.storage.get(0).node();
     cluster.storage.get(0).crash();

@@ -8,10 +8,12 @@ import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.Verdict;
+import throng.model.Build;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.ClockSource;
@@ -35,23 +37,36 @@ import throng.testkit.SimMachine;
  * No restore, old disk or old settings undo an exclusion, an opt-out list or a line of the audit
  * trail.
  */
+@ParameterizedClass(name = "version {0}")
+@ValueSource(ints = {5, Build.VERSION_7})
 class PrivacyRecordsTest {
   private static final long LATER = EPOCH + 120;
   private static final String OPT_OUT = "/lists/opt-out.txt";
   private static final OperatorChange LINE = new OperatorChange(1, "ann", "added the clinic");
 
-  private final ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
-  private final Network operator = cluster.world.client("operator", Role.OPERATOR).network();
-  private final Catalog first = cluster.world.catalog();
-  private final Epochs epochs = cluster.parameters.epochs();
-  private final long slot = epochs.slot(EPOCH + 40);
-  private final Exclusion clinic =
-      new Exclusion(
-          7,
-          "Clinic",
-          "POLYGON ((10.02 45.02, 10.022 45.02, 10.022 45.022, 10.02 45.022, 10.02 45.02))",
-          slot,
-          Place.FOREVER);
+  private final int version;
+  private final ProxyCluster cluster;
+  private final Network operator;
+  private final Catalog first;
+  private final Epochs epochs;
+  private final long slot;
+  private final Exclusion clinic;
+
+  PrivacyRecordsTest(int version) {
+    this.version = version;
+    cluster = ProxyCluster.ofVersion(version, ClockSource.FEED);
+    operator = cluster.world.client("operator", Role.OPERATOR).network();
+    first = cluster.world.catalog();
+    epochs = cluster.parameters.epochs();
+    slot = epochs.slot(EPOCH + 40);
+    clinic =
+        new Exclusion(
+            7,
+            "Clinic",
+            "POLYGON ((10.02 45.02, 10.022 45.02, 10.022 45.022, 10.02 45.022, 10.02 45.02))",
+            slot,
+            Place.FOREVER);
+  }
 
   @ParameterizedTest(name = "from a disk: {0}")
   @ValueSource(booleans = {true, false})
@@ -62,7 +77,8 @@ class PrivacyRecordsTest {
 
     Catalog live = live();
     assertThat(live.get(CatalogPart.JSON_OPT_OUT)).isEqualTo(OPT_OUT);
-    assertThat(live.get(CatalogPart.AUDIT)).startsWith(LINE).hasSize(2);
+    // Version 5 has no part for the pause, and notes it in the trail.
+    assertThat(live.get(CatalogPart.AUDIT)).startsWith(LINE).hasSize(version == 5 ? 2 : 1);
     assertThat(RestoreNotes.countsFrom(live)).isEqualTo(epochs.slot(LATER + 4) + 1);
     assertThat(live.get(CatalogPart.EXCLUSIONS))
         .containsExactly(clinic.withSlots(epochs.slot(LATER + 4) + 1, Place.FOREVER));
@@ -106,19 +122,10 @@ class PrivacyRecordsTest {
 
   @Test
   void oneThatComesBackHoldsAfterTheEpochsThatAreOpen() {
-    assertNobodyIsCountedUntilItBegins(6);
-  }
-
-  @Test
-  void andSoBeforeTheUpgradeIsFinished() {
-    assertNobodyIsCountedUntilItBegins(5);
-  }
-
-  private void assertNobodyIsCountedUntilItBegins(int version) {
     long closed = epochs.slot(LATER) * epochs.perSlot();
     assertCounts(cluster, closed * 10_000);
 
-    bringBack(excluding(3, clinic).with(CatalogPart.CLUSTER_VERSION, version), true);
+    bringBack(excluding(3, clinic), true);
 
     long begins = live().get(CatalogPart.EXCLUSIONS).get(0).fromSlot() * epochs.perSlot();
     for (long epoch : List.of(closed + 1, closed + 5, begins - 1)) {

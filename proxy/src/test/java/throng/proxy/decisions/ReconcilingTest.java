@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import throng.client.Feed;
@@ -263,9 +262,9 @@ class ReconcilingTest {
   }
 
   @Test
-  @DisabledIfSystemProperty(named = "upgraded", matches = "true") // version 6 need not wait
   void aLostEpochIsNoGapWhileAServerThatIsDownMayHaveItsManifest() {
-    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.FEED);
+    // Later versions need not wait.
+    ProxyCluster cluster = ProxyCluster.ofVersion(5, ClockSource.FEED);
     SimMachine<?> only =
         cluster.world.machine(loseTheLedgerAt(PublishProtocol.MANIFEST, cluster, EPOCH * 10_000));
     cluster.storage.stream()

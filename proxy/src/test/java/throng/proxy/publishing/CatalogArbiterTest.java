@@ -83,6 +83,7 @@ class CatalogArbiterTest {
   }
 
   private Catalog catalog(long version, Place place) {
-    return new Catalog(version, first.nodes(), List.of(place), List.of(), List.of());
+    return cluster.ofItsVersion(
+        new Catalog(version, first.nodes(), List.of(place), List.of(), List.of()));
   }
 }

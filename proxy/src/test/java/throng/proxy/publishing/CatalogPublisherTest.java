@@ -84,7 +84,7 @@ class CatalogPublisherTest {
     version =
         cluster
             .world
-            .await(operator.call(proxy, AdminProtocol.PROPOSE, next, 5000))
+            .await(operator.call(proxy, AdminProtocol.PROPOSE, cluster.ofItsVersion(next), 5000))
             .catalog()
             .version();
   }

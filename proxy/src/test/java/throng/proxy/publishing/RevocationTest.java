@@ -365,7 +365,8 @@ class RevocationTest {
             .findFirst()
             .orElseThrow();
     List<Node> rest = old.nodes().stream().filter(node -> !node.equals(leaver)).toList();
-    Catalog without = new Catalog(2, rest, old.places(), List.of(), List.of(leaver.name()));
+    Catalog without =
+        cluster.ofItsVersion(new Catalog(2, rest, old.places(), List.of(), List.of(leaver.name())));
     cluster.ledger.voters().add(leaver.name());
 
     assertThatThrownBy(() -> propose(without)).hasMessageContaining("still needs the vote");
@@ -406,14 +407,18 @@ class RevocationTest {
   private Catalog propose(Catalog next) {
     Node leader = cluster.world.machine(cluster.ledger.leader()).node();
     Catalog decided =
-        cluster.world.await(operator.call(leader, AdminProtocol.PROPOSE, next, 5000)).catalog();
+        cluster
+            .world
+            .await(operator.call(leader, AdminProtocol.PROPOSE, cluster.ofItsVersion(next), 5000))
+            .catalog();
     cluster.world.runFor(1000);
     return decided;
   }
 
   private Catalog catalog(long version, List<String> revoked, PartnerKey... keys) {
     Catalog first = cluster.world.catalog();
-    return new Catalog(version, first.nodes(), first.places(), List.of(keys), revoked);
+    return cluster.ofItsVersion(
+        new Catalog(version, first.nodes(), first.places(), List.of(keys), revoked));
   }
 
   private static PartnerKey key(String name) {

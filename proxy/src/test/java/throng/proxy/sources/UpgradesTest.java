@@ -18,7 +18,7 @@ import throng.testkit.SimMachine;
 class UpgradesTest extends TwoTowns {
   @BeforeEach
   void startAnOldCluster() {
-    use(new ProxyCluster(1, 3, 10_000, ClockSource.WALL));
+    use(ProxyCluster.ofVersion(Build.newestVersion() - 1, ClockSource.WALL));
     build(cluster.feed("east"));
     scenario.towns.forEach(town -> town.periodMillis = 10_000);
     settle();
