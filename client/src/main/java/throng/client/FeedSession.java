@@ -64,7 +64,7 @@ final class FeedSession {
   private final Sender sender;
   private final VerdictFetcher fetcher;
   private final ProgressReporter progressReporter;
-  private final SentCounts sentCounts = new SentCounts();
+  private final SentCounts sentCounts;
   private final boolean feedClock;
   private final boolean shared;
   private final CompletableFuture<Void> finished = new CompletableFuture<>();
@@ -117,6 +117,7 @@ final class FeedSession {
     shared = run.part() == FeedSource.NO_PART;
     parameters = settings.parameters();
     epochs = parameters.epochs();
+    sentCounts = new SentCounts(epochs);
     feedClock = parameters.clock() == ClockSource.FEED;
     proxies =
         new ProxyMetadata(

@@ -1,7 +1,6 @@
 package throng.client;
 
 import com.google.common.base.Preconditions;
-import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,12 +15,6 @@ import throng.model.Source;
 
 /** The accounts of the parts that a feed holds, or held lately. Its caller holds a lock. */
 final class HeldParts {
-  /** Proxies give up on an epoch sooner, so older accounts are of no use. */
-  private static final long KEPT_MILLIS = 120_000;
-
-  /** A replay may be so far ahead of what is published, however long its epochs. */
-  private static final int LEAST_EPOCHS = 12;
-
   private final Epochs epochs;
   private final Map<Integer, PartAccounts> held = new TreeMap<>();
 
@@ -107,11 +100,10 @@ final class HeldParts {
 
   /** As {@link PartAccounts#between}. Each part keeps as many epochs as one call can carry. */
   List<Account> between(long from, long until) {
-    int useful =
-        (int)
-            Longs.constrainToRange(
-                KEPT_MILLIS / epochs.lengthMillis(), LEAST_EPOCHS, Progress.MAX_EPOCHS);
-    int most = Math.min(useful, Progress.MAX_ACCOUNTS / Math.max(1, held.size() + released.size()));
+    int most =
+        Math.min(
+            Progress.keptEpochs(epochs),
+            Progress.MAX_ACCOUNTS / Math.max(1, held.size() + released.size()));
     released.values().removeIf(accounts -> accounts.between(from, Long.MAX_VALUE, most).isEmpty());
     List<Account> all = new ArrayList<>();
     held.values().forEach(accounts -> all.addAll(accounts.between(from, until, most)));

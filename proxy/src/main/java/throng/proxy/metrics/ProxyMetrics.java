@@ -55,7 +55,9 @@ public final class ProxyMetrics {
             .filter(parcel -> parcel.label().kind().isReports())
             .mapToLong(parcel -> parcel.rows().length)
             .sum();
-    received.labelValues(receipt.name().toLowerCase(Locale.ROOT)).inc(bytes / Rows.BYTES);
+    if (bytes > 0) {
+      received.labelValues(receipt.name().toLowerCase(Locale.ROOT)).inc(bytes / Rows.BYTES);
+    }
   }
 
   public void late(Lateness lateness) {
