@@ -8,11 +8,12 @@ import throng.model.legacy.EpochCoverage;
 /** What a {@link Manifest} says of its epoch as a whole, beside the blocks, in either version. */
 public sealed interface EpochTotals {
   /** The estimator that this release names in its manifests, once an upgrade is finished. */
-  int CURRENT_ESTIMATOR = 2;
+  int CURRENT_ESTIMATOR = 3;
 
-  /** The estimator for a new epoch. A gateway of release 0.5.0 would take a later one for 1. */
+  /** The estimator for a new epoch. An older gateway would take a later one for its own. */
   static int estimatorUnder(Catalog catalog) {
-    return catalog.get(CatalogPart.CLUSTER_VERSION) >= 6 ? CURRENT_ESTIMATOR : 1;
+    int version = catalog.get(CatalogPart.CLUSTER_VERSION);
+    return version >= Build.VERSION_7 ? CURRENT_ESTIMATOR : version >= 6 ? 2 : 1;
   }
 
   Rules rules(Parameters parameters);
