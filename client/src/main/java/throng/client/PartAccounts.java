@@ -230,7 +230,7 @@ final class PartAccounts {
       entry.arrivals.add(arrivalMillis);
     }
     if (timeMillis != NEVER) {
-      long time = believed(arrivalMillis, timeMillis);
+      long time = arrivalMillis == NEVER ? timeMillis : Math.min(timeMillis, arrivalMillis);
       if (++timedRows > FIRST_ROWS) {
         entry.holeMillis = Math.max(entry.holeMillis, jump(newestTime, time));
       }
@@ -241,16 +241,13 @@ final class PartAccounts {
     return entry;
   }
 
+  /** A row that comes while the feed does not know the time may be from next year. */
   private void vouch(Entry entry, long arrivalMillis, long timeMillis) {
-    long time = believed(arrivalMillis, timeMillis);
+    long time = Math.min(timeMillis, arrivalMillis);
     if (time > newestGoodTime) {
       newestGoodTime = time;
       entry.stretches.add(time);
     }
-  }
-
-  private static long believed(long arrivalMillis, long timeMillis) {
-    return arrivalMillis == NEVER ? timeMillis : Math.min(timeMillis, arrivalMillis);
   }
 
   private static long jump(long from, long to) {

@@ -119,6 +119,12 @@ final class PendingParcel {
     return made;
   }
 
+  /** Lets go of its rows, though its epoch's other parcels may wait for long. */
+  void release() {
+    made = null;
+    resize(0);
+  }
+
   private byte[] withoutParts() {
     if (IntStream.range(0, size).allMatch(row -> part(row) == 0)) {
       return rows.bytes();

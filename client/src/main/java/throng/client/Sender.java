@@ -239,6 +239,7 @@ final class Sender {
       if (receipt == Receipt.HELD && !parcel.hasReports()) {
         // It has no verdicts to wait for. Should it be lost yet, the feed's due rows say so.
         tracker.answer(parcel, row -> null);
+        parcel.release();
       }
     }
     if (receipt == Receipt.RETRY || receipt == Receipt.OVERLOADED) {

@@ -1,5 +1,6 @@
 package throng.proxy;
 
+import throng.testkit.SimMachine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -147,6 +148,38 @@ class DeclarationsTest {
         .containsExactly(101L, 0L, 76L, 1000L);
     assertThat(rowsOf(Kind.MARKS)).isEqualTo(75);
     assertThat(open.stretches()).hasSize(Account.MAX_STRETCHES);
+  }
+
+  @Test
+  void aRowFromNextYearThatComesBeforeTheFeedKnowsTheTimeVouchesForNothing() {
+    start(ClockSource.WALL);
+    runTo(START + 500);
+    cluster.proxies.forEach(SimMachine::pause);
+    Feed feed = cluster.feed("edge");
+    cluster.send(feed, report("wrong", START + 400 * 86_400_000L, LAT, LON));
+    cluster.proxies.forEach(SimMachine::resume);
+    runTo(START + 3000);
+    cluster.sendCrowd(feed, 10, START + 2000);
+    runTo(START + 10_500);
+
+    assertThat(account("proxy-0").stretches())
+        .containsExactly(new Span(START + 2000, START + 2000));
+    assertThat(rowsOf(Kind.MARKS)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,false", "3,true"})
+  void aLogsGapsCountOnceTheyAreOverAHundredthOfItsRows(int records, boolean gap) {
+    start(ClockSource.WALL);
+    Feed feed = cluster.feed("edge", FeedSource.named("topic").shared());
+    runTo(START + 1000);
+    feed.parts().hold(Set.of(0), 1);
+    feed.parts().turnTo(0);
+    feed.parts().noteGap(0, records);
+    cluster.sendCrowd(feed, 200, START);
+    runTo(START + 10_500);
+
+    assertThat(account("proxy-0").gap()).isEqualTo(gap);
   }
 
   @Test
