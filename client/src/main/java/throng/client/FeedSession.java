@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -146,6 +147,20 @@ final class FeedSession {
       Uninterruptibles.getUninterruptibly(connected, CONNECT_TIMEOUT);
     } catch (ExecutionException | TimeoutException e) {
       throw new IOException("the proxies don't answer (" + proxies.lastFailure() + ")", e);
+    }
+  }
+
+  boolean hasRoom() {
+    return !accumulator.full() && !refusals.full();
+  }
+
+  void awaitRoom() {
+    try {
+      accumulator.awaitRoom();
+      refusals.awaitRoom();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("interrupted while waiting to send");
     }
   }
 

@@ -2,6 +2,7 @@ package throng.client;
 
 import static throng.client.Feed.NO_PHONE;
 
+import com.google.common.base.Preconditions;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.CoarseFix;
@@ -42,6 +43,13 @@ final class ReportFilter {
   void noteInvalid(double lat, double lon) {
     if (serves(lat, lon, Epochs.NONE)) {
       session.accumulator.addNameless(Rows.units(lat), Rows.units(lon));
+    }
+  }
+
+  void noteSkipped(long reports) {
+    Preconditions.checkArgument(reports >= 0, "the number of skipped reports is negative");
+    if (reports > 0) {
+      session.accumulator.addSkipped(reports);
     }
   }
 

@@ -1,6 +1,5 @@
 package throng.proxy;
 
-import throng.testkit.SimMachine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -38,6 +37,7 @@ import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.rpc.Network;
 import throng.net.tls.Identity;
+import throng.testkit.SimMachine;
 import throng.testkit.World;
 
 /** What the proxies hear from a feed, beside its rows. */
