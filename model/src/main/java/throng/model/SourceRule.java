@@ -48,7 +48,7 @@ public enum SourceRule {
 
   /** The oldest cluster version whose nodes and feeds can read it. */
   public int since() {
-    return compareTo(FALLEN) > 0 ? 7 : this == FALLEN ? 6 : 5;
+    return compareTo(FALLEN) > 0 ? Build.VERSION_7 : this == FALLEN ? 6 : 5;
   }
 
   /** As the operator reads it, in {@code status} and metrics. */

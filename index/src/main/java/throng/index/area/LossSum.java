@@ -3,9 +3,9 @@ package throng.index.area;
 import java.util.ArrayList;
 import java.util.List;
 import throng.model.Completeness;
-import throng.model.Coverage;
 import throng.model.Completeness.Patch;
 import throng.model.Completeness.State;
+import throng.model.Coverage;
 import throng.model.HoldbackSpec;
 
 /** Adds up the present and missing phones of the patches that an area overlaps. */

@@ -1,8 +1,5 @@
 package throng.index.area;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static throng.model.Completeness.WHOLE;
@@ -12,11 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Bounds;
 import throng.model.Box;
 import throng.model.Completeness;
@@ -115,8 +115,10 @@ class PatchCoverTest {
                   default -> phone.x / 40_000 % 5 == 0 && phone.y / 40_000 % 5 == 0;
                 });
     Completeness spread = listed(phones);
-    Completeness epoch = bounded(spread.whole(), spread.districts(), spread.squares(), spread.tiles()); int numbers = 0;
- int wrong = 0;
+    Completeness epoch =
+        bounded(spread.whole(), spread.districts(), spread.squares(), spread.tiles());
+    int numbers = 0;
+    int wrong = 0;
 
     for (Box area : areas(phones)) {
       Coverage coverage = coverage(area, epoch);
@@ -126,8 +128,8 @@ class PatchCoverTest {
       wrong += Math.abs(coverage.share() - truth) > 0.05 ? 1 : 0;
     }
 
-assertThat(numbers).isGreaterThan(AREAS / 10);
- assertThat(wrong).isLessThanOrEqualTo(numbers / 20);
+    assertThat(numbers).isGreaterThan(AREAS / 10);
+    assertThat(wrong).isLessThanOrEqualTo(numbers / 20);
   }
 
   /** A crowd of 100,000 is in the tile beside one that lacks 500. */
@@ -135,12 +137,22 @@ assertThat(numbers).isGreaterThan(AREAS / 10);
   void onlyWholePatchesMakeUpForALossInACutOne() {
     Box lossy = GRID.tileBox(GRID.nearestTile(1_000_000, 1_000_000));
     Box full = GRID.tileBox(GRID.nearestTile(lossy.east(), lossy.south()));
-    Completeness epoch = withTiles(lossy, new Patch(0, 8000, 500, State.COMPLETE), full, new Patch(0, 100_000, 0, State.COMPLETE));
+    Completeness epoch =
+        withTiles(
+            lossy,
+            new Patch(0, 8000, 500, State.COMPLETE),
+            full,
+            new Patch(0, 100_000, 0, State.COMPLETE));
     int middle = (lossy.west() + lossy.east()) / 2;
 
-    assertThat(coverage(new Box(middle, full.south(), full.east(), full.north()), epoch).complete()).isTrue();
-    assertThat(coverage(new Box(middle, full.south(), full.east() - 100, full.north()), epoch).complete()).isFalse();
-    assertThat(coverage(new Box(full.west(), full.south(), full.west() + 100, full.north()), epoch)).isEqualTo(Coverage.COMPLETE);
+    assertThat(coverage(new Box(middle, full.south(), full.east(), full.north()), epoch).complete())
+        .isTrue();
+    assertThat(
+            coverage(new Box(middle, full.south(), full.east() - 100, full.north()), epoch)
+                .complete())
+        .isFalse();
+    assertThat(coverage(new Box(full.west(), full.south(), full.west() + 100, full.north()), epoch))
+        .isEqualTo(Coverage.COMPLETE);
   }
 
   @ParameterizedTest
@@ -148,8 +160,14 @@ assertThat(numbers).isGreaterThan(AREAS / 10);
   void aHundredthOfATileMattersInItsCornerOnlyIfItMayBeCrowded(int spread) {
     Box lossy = GRID.tileBox(GRID.nearestTile(1_000_000, 1_000_000));
     Box full = GRID.tileBox(GRID.nearestTile(lossy.east(), lossy.south()));
-    Completeness epoch = withTiles(lossy, new Patch(0, 50_000, 500, 0, spread, State.COMPLETE), full, new Patch(0, 1000, 0, State.COMPLETE));
-    Box corner = new Box(lossy.west(), lossy.south(), lossy.west() + 10_000, lossy.south() + 10_000);
+    Completeness epoch =
+        withTiles(
+            lossy,
+            new Patch(0, 50_000, 500, 0, spread, State.COMPLETE),
+            full,
+            new Patch(0, 1000, 0, State.COMPLETE));
+    Box corner =
+        new Box(lossy.west(), lossy.south(), lossy.west() + 10_000, lossy.south() + 10_000);
 
     assertThat(coverage(lossy, epoch)).isEqualTo(Coverage.COMPLETE);
     assertThat(coverage(corner, epoch).complete()).isEqualTo(spread == 0);
@@ -170,7 +188,8 @@ assertThat(numbers).isGreaterThan(AREAS / 10);
             new Patch(second, ofOther.present(), 0, State.COMPLETE)));
   }
 
-  private static Completeness bounded(Patch whole, List<Patch> districts, List<Patch> squares, List<Patch> tiles) {
+  private static Completeness bounded(
+      Patch whole, List<Patch> districts, List<Patch> squares, List<Patch> tiles) {
     return new Completeness(WHOLE, WHOLE, whole, districts, squares, tiles, true);
   }
 

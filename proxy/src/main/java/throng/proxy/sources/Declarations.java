@@ -52,6 +52,11 @@ final class Declarations {
           .reduce(0, LongMath::saturatedAdd);
     }
 
+    /** Their rows of any kind. */
+    long rows() {
+      return LongMath.saturatedAdd(sum(Account::received), sum(Account::leftOut));
+    }
+
     boolean any(Predicate<Account> test) {
       return all.stream().map(Declared::account).anyMatch(test);
     }

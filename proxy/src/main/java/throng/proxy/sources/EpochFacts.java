@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import throng.client.wire.Shedding;
+import throng.model.Build;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.ClockSource;
@@ -50,8 +51,6 @@ public record EpochFacts(
   static final long WATCH_MILLIS = 300_000;
 
   static final long HOUR_MILLIS = 3_600_000;
-
-  private static final int SENDERS_SINCE = 7;
 
   /** How much of the epoch the proxies could tally. */
   public enum Tally {
@@ -104,7 +103,7 @@ public record EpochFacts(
 
   /** Whether feeds name their senders, and the ledger can keep them. */
   boolean namesSenders() {
-    return inVersion(SENDERS_SINCE);
+    return inVersion(Build.VERSION_7);
   }
 
   SenderCount countOf(int sender) {

@@ -15,7 +15,6 @@ import throng.proxy.sources.Sender.Handover;
 import throng.proxy.sources.Sender.Name;
 import throng.proxy.sources.Sender.Peak;
 import throng.proxy.sources.SourceNoise.Counted;
-import throng.proxy.wire.Doubts;
 import throng.proxy.wire.SenderCount;
 
 /** Follows one sender through an epoch. Its source's judge calls the steps in their order here. */
@@ -103,7 +102,7 @@ final class SenderJudge {
   /** Follows its rows' times, and notes those that were lost. */
   void listen(List<Span> stretches) {
     sharing = Math.round(0.9 * (double) last.sharing()) + count.gained() - count.reporting() / 2;
-    long rows = accounts.sum(Account::received) + accounts.sum(Account::leftOut);
+    long rows = accounts.rows();
     rhythm = rhythm.after(facts, stretches, rows, source.longestPause(), !shares());
     wentOn = rhythm.newestMillis() > last.rhythm().newestMillis();
     lost = rhythm.doubtMillis() > last.rhythm().doubtMillis() ? SourceRule.HOLE : null;
@@ -320,6 +319,11 @@ final class SenderJudge {
     return throughMillis < facts.middleMillis();
   }
 
+  /** Its missing phones, beyond those that would have switched off. */
+  double unexcused() {
+    return behind() ? Math.max(0, (double) count.missing() - excused * facts.admittedShare()) : 0;
+  }
+
   boolean silent() {
     return silence() > source.longestPause();
   }
@@ -404,20 +408,5 @@ final class SenderJudge {
       return taken ? Group.TAKEN : Group.QUIET;
     }
     return undeclared ? Group.UNDECLARED : Group.RUNNING;
-  }
-
-  /** Why phones of its are missing. */
-  SourceRule cause(Rhythm ofSource) {
-    if (lost != null) {
-      return lost;
-    } else if (!sendsRows()) {
-      return SourceRule.SILENT;
-    } else if (2 * accounts.sum(Account::refused) > accounts.sum(Account::received)) {
-      return SourceRule.REFUSED;
-    } else if (rhythm.throughMillis() == Doubts.NEVER || ofSource.throughMillis() == Doubts.NEVER) {
-      return source.before().fails(SourceRule.LOST) ? SourceRule.LOST : SourceRule.HOLE;
-    }
-    boolean flowing = accounts.arrivals().anyMatch(each -> each.last() >= facts.middleMillis());
-    return flowing ? SourceRule.DELAYED : SourceRule.SILENT;
   }
 }

@@ -6,16 +6,12 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
@@ -25,7 +21,6 @@ import throng.model.Completeness.State;
 import throng.model.SourceRule;
 import throng.model.SourceStatus.Failure;
 import throng.proxy.sources.Declarations.Accounts;
-import throng.proxy.sources.Declarations.Declared;
 import throng.proxy.sources.EpochFacts.Tally;
 import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.sources.SourceState.Marks;
@@ -56,12 +51,12 @@ final class SourceJudge {
   private final SenderCount count;
   private final Accounts accounts;
   private final long end;
+  private final StatedParts parts;
   private final List<Failure> failures = new ArrayList<>();
   private @Nullable Rhythm rhythm;
   private @Nullable SourceRule held;
   private long heldThrough;
-  private long unheardSince;
-  private boolean restored;
+
   private long undeclaredThrough;
   private List<Integer> runOuts;
   private Absences absences;
@@ -89,7 +84,11 @@ final class SourceJudge {
       settle(emptied);
     }
     vouch();
-    judgeUnheard();
+    parts = new StatedParts(subject, senders, young());
+    if (!namesNoSenders()) {
+      parts.overdue.forEach(
+          part -> failEverywhere(new Failure(SourceRule.SILENT, part, Double.NaN)));
+    }
     judgeUnknown(placedShare);
     judgeDeclaring();
     judgeStatistics();
@@ -120,7 +119,7 @@ final class SourceJudge {
       stream = Rhythm.startingAt(together.stream().mapToLong(Span::first).min().orElseThrow());
     }
     if (stream != null) {
-      stream = stream.after(facts, together, rows(), subject.longestPause(), true);
+      stream = stream.after(facts, together, accounts.rows(), subject.longestPause(), true);
       // What a partition loses of phones that come through any, the others can't vouch for.
       if (all.values().stream()
           .anyMatch(each -> each.shares() && (each.lost != null || stalled(each)))) {
@@ -211,48 +210,6 @@ final class SourceJudge {
     }
   }
 
-  /** A part that a run states, and that has no sender, may have any phones. */
-  private void judgeUnheard() {
-    Set<List<Integer>> heard = new HashSet<>();
-    those(
-            each ->
-                !each.forgotten()
-                    || (each.name.log() != 0
-                        && !each.accounts.all().isEmpty()
-                        && !each.accounts.any(Account::awaited)))
-        .forEach(each -> heard.add(List.of(each.name.log(), each.name.part())));
-    restored = false;
-    for (Declared each : accounts.all()) {
-      Account account = each.account();
-      List<Integer> part = List.of(each.run().origin().log(), account.part());
-      boolean forgotten = before.marks().restored() && account.used() && !heard.contains(part);
-      restored |= forgotten;
-      if (!account.awaited() && !forgotten && !each.run().origin().request()) {
-        heard.add(part);
-      }
-    }
-    restored |=
-        before.marks().restored() && (accounts.all().isEmpty() || !before.listed() || young());
-    List<Integer> unheard =
-        accounts.all().stream()
-            .map(each -> each.run().origin())
-            .distinct()
-            .flatMap(
-                origin ->
-                    IntStream.range(0, origin.parts())
-                        .mapToObj(part -> List.of(origin.log(), part)))
-            .filter(part -> !heard.contains(part))
-            .map(part -> part.get(1))
-            .toList();
-    long since = before.marks().unheardSince();
-    boolean open = !unheard.isEmpty() || (since > 0 && accounts.all().isEmpty());
-    unheardSince = !open ? 0 : since > 0 ? since : end - facts.epochMillis() / 2;
-    // A part that is added to a running source has max-delay to start in.
-    if (!namesNoSenders() && (end > unheardSince + subject.longestPause() || young())) {
-      unheard.forEach(part -> failEverywhere(new Failure(SourceRule.SILENT, part, Double.NaN)));
-    }
-  }
-
   private boolean young() {
     return senders.stream().noneMatch(SenderJudge::established);
   }
@@ -297,12 +254,13 @@ final class SourceJudge {
       failEverywhere(held, Double.NaN);
     }
     double nameless = (double) accounts.sum(Account::nameless) * (1 - placedShare);
-    if (subject.over(Counted.REFUSED, nameless, Subject.SLACK, (double) rows())) {
-      failEverywhere(SourceRule.REFUSED, Math.min(1, nameless / (double) Math.max(1, rows())));
+    if (subject.over(Counted.REFUSED, nameless, Subject.SLACK, (double) accounts.rows())) {
+      failEverywhere(
+          SourceRule.REFUSED, Math.min(1, nameless / (double) Math.max(1, accounts.rows())));
     }
     if (subject.over(
         Counted.FIXLESS, (double) count.nowhere(), MOST_MISSING, (double) count.phones())) {
-      failEverywhere(causeOfMarks(), shareOfPhones(count.nowhere()));
+      failEverywhere(new Causes(subject).ofMarks(count.nowhere()));
     }
     if (!facts.gap() && subject.heldWithExcluded() < subject.limits().minPhones()) {
       failEverywhere(SourceRule.MIN_PHONES, Double.NaN);
@@ -398,76 +356,14 @@ final class SourceJudge {
     failures.add(new Failure(rule, Failure.WHOLE, share));
   }
 
-  /**
-   * Names the causes of its missing phones, if they matter.
-   *
-   * @param somewhere some area has too many missing
-   */
+  /** Names the causes of its missing phones. Takes whether some area has too many. */
   void explain(boolean somewhere) {
-    double limit = somewhere ? 0 : MOST_MISSING;
-    double phones = (double) count.phones();
-    List<SenderJudge> behind =
-        those(each -> each.behind() && (double) each.count.missing() > each.excused);
-    double missing =
-        behind.stream().mapToDouble(each -> (double) each.count.missing() - each.excused).sum();
-    List<SenderJudge> away = those(each -> each.away);
-    long theirs = sum(away, each -> each.phones() + each.missing());
-    boolean lacks = subject.over(Counted.ABSENT, missing, limit, phones);
-    // Its forgotten senders are behind only since another is.
-    Stream.concat(
-            lacks ? behind.stream().filter(each -> !each.forgotten()) : Stream.empty(),
-            subject.over(Counted.AWAY, (double) theirs, 0, 0) ? away.stream() : Stream.empty())
-        .forEach(
-            each ->
-                failures.add(
-                    new Failure(
-                        each.cause(rhythm == null ? each.rhythm : rhythm),
-                        each.name.part(),
-                        refusedShare())));
-    if (subject.over(Counted.FIXLESS, (double) count.marked(), limit, phones)) {
-      blame(
-          causeOfMarks(),
-          causeOfMarks() == SourceRule.NO_FIX ? shareOfPhones(count.marked()) : refusedShare());
-    } else if (subject.over(
-        Counted.REFUSED, (double) accounts.sum(Account::nameless), limit / 2, (double) rows())) {
-      blame(SourceRule.REFUSED, refusedShare());
-    }
-    if (subject.over(Counted.UNPLACED, (double) count.unplaced(), MOST_MISSING, phones)) {
-      blame(SourceRule.UNPLACED, (double) count.unplaced() / phones);
-    }
-  }
-
-  private SourceRule causeOfMarks() {
-    long refused = accounts.sum(Account::refused);
-    long delayed = accounts.sum(Account::delayed);
-    if ((double) (refused + delayed) > Subject.SLACK * (double) count.marked()) {
-      return refused >= delayed ? SourceRule.REFUSED : SourceRule.DELAYED;
-    }
-    return EnumSet.of(SourceRule.REFUSED, SourceRule.DELAYED).stream()
-        .filter(before::fails)
-        .findFirst()
-        .orElse(SourceRule.NO_FIX);
-  }
-
-  private double refusedShare() {
-    double refused =
-        (double) accounts.sum(Account::refused) + (double) accounts.sum(Account::skipped);
-    return refused == 0
-        ? Double.NaN
-        : Math.min(1, refused / (double) Math.max(1, accounts.sum(Account::received)));
-  }
-
-  private double shareOfPhones(long some) {
-    return (double) some / (double) (count.phones() + some);
+    failures.addAll(new Causes(subject).of(senders, somewhere));
   }
 
   /** Its phones that nobody vouches for, or that are marked. */
   private long absent() {
     return sum(those(SenderJudge::behind), SenderCount::missing) + count.marked();
-  }
-
-  private long rows() {
-    return accounts.sum(Account::received) + accounts.sum(Account::leftOut);
   }
 
   boolean undeclared() {
@@ -514,11 +410,6 @@ final class SourceJudge {
     if (over && (!listed || facts.replay())) {
       return Optional.empty();
     }
-    int parts =
-        accounts.all().stream()
-            .mapToInt(each -> each.run().origin().parts())
-            .max()
-            .orElse(before.marks().parts());
     long leftOut =
         Math.max(accounts.sum(Account::leftOut), (long) (0.9 * (double) before.marks().leftOut()));
     return Optional.of(
@@ -534,9 +425,9 @@ final class SourceJudge {
             rhythm,
             new Marks(
                 heard,
-                parts,
-                unheardSince,
-                restored,
+                parts.count,
+                parts.unheardSince,
+                parts.restored,
                 held,
                 heldThrough,
                 undeclaredThrough,

@@ -19,8 +19,8 @@ import throng.proxy.ProxyCluster;
 
 /**
  * Feeds are only deployed, restarted and rebalanced, while phones come and go, under the default k
- * and holdback. {@code -Dseed=N} replays one life, and {@code -Dseeds=N} tries more. Each prints how
- * many of its whole epochs were not said to be so.
+ * and holdback. {@code -Dseed=N} replays one life, and {@code -Dseeds=N} tries more. Each prints
+ * how many of its whole epochs were not said to be so.
  */
 class HealthyLivesTest extends TwoTowns {
   private static final int PARTITIONS = 8;
@@ -94,7 +94,9 @@ class HealthyLivesTest extends TwoTowns {
     Life life = new Life(town, source, way, phones, night ? aMinute / 60 : 0);
     town.feed = feed(life);
     lives.add(life);
-    description += " %s, %d phones, %s %s a minute;".formatted(way, phones, night ? "night" : "churn", aMinute);
+    description +=
+        " %s, %d phones, %s %s a minute;"
+            .formatted(way, phones, night ? "night" : "churn", aMinute);
   }
 
   private Feed feed(Life life) {
@@ -113,7 +115,10 @@ class HealthyLivesTest extends TwoTowns {
     boolean logged = life.way == Way.KEYED || life.way == Way.KEYLESS;
     String event = logged ? "rebalance" : any("deploy", "overlap", "restart", "crash");
     long millis = Town.STEP_MILLIS * random.nextInt(17);
-    description += " %d %s at %.2f for %d;".formatted(lives.indexOf(life), event, cluster.world.nowMillis() % 10_000_000 / 1e4, millis);
+    description +=
+        " %d %s at %.2f for %d;"
+            .formatted(
+                lives.indexOf(life), event, cluster.world.nowMillis() % 10_000_000 / 1e4, millis);
     Feed old = town.feed;
     switch (event) {
       case "rebalance" -> {
@@ -138,7 +143,8 @@ class HealthyLivesTest extends TwoTowns {
     for (long left = millis; left > 0; left -= Town.STEP_MILLIS) {
       steps++;
       for (Life life : lives) {
-        life.town.phones = (int) (life.phones * Math.exp(-life.night * steps * Town.STEP_MILLIS / 1000));
+        life.town.phones =
+            (int) (life.phones * Math.exp(-life.night * steps * Town.STEP_MILLIS / 1000));
         if (life.way == Way.KEYLESS) {
           life.town.feed.parts().turnTo(random.nextInt(PARTITIONS));
         }

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.Report;
@@ -142,7 +141,6 @@ class LossShapesTest {
   }
 
   @Test
-  @ExpectedToFail("cover-29: a loss that differs within a sixteenth of a tile is taken for even")
   void twoCrowdsThatAreCloseTogetherDoNotShareTheirLoss() {
     begin(1, CITY);
     Box tile = middleTile();

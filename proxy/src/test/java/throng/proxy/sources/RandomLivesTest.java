@@ -14,7 +14,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.FeedSource;
 import throng.model.Bounds;
 import throng.proxy.ProxyCluster;
@@ -102,17 +101,11 @@ class RandomLivesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-43: a feed's first second reads complete, and its return null",
-      withExceptions = AssertionError.class)
   void evenAsAFeedStartsOrReturns() {
     itIsCompleteWhenAllItsFeedsRunAndOnlyThen(4);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-43: rows that a killed feed had not declared are not missed",
-      withExceptions = AssertionError.class)
   void evenIfAFeedIsKilledWithABatchInHand() {
     itIsCompleteWhenAllItsFeedsRunAndOnlyThen(37);
   }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.Report;
@@ -267,7 +266,6 @@ class SmallSignsTest {
   }
 
   @Test
-  @ExpectedToFail("cover-48: phones that opt out just before a harmless hole count as lost in it")
   void norDoThoseThatOptOutCountAsLostInAHole() {
     towns.start(towns.cluster.feed("east"));
     towns.east.feed.optOut(phone -> phone % 8 == 0);

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.model.Bounds;
 import throng.model.Coverage;
@@ -107,7 +106,6 @@ class SuccessorsTest {
   }
 
   @Test
-  @ExpectedToFail("cover-64: idle phones that run out at once do so before their feed is missed")
   void evenIfTheyReportOnlyJustInTime() {
     startIdleBesideBusy(330_000, 330_000);
     towns.kill(towns.east);
@@ -201,8 +199,6 @@ class SuccessorsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "cover-55: some of a successor's rows that are held up pass for switched-off phones")
   void norIfOnlySomeOfItsRowsAre() {
     deployWhileHeldUp(2000, -2000, false);
   }

@@ -1,0 +1,118 @@
+package throng.proxy.sources;
+
+import static throng.model.Completeness.MOST_MISSING;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import throng.client.wire.Account;
+import throng.model.SourceRule;
+import throng.model.SourceStatus.Failure;
+import throng.proxy.sources.Declarations.Accounts;
+import throng.proxy.sources.SourceNoise.Counted;
+import throng.proxy.wire.Doubts;
+import throng.proxy.wire.SenderCount;
+
+/** Tells the operator why phones of a source are missing. No answer depends on it. */
+final class Causes {
+  private final Subject source;
+  private final SenderCount count;
+  private final Accounts accounts;
+
+  Causes(Subject source) {
+    this.source = source;
+    count = source.count();
+    accounts = source.declared().all();
+  }
+
+  /**
+   * Those that matter.
+   *
+   * @param somewhere some area has too many missing, so that any do
+   */
+  List<Failure> of(List<SenderJudge> senders, boolean somewhere) {
+    List<Failure> failures = new ArrayList<>();
+    double share = somewhere ? 0 : MOST_MISSING;
+    double phones = (double) count.phones();
+    List<SenderJudge> behind = senders.stream().filter(each -> each.unexcused() > 0).toList();
+    if (source.over(
+        Counted.ABSENT, behind.stream().mapToDouble(SenderJudge::unexcused).sum(), share, phones)) {
+      // A forgotten sender is behind only since another is.
+      behind.stream().filter(each -> !each.forgotten()).map(this::of).forEach(failures::add);
+    }
+    List<SenderJudge> away = senders.stream().filter(each -> each.away).toList();
+    if (source.over(
+        Counted.AWAY,
+        (double) SourceJudge.sum(away, each -> each.phones() + each.missing()),
+        0,
+        0)) {
+      away.stream().map(this::of).forEach(failures::add);
+    }
+    if (source.over(Counted.FIXLESS, (double) count.marked(), share, phones)) {
+      failures.add(ofMarks(count.marked()));
+    } else if (source.over(
+        Counted.REFUSED,
+        (double) accounts.sum(Account::nameless),
+        share / 2,
+        (double) accounts.rows())) {
+      failures.add(new Failure(SourceRule.REFUSED, Failure.WHOLE, refusedShare(accounts)));
+    }
+    if (source.over(Counted.UNPLACED, (double) count.unplaced(), MOST_MISSING, phones)) {
+      failures.add(
+          new Failure(SourceRule.UNPLACED, Failure.WHOLE, (double) count.unplaced() / phones));
+    }
+    return failures;
+  }
+
+  /** Of so many marked phones. A mark does not say what was wrong with its row. */
+  Failure ofMarks(long marked) {
+    long refused = accounts.sum(Account::refused);
+    long delayed = accounts.sum(Account::delayed);
+    SourceRule rule =
+        (double) (refused + delayed) > Subject.SLACK * (double) marked
+            ? refused >= delayed ? SourceRule.REFUSED : SourceRule.DELAYED
+            : Stream.of(SourceRule.REFUSED, SourceRule.DELAYED)
+                .filter(source.before()::fails)
+                .findFirst()
+                .orElse(SourceRule.NO_FIX);
+    return new Failure(
+        rule,
+        Failure.WHOLE,
+        rule == SourceRule.NO_FIX
+            ? (double) marked / (double) (count.phones() + marked)
+            : refusedShare(accounts));
+  }
+
+  Failure of(SenderJudge sender) {
+    SourceRule rule = ruleOf(sender);
+    return new Failure(
+        rule,
+        sender.name.part(),
+        rule == SourceRule.REFUSED ? refusedShare(sender.accounts) : Double.NaN);
+  }
+
+  private SourceRule ruleOf(SenderJudge sender) {
+    Accounts own = sender.accounts;
+    if (sender.lost != null) {
+      return sender.lost;
+    } else if (own.arrivals().findAny().isEmpty()) {
+      return SourceRule.SILENT;
+    } else if (2 * own.sum(Account::refused) > own.sum(Account::received)) {
+      return SourceRule.REFUSED;
+    } else if (sender.throughMillis == Doubts.NEVER && !sender.silent()) {
+      return Stream.of(SourceRule.LOST, SourceRule.REFUSED)
+          .filter(source.before()::fails)
+          .findFirst()
+          .orElse(SourceRule.HOLE);
+    }
+    boolean flowing = own.arrivals().anyMatch(each -> each.last() >= source.facts().middleMillis());
+    return flowing ? SourceRule.DELAYED : SourceRule.SILENT;
+  }
+
+  private static double refusedShare(Accounts some) {
+    double refused = (double) some.sum(Account::refused) + (double) some.sum(Account::skipped);
+    return refused == 0
+        ? Double.NaN
+        : Math.min(1, refused / (double) Math.max(1, some.sum(Account::received)));
+  }
+}
