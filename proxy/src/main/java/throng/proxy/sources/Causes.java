@@ -13,7 +13,7 @@ import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.wire.Doubts;
 import throng.proxy.wire.SenderCount;
 
-/** Tells the operator why phones of a source are missing. No answer depends on it. */
+/** Whether a source lacks enough phones for the operator to be told, and why. */
 final class Causes {
   private final Subject source;
   private final SenderCount count;
@@ -31,30 +31,16 @@ final class Causes {
    * @param somewhere some area has too many missing, so that any do
    */
   List<Failure> of(List<SenderJudge> senders, boolean somewhere) {
-    List<Failure> failures = new ArrayList<>();
-    double share = somewhere ? 0 : MOST_MISSING;
+    List<Failure> failures = ofMissing(senders, somewhere);
     double phones = (double) count.phones();
-    List<SenderJudge> behind = senders.stream().filter(each -> each.unexcused() > 0).toList();
-    if (source.over(
-        Counted.ABSENT, behind.stream().mapToDouble(SenderJudge::unexcused).sum(), share, phones)) {
-      // A forgotten sender is behind only since another is.
-      behind.stream().filter(each -> !each.forgotten()).map(this::of).forEach(failures::add);
-    }
     List<SenderJudge> away = senders.stream().filter(each -> each.away).toList();
-    if (source.over(
-        Counted.AWAY,
-        (double) SourceJudge.sum(away, each -> each.phones() + each.missing()),
-        0,
-        0)) {
+    double theirs = (double) SourceJudge.sum(away, each -> each.phones() + each.missing());
+    if (source.over(Counted.AWAY, theirs, 0, phones)) {
       away.stream().map(this::of).forEach(failures::add);
     }
-    if (source.over(Counted.FIXLESS, (double) count.marked(), share, phones)) {
-      failures.add(ofMarks(count.marked()));
-    } else if (source.over(
-        Counted.REFUSED,
-        (double) accounts.sum(Account::nameless),
-        share / 2,
-        (double) accounts.rows())) {
+    double nameless = (double) accounts.sum(Account::nameless);
+    if (source.over(
+        Counted.REFUSED, nameless, somewhere ? 0 : Subject.SLACK, (double) accounts.rows())) {
       failures.add(new Failure(SourceRule.REFUSED, Failure.WHOLE, refusedShare(accounts)));
     }
     if (source.over(Counted.UNPLACED, (double) count.unplaced(), MOST_MISSING, phones)) {
@@ -62,6 +48,40 @@ final class Causes {
           new Failure(SourceRule.UNPLACED, Failure.WHOLE, (double) count.unplaced() / phones));
     }
     return failures;
+  }
+
+  /** Those of them that are about missing and marked phones. */
+  List<Failure> ofMissing(List<SenderJudge> senders, boolean somewhere) {
+    List<Failure> failures = new ArrayList<>();
+    double phones = (double) count.phones();
+    List<SenderJudge> behind = senders.stream().filter(each -> each.unexcused() > 0).toList();
+    double missing = behind.stream().mapToDouble(SenderJudge::unexcused).sum();
+    if (source.over(Counted.ABSENT, missing, somewhere ? 0 : Subject.SLACK, phones)) {
+      // A forgotten sender is behind only since another is.
+      senders.stream()
+          .filter(
+              each ->
+                  !each.forgotten()
+                      && (each.unexcused() > 0
+                          || (each.behind() && behind.stream().allMatch(SenderJudge::forgotten))))
+          .map(this::of)
+          .forEach(failures::add);
+    }
+    Failure marks = ofMarks(count.marked());
+    double most = marks.rule() == SourceRule.NO_FIX ? MOST_MISSING : Subject.SLACK;
+    if (source.over(Counted.FIXLESS, (double) count.marked(), somewhere ? 0 : most, phones)) {
+      failures.add(marks);
+    }
+    return failures;
+  }
+
+  /** A gap counts no phones. */
+  List<Failure> inAGap(List<SenderJudge> senders) {
+    return senders.stream()
+        .filter(each -> !each.forgotten() && each.peakPhones() > 0)
+        .filter(each -> each.silent() || each.lost != null)
+        .map(this::of)
+        .toList();
   }
 
   /** Of so many marked phones. A mark does not say what was wrong with its row. */
@@ -95,6 +115,9 @@ final class Causes {
     Accounts own = sender.accounts;
     if (sender.lost != null) {
       return sender.lost;
+    } else if (sender.rhythm.usualPause() > source.longestPause()
+        && sender.silence() < 2 * sender.rhythm.usualPause()) {
+      return SourceRule.HOLE;
     } else if (own.arrivals().findAny().isEmpty()) {
       return SourceRule.SILENT;
     } else if (2 * own.sum(Account::refused) > own.sum(Account::received)) {

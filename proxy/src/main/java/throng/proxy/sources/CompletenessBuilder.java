@@ -99,7 +99,7 @@ final class CompletenessBuilder {
     }
     if (matters(out)
         || !missing.isEmpty()
-        || absent.keySet().stream().anyMatch(this::mayBeCrowded)
+        || out.keySet().stream().anyMatch(this::mayBeCrowded)
         || shortfall.served.stream().anyMatch(each -> each.state() == State.SHORT)) {
       out.forEach(this::add);
       hidden.putAll(patches.hiddenBeside(absent, present));
@@ -203,6 +203,12 @@ final class CompletenessBuilder {
 
   /** Whether a tile's missing phones may all be in one small area, however few they are in it. */
   private boolean mayBeCrowded(PatchId key) {
-    return shortfall.senderLacks && key.level() == PatchLevel.TILE && shortfall.absent.of(key) > 0;
+    double evenly =
+        shortfall.unplaced.of(Patches.WHOLE)
+            * present.getOrDefault(key, 0.0)
+            / Math.max(1, present.getOrDefault(Patches.WHOLE, 0.0));
+    return key.level() == PatchLevel.TILE
+        && ((shortfall.senderLacks && shortfall.absent.of(key) > 0)
+            || shortfall.unplaced.of(key) > 2 * evenly);
   }
 }

@@ -57,6 +57,12 @@ public final class Fall {
     usual = fewer && !blind && !fallen ? new Usual(counted, now.heard) : now;
   }
 
+  /** Whether some number of phones is far more than usual. */
+  static boolean isSurge(Usual usual, double phones) {
+    return phones - usual.counted
+        > Math.max(LARGE * usual.counted, DEVIATIONS * Math.sqrt(usual.counted));
+  }
+
   /** The share of its phones that a source may lose in a length of time, as they switch off. */
   static double drift(long millis) {
     return DRIFT_A_MINUTE * (double) millis / 60_000;

@@ -131,7 +131,7 @@ public record Rhythm(
     return pauses.build().toList();
   }
 
-  private long usualPause() {
+  long usualPause() {
     return samples.stream()
         .mapToLong(Sample::pauseMillis)
         .sorted()

@@ -15,7 +15,7 @@ import throng.model.SourceStatus.Failure;
  * @param closed its run has said that it is done
  * @param sharing over 0 if its phones mostly came through other senders the time before
  * @param passedOn its phones that have lately gone to other senders, less those that it took
- * @param excused so many of its missing phones would have switched off anyway
+ * @param switchedOff so many of its phones would usually have run out while it did not vouch
  * @param fillingSince it began with mostly new phones, and has had all their rows since this time;
  *     0 once that is a carry
  * @param fresh it began so, and has yet to stand in for another
@@ -34,7 +34,7 @@ public record Sender(
     Peak peak,
     long sharing,
     long passedOn,
-    double excused,
+    double switchedOff,
     long fillingSince,
     boolean fresh,
     long blindMillis,
@@ -112,7 +112,7 @@ public record Sender(
         peak,
         sharing,
         passedOn,
-        excused,
+        switchedOff,
         fillingSince,
         fresh,
         blindMillis,

@@ -34,7 +34,10 @@ final class SenderJudge {
 
   Rhythm rhythm;
   long throughMillis;
+
+  /** So many of its missing phones are taken to have switched off. */
   double excused;
+
   @Nullable Handover handover;
 
   /** How it lost rows in this epoch, if it did. */
@@ -49,6 +52,7 @@ final class SenderJudge {
   private Peak peak;
   private long sharing;
   private double passedOn;
+  private double switchedOff;
   private long fillingSince;
   private boolean fresh;
   private long blindMillis;
@@ -69,7 +73,7 @@ final class SenderJudge {
     rhythm = last.rhythm();
     peak = last.peak();
     passedOn = (double) last.passedOn();
-    excused = last.excused();
+    switchedOff = last.switchedOff();
     fillingSince = last.fillingSince();
     fresh = last.fresh();
     handover = last.handover();
@@ -168,6 +172,15 @@ final class SenderJudge {
     long age = end - last.startMillis();
     // The rows that it sent in the grace were tallied before it declared any.
     long newcomers = count.newcomers() + (isNew ? count.phones() - count.reporting() : 0);
+    // A recording may leap over any time, after which the tables still know an earlier one's
+    // phones.
+    Rhythm earlier = source.before().rhythm();
+    if (facts.replay()
+        && isNew
+        && (earlier == null
+            || last.startMillis() > earlier.newestMillis() + source.longestPause())) {
+      newcomers = count.phones();
+    }
     double pace =
         age > facts.epochMillis() ? 1 : (double) facts.carryMillis() / (double) Math.max(1, age);
     if (!fresh
@@ -262,7 +275,7 @@ final class SenderJudge {
         open.replacedMillis() > 0
             && end > Math.max(open.replacedMillis() + hold, rhythm.doubtMillis());
     boolean lacks =
-        Math.min(left - excused, lacking() * (double) peak.ofSource())
+        Math.min(left - switchedOff, lacking() * (double) peak.ofSource())
                 > slack * (double) peak.phones()
             && (!closed || end < open.replacedMillis() + EpochFacts.WATCH_MILLIS);
     boolean forgotten = due && !lacks && !(emptied && open.pauseMillis() < EpochFacts.WATCH_MILLIS);
@@ -287,21 +300,23 @@ final class SenderJudge {
     return (double) source.noise().shown(Counted.MOVED, last.id(), Math.round(passedOn));
   }
 
-  /** Adds the phones that usually run out in an epoch to those that are excused, while some do. */
+  /** Adds the phones that usually run out in an epoch, for as long as its own may. */
   void excuse(double usualShare, boolean vouches) {
     double anEpoch = usualShare * (double) peak.phones();
-    double most =
-        (double) Math.min(facts.carryMillis(), EpochFacts.WATCH_MILLIS)
-                / (double) facts.epochMillis()
-            + 2;
     if (vouches) {
-      // The tables hear of its word an epoch later.
-      double behind =
-          (double) facts.middleMillis() - (double) Math.min(last.throughMillis(), throughMillis);
-      excused = behind() ? anEpoch * Math.min(most, behind / (double) facts.epochMillis()) : 0;
+      switchedOff = 0;
     } else if (end <= rhythm.newestMillis() + facts.carryMillis() + facts.epochMillis()) {
-      excused = Math.max(excused, Math.min(most * anEpoch, excused + anEpoch));
+      switchedOff += anEpoch;
     }
+    // The usual share may no longer hold, so it excuses only so long a doubt.
+    long millis = Math.min(facts.carryMillis(), EpochFacts.WATCH_MILLIS);
+    excused = Math.min(switchedOff, anEpoch * ((double) millis / (double) facts.epochMillis() + 2));
+  }
+
+  /** Whether nobody can tell how many of its missing phones are still on. */
+  boolean isGuessed() {
+    return rhythm.usualPause() > facts.carryMillis()
+        || (!silent() && switchedOff - excused > Subject.SLACK * (double) peak.phones());
   }
 
   void forget() {
@@ -392,7 +407,7 @@ final class SenderJudge {
         peak,
         name.keyless() ? sharing : 0,
         Math.round(passedOn),
-        excused,
+        forgotten() ? 0 : switchedOff,
         fillingSince,
         fresh,
         blindMillis,

@@ -94,6 +94,7 @@ final class Shortfall {
 
     sources.forEach(
         each -> serve(each.state == State.COMPLETE ? Set.of() : area(each), each.state));
+    addLacking();
     addAway();
     addUndeclared();
     addUnknown();
@@ -187,6 +188,18 @@ final class Shortfall {
     serve(ground, State.UNKNOWN);
   }
 
+  /** A source that lacks over a hundredth is short where it does, so no noise hides 2%. */
+  private void addLacking() {
+    Set<PatchId> ground = patches.footprint(absent.shown());
+    for (SourceJudge source : sources) {
+      if (source.isGuessed()) {
+        serve(ground, State.UNKNOWN);
+      } else if (source.lacks()) {
+        serve(ground, State.SHORT);
+      }
+    }
+  }
+
   /** A silent sender's phones may still stand, but nobody knows whether they have moved. */
   private void addAway() {
     List<TileCounts> tiles = new ArrayList<>();
@@ -199,7 +212,7 @@ final class Shortfall {
                 if (group != Group.RUNNING) {
                   tiles.add(ground(source, group).standing());
                   tiles.add(ground(source, group).missing());
-                } else if (source.subject.over(Counted.AWAY, (double) theirs, 0, 0)) {
+                } else if (source.subject.over(Counted.AWAY, (double) theirs, 0, (double) phones)) {
                   serve(area(source), State.SHORT);
                 }
               });
@@ -226,7 +239,7 @@ final class Shortfall {
           SourceJudge.sum(
               source.those(each -> each.last.group() == Group.RUNNING), SenderCount::phones);
       if (source.subject.limits().area() != null
-          || source.subject.over(Counted.HEARD, (double) unlocated, 0, 0)) {
+          || source.subject.over(Counted.HEARD, (double) unlocated, 0, (double) phones)) {
         serve(area(source), State.UNDECLARED);
       } else {
         PatchSums theirs = patches.sum(ground(source, Group.UNDECLARED).standing());

@@ -29,8 +29,6 @@ import throng.proxy.wire.SenderCount;
 
 /** Holds one source to the rule of {@code docs/coverage.md}, for one epoch. */
 final class SourceJudge {
-  /** The share of phones that may be new, or out between two of their reports. */
-  private static final double MOST_NOT_STANDING = 0.05;
 
   /** The usual share of phones that run out is the median of so many epochs. */
   private static final int USUAL_EPOCHS = 31;
@@ -52,6 +50,7 @@ final class SourceJudge {
   private final Accounts accounts;
   private final long end;
   private final StatedParts parts;
+  private final Statistics statistics;
   private final List<Failure> failures = new ArrayList<>();
   private @Nullable Rhythm rhythm;
   private @Nullable SourceRule held;
@@ -59,8 +58,6 @@ final class SourceJudge {
 
   private long undeclaredThrough;
   private List<Integer> runOuts;
-  private Absences absences;
-  private Fall.@Nullable Usual usual;
 
   /**
    * @param burst in some tile, many phones have just run out at once
@@ -78,7 +75,7 @@ final class SourceJudge {
     held = before.marks().held();
     heldThrough = before.marks().heldThrough();
     runOuts = before.runOuts();
-    absences = before.absences();
+
     senders = listen(known, burst);
     if (!facts.gap()) {
       settle(emptied);
@@ -91,7 +88,17 @@ final class SourceJudge {
     }
     judgeUnknown(placedShare);
     judgeDeclaring();
-    judgeStatistics();
+    boolean faulty = state.compareTo(State.SHORT) >= 0 || lacks();
+    statistics =
+        new Statistics(
+            subject,
+            faulty,
+            state == State.UNKNOWN,
+            facts.replay() && senders.stream().anyMatch(each -> each.closed));
+    statistics.failures.forEach(this::failEverywhere);
+    if (facts.shed()) {
+      blame(SourceRule.SHED, Double.NaN);
+    }
   }
 
   private List<SenderJudge> listen(List<Sender> known, boolean burst) {
@@ -166,7 +173,7 @@ final class SourceJudge {
     long theirs = over.stream().mapToLong(SenderJudge::peakPhones).sum();
     boolean few = subject.noise().shown(Counted.HEARD, subject.number(), theirs) == 0;
     over.stream()
-        .filter(each -> few || (facts.replay() && each.closed))
+        .filter(each -> few || (facts.replay() && each.closed && each.silent()))
         .forEach(SenderJudge::forget);
   }
 
@@ -174,7 +181,10 @@ final class SourceJudge {
   private void vouch() {
     boolean doubted = rhythm != null && rhythm.throughMillis() == Doubts.NEVER;
     List<SenderJudge> kept = those(each -> !each.forgotten());
-    kept.forEach(each -> each.throughMillis = doubted ? Doubts.NEVER : each.rhythm.throughMillis());
+    for (SenderJudge each : kept) {
+      long through = doubted ? Doubts.NEVER : each.rhythm.throughMillis();
+      each.throughMillis = facts.replay() && each.closed ? Long.MAX_VALUE : through;
+    }
     long least =
         kept.stream().mapToLong(each -> each.throughMillis).reduce(Long.MAX_VALUE, Math::min);
     those(SenderJudge::forgotten).forEach(each -> each.throughMillis = least);
@@ -185,7 +195,7 @@ final class SourceJudge {
         each -> each.wentOn && each.throughMillis > end - 2 * facts.epochMillis();
     double share =
         runOuts.stream().sorted().skip(runOuts.size() / 2).findFirst().orElse(0) / MILLION;
-    senders.forEach(each -> each.excused = each.forgotten() ? 0 : each.excused);
+
     kept.forEach(each -> each.excuse(share, vouches.test(each)));
     // A few idle senders, as of a topic with no keys, leave the others' word good.
     long inDoubt =
@@ -193,7 +203,8 @@ final class SourceJudge {
             .filter(vouches.negate())
             .mapToLong(each -> each.count.phones() + each.count.missing())
             .sum();
-    if (count.phones() > 0 && 2 * inDoubt <= count.phones() && !facts.shed()) {
+    boolean settled = !facts.shed() && !lacks() && kept.stream().noneMatch(SenderJudge::filling);
+    if (count.phones() > 0 && 2 * inDoubt <= count.phones() && settled) {
       List<SenderJudge> sound = kept.stream().filter(vouches).toList();
       long ranOut = sum(sound, SenderCount::ranOut);
       int now =
@@ -288,60 +299,6 @@ final class SourceJudge {
     }
   }
 
-  /** These can only take {@code true} away. */
-  private void judgeStatistics() {
-    boolean faulty =
-        state.compareTo(State.SHORT) >= 0
-            || (double) absent() > MOST_MISSING * (double) count.phones();
-    if (facts.shed()) {
-      failures.add(new Failure(SourceRule.SHED, Failure.WHOLE, Double.NaN));
-    }
-    boolean welcomed = wereLeftOut(count.newcomers());
-    if (count.reporting() == 0) {
-      before.failures().stream()
-          .filter(each -> each.rule() == SourceRule.NOT_STANDING && count.phones() > 0)
-          .forEach(this::failEverywhere);
-    } else if (state != State.UNKNOWN
-        && facts.leastAdmitted() == facts.admitted()
-        && !welcomed
-        && subject.over(
-            Counted.NEWCOMERS,
-            (double) count.newcomers(),
-            MOST_NOT_STANDING,
-            (double) count.reporting())) {
-      failEverywhere(
-          SourceRule.NOT_STANDING, (double) count.newcomers() / (double) count.reporting());
-    }
-    absences = absences.at(facts);
-    // Phones that come back from a fault say nothing of how often they report.
-    if (!facts.gap()
-        && !faulty
-        && !before.faulty()
-        && !facts.shed()
-        && !wereLeftOut(count.returned())) {
-      absences = absences.plus(facts, count);
-    }
-    absences
-        .windows()
-        .filter(some -> subject.over(Counted.OUT, some.out(), MOST_NOT_STANDING, some.phones()))
-        .mapToDouble(some -> some.out() / some.phones())
-        .max()
-        .ifPresent(share -> failEverywhere(SourceRule.CARRY_TOO_SHORT, share));
-    Fall fall = new Fall(subject, faulty || facts.shed());
-    usual = facts.replay() && senders.stream().anyMatch(each -> each.closed) ? null : fall.usual;
-    if (usual != null && fall.fallen) {
-      failEverywhere(SourceRule.FALLEN, Double.NaN);
-    }
-  }
-
-  /** Whether so many fewer rows are left out than of late that some new phones are theirs. */
-  private boolean wereLeftOut(long phones) {
-    double usually = (double) before.marks().leftOut();
-    double fewer = usually - (double) accounts.sum(Account::leftOut);
-    double chance = 3 * Math.sqrt(usually);
-    return fewer > chance && fewer + chance >= (double) phones;
-  }
-
   private void failEverywhere(SourceRule rule, double share) {
     failEverywhere(new Failure(rule, Failure.WHOLE, share));
   }
@@ -358,12 +315,27 @@ final class SourceJudge {
 
   /** Names the causes of its missing phones. Takes whether some area has too many. */
   void explain(boolean somewhere) {
-    failures.addAll(new Causes(subject).of(senders, somewhere));
+    Causes causes = new Causes(subject);
+    failures.addAll(facts.gap() ? causes.inAGap(senders) : causes.of(senders, somewhere));
   }
 
-  /** Its phones that nobody vouches for, or that are marked. */
-  private long absent() {
-    return sum(those(SenderJudge::behind), SenderCount::missing) + count.marked();
+  /** Whether it lacks so many phones that no area with some of them is complete. */
+  boolean lacks() {
+    return !new Causes(subject).ofMissing(senders, false).isEmpty();
+  }
+
+  /** Whether its missing phones may be many more than are still on. Those of a surge may be. */
+  boolean isGuessed() {
+    List<SenderJudge> behind = those(each -> each.unexcused() > 0);
+    double had =
+        subject.unshed(count.neverShed()) + (double) count.missing() / facts.admittedShare();
+    return subject.over(
+            Counted.ABSENT,
+            behind.stream().mapToDouble(SenderJudge::unexcused).sum(),
+            Subject.SLACK,
+            (double) count.phones())
+        && (behind.stream().anyMatch(SenderJudge::isGuessed)
+            || (statistics.usual != null && Fall.isSurge(statistics.usual, had)));
   }
 
   boolean undeclared() {
@@ -410,8 +382,6 @@ final class SourceJudge {
     if (over && (!listed || facts.replay())) {
       return Optional.empty();
     }
-    long leftOut =
-        Math.max(accounts.sum(Account::leftOut), (long) (0.9 * (double) before.marks().leftOut()));
     return Optional.of(
         new SourceState(
             before.name(),
@@ -431,10 +401,11 @@ final class SourceJudge {
                 held,
                 heldThrough,
                 undeclaredThrough,
-                leftOut),
+                statistics.leftOut,
+                statistics.strangers),
             runOuts,
-            usual,
-            absences));
+            statistics.usual,
+            statistics.absences));
   }
 
   /** The one that it had, while a run still uses that. Else the catalog would change by turns. */

@@ -41,6 +41,7 @@ public record SourceState(
    * @param held a rule that it fails through {@code heldThrough}, while its tables fill again
    * @param undeclaredThrough rows that nobody accounted for may stand through then
    * @param leftOut about the most rows of an epoch that were lately outside or excluded
+   * @param strangers its unknown phones, over the last epochs in which they were most that reported
    */
   public record Marks(
       long heardMillis,
@@ -50,10 +51,11 @@ public record SourceState(
       @Nullable SourceRule held,
       long heldThrough,
       long undeclaredThrough,
-      long leftOut) {}
+      long leftOut,
+      long strangers) {}
 
   static SourceState unheard(String name, @Nullable String certificate, boolean listed) {
-    Marks marks = new Marks(0, 0, 0, certificate != null, null, 0, 0, 0);
+    Marks marks = new Marks(0, 0, 0, certificate != null, null, 0, 0, 0, 0);
     return new SourceState(
         name,
         certificate,

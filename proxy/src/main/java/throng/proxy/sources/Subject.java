@@ -62,6 +62,7 @@ record Subject(
 
   /** Whether some of its phones or rows show, and are over a share of others. */
   boolean over(Counted kind, double some, double share, double total) {
-    return (double) shown(kind, number(), some) > share * total;
+    boolean most = 2 * some > total && some > 0 && 2 * count.phones() > everybody;
+    return most || (double) shown(kind, number(), some) > share * total;
   }
 }
