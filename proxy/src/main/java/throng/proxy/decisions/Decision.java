@@ -112,7 +112,7 @@ public record Decision(
     return memory == null ? Set.of() : memory.open();
   }
 
-  private Decision withMemory(@Nullable SourceMemory other) {
+  public Decision withMemory(@Nullable SourceMemory other) {
     return new Decision(
         manifest,
         shards,

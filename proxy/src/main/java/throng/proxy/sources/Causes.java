@@ -122,6 +122,8 @@ final class Causes {
       return SourceRule.SILENT;
     } else if (2 * own.sum(Account::refused) > own.sum(Account::received)) {
       return SourceRule.REFUSED;
+    } else if (!sender.wentOn && own.sum(Account::delayed) == 0 && sender.count.marked() > 0) {
+      return ofMarks(sender.count.marked()).rule();
     } else if (sender.throughMillis == Doubts.NEVER && !sender.silent()) {
       return Stream.of(SourceRule.LOST, SourceRule.REFUSED)
           .filter(source.before()::fails)

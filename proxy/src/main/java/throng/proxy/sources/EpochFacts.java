@@ -122,6 +122,11 @@ public record EpochFacts(
     return carryMillis() > WATCH_MILLIS && !matters((double) lostMillis);
   }
 
+  /** The carry, unless that is long. */
+  long watchMillis() {
+    return Math.min(carryMillis(), WATCH_MILLIS);
+  }
+
   long carryMillis() {
     return rules.carryMillis();
   }

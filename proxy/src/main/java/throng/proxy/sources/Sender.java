@@ -86,8 +86,8 @@ public record Sender(
   public enum Group {
     /** Only the missing ones are summed. */
     RUNNING,
-    /** Nobody accounts for its rows. */
-    UNDECLARED,
+    /** Something is said of all its source's ground. */
+    WATCHED,
     /** It is silent, or about to be. */
     QUIET,
     /** So it is, but its phones are going to another. */

@@ -309,7 +309,7 @@ final class SenderJudge {
       switchedOff += anEpoch;
     }
     // The usual share may no longer hold, so it excuses only so long a doubt.
-    long millis = Math.min(facts.carryMillis(), EpochFacts.WATCH_MILLIS);
+    long millis = facts.watchMillis();
     excused = Math.min(switchedOff, anEpoch * ((double) millis / (double) facts.epochMillis() + 2));
   }
 
@@ -317,6 +317,17 @@ final class SenderJudge {
   boolean isGuessed() {
     return rhythm.usualPause() > facts.carryMillis()
         || (!silent() && switchedOff - excused > Subject.SLACK * (double) peak.phones());
+  }
+
+  /** Whether it brought new phones and soon closed, as when somebody tries a file out. */
+  boolean mayBeTrial() {
+    long longest = source.before().listed() ? facts.epochMillis() : facts.watchMillis();
+    return closed && fresh && rhythm.newestMillis() - last.startMillis() < longest;
+  }
+
+  /** Whether it has closed for good: it was a trial, or a recording that nothing has followed. */
+  boolean isOver() {
+    return facts.replay() ? closed && silent() : mayBeTrial() && silence() > facts.watchMillis();
   }
 
   void forget() {
@@ -337,6 +348,20 @@ final class SenderJudge {
   /** Its missing phones, beyond those that would have switched off. */
   double unexcused() {
     return behind() ? Math.max(0, (double) count.missing() - excused * facts.admittedShare()) : 0;
+  }
+
+  /**
+   * Its missing phones. The tables dropped those of a silent one that were shed while they stood.
+   */
+  double allMissing() {
+    double left =
+        ((double) peak.phones() - passedOn) * facts.admittedShare()
+            - (double) (count.phones() + count.marked());
+    return away
+            && count.phones() < count.missing()
+            && (double) count.missing() < (1 - 2 * MOST_MISSING) * left
+        ? left
+        : (double) count.missing();
   }
 
   boolean silent() {
@@ -395,7 +420,7 @@ final class SenderJudge {
     return (double) count.missing() / facts.admittedShare();
   }
 
-  Sender next(boolean undeclared) {
+  Sender next(boolean watched) {
     return new Sender(
         last.id(),
         name,
@@ -403,7 +428,7 @@ final class SenderJudge {
         rhythm,
         behind() ? throughMillis : Long.MAX_VALUE,
         closed,
-        group(undeclared),
+        group(watched),
         peak,
         name.keyless() ? sharing : 0,
         Math.round(passedOn),
@@ -414,7 +439,7 @@ final class SenderJudge {
         handover);
   }
 
-  private Group group(boolean undeclared) {
+  private Group group(boolean watched) {
     if (forgotten()) {
       return Group.RUNNING;
     } else if (replaced()) {
@@ -422,6 +447,6 @@ final class SenderJudge {
     } else if (silence() + facts.epochMillis() > source.longestPause()) {
       return taken ? Group.TAKEN : Group.QUIET;
     }
-    return undeclared ? Group.UNDECLARED : Group.RUNNING;
+    return watched ? Group.WATCHED : Group.RUNNING;
   }
 }

@@ -157,7 +157,8 @@ final class Shortfall {
   private void addAtMost(PatchSums sums, TileCounts tiles, List<SenderJudge> senders) {
     double most = (double) SourceJudge.sum(senders, SenderCount::missing);
     if (most > 0) {
-      patches.sum(tiles).forEach((key, some) -> sums.addTo(key, Math.min(some, most)));
+      double weight = senders.stream().mapToDouble(SenderJudge::allMissing).sum() / most;
+      patches.sum(tiles).forEach((key, some) -> sums.addTo(key, weight * Math.min(some, most)));
     }
   }
 
@@ -192,12 +193,20 @@ final class Shortfall {
   private void addLacking() {
     Set<PatchId> ground = patches.footprint(absent.shown());
     for (SourceJudge source : sources) {
-      if (source.isGuessed()) {
-        serve(ground, State.UNKNOWN);
-      } else if (source.lacks()) {
-        serve(ground, State.SHORT);
+      if (source.lacks()) {
+        serve(
+            ground.isEmpty() ? watch(source) : ground,
+            source.isGuessed() ? State.UNKNOWN : State.SHORT);
       }
     }
+  }
+
+  /** Where a source's phones are, from the next epoch on. */
+  private Set<PatchId> watch(SourceJudge source) {
+    source.watched = true;
+    PatchSums theirs = patches.sum(ground(source, Group.WATCHED).standing());
+    theirs.add(ground(source, Group.QUIET).standing());
+    return patches.footprint(patches.hold(Counted.PHONES, source.subject.number(), theirs).shown());
   }
 
   /** A silent sender's phones may still stand, but nobody knows whether they have moved. */
@@ -241,14 +250,8 @@ final class Shortfall {
       if (source.subject.limits().area() != null
           || source.subject.over(Counted.HEARD, (double) unlocated, 0, (double) phones)) {
         serve(area(source), State.UNDECLARED);
-      } else {
-        PatchSums theirs = patches.sum(ground(source, Group.UNDECLARED).standing());
-        theirs.add(ground(source, Group.QUIET).standing());
-        serve(
-            patches.footprint(
-                patches.hold(Counted.PHONES, source.subject.number(), theirs).shown()),
-            State.UNDECLARED);
       }
+      serve(source.subject.limits().area() == null ? watch(source) : Set.of(), State.UNDECLARED);
     }
   }
 

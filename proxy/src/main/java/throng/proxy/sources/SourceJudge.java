@@ -44,6 +44,9 @@ final class SourceJudge {
   /** What holds in all its area, since nobody knows where the phones are that it may lack. */
   State state = State.COMPLETE;
 
+  /** Whether the next scan should find all its phones' tiles. */
+  boolean watched;
+
   private final EpochFacts facts;
   private final SourceState before;
   private final SenderCount count;
@@ -172,9 +175,7 @@ final class SourceJudge {
             each -> !each.forgotten() && (each.closed || each.silence() > EpochFacts.HOUR_MILLIS));
     long theirs = over.stream().mapToLong(SenderJudge::peakPhones).sum();
     boolean few = subject.noise().shown(Counted.HEARD, subject.number(), theirs) == 0;
-    over.stream()
-        .filter(each -> few || (facts.replay() && each.closed && each.silent()))
-        .forEach(SenderJudge::forget);
+    over.stream().filter(each -> few || each.isOver()).forEach(SenderJudge::forget);
   }
 
   /** Works out up to when each sender's phones have switched off, and how many usually do. */
@@ -287,7 +288,7 @@ final class SourceJudge {
     undeclaredThrough = before.marks().undeclaredThrough();
     if (accounts.undeclared()) {
       // A stray request is soon forgotten. Each further epoch of them adds one, up to a carry.
-      long least = end + Math.min(facts.carryMillis(), EpochFacts.WATCH_MILLIS);
+      long least = end + facts.watchMillis();
       long more = undeclaredThrough + 2 * facts.epochMillis();
       undeclaredThrough = Math.min(end + facts.carryMillis(), Math.max(least, more));
     }
@@ -371,14 +372,12 @@ final class SourceJudge {
                 Comparator.comparing(SenderJudge::forgotten)
                     .thenComparingLong(SenderJudge::silence))
             .limit(MAX_SENDERS)
-            .map(each -> each.next(undeclared()))
+            .map(each -> each.next(watched))
             .sorted(Comparator.comparingInt(Sender::id))
             .toList();
     long heard =
         accounts.arrivals().mapToLong(Span::last).reduce(before.marks().heardMillis(), Math::max);
-    boolean over =
-        kept.stream().allMatch(Sender::forgotten)
-            && end > heard + Math.min(facts.carryMillis(), EpochFacts.WATCH_MILLIS);
+    boolean over = kept.stream().allMatch(Sender::forgotten) && end > heard + facts.watchMillis();
     if (over && (!listed || facts.replay())) {
       return Optional.empty();
     }
@@ -386,7 +385,12 @@ final class SourceJudge {
         new SourceState(
             before.name(),
             certificate(),
-            listed || (room && (sizeable() || !young())),
+            listed
+                || (room
+                    && (!young()
+                        || (sizeable()
+                            && senders.stream()
+                                .anyMatch(each -> each.away && !each.mayBeTrial())))),
             facts.gap() && end <= heard + facts.carryMillis()
                 ? before.phones()
                 : subject.heldPhones(),
