@@ -11,10 +11,11 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.GeometryFactory;
 import throng.client.wire.CoarseFix;
+import throng.client.wire.Label;
+import throng.client.wire.Label.Kind;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
 import throng.client.wire.Shards;
@@ -39,6 +40,7 @@ final class RandomEpochs {
   static final int SHARDS = 3;
 
   private static final int SOURCES = 3;
+  private static final int PARTS = 3;
   private static final Bounds SMALL = new Bounds(10, 45, 10.03, 45.02);
   private static final Bounds WIDE = new Bounds(9.9, 44.9, 10.2, 45.1);
   private static final Parameters PARAMETERS = Parameters.defaults(SMALL, ClockSource.WALL);
@@ -59,6 +61,10 @@ final class RandomEpochs {
 
   private final int restless;
   private final double coarseShare;
+
+  /** The share of rows that go to any part, as on a topic with no keys. */
+  private final double scattered;
+
   private Bounds bounds = SMALL;
   private long carry;
   private long epoch;
@@ -75,6 +81,7 @@ final class RandomEpochs {
         random.longs().filter(each -> Shards.of(each) < SHARDS).findFirst().orElseThrow();
     double rate = pick(0.01, 0.08, 0.3, 0.9);
     int source = random.nextInt(SOURCES);
+    int part = random.nextInt(PARTS);
     int speed = pick(0, 0, 0, 140, 1200);
     int latitude;
     int longitude;
@@ -93,6 +100,7 @@ final class RandomEpochs {
     calm = pick(12, 60, 1000);
     restless = pick(2, 8, 40);
     coarseShare = pick(0.0, 0.1, 0.9);
+    scattered = pick(0.0, 0.02, 1.0);
     carry = CARRIES.get(random.nextInt(CARRIES.size()));
     for (int i = 0; i < size; i++) {
       phones.add(new Phone());
@@ -130,14 +138,19 @@ final class RandomEpochs {
         failing.remove(source);
       }
     }
-    IntStream.range(0, SOURCES).forEach(this::vouch);
+    for (int source = 0; source < SOURCES; source++) {
+      int first = label(source, Kind.REPORTS).firstSender((long) source << Integer.SIZE);
+      for (int part = 0; part < (source == 0 ? 1 : PARTS); part++) {
+        vouch(first + part, down.contains(source));
+      }
+    }
     return context(admitted, failing, through);
   }
 
   /** A sender that is down stands still, and others lag or vouch for nothing now and then. */
-  private void vouch(int sender) {
+  private void vouch(int sender, boolean isDown) {
     long now = epochs.startMillis(epoch);
-    if (down.contains(sender) && random.nextInt(calm) > 0) {
+    if (isDown && random.nextInt(calm) > 0) {
       through.putIfAbsent(sender, pick(now, Doubts.NEVER));
     } else if (random.nextInt(restless) == 0) {
       through.put(sender, pick(Doubts.NEVER, now - pick(0, 15_000, 60_000, 900_000, 4_000_000)));
@@ -174,17 +187,31 @@ final class RandomEpochs {
       Collections.shuffle(senders, random);
       for (List<Phone> some : Lists.partition(senders, pick(3, 40, Parcel.MAX_ROWS))) {
         Rows rows = new Rows(new byte[some.size() * Rows.BYTES]);
+        Kind kind = random.nextInt(12) == 0 ? pick(Kind.MARKS, Kind.NAMELESS) : Kind.REPORTS;
         for (int row = 0; row < some.size(); row++) {
-          report(some.get(row), rows, row);
+          Phone phone = some.get(row);
+          report(phone, rows, row);
+          phone.part = random.nextDouble() < scattered ? random.nextInt(PARTS) : phone.part;
+          if (source > 0) {
+            rows.setTime(row, Rows.stamp(rows.time(row), phone.part));
+          }
         }
         long feed = (long) source << Integer.SIZE | random.nextInt(2);
         parcels.add(
             new HeldParcel(
-                feed, sequence++, ByteBuffer.wrap(rows.bytes()).order(ByteOrder.LITTLE_ENDIAN)));
+                feed,
+                sequence++,
+                label(source, kind),
+                ByteBuffer.wrap(rows.bytes()).order(ByteOrder.LITTLE_ENDIAN)));
       }
     }
     Collections.shuffle(parcels, random);
     return parcels;
+  }
+
+  /** The first source's feed is of the release before. */
+  private static Label label(int source, Kind kind) {
+    return source == 0 ? Label.NONE : new Label(kind, source);
   }
 
   private void report(Phone phone, Rows rows, int row) {
