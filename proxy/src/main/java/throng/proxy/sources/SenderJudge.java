@@ -15,6 +15,7 @@ import throng.proxy.sources.Sender.Handover;
 import throng.proxy.sources.Sender.Name;
 import throng.proxy.sources.Sender.Peak;
 import throng.proxy.sources.SourceNoise.Counted;
+import throng.proxy.wire.Doubts;
 import throng.proxy.wire.SenderCount;
 
 /** Follows one sender through an epoch. Its source's judge calls the steps in their order here. */
@@ -260,10 +261,11 @@ final class SenderJudge {
     long hold = facts.harmless(open.pauseMillis()) ? 0 : facts.carryMillis();
     long took =
         Math.max(0, open.replacedMillis() - rhythm.newestMillis() - 2 * facts.epochMillis());
-    double slack = MOST_MISSING + Fall.drift(took + hold);
+    boolean longCarry = facts.carryMillis() > EpochFacts.WATCH_MILLIS;
+    double slack = MOST_MISSING + Fall.drift(longCarry ? took + hold : open.pauseMillis());
     boolean whole = open.whole();
     // A slow handover would excuse any loss. Those heard lately show one as soon as it has begun.
-    if (facts.carryMillis() > EpochFacts.WATCH_MILLIS && !whole) {
+    if (longCarry && !whole) {
       long due = open.pauseMillis() + SenderCount.LATELY_MILLIS + 2 * facts.epochMillis();
       slack = MOST_LACKING_LATELY + Fall.drift(open.pauseMillis());
       whole = silence() >= due && lacking() <= slack;
@@ -277,7 +279,8 @@ final class SenderJudge {
     boolean lacks =
         Math.min(left - switchedOff, lacking() * (double) peak.ofSource())
                 > slack * (double) peak.phones()
-            && (!closed || end < open.replacedMillis() + EpochFacts.WATCH_MILLIS);
+            && (!closed
+                || end <= open.replacedMillis() + facts.watchMillis() + EpochFacts.WATCH_MILLIS);
     boolean forgotten = due && !lacks && !(emptied && open.pauseMillis() < EpochFacts.WATCH_MILLIS);
     return new Handover(open.pauseMillis(), open.replacedMillis(), whole, forgotten);
   }
@@ -300,23 +303,51 @@ final class SenderJudge {
     return (double) source.noise().shown(Counted.MOVED, last.id(), Math.round(passedOn));
   }
 
-  /** Adds the phones that usually run out in an epoch, for as long as its own may. */
+  /** Adds the phones that usually run out in an epoch, until others have taken its place. */
   void excuse(double usualShare, boolean vouches) {
     double anEpoch = usualShare * (double) peak.phones();
     if (vouches) {
       switchedOff = 0;
-    } else if (end <= rhythm.newestMillis() + facts.carryMillis() + facts.epochMillis()) {
-      switchedOff += anEpoch;
+    } else if (!replaced()
+        || end <= rhythm.newestMillis() + facts.carryMillis() + facts.epochMillis()) {
+      switchedOff = Math.min((double) peak.phones(), switchedOff + anEpoch);
     }
-    // The usual share may no longer hold, so it excuses only so long a doubt.
-    long millis = facts.watchMillis();
-    excused = Math.min(switchedOff, anEpoch * ((double) millis / (double) facts.epochMillis() + 2));
+    // The usual share may no longer hold, and as many others have switched on unseen.
+    double most = anEpoch * ((double) facts.watchMillis() / (double) facts.epochMillis() + 2);
+    boolean back = replaced() && facts.carryMillis() <= EpochFacts.WATCH_MILLIS;
+    excused = back ? switchedOff : Math.min(switchedOff, most);
   }
 
-  /** Whether nobody can tell how many of its missing phones are still on. */
+  /**
+   * Whether nobody can tell how many phones it lacks. If some have left a silent one's ground,
+   * others have entered it.
+   */
   boolean isGuessed() {
+    double unsure = away ? passedOn / 4 : switchedOff - excused;
     return rhythm.usualPause() > facts.carryMillis()
-        || (!silent() && switchedOff - excused > Subject.SLACK * (double) peak.phones());
+        || unsure > Subject.SLACK * (double) peak.phones();
+  }
+
+  /** Works out up to when its phones have switched off, given how its source's rows come. */
+  void vouch(Rhythm ofSource) {
+    if (facts.replay() && closed) {
+      throughMillis = Long.MAX_VALUE;
+    } else if (ofSource.throughMillis() == Doubts.NEVER || rhythm.throughMillis() == Doubts.NEVER) {
+      throughMillis = Doubts.NEVER;
+    } else if (shares() && !stalled() && !silent()) {
+      throughMillis = ofSource.throughMillis();
+    } else {
+      // No row is due in a usual pause. The phones of its newest rows must still be missed.
+      long longest =
+          Math.min(source.longestPause(), Math.max(0, facts.carryMillis() - facts.epochMillis()));
+      throughMillis =
+          rhythm.throughMillis() + (rhythm.known() ? Math.min(longest, rhythm.usualPause()) : 0);
+    }
+  }
+
+  /** Whether it is a partition that nobody reads, or whose records can't be read. */
+  boolean stalled() {
+    return !wentOn && !forgotten() && (accounts.all().isEmpty() || accounts.any(Account::awaited));
   }
 
   /** Whether it brought new phones and soon closed, as when somebody tries a file out. */

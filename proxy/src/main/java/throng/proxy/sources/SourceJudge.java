@@ -24,7 +24,6 @@ import throng.proxy.sources.Declarations.Accounts;
 import throng.proxy.sources.EpochFacts.Tally;
 import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.sources.SourceState.Marks;
-import throng.proxy.wire.Doubts;
 import throng.proxy.wire.SenderCount;
 
 /** Holds one source to the rule of {@code docs/coverage.md}, for one epoch. */
@@ -132,18 +131,12 @@ final class SourceJudge {
       stream = stream.after(facts, together, accounts.rows(), subject.longestPause(), true);
       // What a partition loses of phones that come through any, the others can't vouch for.
       if (all.values().stream()
-          .anyMatch(each -> each.shares() && (each.lost != null || stalled(each)))) {
+          .anyMatch(each -> each.shares() && (each.lost != null || each.stalled()))) {
         stream = stream.losing(facts, facts.epochMillis(), end);
       }
       rhythm = burst ? stream.confirmed() : stream;
     }
     return List.copyOf(all.values());
-  }
-
-  private static boolean stalled(SenderJudge partition) {
-    return !partition.wentOn
-        && !partition.forgotten()
-        && (partition.accounts.all().isEmpty() || partition.accounts.any(Account::awaited));
   }
 
   /**
@@ -180,12 +173,8 @@ final class SourceJudge {
 
   /** Works out up to when each sender's phones have switched off, and how many usually do. */
   private void vouch() {
-    boolean doubted = rhythm != null && rhythm.throughMillis() == Doubts.NEVER;
     List<SenderJudge> kept = those(each -> !each.forgotten());
-    for (SenderJudge each : kept) {
-      long through = doubted ? Doubts.NEVER : each.rhythm.throughMillis();
-      each.throughMillis = facts.replay() && each.closed ? Long.MAX_VALUE : through;
-    }
+    kept.forEach(each -> each.vouch(rhythm == null ? each.rhythm : rhythm));
     long least =
         kept.stream().mapToLong(each -> each.throughMillis).reduce(Long.MAX_VALUE, Math::min);
     those(SenderJudge::forgotten).forEach(each -> each.throughMillis = least);
@@ -193,7 +182,8 @@ final class SourceJudge {
       return;
     }
     Predicate<SenderJudge> vouches =
-        each -> each.wentOn && each.throughMillis > end - 2 * facts.epochMillis();
+        each ->
+            (each.wentOn || !each.behind()) && each.throughMillis > end - 2 * facts.epochMillis();
     double share =
         runOuts.stream().sorted().skip(runOuts.size() / 2).findFirst().orElse(0) / MILLION;
 

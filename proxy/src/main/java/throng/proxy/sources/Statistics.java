@@ -46,8 +46,8 @@ final class Statistics {
     if (!filling && !facts.shed()) {
       judgeNewcomers();
     }
-    // Phones that come back from a fault say nothing of how often they report.
-    boolean sound = !facts.gap() && !faulty && !before.faulty() && !wereLeftOut(count.returned());
+    // Phones that were shed say nothing of how often they report. Missing ones are not counted.
+    boolean sound = !facts.gap() && !facts.shed() && !wereLeftOut(count.returned());
     absences = sound ? before.absences().at(facts).plus(facts, count) : before.absences().at(facts);
     absences
         .windows()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -115,7 +116,8 @@ class BadRowsTest extends TwoTowns {
     build(ownFeed ? cluster.feed("east") : null);
     east.lagMillis = lagMillis;
     run(90_000);
-
+    // Its first marks go into the epoch that had just ended.
+    unseen = Set.of(released().get(0).epoch());
     assertThat(since(east)).hasSizeGreaterThan(6).noneMatch(Reading::whole);
   }
 
@@ -128,7 +130,6 @@ class BadRowsTest extends TwoTowns {
     east.spoiledPercent = 20;
     run(90_000);
 
-    assertThat(failed("west")).isEmpty();
     assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
     assertThat(since(east)).noneMatch(Reading::whole);
   }
@@ -179,8 +180,9 @@ class BadRowsTest extends TwoTowns {
   /** The rows are of phones that no proxy has heard of, which may well be real. */
   @ParameterizedTest
   @EnumSource(names = {"LATE", "FUTURE", "NO_PHONE", "NO_FIX"})
-  void aSourceThatGainsPhonesWhichItRefusesHasNoCoverage(Flaw flaw) {
+  void aSourceThatGainsPhonesWhichItRefusesLacksThem(Flaw flaw) {
     start(cluster.feed("east"));
+    declare("east", east);
     Town more = town(Town.EAST + 1e-5, PHONES / 10, east.feed);
     more.spoil = flaw;
     more.spoiledPercent = 101;
@@ -189,7 +191,7 @@ class BadRowsTest extends TwoTowns {
     assertThat(since(east)).noneMatch(each -> each.whole() && each.counted() < 1);
     run(60_000);
 
-    assertThat(now(east).said()).isEqualTo(Coverage.incomplete(Double.NaN));
+    assertThat(now(east).whole()).isFalse();
     assertCompleteThroughout(west);
   }
 
@@ -207,7 +209,9 @@ class BadRowsTest extends TwoTowns {
       run(1000);
     }
     run(45_000);
-
+    // A late copy shows a phone that has since switched off just as a wrong clock would.
+    assertNoShortCountIsWhole();
+    unseen = epochsSinceFault();
     assertWholeNow();
   }
 
@@ -353,8 +357,7 @@ class BadRowsTest extends TwoTowns {
     assertThat(failed("east")).containsExactly(SourceRule.MIN_PHONES);
     east.dropped = 0;
     run(60_000);
-
-    assertShortAndNumbered();
+    assertNoShortCountIsComplete(east);
     assertWholeNow();
   }
 

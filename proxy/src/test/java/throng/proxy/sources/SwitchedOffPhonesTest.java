@@ -153,7 +153,7 @@ class SwitchedOffPhonesTest extends TwoTowns {
     settle();
     for (int phones : new int[] {0, 60, 0}) {
       east.phones = phones;
-      run(120_000);
+      run(phones == 0 ? 120_000 : 300_000);
     }
 
     assertCompleteThroughout(east);
