@@ -3,6 +3,18 @@ groups:
   - name: throng-promises
     interval: 5s
     rules:
+      - record: throng:shedding
+        expr: count(throng_admitted < 1 and on(instance) throng_ledger_leader == 1)
+      - record: throng:source_failing
+        # Settling ends by itself, and a source that declares nothing may be meant to.
+        expr: >
+          max by (source)
+          (throng_source_failing{rule!~"settling|undeclared"} and on(instance) throng_ledger_leader == 1)
+      - record: throng:coverage_low
+        # A gap gives 0, and other alerts are for those. Unknown gives NaN, which differs from itself.
+        expr: >
+          count((0 < throng_coverage < 0.99 or throng_coverage != throng_coverage)
+          and on(instance) throng_ledger_leader == 1)
       - alert: ThrongNoLeader
         expr: absent(throng_ledger_leader == 1)
         for: 30s
@@ -58,25 +70,27 @@ groups:
         labels: {severity: page}
         annotations:
           summary: More than 0.5% of reports are too old to count. Check the feeds' delay and clocks, or raise carry.
+      # The next three fire while a fault is recent, and has taken up a minute of the last five.
+      # A "for" would start again at each good moment, each new rule and each new leader.
       - alert: ThrongShedding
-        expr: throng_admitted < 1 and on(instance) throng_ledger_leader == 1
-        for: 1m
+        expr: count_over_time(throng:shedding[5m]) > 12 and present_over_time(throng:shedding[45s])
         labels: {severity: page}
         annotations:
           summary: The proxies take only some of the phones. Add proxies, or memory.
       - alert: ThrongSourceIncomplete
-        # Settling ends by itself, and a source that declares nothing may be meant to.
         expr: >
-          max by (source, rule, remedy)
-          (throng_source_failing{rule!~"settling|undeclared"} and on(instance) throng_ledger_leader == 1)
-        for: 1m
+          count_over_time(throng:source_failing[5m]) > 12
+          and present_over_time(throng:source_failing[45s])
         labels: {severity: page}
         annotations:
-          summary: "Source {{ $labels.source }} is not complete ({{ $labels.rule }}). {{ $labels.remedy }}"
+          summary: >-
+            Source {{ $labels.source }} is not complete.
+            {{ with printf "last_over_time(throng_source_failing{source=%q,rule!~'settling|undeclared'}[1m])" $labels.source | query }}
+            {{- . | first | label "rule" }}: {{ . | first | label "remedy" }}{{ end }}
       - alert: ThrongCoverageLow
-        # A gap gives 0, and other alerts are for those. Unknown gives NaN, which differs from itself.
-        expr: (0 < throng_coverage < 0.99 or throng_coverage != throng_coverage) and on(instance) throng_ledger_leader == 1
-        for: 1m
+        expr: >
+          count_over_time(throng:coverage_low[5m]) > 12
+          and present_over_time(throng:coverage_low[45s])
         labels: {severity: page}
         annotations:
           summary: "Counts are short, or may be; 'throng source list' says why."

@@ -199,7 +199,7 @@ class Cluster:
         names, ground = self.work / "opt-outs.txt", self.work / "clinic.geojson"
         feature = {"type": "Feature", "properties": {"name": "Clinic"}, "geometry": polygon(CLINIC)}
         ground.write_text(json.dumps(feature))
-        added = self.operate("exclusion", "add", ground)
+        added = self.operate("exclusion", "add", "--margin=0", ground)
         names.write_text("".join(f"p{n}\n" for n in range(0, phones, OPTED_OUT_ONE_IN)) + "# end\n")
         self.opt_outs = [names]
         self.operate("set", f"json-opt-out={names}")

@@ -46,6 +46,7 @@ import throng.kafka.format.Format;
 import throng.kafka.format.RecordParser;
 import throng.model.ClockSource;
 import throng.model.Parameters;
+import throng.net.tls.Credentials;
 
 /**
  * Readers between a real broker and a real cluster. The carry is so long that no verdict depends on
@@ -287,7 +288,8 @@ class RealBrokerIT {
   private static long committed(String topic) throws Exception {
     return broker
         .admin()
-        .listConsumerGroupOffsets("throng-" + topic)
+        .listConsumerGroupOffsets(
+            "throng-" + topic + "-" + Credentials.load(cluster.feedFolder()).authorityId())
         .partitionsToOffsetAndMetadata()
         .get()
         .values()

@@ -31,7 +31,8 @@ import throng.model.Json;
 final class ExclusionCommands {
   @Command(
       name = "add",
-      description = "Exclude ground from the next free 5-minute slot, widened to whole cells.",
+      description =
+          "Exclude ground from the next free 5-minute slot, with a margin, widened to whole cells.",
       footer =
           "%nPartners see where it is, but not its name. Whoever runs a storage server or a"
               + " gateway can read both.")

@@ -90,7 +90,8 @@ final class FeedSink implements Sink {
 
   @Override
   public long send(long row, ConsumerRecord<byte[], byte[]> record) {
-    RowParser.Parsed parsed = parser.parse(record.offset(), record.value(), phoneId);
+    RowParser.Parsed parsed =
+        parser.parse(record.offset(), record.value(), record.headers(), phoneId);
     listener.onRow(parsed);
     if (!(parsed instanceof RowParser.Valid valid)) {
       declare(record, "is invalid: ", ((RowParser.Invalid) parsed).cause());

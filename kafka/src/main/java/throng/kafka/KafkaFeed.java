@@ -106,12 +106,14 @@ public final class KafkaFeed implements AutoCloseable {
               endpoint.loop(),
               endpoint.network(),
               counting);
-      KafkaConsumer<byte[], byte[]> consumer = settings.open(settings.consumer(source));
+      // Members of two clusters in one group would each get half of the partitions.
+      String group = "throng-" + source + "-" + endpoint.credentials().authorityId();
+      KafkaConsumer<byte[], byte[]> consumer = settings.open(settings.consumer(group));
       resources.register(() -> consumer.close(CloseOptions.timeout(Duration.ofSeconds(1))));
-      Admin admin = settings.openAdmin(source);
+      Admin admin = settings.openAdmin();
       resources.register(() -> admin.close(Duration.ZERO));
-      watch = resources.register(new TopicWatch(settings, source, admin, this::elapsedMillis));
-      KafkaConsumer<byte[], byte[]> probing = settings.open(settings.probe(source));
+      watch = resources.register(new TopicWatch(settings, admin, this::elapsedMillis));
+      KafkaConsumer<byte[], byte[]> probing = settings.open(settings.probe());
       resources.register(() -> probing.close(CloseOptions.timeout(Duration.ZERO)));
       member =
           new GroupMember(

@@ -35,7 +35,10 @@ import throng.kafka.format.Format;
 /** The file of {@code feed --kafka}: a consumer's properties, and a few of Throng's own. */
 public final class TopicSettings {
   private static final int MAX_BYTES = 1 << 20;
-  private static final Pattern SCHEMA_OF_ID = Pattern.compile("schema\\.(\\d{1,9})");
+
+  /** The others are properties of a registry's own deserializer. */
+  private static final Pattern SCHEMA_OF_ID =
+      Pattern.compile("schema\\.(?!(?:registry|reflection|format|id)\\b)([\\w.-]+)");
 
   /** Where Kafka's own defaults would cost counts. {@code docs/kafka.md} gives the reasons. */
   private static final Map<String, String> DEFAULTS =
@@ -93,12 +96,12 @@ public final class TopicSettings {
             .toJavaUtil()
             .orElseThrow(() -> mistake("'format' must be one of " + List.of(Format.Kind.values())));
     Path schema = takePath("schema");
-    Map<Integer, Path> schemas = new HashMap<>();
+    Map<String, Path> schemas = new HashMap<>();
     for (String key : List.copyOf(properties.keySet())) {
       Matcher id = SCHEMA_OF_ID.matcher(key);
       Path path = id.matches() ? takePath(key) : null;
       if (path != null) {
-        schemas.put(Integer.parseInt(id.group(1)), path);
+        schemas.put(Format.schemaId(id.group(1)), path);
       }
     }
     boolean hasSchema = schema != null || !schemas.isEmpty();
@@ -152,10 +155,10 @@ public final class TopicSettings {
     return cautions;
   }
 
-  /** The consumer's properties, for a group that is named after the source unless they name one. */
-  Map<String, Object> consumer(String source) {
+  /** The consumer's properties, with this group unless they name one. */
+  Map<String, Object> consumer(String group) {
     Map<String, Object> all = new HashMap<>(DEFAULTS);
-    all.put(ConsumerConfig.GROUP_ID_CONFIG, "throng-" + source);
+    all.put(ConsumerConfig.GROUP_ID_CONFIG, group);
     if (properties
         .getOrDefault(ConsumerConfig.GROUP_PROTOCOL_CONFIG, "classic")
         .equalsIgnoreCase("classic")) {
@@ -166,11 +169,17 @@ public final class TopicSettings {
     return all;
   }
 
-  /** Those of a {@link LogProbe}'s consumer, which waits for nothing and stays where it is put. */
-  Map<String, Object> probe(String source) {
-    Map<String, Object> all = consumer(source);
+  /** Those of a client that joins no group. */
+  Map<String, Object> withoutGroup() {
+    Map<String, Object> all = consumer("");
     all.remove(ConsumerConfig.GROUP_ID_CONFIG);
     all.remove(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG);
+    return all;
+  }
+
+  /** Those of a {@link LogProbe}'s consumer, which waits for nothing and stays where it is put. */
+  Map<String, Object> probe() {
+    Map<String, Object> all = withoutGroup();
     all.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (name, id) -> id + "-probe");
     all.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     all.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, "1");
@@ -188,8 +197,8 @@ public final class TopicSettings {
     return start(() -> new KafkaConsumer<>(consumer, new ByteArrayDeserializer(), values));
   }
 
-  Admin openAdmin(String source) throws IOException {
-    Map<String, Object> all = consumer(source);
+  Admin openAdmin() throws IOException {
+    Map<String, Object> all = withoutGroup();
     all.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (name, id) -> id + "-gaps");
     // Unlike a consumer, it refuses a value that is under the timeout of a request.
     all.remove(ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG);

@@ -78,13 +78,10 @@ final class TopicWatch implements Closeable {
       long askedMillis,
       int remade) {}
 
-  TopicWatch(TopicSettings settings, String source, Admin admin, LongSupplier clock)
-      throws IOException {
+  TopicWatch(TopicSettings settings, Admin admin, LongSupplier clock) throws IOException {
     this.admin = admin;
     topic = settings.topic();
-    Map<String, Object> properties = settings.consumer(source);
-    properties.remove(ConsumerConfig.GROUP_ID_CONFIG);
-    properties.remove(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG);
+    Map<String, Object> properties = settings.withoutGroup();
     properties.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (name, id) -> id + "-watch");
     servers = String.valueOf(properties.get(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG));
     problem = NOT_YET;

@@ -20,7 +20,7 @@ class TopicSettingsTest {
 
     assertThat(settings.topic()).isEqualTo("t");
     assertThat(settings.format().kind()).isEqualTo(Format.Kind.CSV);
-    assertThat(settings.consumer("west"))
+    assertThat(settings.consumer("throng-west"))
         .containsEntry("enable.auto.commit", "false")
         .containsEntry("group.id", "throng-west")
         .doesNotContainKeys("topic", "format");

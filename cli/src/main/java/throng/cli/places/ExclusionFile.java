@@ -1,5 +1,6 @@
 package throng.cli.places;
 
+import com.google.common.base.Preconditions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +19,8 @@ import throng.proxy.catalog.ExclusionValidator;
 
 /** A file of ground to exclude. Nothing in it is skipped, or it would be taken for excluded. */
 public final class ExclusionFile {
+  private static final int MAX_MARGIN = 10_000;
+
   @Parameters(paramLabel = "FILE", description = "GeoJSON Features, each with a name property.")
   private Path file;
 
@@ -28,13 +31,21 @@ public final class ExclusionFile {
   private @Nullable Double radius;
 
   @Option(
+      names = "--margin",
+      paramLabel = "METRES",
+      description = "Added on every side, since fixes stray off the ground. Default: 50.")
+  private int margin = 50;
+
+  @Option(
       names = "--name-property",
       paramLabel = "P",
       description = "The property with the names. Default: name.")
   private @Nullable String nameProperty;
 
-  /** The shapes in degrees, by name. Features of one name are one exclusion. */
+  /** The shapes in degrees, with their margins, by name. Features of one name are one exclusion. */
   public Map<String, Geometry> read(Bounds served) throws IOException {
+    Preconditions.checkArgument(
+        margin >= 0 && margin <= MAX_MARGIN, "--margin must be from 0 to 10,000 metres");
     PlaceInput input = PlaceInput.read(file, nameProperty);
     List<String> faults = input.faults();
     input.notes().forEach(note -> faults.add("would have " + note));
@@ -64,7 +75,8 @@ public final class ExclusionFile {
       throw new IllegalArgumentException(PlaceFile.listed(file, faults));
     }
     Map<String, Geometry> shapes = new LinkedHashMap<>();
-    parts.forEach((name, some) -> shapes.put(name, OverlayNGRobust.union(some)));
+    parts.forEach(
+        (name, some) -> shapes.put(name, Outlines.withMargin(OverlayNGRobust.union(some), margin)));
     return shapes;
   }
 }

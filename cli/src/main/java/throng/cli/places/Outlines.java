@@ -73,6 +73,12 @@ final class Outlines {
     return near.widened(shape, enough);
   }
 
+  /** A shape with at least so many metres around it, at its corners too. */
+  static Geometry withMargin(Geometry shape, int metres) {
+    double chord = Math.cos(Math.PI / 4 / SIDES_PER_QUARTER);
+    return metres == 0 ? shape : new Outlines(shape).widened(shape, (int) (metres / chord) + 2);
+  }
+
   private Geometry widened(Geometry shape, int metres) {
     return inDegrees(BufferOp.bufferOp(toMetres.transform(shape), metres, SIDES_PER_QUARTER));
   }

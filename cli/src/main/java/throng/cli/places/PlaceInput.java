@@ -5,6 +5,7 @@ import com.google.common.base.Preconditions;
 import com.google.common.base.Throwables;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
@@ -118,6 +119,11 @@ record PlaceInput(
             each ->
                 notes.add(
                     "skipped " + each.getName() + "; if it is a feed, unpack it and add it too"));
+    if (feeds.size() > 1) {
+      System.err.printf(
+          "%s: read %d feeds: %s%n",
+          file, feeds.size(), String.join(", ", Lists.transform(feeds, ZipArchiveEntry::getName)));
+    }
     Map<String, byte[]> documents = new LinkedHashMap<>();
     for (ZipArchiveEntry feed : feeds) {
       CheckedInputStream in = new CheckedInputStream(zip.getInputStream(feed), new CRC32());

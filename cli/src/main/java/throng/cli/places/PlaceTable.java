@@ -23,11 +23,13 @@ import org.locationtech.jts.geom.Coordinate;
 import throng.cli.places.Stations.Stop;
 import throng.model.Json;
 
-/** Reads a CSV of points, such as a GTFS {@code stops.txt}, as GeoJSON Features. */
+/** Reads a CSV of points or outlines, such as a GTFS {@code stops.txt}, as GeoJSON Features. */
 final class PlaceTable {
   private static final List<String> LATITUDES = List.of("stop_lat", "lat", "latitude", "y");
   private static final List<String> LONGITUDES =
       List.of("stop_lon", "lon", "lng", "long", "longitude", "x");
+  private static final List<String> OUTLINES =
+      List.of("wkt", "geom", "the_geom", "geometry", "wkb_geometry");
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int MAX_TITLE_LINES = 20;
 
@@ -142,20 +144,40 @@ final class PlaceTable {
   Optional<JsonNode> feature(Stop stop) {
     String lon = first(LONGITUDES, stop.cells());
     String lat = first(LATITUDES, stop.cells());
+    List<JsonNode> shapes = new ArrayList<>();
+    for (Map.Entry<String, JsonNode> cell : stop.cells().properties()) {
+      try {
+        OutlineCell.read(cell.getValue().asText()).ifPresent(shapes::add);
+      } catch (IllegalArgumentException e) {
+        faults.accept(
+            "%s: %s holds an outline, but %s"
+                .formatted(stop.line(), cell.getKey(), e.getMessage()));
+        return Optional.empty();
+      }
+    }
+    List<JsonNode> outlines =
+        shapes.stream()
+            .filter(each -> !each.path("type").asText().equals("Point"))
+            .distinct()
+            .toList();
     Coordinate position = stop.position();
-    if (position == null) {
+    if (position != null) {
+      shapes.add(0, OutlineCell.point(position.x, position.y));
+    }
+    if (shapes.isEmpty()) {
+      String lacking = number(stop.cell(lon)) == null ? lon : lat;
       faults.accept(
-          "%s: %s must be a number of degrees"
-              .formatted(stop.line(), number(stop.cell(lon)) == null ? lon : lat));
+          stop.cells().has(lacking)
+              ? "%s: %s must be a number of degrees".formatted(stop.line(), lacking)
+              : stop.line() + " has no outline");
+      return Optional.empty();
+    }
+    if (outlines.size() > 1) {
+      faults.accept(stop.line() + " has several outlines; leave one column of them");
       return Optional.empty();
     }
     ObjectNode feature = Json.MAPPER.createObjectNode().put("type", "Feature");
-    feature
-        .putObject("geometry")
-        .put("type", "Point")
-        .putArray("coordinates")
-        .add(position.x)
-        .add(position.y);
+    feature.set("geometry", (outlines.isEmpty() ? shapes : outlines).get(0));
     ObjectNode properties = feature.putObject("properties");
     boolean decimalComma = (stop.cell(lon) + stop.cell(lat)).contains(",");
     for (Map.Entry<String, JsonNode> cell : stop.cells().properties()) {
@@ -173,7 +195,7 @@ final class PlaceTable {
   }
 
   private static String first(List<String> columns, JsonNode cells) {
-    return columns.stream().filter(cells::has).findFirst().orElseThrow();
+    return columns.stream().filter(cells::has).findFirst().orElse(columns.get(0));
   }
 
   private static @Nullable Double number(String cell) {
@@ -198,7 +220,7 @@ final class PlaceTable {
       }
     }
     throw new IllegalArgumentException(
-        "it is not GeoJSON, a GTFS feed, or CSV with the columns name, lat and lon");
+        "it is not GeoJSON, a GTFS feed, or CSV with the columns name, lat and lon, or name and wkt");
   }
 
   private static String column(String name) {
@@ -209,7 +231,8 @@ final class PlaceTable {
 
   private static boolean isHeader(List<String> fields) {
     List<String> names = fields.stream().map(PlaceTable::column).toList();
-    return names.stream().anyMatch(LATITUDES::contains)
-        && names.stream().anyMatch(LONGITUDES::contains);
+    return (names.stream().anyMatch(LATITUDES::contains)
+            && names.stream().anyMatch(LONGITUDES::contains))
+        || (names.size() > 1 && names.stream().anyMatch(OUTLINES::contains));
   }
 }

@@ -9,9 +9,11 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import picocli.CommandLine;
 import throng.model.Bounds;
+import throng.model.Wgs84;
 
 class ExclusionFileTest {
   @TempDir private Path folder;
@@ -61,6 +63,24 @@ class ExclusionFileTest {
 
     assertThat(read(point.replace("'name'", "'radius':1.5,'units':'kms','name'")))
         .isEqualTo(read(point.replace("'name'", "'radius':1500,'name'")));
+  }
+
+  @Test
+  void fiftyMetresAroundAnOutlineAreExcludedToo() throws IOException {
+    Geometry ground =
+        read(feature(
+                "{'type':'Polygon','coordinates':[[[10.1,45.1],[10.101,45.1],[10.1,45.101],[10.1,45.1]]]}"))
+            .get("Clinic");
+    for (int degrees = 0; degrees < 360; degrees += 5) {
+      double east = Math.sin(Math.toRadians(degrees)) / Wgs84.metresPerDegreeOfLongitude(45.1);
+      double north = Math.cos(Math.toRadians(degrees)) / Wgs84.metresPerDegreeOfLatitude(45.1);
+      assertThat(holds(ground, 10.1 + 50 * east, 45.1 + 50 * north)).isTrue();
+      assertThat(holds(ground, 10.1 + 170 * east, 45.1 + 170 * north)).isFalse();
+    }
+  }
+
+  private static boolean holds(Geometry ground, double lon, double lat) {
+    return ground.covers(ground.getFactory().createPoint(new Coordinate(lon, lat)));
   }
 
   private static String point(String position) {

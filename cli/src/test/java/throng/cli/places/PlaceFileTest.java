@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -20,10 +21,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.io.ByteOrderValues;
 import org.locationtech.jts.io.ParseException;
+import org.locationtech.jts.io.WKBWriter;
 import org.locationtech.jts.io.WKTReader;
 import picocli.CommandLine;
 import throng.cluster.folder.PlaceDefinition;
+import throng.index.area.GeoJson;
 import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.model.Parameters;
@@ -332,6 +336,30 @@ class PlaceFileTest {
     var places = read(Files.writeString(folder.resolve("places"), text), options);
     places.forEach((id, place) -> known.add(place.toPlace(known.size() + 1, id, 0)));
     return places;
+  }
+
+  @Test
+  void anOutlineInATableIsThePlace() throws Exception {
+    String wkt =
+        "POLYGON ((9.995 44.996, 10.005 44.996, 10.005 45.004, 9.995 45.004, 9.995 44.996))";
+    String json = GeoJson.write(shape(wkt)).toString().replace("\"", "\"\"");
+    String wkb = WKBWriter.toHex(new WKBWriter(2, ByteOrderValues.LITTLE_ENDIAN).write(shape(wkt)));
+    Path file = folder.resolve("park.csv");
+    for (String cell : List.of(wkt, "SRID=4326;" + wkt.toLowerCase(Locale.ROOT), json, wkb)) {
+      for (String table : List.of("name,lat,lon,any\nPark,45,10,", "name,WKT\nPark,")) {
+        Files.writeString(file, table + '"' + cell + "\"\n");
+        assertThat(shape(read(file).get("park").shape()).equalsTopo(shape(wkt))).isTrue();
+      }
+    }
+    for (String cell :
+        List.of(wkt.substring(0, 40), "SRID=3857;" + wkt, "LINESTRING (1 2, 3 4)", "<Polygon>")) {
+      Files.writeString(file, "name,lat,lon,any\nPark,45,10,\"" + cell + "\"\n");
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> read(file))
+          .withMessageContaining("line 2: any holds an outline, but");
+    }
+    Files.writeString(file, "name,lat,lon,geom\nPoint (North) 2,45,10,POINT (10 45)\n");
+    assertThat(squareMetres(read(file).values().iterator().next())).isBetween(19_000.0, 21_000.0);
   }
 
   private Map<String, PlaceDefinition> read(Path file, String... options) throws IOException {

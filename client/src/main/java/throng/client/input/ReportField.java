@@ -46,12 +46,12 @@ public enum ReportField {
           Pattern.compile("heading|course|bearing|azimuth|\\b(direction|dir|hdg|angle)\\b|^track$"),
           ACCURACY,
           Pattern.compile(
-              "accura|uncertain|precision|acc\\b|\\b(eph|e?hpe|hpa|cep\\d*|radius\\w*|err|error)\\b"));
+              "accura|uncertain|precision|acc\\b|\\b(eph|e?hpe|hpa|cep\\d*|radius\\w*|range|err|error)\\b"));
 
   /** Words that make a name such as {@code speed_accuracy} one of another quantity's accuracy. */
   private static final Pattern NOT_OF_POSITION =
       Pattern.compile(
-          "\\b(vert|alt|elevation|speed|vel|head|course|bearing|time|clock|[vstz]\\b)\\w* ?(acc|unc|prec|err)"
+          "\\b(vert|alt|elevation|speed|vel|head|course|bearing|time|clock|date|age|[vstz]\\b)\\w* ?(acc|unc|prec|err|range)"
               + "|\\b[vst]acc\\b|(acc|err)\\w* (vertical|[xyz]|code|message|msg|text|flag|count)\\b");
 
   /** The last word of a unit that is not read, as in {@code cm/s} or {@code ft per min}. */
@@ -111,7 +111,8 @@ public enum ReportField {
     return exact >= 0 ? exact : loose >= 0 ? names.size() + loose : 2 * names.size();
   }
 
-  boolean isSuggestedBy(List<String> words) {
+  /** Whether a name may be this field's, in a form that is not known. */
+  public boolean isSuggestedBy(List<String> words) {
     Pattern hint = HINTS.get(this);
     String name = String.join(" ", words);
     return hint != null
@@ -162,7 +163,7 @@ public enum ReportField {
   }
 
   /** The size of the unit in which a name ends, in metres, metres a second or degrees. */
-  Optional<Double> unit(List<String> words) {
+  public Optional<Double> unit(List<String> words) {
     return IntStream.range(0, words.size())
         .mapToObj(first -> unitFrom(words, first))
         .flatMap(Optional::stream)

@@ -56,6 +56,10 @@ public final class ReportLayout {
     for (ReportField field : open) {
       place(field, unusedWhere(i -> field.isNamed(words.get(i))), choices);
     }
+    if (open.contains(ReportField.ACCURACY) && !has(ReportField.ACCURACY)) {
+      place(
+          ReportField.ACCURACY, unusedWhere(i -> isAccuracyOfLat(names.get(i), choices)), choices);
+    }
     List<Integer> hemispheres = unusedWhere(i -> ReportField.isHemisphere(words.get(i)));
     if (!hemispheres.isEmpty()) {
       String cause =
@@ -87,6 +91,15 @@ public final class ReportLayout {
         || ReportField.isHemisphere(words)
         || Arrays.stream(ReportField.values())
             .anyMatch(f -> f.isNamed(words) || f.isUnitColumn(words) || f.isSuggestedBy(words));
+  }
+
+  /** As {@code coords.accuracy} is, if the latitude is {@code coords.latitude}. */
+  private static boolean isAccuracyOfLat(String name, Choices choices) {
+    String lat = choices.names.getOrDefault(ReportField.LAT, "");
+    int own = lat.lastIndexOf('.') + 1;
+    return own > 0
+        && name.regionMatches(true, 0, lat, 0, own)
+        && ReportField.ACCURACY.isNamed(ReportField.words(name.substring(own)));
   }
 
   private void choose(ReportField field, String name, Choices choices) {

@@ -131,7 +131,12 @@ final class AvroDecoder implements Decoder {
           Maps.toMap(
               Decoder.chosenIndexes(path, choices),
               index -> compile(schema.getElementType(), path + "." + index, wanted));
-      return () -> readItems(schema, items, 0);
+      String several = Decoder.ofSeveralItems(path, choices);
+      return () -> {
+        if (readItems(schema, items, 0) > 1 && several != null) {
+          values.fail(several);
+        }
+      };
     }
     Slot slot = mapping.slot(path, values);
     return slot == null ? () -> skip(schema, 0) : value(schema, slot);
@@ -217,8 +222,8 @@ final class AvroDecoder implements Decoder {
     }
   }
 
-  /** Skips all but the wanted ones, which are by their indexes. */
-  private void readItems(Schema schema, Map<Integer, Step> wanted, int depth) throws IOException {
+  /** Skips all but the wanted ones, which are by their indexes. Returns how many there are. */
+  private int readItems(Schema schema, Map<Integer, Step> wanted, int depth) throws IOException {
     boolean map = schema.getType() == Schema.Type.MAP;
     int index = 0;
     for (long items = in.readLong(); items != 0; items = in.readLong()) {
@@ -238,5 +243,6 @@ final class AvroDecoder implements Decoder {
         }
       }
     }
+    return index;
   }
 }

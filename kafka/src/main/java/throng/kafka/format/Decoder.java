@@ -1,8 +1,13 @@
 package throng.kafka.format;
 
+import com.google.common.base.Ascii;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import throng.client.input.ReportField;
+import throng.client.input.ReportLayout;
 import throng.client.input.ReportLayout.Choices;
 
 /** Reads one format into the {@link Values} that it was made with. Only one thread may use it. */
@@ -25,5 +30,21 @@ interface Decoder {
         .map(name -> Integer.valueOf(name.group(1)))
         .distinct()
         .toList();
+  }
+
+  /**
+   * What is wrong with a record whose array has other items than the one that is read. Null unless
+   * that one holds the phone or a coordinate, so that the others are further reports.
+   */
+  static @Nullable String ofSeveralItems(String path, Choices choices) {
+    String inside = Ascii.toLowerCase(path) + ".";
+    boolean holdsReports =
+        chosenIndexes(path, choices).size() == 1
+            && Stream.of(ReportField.PHONE, ReportField.LAT, ReportField.LON)
+                .map(field -> Ascii.toLowerCase(choices.names().getOrDefault(field, "")))
+                .anyMatch(name -> name.startsWith(inside));
+    return holdsReports
+        ? ReportLayout.quoted(path) + " has several items; a record holds one report"
+        : null;
   }
 }

@@ -44,6 +44,10 @@ final class JsonDecoder implements Decoder {
 
   private final Map<Long, Mapping> shapes = new HashMap<>();
   private Member root = new Member("", true);
+
+  /** Stands for every object that holds no field. */
+  private final Member unread = new Member("", false);
+
   private int known;
   private long shape;
 
@@ -52,6 +56,7 @@ final class JsonDecoder implements Decoder {
 
   private final Map<ReportField, String> flaws = new EnumMap<>(ReportField.class);
   private final List<Qualifier> qualifiers = new ArrayList<>();
+  private @Nullable AccuracyLookAlike coarse;
 
   /** A name that some record has had. */
   private static final class Member {
@@ -71,6 +76,10 @@ final class JsonDecoder implements Decoder {
     @Nullable ReportField field;
     int precedence;
     @Nullable Qualifier qualifier;
+    @Nullable AccuracyLookAlike lookAlike;
+
+    /** If it is an array: what is wrong with a second item. */
+    @Nullable String ofSeveralItems;
 
     Member(String path, boolean entered) {
       this.path = path;
@@ -88,6 +97,7 @@ final class JsonDecoder implements Decoder {
   public void decode(byte[] bytes, int from) {
     if (known > MAX_NAMES || mattering.size() > Long.SIZE / 2 || shapes.size() > MAX_SHAPES) {
       root = new Member("", true);
+      unread.members.clear();
       known = 0;
       mattering.clear();
       shapes.clear();
@@ -96,6 +106,7 @@ final class JsonDecoder implements Decoder {
     holders.clear();
     flaws.clear();
     qualifiers.clear();
+    coarse = null;
     try (JsonParser json = JSON.createParser(bytes, from, bytes.length - from)) {
       if (json.nextToken() != JsonToken.START_OBJECT) {
         values.fail("it is not a JSON object; a record holds one report");
@@ -113,6 +124,9 @@ final class JsonDecoder implements Decoder {
     flaws.values().forEach(values::fail);
     values.finish(shapes.computeIfAbsent(shape, this::map));
     qualifiers.forEach(each -> each.check(values, choices));
+    if (coarse != null && values.problem() == null && values.text(ReportField.ACCURACY).isBlank()) {
+      values.fail(coarse.problem());
+    }
   }
 
   private void readObject(JsonParser json, Member parent) throws IOException {
@@ -128,7 +142,12 @@ final class JsonDecoder implements Decoder {
       readObject(json, member);
     } else if (member.entered && token == JsonToken.START_ARRAY) {
       for (int index = 0; json.nextToken() != JsonToken.END_ARRAY; index++) {
-        read(json, member(member, Integer.toString(index)));
+        if (index > 0 && member.ofSeveralItems != null) {
+          values.fail(member.ofSeveralItems);
+          json.skipChildren();
+        } else {
+          read(json, member(member, Integer.toString(index)));
+        }
       }
     } else {
       if (member.field != null) {
@@ -138,8 +157,27 @@ final class JsonDecoder implements Decoder {
         qualifiers.add(member.qualifier);
       } else {
         shape |= member.bit;
+        seekAccuracy(json, member);
       }
       json.skipChildren();
+    }
+  }
+
+  /** Reads through a value that holds no field, at any depth. */
+  private void seekAccuracy(JsonParser json, Member member) throws IOException {
+    check(json, member.lookAlike);
+    for (int open = json.currentToken().isStructStart() ? 1 : 0; open > 0; ) {
+      JsonToken token = json.nextToken();
+      open += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+      if (token.isScalarValue() && json.currentName() != null) {
+        check(json, member(unread, json.currentName()).lookAlike);
+      }
+    }
+  }
+
+  private void check(JsonParser json, @Nullable AccuracyLookAlike lookAlike) throws IOException {
+    if (lookAlike != null && lookAlike.isCoarse(json.getValueAsDouble())) {
+      coarse = lookAlike;
     }
   }
 
@@ -173,7 +211,8 @@ final class JsonDecoder implements Decoder {
   private Member member(Member parent, String name) {
     Member member = parent.members.get(name);
     if (member == null) {
-      member = newMember(Mapping.path(parent.path, name));
+      member = parent.entered ? newMember(Mapping.path(parent.path, name)) : new Member("", false);
+      member.lookAlike = AccuracyLookAlike.named(name, choices);
       parent.members.put(name, member);
       known++;
     }
@@ -185,6 +224,7 @@ final class JsonDecoder implements Decoder {
         choices.names().values().stream()
             .anyMatch(chosen -> chosen.regionMatches(true, 0, path + ".", 0, path.length() + 1));
     Member member = new Member(path, entered);
+    member.ofSeveralItems = entered ? Decoder.ofSeveralItems(path, choices) : null;
     if (!ReportLayout.matters(path, choices)) {
       return member;
     }

@@ -15,7 +15,8 @@ import throng.kafka.format.Values.Slot;
 /**
  * Which of a record's names holds each field. A nested name is its path, such as {@code fix.lat}.
  * The rules are a CSV header's, except that a name which only resembles a field is ignored: a
- * producer that adds one must not stop a running feed.
+ * producer that adds one must not stop a running feed. One that resembles the accuracy is refused
+ * in a schema, and in a record it is an {@link AccuracyLookAlike}.
  */
 final class Mapping {
   final ReportLayout layout;
@@ -40,7 +41,11 @@ final class Mapping {
       for (String name : hidden) {
         cause = cause.replace(ReportLayout.quoted(name), "a member");
       }
-      (layout.has(doubt.field()) && !settled ? problems : cautions)
+      boolean unread =
+          !fromRecord
+              && doubt.field() == ReportField.ACCURACY
+              && !choices.names().containsKey(doubt.field());
+      ((layout.has(doubt.field()) && !settled) || unread ? problems : cautions)
           .add(ColumnAdvice.doubt(new ReportLayout.Doubt(doubt.field(), cause, doubt.choosable())));
     }
     if (!layout.missing().isEmpty()) {

@@ -76,6 +76,7 @@ final class ProtobufDecoder implements Decoder {
     final Map<Integer, Reader> wanted = new HashMap<>();
     int wireType;
     int next;
+    Runnable onSeveral = () -> {};
 
     void read(CodedInputStream in, int tag) throws IOException {
       int given = WireFormat.getTagWireType(tag);
@@ -94,6 +95,9 @@ final class ProtobufDecoder implements Decoder {
 
     private void readOne(CodedInputStream in, int tag) throws IOException {
       Reader reader = wanted.get(next++);
+      if (next > 1) {
+        onSeveral.run();
+      }
       if (reader == null) {
         in.skipField(tag);
       } else {
@@ -190,6 +194,10 @@ final class ProtobufDecoder implements Decoder {
             Items items = repeated.computeIfAbsent(field.getTag(), tag -> new Items());
             items.wanted.put(index, item);
             items.wireType = item.wireType;
+            String several = Decoder.ofSeveralItems(path, choices);
+            if (several != null) {
+              items.onSeveral = () -> values.fail(several);
+            }
           }
         }
         continue;

@@ -1,7 +1,9 @@
 package throng.kafka.format;
 
-import com.google.common.primitives.Ints;
+import com.google.common.primitives.Bytes;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.HashMap;
@@ -9,20 +11,33 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.zip.InflaterInputStream;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
+import throng.client.input.ReportLayout;
 import throng.client.input.ReportLayout.Choices;
 import throng.client.input.RowParser;
 
 /** Makes reports of records' values, by the rules for any row. Only one thread may use it. */
 public final class RecordParser {
-  /** A schema registry's prefix is a zero, and the schema's id in four bytes. */
-  private static final int PREFIX_BYTES = 5;
+  /** Confluent's prefix is a zero, and the schema's id in four bytes. Apicurio 2's has eight. */
+  private static final int PREFIX_BYTES = 1 + Integer.BYTES;
+
+  private static final int LONG_PREFIX_BYTES = 1 + Long.BYTES;
+
+  /** AWS Glue's is a 3, then a 0 or for zlib a 5, and the UUID of the schema's version. */
+  private static final int GLUE_BYTES = 2 + SchemaHeaders.UUID_BYTES;
+
+  private static final byte GLUE = 3;
+  private static final byte ZLIB = 5;
+  private static final int MAX_INFLATED_BYTES = 1 << 20;
 
   private final Format format;
   private final RowParser rules;
   private final Values values = new Values();
+  private final SchemaHeaders schemaHeaders = new SchemaHeaders();
   private final Decoder usual;
-  private final Map<Integer, Decoder> byId = new HashMap<>();
+  private final Map<String, Decoder> byId = new HashMap<>();
 
   /**
    * Reads the schemas, or throws an {@link IllegalArgumentException} that says what is wrong.
@@ -34,7 +49,7 @@ public final class RecordParser {
     this.format = format;
     rules = new RowParser(zone);
     usual = decoder(format.schema(), choices, notes);
-    for (Map.Entry<Integer, Path> schema : format.schemas().entrySet()) {
+    for (Map.Entry<String, Path> schema : format.schemas().entrySet()) {
       byId.put(schema.getKey(), decoder(schema.getValue(), choices, notes));
     }
   }
@@ -56,36 +71,106 @@ public final class RecordParser {
 
   /** Takes the phone's id from {@code phoneId}. An invalid row's line is the offset. */
   public RowParser.Parsed parse(
-      long offset, byte @Nullable [] value, ToLongFunction<String> phoneId) {
+      long offset,
+      byte @Nullable [] value,
+      Iterable<Header> headers,
+      ToLongFunction<String> phoneId) {
     values.start(offset);
     if (value == null || value.length == 0) {
       values.fail("it has no value");
     } else {
-      decode(offset, value);
+      decode(offset, value, format.kind().needsSchema() ? schemaHeaders.find(headers) : null);
     }
     return rules.parse(values, phoneId);
   }
 
-  private void decode(long offset, byte[] value) {
-    boolean possible = value.length >= PREFIX_BYTES && value[0] == 0;
+  private void decode(long offset, byte[] value, SchemaHeaders.@Nullable Found header) {
+    boolean glue = value.length > GLUE_BYTES && value[0] == GLUE && isCodec(value[1]);
+    boolean possible = glue || (value.length >= PREFIX_BYTES && value[0] == 0);
     Boolean stated = format.prefixed();
-    if (!Objects.requireNonNullElse(stated, possible)) {
-      usual.decode(value, 0);
+    if ((header != null && header.indexes() != null)
+        || !Objects.requireNonNullElse(stated, possible)) {
+      readBare(value, header);
     } else if (!possible) {
       values.fail("it has no registry's prefix");
     } else {
-      readPrefixed(value);
+      if (glue) {
+        readGlue(value);
+      } else {
+        readPrefixed(value);
+      }
       String problem = values.problem();
       if (problem != null && stated == null && format.kind() == Format.Kind.AVRO) {
-        // Bare Avro may start with a zero too. A reading counts only if it uses every byte.
+        // Bare Avro may start so too. A reading counts only if it uses every byte.
         values.start(offset);
-        usual.decode(value, 0);
+        readBare(value, header);
         if (values.problem() != null) {
           values.fail(
-              format.schema() == null
+              format.schema() == null && header == null
                   ? problem
                   : problem + ". Read with no prefix, " + values.problem());
         }
+      }
+    }
+  }
+
+  private static boolean isCodec(byte value) {
+    return value == 0 || value == ZLIB;
+  }
+
+  private void readBare(byte[] value, SchemaHeaders.@Nullable Found header) {
+    if (header == null) {
+      usual.decode(value, 0);
+      if (values.problem() != null
+          && value[0] == (byte) 0xc3
+          && value.length > 1
+          && value[1] == 1) {
+        values.fail("it has the marker of Avro's single-object encoding, which is not read");
+      }
+      return;
+    }
+    Decoder named = named(header.id());
+    if (named == null) {
+      failUnlisted(header.id(), "the id in its header " + ReportLayout.quoted(header.header()));
+    } else if (header.indexes() == null || format.kind() == Format.Kind.AVRO) {
+      named.decode(value, 0);
+    } else {
+      named.decode(Bytes.concat(new byte[1], header.indexes(), value), 1);
+    }
+  }
+
+  private void readPrefixed(byte[] value) {
+    String id = SchemaHeaders.number(value, 1, Integer.BYTES);
+    boolean isLong = id.equals("0") && !byId.containsKey(id) && value.length > LONG_PREFIX_BYTES;
+    id = isLong ? SchemaHeaders.number(value, 1, Long.BYTES) : id;
+    Decoder named = named(id);
+    if (named == null) {
+      failUnlisted(id, "its registry id");
+    } else {
+      named.decode(value, isLong ? LONG_PREFIX_BYTES : PREFIX_BYTES);
+    }
+  }
+
+  private void readGlue(byte[] value) {
+    String id = SchemaHeaders.uuid(value, 2);
+    Decoder named = named(id);
+    if (format.kind() == Format.Kind.PROTOBUF) {
+      values.fail("it has AWS Glue's prefix, which is read only before Avro and JSON");
+    } else if (named == null) {
+      failUnlisted(id, "the id in its AWS Glue prefix");
+    } else if (value[1] != ZLIB) {
+      named.decode(value, GLUE_BYTES);
+    } else {
+      try (InputStream in =
+          new InflaterInputStream(new ByteArrayInputStream(value, GLUE_BYTES, value.length))) {
+        byte[] inflated = in.readNBytes(MAX_INFLATED_BYTES);
+        if (in.read() < 0) {
+          named.decode(inflated, 0);
+        } else {
+          values.fail("it is over 1 MiB once AWS Glue's compression is undone");
+        }
+      } catch (IOException e) {
+        values.fail("its AWS Glue prefix says that it is compressed with zlib, and it is not");
       }
     }
   }
@@ -94,17 +179,11 @@ public final class RecordParser {
    * Avro's fields have no tags, so any other version of a schema may misread them. Those of
    * Protocol Buffers keep their numbers, so a lone {@code schema} reads every version of itself.
    */
-  private void readPrefixed(byte[] value) {
-    Decoder named =
-        byId.isEmpty() && format.kind() != Format.Kind.AVRO ? usual : byId.get(id(value));
-    if (named == null) {
-      values.fail("the property 'schema." + id(value) + "' is not set, for its registry id");
-    } else {
-      named.decode(value, PREFIX_BYTES);
-    }
+  private @Nullable Decoder named(String id) {
+    return byId.isEmpty() && format.kind() != Format.Kind.AVRO ? usual : byId.get(id);
   }
 
-  private static int id(byte[] value) {
-    return Ints.fromBytes(value[1], value[2], value[3], value[4]);
+  private void failUnlisted(String id, String whose) {
+    values.fail("the property 'schema." + id + "' is not set, for " + whose);
   }
 }

@@ -16,15 +16,19 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.zip.DeflaterOutputStream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.io.EncoderFactory;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -189,7 +193,7 @@ class RecordParserTest {
   @Test
   void eachRegistryIdMayHaveItsOwnSchema() throws IOException {
     String next = AVRO.replace("\"double\"", "\"int\"");
-    Map<Integer, Path> schemas = Map.of(7, file("7.avsc", AVRO), 8, file("8.avsc", next));
+    Map<String, Path> schemas = Map.of("7", file("7.avsc", AVRO), "8", file("8.avsc", next));
     RecordParser parser = parser(new Format(Kind.AVRO, null, schemas, null, null, null), NESTED);
     byte[] value = avro(next, AVRO_RECORD);
 
@@ -204,7 +208,7 @@ class RecordParserTest {
   @ValueSource(booleans = {true, false})
   void anAvroIdThatIsNotListedIsNeverReadByTheBareSchema(boolean othersListed) throws IOException {
     Path schema = file("7.avsc", AVRO);
-    Map<Integer, Path> listed = othersListed ? Map.of(7, schema) : Map.of();
+    Map<String, Path> listed = othersListed ? Map.of("7", schema) : Map.of();
     RecordParser parser = parser(new Format(Kind.AVRO, schema, listed, null, null, null), NESTED);
 
     assertThat(read(parser, Bytes.concat(new byte[] {0, 0, 0, 0, 9}, avro(AVRO, AVRO_RECORD))))
@@ -217,7 +221,7 @@ class RecordParserTest {
     parser(Kind.PROTOBUF, PROTO, NESTED);
     Path schema = folder.resolve("event.proto");
     RecordParser parser =
-        parser(new Format(Kind.PROTOBUF, schema, Map.of(8, schema), null, null, null), NESTED);
+        parser(new Format(Kind.PROTOBUF, schema, Map.of("8", schema), null, null, null), NESTED);
 
     assertThat(read(parser, Bytes.concat(PREFIX, protobuf(Map.of()))))
         .asString()
@@ -338,13 +342,147 @@ class RecordParserTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "__value_schema_id, 0000000008, 8",
+    "__value_schema_id, 01000102030405060708090a0b0c0d0e0f, 00010203-0405-0607-0809-0a0b0c0d0e0f",
+    "apicurio.value.globalId, 0000000000000108, 264",
+    "value.schema.version.id, 0300000008, 12884901896",
+    "Schema-Version, 5632, v2",
+    "content-type, 6176726f2f62696e6172792b3861, avro_binary_8a"
+  })
+  void anIdInAHeaderPicksTheSchema(String name, String hex, String id) throws IOException {
+    String next = AVRO.replace("\"double\"", "\"int\"");
+    Path first = file("7.avsc", AVRO);
+    Header header = new RecordHeader(name, HexFormat.of().parseHex(hex));
+    Header other = new RecordHeader("__key_schema_id", PREFIX);
+    Map<String, Path> both = Map.of(id, file("8.avsc", next));
+    RecordParser lacking = parser(new Format(Kind.AVRO, first, Map.of(), null, null, null), NESTED);
+    RecordParser parser = parser(new Format(Kind.AVRO, first, both, null, null, null), NESTED);
+
+    assertThat(read(parser, avro(next, AVRO_RECORD), header, other)).isEqualTo(MOVING);
+    assertThat(read(lacking, avro(AVRO, AVRO_RECORD), other)).isEqualTo(MOVING);
+    assertThat(read(lacking, avro(AVRO, AVRO_RECORD), header))
+        .asString()
+        .contains("'schema." + id + "'", name);
+  }
+
+  @Test
+  void aHeaderAlsoNamesTheMessage() throws IOException {
+    RecordParser parser = parser(Kind.PROTOBUF, PROTO, NESTED);
+    byte[] value = protobuf(Map.of("speed", 10f, "heading", 90));
+    String name = "__value_schema_id";
+
+    assertThat(read(parser, value, new RecordHeader(name, Bytes.concat(PREFIX, new byte[] {0}))))
+        .isEqualTo(MOVING);
+    assertThat(read(parser, value, new RecordHeader(name, Bytes.concat(PREFIX, new byte[] {2, 2}))))
+        .asString()
+        .contains("names another message");
+  }
+
+  @Test
+  void otherRegistriesPrefixesAreReadOrNamed() throws IOException {
+    String id = "01010101-0101-0101-0101-010101010101";
+    byte[] uuid = HexFormat.of().parseHex(id.replace("-", ""));
+    byte[] value = avro(AVRO, AVRO_RECORD);
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (DeflaterOutputStream out = new DeflaterOutputStream(packed)) {
+      out.write(value);
+    }
+    byte[] glued = Bytes.concat(new byte[] {3, 0}, uuid, value);
+    RecordParser lacking = parser(Kind.AVRO, AVRO, NESTED);
+    Map<String, Path> listed = Map.of(id, file("7.avsc", AVRO));
+    RecordParser parser = parser(new Format(Kind.AVRO, null, listed, null, null, null), NESTED);
+
+    assertThat(read(parser, glued)).isEqualTo(MOVING);
+    assertThat(read(parser, Bytes.concat(new byte[] {3, 5}, uuid, packed.toByteArray())))
+        .isEqualTo(MOVING);
+    assertThat(read(lacking, glued)).asString().contains("'schema." + id + "'", "AWS Glue");
+    assertThat(read(lacking, Bytes.concat(new byte[4], PREFIX, value))).isEqualTo(MOVING);
+    assertThat(read(lacking, Bytes.concat(new byte[] {(byte) 0xc3, 1}, new byte[8], value)))
+        .asString()
+        .contains("single-object");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      lat=a.0.lat lon=a.0.lon | 'phone':15550100,'a':[{'lat':45.5,'lon':10.25}%s] | ,{'lat':1,'lon':1}
+      lat=a.0.1 lon=a.0.0 | 'phone':15550100,'a':[[10.25,45.5,7]%s] | ,[1,1]
+      phone=a.0 | 'lat':45.5,'lon':10.25,'a':[15550100%s] | ,15550101
+      """)
+  void aBatchInJsonIsRefusedByName(String columns, String members, String more) throws IOException {
+    RecordParser parser = parser(Kind.JSON, null, columns);
+    String record = "{'time':" + TIME + "," + members + "}";
+
+    assertThat(read(parser, json(record.formatted(more))))
+        .asString()
+        .contains("'a' has several items");
+    assertThat(read(parser, json(record.formatted("")))).isEqualTo(BARE);
+  }
+
+  @Test
+  void soIsOneInAvroOrProtocolBuffers() throws IOException {
+    String schema =
+        AVRO.replace(
+            "\"tags\", \"type\": {\"type\": \"map\", \"values\"",
+            "\"tags\", \"type\": {\"type\": \"array\", \"items\"");
+    RecordParser avro = parser(Kind.AVRO, schema, NESTED + " phone=tags.0.0");
+    String record = AVRO_RECORD.replace("{'a':[1,2]}", "[[15550100]%s]");
+
+    assertThat(read(avro, avro(schema, record.formatted("")))).isEqualTo(MOVING);
+    assertThat(read(avro, avro(schema, record.formatted(",[2]"))))
+        .asString()
+        .contains("'tags' has several items");
+    assertThat(read(parser(Kind.PROTOBUF, PROTO, NESTED + " phone=cells.0"), protobuf(Map.of())))
+        .asString()
+        .contains("'cells' has several items");
+  }
+
+  @Test
+  void theAccuracyBesideANestedLatitudeIsRead() throws IOException {
+    String record =
+        "{'phone':15550100,'time':%d,'fix':{'lat':45.5,'lon':10.25,'accuracy_km':2.5}}"
+            .formatted(TIME);
+
+    assertThat(read(parser(Kind.JSON, null, NESTED), json(record)))
+        .isEqualTo(new Report("15550100", TIME, 45.5, 10.25, NONE, NONE, 2500));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'range':2500",
+        "'radius_km':'2.5'",
+        "'cell':{'15550100':[{'uncertainty':900}]}",
+        "'gps':{'accuracy':101}"
+      })
+  void aCoarseAccuracyThatIsNotReadIsRefusedByName(String member) throws IOException {
+    byte[] value = json("{" + member + "," + PLAIN + "}");
+    RecordParser parser = parser(Kind.JSON, null, "");
+
+    assertThat(read(parser, value))
+        .asString()
+        .contains("' may be the accuracy")
+        .doesNotContain("1555");
+    assertThat(read(parser, json("{" + member + ",'accuracy':5," + PLAIN + "}")))
+        .isInstanceOf(Report.class);
+    assertThat(read(parser(Kind.JSON, null, "accuracy="), value)).isEqualTo(BARE);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> parser(Kind.AVRO, AVRO.replace("note", "range"), NESTED))
+        .withMessageContaining("'range' may be the accuracy");
+  }
+
   private RecordParser parser(Kind kind, String schema, String columns) throws IOException {
     file(
         "geo/fix.proto",
         "syntax = \"proto3\"; package geo; message Fix { double lat = 1; double lon = 2; }");
     Path file = schema == null ? null : file("event.proto", schema);
     return parser(
-        new Format(kind, file, kind == Kind.AVRO ? Map.of(7, file) : Map.of(), null, null, null),
+        new Format(kind, file, kind == Kind.AVRO ? Map.of("7", file) : Map.of(), null, null, null),
         columns);
   }
 
@@ -364,9 +502,13 @@ class RecordParserTest {
   }
 
   /** The report, or why there is none. */
-  private static Object read(RecordParser parser, byte[] value) {
+  private static Object read(RecordParser parser, byte[] value, Header... headers) {
     RowParser.Parsed row =
-        parser.parse(0, value, name -> PhoneNames.problem(name).isPresent() ? Feed.NO_PHONE : 1);
+        parser.parse(
+            0,
+            value,
+            List.of(headers),
+            name -> PhoneNames.problem(name).isPresent() ? Feed.NO_PHONE : 1);
     return row instanceof RowParser.Valid valid
         ? valid.report()
         : ((RowParser.Invalid) row).cause();

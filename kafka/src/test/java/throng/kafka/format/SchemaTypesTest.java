@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.apache.avro.Conversions;
 import org.apache.avro.io.BinaryEncoder;
@@ -107,7 +108,7 @@ class SchemaTypesTest {
     assertReads(Kind.PROTOBUF, schema, nested);
     RecordParser parser = parser(Kind.PROTOBUF, schema, nested);
     for (int length = 1; length < value.size(); length++) {
-      assertThat(parser.parse(0, Arrays.copyOf(value.toByteArray(), length), name -> 1))
+      assertThat(parser.parse(0, Arrays.copyOf(value.toByteArray(), length), List.of(), name -> 1))
           .isInstanceOf(RowParser.Invalid.class);
     }
   }
@@ -131,7 +132,9 @@ class SchemaTypesTest {
     out.writeFloat(4, 2);
     out.flush();
 
-    assertThat(parser(Kind.PROTOBUF, schema, INDEXED).parse(0, value.toByteArray(), name -> 1))
+    assertThat(
+            parser(Kind.PROTOBUF, schema, INDEXED)
+                .parse(0, value.toByteArray(), List.of(), name -> 1))
         .isEqualTo(
             new RowParser.Valid(new Report("p1", REPORT.timeMillis(), 45.5, 10.25, 2, heading), 1));
   }
@@ -224,7 +227,7 @@ class SchemaTypesTest {
   }
 
   private void assertReads(Kind kind, String schema, Choices choices) throws IOException {
-    assertThat(parser(kind, schema, choices).parse(0, value.toByteArray(), name -> 1))
+    assertThat(parser(kind, schema, choices).parse(0, value.toByteArray(), List.of(), name -> 1))
         .isEqualTo(new RowParser.Valid(REPORT, 1));
   }
 }

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -168,8 +169,7 @@ public final class NodeServer implements AutoCloseable {
   private void open(Factory factory) throws IOException {
     try {
       confirmParameters();
-      InetAddress host =
-          InetAddress.getByName(settings.listen().isEmpty() ? self.host() : settings.listen());
+      InetAddress host = ListenAddress.of(settings, self, InetAddress::getByName);
       HttpServer http =
           new HttpServer(
               routes,
@@ -325,9 +325,15 @@ public final class NodeServer implements AutoCloseable {
   }
 
   private static FileChannel lock(Path data) throws IOException {
-    DurableFiles.createFolders(data);
-    FileChannel file =
-        FileChannel.open(data.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    FileChannel file;
+    try {
+      DurableFiles.createFolders(data);
+      file =
+          FileChannel.open(data.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    } catch (FileSystemException e) {
+      // No mistake of the user's, for which a service manager would give the node up.
+      throw new IOException("can't write to " + data + "; is its disk mounted? (" + e + ")", e);
+    }
     try {
       if (file.tryLock() != null) {
         return file;

@@ -95,6 +95,14 @@ public final class Credentials {
     return identity.name();
   }
 
+  /** Eight hexadecimal digits that all of a cluster's folders share, until its keys are rotated. */
+  public String authorityId() {
+    return Hashing.sha256()
+        .hashBytes(authority.getPublicKey().getEncoded())
+        .toString()
+        .substring(0, 8);
+  }
+
   public Role role() {
     return identity.role();
   }
