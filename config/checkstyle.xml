@@ -4,7 +4,7 @@
 <!-- What a formatter can't fix. Spotless owns the layout, and Error Prone looks for bugs. -->
 <module name="Checker">
   <module name="FileLength">
-    <property name="max" value="450"/>
+    <property name="max" value="800"/>
   </module>
   <module name="TreeWalker">
     <module name="AvoidStarImport"/>

@@ -41,6 +41,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Named sources, and when one is complete](named-sources.md)
 - [What a feed declares, and how](declarations.md)
 - [Reading a Kafka topic](reading-kafka.md)
+- [No part of an input is passed over](nothing-passed-over.md)
 - [Checking `complete` from the clients' record](checking-complete.md)
 - [An independent test of named sources](checking-sources.md)
 - [The last runs of named sources](running-the-sources-checks.md)

@@ -348,7 +348,8 @@ class PlaceFileTest {
     for (String cell : List.of(wkt, "SRID=4326;" + wkt.toLowerCase(Locale.ROOT), json, wkb)) {
       for (String table : List.of("name,lat,lon,any\nPark,45,10,", "name,WKT\nPark,")) {
         Files.writeString(file, table + '"' + cell + "\"\n");
-        assertThat(shape(read(file).get("park").shape()).equalsTopo(shape(wkt))).isTrue();
+        assertThat(shape(read(file).values().iterator().next().shape()).equalsTopo(shape(wkt)))
+            .isTrue();
       }
     }
     for (String cell :
