@@ -16,7 +16,9 @@ retention: 92d
 clock: wall
 time-zone: UTC
 
-# If phones are named by their numbers, the country of those. Default: none.
+# How reports name phones: number, imsi, imei, uuid or text. Opt-out lists need it.
+# A number needs its country, and a text may have an id-pattern, such as 'u[0-9]+'.
+# ids: number
 # country: IT
 
 # Named places, relative to this file. More can be added later.

@@ -11,6 +11,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Old and coarse positions: spreading, witnesses and ranges](coarse-positions.md)
 - [Excluded ground](excluded-ground.md)
 - [Opt-outs, and a list that may be half written](opt-outs.md)
+- [The cluster states its kind of id](kinds-of-id.md)
 - [Estimates for areas](area-estimates.md)
 - [Sharpness: widening, motion tables, cell sizes and `visits`](accuracy.md)
 - [Counting named places by their own outline](named-places.md)

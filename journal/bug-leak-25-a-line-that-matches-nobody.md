@@ -1,7 +1,5 @@
 # leak-25: an opt-out line with more than a name matched nobody
 
-Partly fixed.
-
 **Found by** the `reports` and `privacy` testers, both models.
 
 **How it showed.** `+39 347 123 4567 2027-01-05` was taken for one name. Six of six such phones were counted, and `feed` exited with 0.
@@ -106,3 +104,10 @@ A model tester put each of 64 odd lines among 30 sound names. Seven were taken, 
 
 **Still open.** An id with letters or a second id joined on is taken for an id of another kind: an IMSI with its filler `F`, two IMSIs, `idfa:` or `b'…'` around a UUID, and a number with the letter I for a 1.
 Each is also a valid name, and a list may have one made-up name of each kind, so a lone odd line proves nothing. No fix was tried. `anIdWithMoreJoinedOnIsRefused` is expected to fail.
+
+## The fix
+
+The cluster now [states its kind of id](kinds-of-id.md), and a line is one id of that kind or an error. All the rules above are gone, but for the one about a far shorter last group.
+`PhoneHashTest.anythingElseIsRefusedInBoth` has the lines that were left open.
+
+**Cost.** A cluster takes one kind. Under `text` with no pattern, `idfa:` before an id is still a sound id, and so are two numbers that run together into a valid one: each is the same input as a phone of that name.

@@ -1,7 +1,5 @@
 # leak-26: usual spellings made a second phone
 
-Partly fixed.
-
 **Found by** the `replay`, `reports` and `privacy` testers, all models.
 
 **How it showed.** `sip:39…@host`, Mexico's `+52 1…`, Australia's `0011 44…` and a text in a `bytes` field each missed their opt-out. Ten phones with two spellings made a region of 20.
@@ -84,3 +82,13 @@ Each has a test in `SpellingsTest` or `OptOutCheckTest` that is expected to fail
 - With no `--country`, a number that the library does not list as mobile is two phones with and without its country's code. It could be any country's.
   Its opt-out holds, except for another process's hash of it with the code, under a list that has it without.
 - `007` and `7` are one phone. The same two rows come from two phones, and from one phone whose second file went through a spreadsheet. Merging can lower a count, and splitting can break k.
+
+## The fix
+
+The cluster now [states its kind of id](kinds-of-id.md). `PhoneHashTest` has each case that was left:
+
+- Under an older key, a spelling that would have a hash of its own is `invalid`. So no feed sends it, and no process hands out its hash.
+- A list is taken only with a kind, and a number's kind has a country.
+- Under a key that was made for its kind, an IMEI's forms are one phone, and the texts `007` and `7` are two.
+
+**Cost.** Those spellings are refused until the keys are rotated. A cluster that states no kind still has only the plain rules, and a feed of 0.6.0 still hashes as it did.

@@ -202,7 +202,7 @@ class Cluster:
         added = self.operate("exclusion", "add", "--margin=0", ground)
         names.write_text("".join(f"p{n}\n" for n in range(0, phones, OPTED_OUT_ONE_IN)) + "# end\n")
         self.opt_outs = [names]
-        self.operate("set", f"json-opt-out={names}")
+        self.operate("set", "ids=text", f"opt-out={names}")
         return epoch_of(re.search(r"\d\S+Z", added)[0])
 
     def connect(self, node, timeout):

@@ -45,6 +45,7 @@ import throng.kafka.TopicSettings;
 import throng.kafka.format.Format;
 import throng.kafka.format.RecordParser;
 import throng.model.ClockSource;
+import throng.model.IdKind;
 import throng.model.Parameters;
 import throng.net.tls.Credentials;
 
@@ -66,7 +67,10 @@ class RealBrokerIT {
   static void start() throws Exception {
     Parameters parameters =
         Parameters.defaults(ClusterSpec.HALVERN, ClockSource.WALL).withCarry(300_000);
-    cluster = LocalCluster.create(home.resolve("c"), ClusterSpec.of(parameters).withNodes(3, 4, 1));
+    cluster =
+        LocalCluster.create(
+            home.resolve("c"),
+            ClusterSpec.of(parameters).withNodes(3, 4, 1).withIds(IdKind.parse("number IT")));
     // Any certificate for 127.0.0.1 will do for the broker.
     broker =
         new Broker(

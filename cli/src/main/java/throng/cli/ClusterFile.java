@@ -30,6 +30,7 @@ import throng.cluster.folder.PlaceDefinition;
 import throng.cluster.folder.TopologyRules;
 import throng.model.ClockSource;
 import throng.model.Durations;
+import throng.model.IdKind;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
@@ -47,6 +48,8 @@ final class ClusterFile {
           "grace",
           "carry",
           "holdback",
+          "ids",
+          "id-pattern",
           "country",
           "retention",
           "clock",
@@ -99,7 +102,8 @@ final class ClusterFile {
   }
 
   private ClusterDefinition definition() {
-    Parameters parameters = parameters();
+    IdKind ids = ids();
+    Parameters parameters = parameters(ids.country());
     Duration minStay = top.get("min-stay", Durations::parse, Duration.ZERO);
     Map<String, PlaceDefinition> places =
         top.get("places", name -> places(name, minStay, parameters), Map.of());
@@ -116,10 +120,23 @@ final class ClusterFile {
         .distinct()
         .forEach(problem -> top.problem("storage", problem));
     problems.check(file.toString());
-    return new ClusterDefinition(parameters, all, listen, clients, places, timeZone);
+    return new ClusterDefinition(parameters, all, listen, clients, places, timeZone, ids);
   }
 
-  private Parameters parameters() {
+  private IdKind ids() {
+    try {
+      return Values.ids(
+          top.get("ids", text -> text, ""),
+          top.get("country", text -> text, ""),
+          top.get("id-pattern", text -> text, ""));
+    } catch (IllegalArgumentException e) {
+      String problem = String.valueOf(e.getMessage());
+      top.problem(settingIn(problem), problem);
+      return IdKind.UNSTATED;
+    }
+  }
+
+  private Parameters parameters(String country) {
     Parameters usual = Parameters.defaults(ClusterSpec.HALVERN, ClockSource.WALL);
     if (!top.has("bbox")) {
       top.problem("bbox", "bbox is missing: give the service area as [west, south, east, north]");
@@ -141,7 +158,7 @@ final class ClusterFile {
           top.get("clock", ClusterFile::clock, usual.clock()),
           top.get("carry", millis, usual.carryMillis()),
           top.get("holdback", ClusterFile::number, usual.holdback()),
-          top.get("country", code -> code, usual.country()));
+          country);
     } catch (IllegalArgumentException e) {
       String.valueOf(e.getMessage()).lines().forEach(line -> top.problem(settingIn(line), line));
       return usual;

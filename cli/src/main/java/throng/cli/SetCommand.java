@@ -18,27 +18,37 @@ import throng.gateway.map.BaseMap;
 import throng.model.Bounds;
 import throng.model.Durations;
 import throng.model.Epochs;
+import throng.model.IdKind;
 import throng.model.Place;
 import throng.model.RuleChange;
-import throng.proxy.intake.JsonOptOuts;
+import throng.proxy.intake.ClusterOptOuts;
 
 /** {@code throng set}. */
 @Command(
     name = "set",
     description =
         "Change carry or retention, raise k, or widen bbox, from the next hour of the cluster's"
-            + " time. Stored epochs keep their own rules. A time-zone begins with a coming five minutes. A json-opt-out, base-map or base-map-credit is in force at once.",
+            + " time. Stored epochs keep their own rules. A time-zone begins with a coming five minutes. The kind of ids, with its country or id-pattern, an opt-out list, a base-map and a base-map-credit are in force at once.",
     footer = "%nUntil that hour begins, setting a name again replaces its new value.")
 final class SetCommand extends ClusterCommand {
   private static final String NONE = "none";
+  private static final Set<String> ID_SETTINGS = Set.of("ids", "country", "id-pattern");
   private static final Set<String> NOT_HOURLY =
-      Set.of("time-zone", "json-opt-out", "base-map", "base-map-credit");
+      Set.of(
+          "time-zone",
+          "ids",
+          "country",
+          "id-pattern",
+          "opt-out",
+          "json-opt-out",
+          "base-map",
+          "base-map-credit");
 
   @Parameters(
       paramLabel = "NAME=VALUE",
       arity = "1..*",
       description =
-          "Such as carry=45s, retention=30d, k=30, bbox=9,44,11,46, time-zone=Europe/Rome or json-opt-out=/etc/throng/opt-outs.txt.")
+          "Such as carry=45s, retention=30d, k=30, bbox=9,44,11,46, time-zone=Europe/Rome, ids=imsi or opt-out=/etc/throng/opt-outs.txt.")
   private List<String> assignments = List.of();
 
   @Override
@@ -54,11 +64,19 @@ final class SetCommand extends ClusterCommand {
     Optional<String> baseMap =
         last(all, "base-map").map(typed -> typed.equals(NONE) ? "" : BaseMap.checked(typed));
     Optional<String> credit = last(all, "base-map-credit");
-    Optional<String> optOut = last(all, "json-opt-out");
+    IdKind ids =
+        Values.ids(
+            last(all, "ids").orElse(""),
+            last(all, "country").orElse(""),
+            last(all, "id-pattern").orElse(""));
     checkArgument(
-        !optOut.equals(Optional.of("")),
-        "json-opt-out needs a file; to use no list, give json-opt-out=none");
-    optOut.ifPresent(path -> JsonOptOuts.checkPath(path.equals(NONE) ? "" : path));
+        ids.isStated() || all.stream().noneMatch(each -> ID_SETTINGS.contains(each.name())),
+        "ids must be number, imsi, imei, uuid or text");
+    // The second is its name in earlier releases.
+    Optional<String> optOut = last(all, "opt-out").or(() -> last(all, "json-opt-out"));
+    checkArgument(
+        !optOut.equals(Optional.of("")), "opt-out needs a file; to use no list, give opt-out=none");
+    optOut.ifPresent(path -> ClusterOptOuts.checkPath(path.equals(NONE) ? "" : path));
     try (AdminClient admin = AdminClient.open(dir())) {
       ParameterAdmin parameters = new ParameterAdmin(admin);
       if (edit.isPresent()) {
@@ -83,9 +101,18 @@ final class SetCommand extends ClusterCommand {
                 : Instant.ofEpochMilli(slot * Epochs.SLOT_MILLIS),
             zone.get());
       }
+      if (ids.isStated()) {
+        IdKind before = parameters.setIds(ids);
+        System.out.println("From now: ids=" + ids);
+        if (before.isStated() && !before.withoutPattern().equals(ids.withoutPattern())) {
+          OutputOption.note(
+              "If the phone key was made for ids of the kind %s, all others are invalid until 'throng cert rotate' has been run."
+                  .formatted(before.withoutPattern()));
+        }
+      }
       if (optOut.isPresent()) {
-        parameters.setJsonOptOut(optOut.get().equals(NONE) ? "" : optOut.get());
-        System.out.println("From now: json-opt-out=" + optOut.get());
+        parameters.setOptOut(optOut.get().equals(NONE) ? "" : optOut.get());
+        System.out.println("From now: opt-out=" + optOut.get());
       }
       if (baseMap.isPresent()) {
         parameters.setBaseMap(baseMap.get());
@@ -142,7 +169,7 @@ final class SetCommand extends ClusterCommand {
           throw new IllegalArgumentException(
               "'"
                   + name
-                  + "' can't be set: only carry, retention, k, bbox, time-zone, json-opt-out, base-map and base-map-credit can");
+                  + "' can't be set: only carry, retention, k, bbox, time-zone, ids, country, id-pattern, opt-out, base-map and base-map-credit can");
     };
   }
 }

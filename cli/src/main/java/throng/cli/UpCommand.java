@@ -28,11 +28,15 @@ import throng.model.Bounds;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Durations;
+import throng.model.IdKind;
 import throng.model.Parameters;
 import throng.model.Role;
 import throng.model.RuleChange;
 
-/** {@code throng up}. An option that is not given is null, so that it can't contradict anything. */
+/**
+ * {@code throng up}. An option that is not given is null or empty, so that it can't contradict
+ * anything.
+ */
 @Command(
     name = "up",
     description = "Create a cluster on this machine if need be, and start every node.",
@@ -98,10 +102,23 @@ final class UpCommand extends ClusterCommand {
   private @Nullable Double holdback;
 
   @Option(
+      names = "--ids",
+      paramLabel = "KIND",
+      description =
+          "How reports name phones: number, imsi, imei, uuid or text. Opt-out lists need it.")
+  private String ids = "";
+
+  @Option(
+      names = "--id-pattern",
+      paramLabel = "REGEX",
+      description = "What every id of the kind text matches, such as 'u[0-9]+'.")
+  private String idPattern = "";
+
+  @Option(
       names = "--country",
       paramLabel = "CODE",
-      description = "If phones are named by their numbers, the country of those, such as IT.")
-  private @Nullable String country;
+      description = "The country of the phones' numbers, such as IT. It implies --ids number.")
+  private String country = "";
 
   @Option(names = "--retention", paramLabel = "T", description = "Default: 92d.")
   private @Nullable Duration retention;
@@ -170,14 +187,19 @@ final class UpCommand extends ClusterCommand {
                 requireNonNullElse(clock, usual.clock()),
                 carry == null ? usual.carryMillis() : carry.toMillis(),
                 requireNonNullElse(holdback, usual.holdback()),
-                requireNonNullElse(country, usual.country())));
+                kind().country()));
     return spec.withNodes(
             requireNonNullElse(proxies, spec.proxies()),
             requireNonNullElse(storage, spec.storage()),
             requireNonNullElse(gateways, spec.gateways()))
         .withBasePort(requireNonNullElse(basePort, spec.basePort()))
         .withTimeZone(requireNonNullElse(timeZone, spec.timeZone()))
+        .withIds(kind())
         .withPlaces(places(spec.parameters()));
+  }
+
+  private IdKind kind() {
+    return Values.ids(ids, country, idPattern);
   }
 
   private Map<String, PlaceDefinition> places(Parameters parameters) throws IOException {
@@ -212,11 +234,16 @@ final class UpCommand extends ClusterCommand {
     check("--grace", grace, Duration.ofMillis(fixed.graceMillis()), time);
     checkAny(
         "--carry", carry, Lists.transform(values, at -> Duration.ofMillis(at.carryMillis())), time);
+    checkAny(
+        "--ids",
+        kind().isStated() ? kind().withoutPattern() : null,
+        List.of(IdKind.of("", fixed.country(), ""), IdKind.of(fixed, catalog).withoutPattern()),
+        String::valueOf);
     check(
-        "--country",
-        country == null ? null : Ascii.toUpperCase(country),
-        fixed.country(),
-        code -> code.isEmpty() ? "none" : code);
+        "--id-pattern",
+        idPattern.isEmpty() ? null : idPattern,
+        IdKind.of(fixed, catalog).detail(),
+        pattern -> "'" + pattern + "'");
     check("--holdback", holdback, fixed.holdback(), String::valueOf);
     checkAny(
         "--retention",

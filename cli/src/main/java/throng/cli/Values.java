@@ -12,7 +12,9 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import throng.client.ids.PhoneHash;
 import throng.model.Bounds;
+import throng.model.IdKind;
 import throng.model.Times;
 
 /** Numbers and times as users write them, in options and in the cluster file. */
@@ -91,5 +93,12 @@ final class Values {
 
   static String text(double number) {
     return BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
+  }
+
+  /** A kind of id that feeds can read, from options that may each be empty. */
+  static IdKind ids(String ids, String country, String pattern) {
+    IdKind kind = IdKind.of(ids, country, pattern);
+    PhoneHash.check(kind);
+    return kind;
   }
 }

@@ -195,7 +195,8 @@ class FixtureWriter {
         dir,
         "retention=100d",
         "time-zone=Europe/Rome",
-        "json-opt-out=/etc/throng/opt-outs.txt",
+        "ids=text",
+        "opt-out=/etc/throng/opt-outs.txt",
         "base-map=https://tiles.example.org/{z}/{x}/{y}.png",
         "base-map-credit=Example");
   }

@@ -13,7 +13,7 @@ class PrivacyOptionsTest {
   void anUnsetShellVariableDoesNotEndTheOptOuts() {
     SetCommand set = CommandLine.populateCommand(new SetCommand(), "--dir=none", "json-opt-out=");
 
-    assertThatThrownBy(set::run).hasMessageContaining("json-opt-out=none");
+    assertThatThrownBy(set::run).hasMessageContaining("opt-out=none");
   }
 
   @Test

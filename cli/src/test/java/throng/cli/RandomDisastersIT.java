@@ -190,7 +190,11 @@ class RandomDisastersIT {
                     .anyMatch(each -> each.name().equals(name)));
       }
       default -> {
-        run(folder, "set", "json-opt-out=" + Files.writeString(home.resolve(name), "# end\n"));
+        run(
+            folder,
+            "set",
+            "ids=text",
+            "opt-out=" + Files.writeString(home.resolve(name), "# end\n"));
         protections.put("list", live -> live.get(CatalogPart.JSON_OPT_OUT).endsWith(name));
       }
     }

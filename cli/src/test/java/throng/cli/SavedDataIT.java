@@ -90,6 +90,11 @@ class SavedDataIT {
         otherFilesOpen(saved, cluster);
         // Proxies on a machine that has no memory of them doubt their disks.
         throng.ok("reopen", "--dir", dir, "--after", Crowd.epoch(5));
+        if (!settings.catalog().get(CatalogPart.JSON_OPT_OUT).isEmpty()) {
+          // The saved list is not on this machine, and proxies take no reports without theirs.
+          Path list = Files.writeString(home.resolve("opt-outs.txt"), "# end\n");
+          throng.ok("set", "--dir", dir, "ids=text", "opt-out=" + list);
+        }
         goesOnInTheSameHour(throng, dir, partner);
         if (!fixture.bodies().isEmpty()) {
           throng.ok("upgrade", "finish", "--dir", dir);

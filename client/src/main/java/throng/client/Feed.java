@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import throng.client.FeedSession.Run;
+import throng.client.ids.InvalidIdException;
 import throng.client.wire.Origin;
 import throng.client.wire.Rows;
 import throng.model.Epochs;
@@ -41,7 +42,7 @@ public final class Feed implements AutoCloseable {
   private final Parameters parameters;
   private final Epochs epochs;
   private final Loop loop;
-  private final OptOutCheck names;
+  private final FeedIds ids;
   private final List<OptOutList> lists = new CopyOnWriteArrayList<>();
   private final GuardedListener listener;
   private final FeedSession session;
@@ -96,12 +97,12 @@ public final class Feed implements AutoCloseable {
     this.loop = loop;
     parameters = settings.parameters();
     epochs = parameters.epochs();
-    PhoneHash hash = new PhoneHash(phoneKey, parameters.country());
-    // A proxy must keep nothing of a request's phones.
-    names = run.origin().request() ? new OptOutCheck(hash) : OptOutCheck.shared(hash);
+    ids = new FeedIds(phoneKey, settings);
+    OptOutFollower optOuts = new OptOutFollower(ids, !run.origin().request(), loop, network);
     listener = new GuardedListener(verdicts);
-    session = new FeedSession(run, settings, former, loop, network, listener);
+    session = new FeedSession(run, settings, former, optOuts, loop, network, listener);
     filter = new ReportFilter(parameters, listener, session);
+    filter.optedOut = optOuts::excludes;
   }
 
   /**
@@ -214,23 +215,26 @@ public final class Feed implements AutoCloseable {
   }
 
   /**
-   * Never sends the phones that a file names, one a line; their verdict is {@code excluded}. Call
-   * it before the first {@link #phone} or report. The file is read again when it changes, as {@link
-   * OptOutList} says. While it can't be, sending waits, and after 3 s throws an {@link
-   * java.io.UncheckedIOException}.
+   * Never sends the phones that a file names, beside those in the cluster's own list; their verdict
+   * is {@code excluded}. The cluster must have stated its kind of id. The file is read again when
+   * it changes, as {@link OptOutList} says. While it can't be, sending waits, and after 3 s throws
+   * an {@link java.io.UncheckedIOException}.
    *
    * @param notes hears of each reading, and of how many names have matched, on any thread
    */
   public void optOut(Path file, Consumer<String> notes) throws IOException {
-    OptOutList list = new OptOutList(file, names.hash, notes, System::currentTimeMillis);
+    // Only the proxies know the newest kind of id.
+    session.awaitConnected();
+    OptOutList list = new OptOutList(file, ids::hash, notes, System::currentTimeMillis);
     list.watchUntil(session.finished());
     lists.add(list);
-    optOut(names.add(list::latest, list::await));
+    optOut(phone -> list.await().excludes(phone));
   }
 
   /** As the form above, for a caller that has the list read already. */
-  public void optOut(OptOutNames listed) {
-    optOut(names.add(() -> listed, () -> listed));
+  public void optOut(ListedPhones listed) {
+    ids.use(listed.kind);
+    optOut(listed::excludes);
   }
 
   /** Never sends a {@link #phone} that passes a test, beside those that have opted out already. */
@@ -247,12 +251,14 @@ public final class Feed implements AutoCloseable {
     return filter.useOf(lat, lon, accuracy, epoch);
   }
 
-  /**
-   * The keyed hash by which the proxies know a phone; {@link #NO_PHONE} if {@link
-   * PhoneNames#problem} finds one, or the name can't be checked against the lists of opt-outs.
-   */
-  public long phone(String name) {
-    return names.phone(name);
+  /** The keyed hash by which the proxies know a phone; {@link #NO_PHONE} if a text is no id. */
+  public long phone(String id) {
+    return ids.phoneOrNone(id);
+  }
+
+  /** As {@link #phone}, but throws an {@link InvalidIdException}, which says what is wrong. */
+  public long parsePhone(String id) {
+    return ids.hash().of(id);
   }
 
   /**

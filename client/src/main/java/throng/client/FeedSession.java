@@ -109,6 +109,7 @@ final class FeedSession {
       Run run,
       Settings settings,
       FormerProxies former,
+      OptOutFollower optOuts,
       Loop loop,
       Network network,
       GuardedListener listener) {
@@ -120,7 +121,14 @@ final class FeedSession {
     feedClock = parameters.clock() == ClockSource.FEED;
     proxies =
         new ProxyMetadata(
-            settings, former, run.origin().source(), loop, network, this::flush, this::restarted);
+            settings,
+            former,
+            run.origin().source(),
+            optOuts,
+            loop,
+            network,
+            this::flush,
+            this::restarted);
     HeldParts parts =
         new HeldParts(run.origin(), run.part(), parameters, proxies.rules(), proxies.exclusions);
     accumulator = new ReportAccumulator(loop, parameters, parts, this::early, this::flush);
@@ -143,7 +151,9 @@ final class FeedSession {
     try {
       Uninterruptibles.getUninterruptibly(connected, CONNECT_TIMEOUT);
     } catch (ExecutionException | TimeoutException e) {
-      throw new IOException("the proxies don't answer (" + proxies.lastFailure() + ")", e);
+      String why = proxies.optOuts.loaded().isDone() ? "" : proxies.optOuts.problem();
+      throw new IOException(
+          why.isEmpty() ? "the proxies don't answer (" + proxies.lastFailure() + ")" : why, e);
     }
   }
 
@@ -178,10 +188,10 @@ final class FeedSession {
 
   private void start() {
     proxies.start();
+    CompletableFuture<Void> ready =
+        CompletableFuture.allOf(proxies.reached(), proxies.optOuts.loaded());
     loop.when(
-        feedClock
-            ? CompletableFuture.allOf(proxies.reached(), progressReporter.joined())
-            : proxies.reached(),
+        feedClock ? CompletableFuture.allOf(ready, progressReporter.joined()) : ready,
         reached -> {
           followTime();
           connected.complete(null);
@@ -255,7 +265,9 @@ final class FeedSession {
         proxies.rules(),
         proxies.source().maxDelayMillis());
     oldestUseful =
-        now == View.NO_TIME || proxies.silentMillis() >= OUT_OF_TOUCH_MILLIS
+        now == View.NO_TIME
+                || !proxies.optOuts.loaded().isDone()
+                || proxies.silentMillis() >= OUT_OF_TOUCH_MILLIS
             ? OptionalLong.empty()
             : OptionalLong.of(
                 Math.min(epochs.startMillis(first), open.oldestMillis(epochs, first)));

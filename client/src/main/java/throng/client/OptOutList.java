@@ -19,7 +19,10 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import throng.client.ids.PhoneHash;
+import throng.model.IdKind;
 
 /**
  * The phones that a file of opt-outs names, as that file changes.
@@ -43,18 +46,15 @@ public final class OptOutList {
   /** The number of matches is told at most once in so many polls, which is a minute. */
   private static final int MATCHES_POLLS = 120;
 
-  /**
-   * While it is read anew, a name takes 26 bytes, and its alias as much. So the list gets a quarter
-   * to a half of the heap.
-   */
-  private static final long MAX_NAMES = Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 96);
+  /** While it is read anew, a name takes 26 bytes. So the list gets a quarter of the heap. */
+  static final long MAX_NAMES = Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 96);
 
   private final Path file;
-  private final PhoneHash hash;
+  private final Supplier<PhoneHash> hash;
   private final Consumer<String> notes;
   private final LongSupplier clock;
   private final ListLease lease;
-  private volatile @Nullable OptOutNames names;
+  private volatile @Nullable ListedPhones names;
   private volatile @Nullable String problem;
 
   /** The file as the last poll saw it, and as it was when it was last read at rest. */
@@ -69,7 +69,8 @@ public final class OptOutList {
   /** A file that has a bad line is not read again, since each reading may take many seconds. */
   private @Nullable Faulty faulty;
 
-  private record Stamp(@Nullable Object key, long size, FileTime modified) {}
+  /** Under another kind of id, the same file is another list. */
+  private record Stamp(@Nullable Object key, long size, FileTime modified, PhoneHash hash) {}
 
   private record Faulty(Stamp stamp, IllegalArgumentException fault) {}
 
@@ -77,7 +78,8 @@ public final class OptOutList {
    * {@code notes} hears of each reading, and of how many names have matched, in words that name no
    * phone. {@code clock} gives Unix milliseconds.
    */
-  public OptOutList(Path file, PhoneHash hash, Consumer<String> notes, LongSupplier clock) {
+  public OptOutList(
+      Path file, Supplier<PhoneHash> hash, Consumer<String> notes, LongSupplier clock) {
     this.file = file;
     this.hash = hash;
     this.notes = notes;
@@ -92,17 +94,22 @@ public final class OptOutList {
   }
 
   /** Who has opted out. Empty while there is a {@link #problem}, or the file may say otherwise. */
-  public Optional<OptOutNames> current() {
+  public Optional<ListedPhones> current() {
     return lease.holds() && problem == null ? Optional.of(latest()) : Optional.empty();
   }
 
+  /** The last reading, however old, unless there is a {@link #problem}. */
+  public Optional<ListedPhones> lastSound() {
+    return problem == null ? Optional.of(latest()) : Optional.empty();
+  }
+
   /** The last reading, of which there must be one. */
-  OptOutNames latest() {
+  private ListedPhones latest() {
     return Objects.requireNonNull(names);
   }
 
   /** Waits for the {@link #current} names. Throws an {@link UncheckedIOException} on a problem. */
-  OptOutNames await() {
+  ListedPhones await() {
     long progressAt = 0;
     for (int idle = 0; !lease.holds(); idle++) {
       if (progressAt != lease.progressAt()) {
@@ -141,13 +148,13 @@ public final class OptOutList {
 
   /** Says how many of the names have matched a report, unless that was said already. */
   synchronized void tellMatches() {
-    OptOutNames now = latest();
+    ListedPhones now = latest();
     long matches = now.matches();
     if (matches != matchesTold) {
       matchesTold = matches;
       notes.accept(
           "%s of the %s phones in %s have reported, and were left out"
-              .formatted(matches, now.phones.size(), file));
+              .formatted(matches, now.phones().size(), file));
     }
   }
 
@@ -182,7 +189,7 @@ public final class OptOutList {
     boolean justChanged = failedPolls == 0 && Objects.equals(seen, taken);
     quietPolls = stamp.equals(seen) ? Math.min(PATIENCE_POLLS, quietPolls + 1) : 0;
     seen = stamp;
-    OptOutNames before = names;
+    ListedPhones before = names;
     if (before == null) {
       long age = clock.getAsLong() - stamp.modified.toMillis();
       if (quietPolls == PATIENCE_POLLS || age >= PATIENCE_POLLS * POLL_MILLIS) {
@@ -206,27 +213,23 @@ public final class OptOutList {
     }
     if (stamp.equals(stamp())) {
       taken = stamp;
-      use(list, new long[0], new long[0]);
+      use(list, new long[0], stamp);
     }
   }
 
-  private void readAgain(Stamp stamp, OptOutNames before) throws IOException {
+  private void readAgain(Stamp stamp, ListedPhones before) throws IOException {
     OptOutFile list = read(stamp, quietPolls == 0);
     boolean atRest = quietPolls > 0 && stamp.equals(stamp());
     if (atRest && list.whole()) {
-      use(list, new long[0], new long[0]);
+      use(list, new long[0], stamp);
     } else {
-      use(list, before.phones.without(list.phones()), before.aliases.without(list.aliases()));
+      use(list, before.phones().without(list.phones()), stamp);
     }
     taken = atRest ? stamp : null;
   }
 
-  private void use(OptOutFile list, long[] dropped, long[] droppedAliases) {
-    OptOutNames next =
-        new OptOutNames(
-            list.phones().with(dropped),
-            list.aliases().with(droppedAliases),
-            dropped.length == 0 ? list.kinds() : list.kinds().plus(latest().kinds));
+  private void use(OptOutFile list, long[] dropped, Stamp stamp) {
+    ListedPhones next = new ListedPhones(list.phones().with(dropped), stamp.hash.kind());
     Optional.ofNullable(names).ifPresent(next::keepMatchesOf);
     names = next;
     notes.accept(
@@ -244,7 +247,7 @@ public final class OptOutList {
     }
     lease.progress();
     try (InputStream in = Files.newInputStream(file)) {
-      OptOutFile list = OptOutFile.read(in, hash, growing, MAX_NAMES, lease::progress);
+      OptOutFile list = OptOutFile.read(in, stamp.hash, growing, MAX_NAMES, lease::progress);
       lease.progress();
       return list;
     } catch (IllegalArgumentException fault) {
@@ -254,6 +257,10 @@ public final class OptOutList {
   }
 
   private Stamp stamp() throws IOException {
+    PhoneHash ids = hash.get();
+    if (!ids.kind().isStated()) {
+      throw new IOException(IdKind.MUST_BE_STATED);
+    }
     if (!Files.isReadable(file)) {
       throw new IOException(Files.notExists(file) ? "there is no such file" : "permission denied");
     }
@@ -261,6 +268,6 @@ public final class OptOutList {
     if (!attributes.isRegularFile()) {
       throw new IOException("it is not a plain file");
     }
-    return new Stamp(attributes.fileKey(), attributes.size(), attributes.lastModifiedTime());
+    return new Stamp(attributes.fileKey(), attributes.size(), attributes.lastModifiedTime(), ids);
   }
 }

@@ -5,13 +5,16 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** An immutable set of phones' hashes, at little over 8 bytes each. */
-final class PhoneSet {
+public final class PhoneSet {
+  public static final PhoneSet EMPTY = new PhoneSet(List.of());
+
   private static final int MEAN_BUCKET = 16;
 
   /** In buckets by their high bits, which are evenly spread, and in order within each. */
   private final long[] phones;
 
   private final int[] starts;
+  private final long digest;
 
   /** Takes batches, in which a phone may come more than once. */
   PhoneSet(List<long[]> batches) {
@@ -31,9 +34,21 @@ final class PhoneSet {
     for (int bucket = 0; bucket + 1 < starts.length; bucket++) {
       Arrays.sort(phones, starts[bucket], starts[bucket + 1]);
     }
+    digest = Arrays.stream(phones).sum() | Long.MIN_VALUE;
   }
 
-  boolean contains(long phone) {
+  /** Tells sets apart, since their hashes are as good as random. It is negative. */
+  public long digest() {
+    return digest;
+  }
+
+  /** Up to so many of its phones, from a place on. */
+  public long[] slice(int from, int most) {
+    int start = Math.max(0, Math.min(from, phones.length));
+    return Arrays.copyOfRange(phones, start, start + Math.min(most, phones.length - start));
+  }
+
+  public boolean contains(long phone) {
     return placeOf(phone) >= 0;
   }
 
@@ -43,7 +58,7 @@ final class PhoneSet {
     return Arrays.binarySearch(phones, starts[bucket], starts[bucket + 1], phone);
   }
 
-  int places() {
+  public int places() {
     return phones.length;
   }
 

@@ -55,6 +55,7 @@ final class ProxyMetadata {
   private static final int MAX_SHED_EPOCHS = 128;
 
   final ExclusionFollower exclusions;
+  final OptOutFollower optOuts;
   private final Loop loop;
   private final Network network;
   private final FormerProxies former;
@@ -102,12 +103,14 @@ final class ProxyMetadata {
       Settings settings,
       FormerProxies former,
       String sourceName,
+      OptOutFollower optOuts,
       Loop loop,
       Network network,
       Runnable onPublished,
       Consumer<String> onRestart) {
     source = SourceStatus.unjudged(Source.named(sourceName, null));
     exclusions = new ExclusionFollower(settings.parameters(), loop, network);
+    this.optOuts = optOuts;
     this.loop = loop;
     this.network = network;
     this.former = former;
@@ -338,6 +341,7 @@ final class ProxyMetadata {
       onRestart.accept(proxy.name());
     }
     link.boot = view.boot();
+    optOuts.hear(proxy, view);
     if (view.nowMillis() != View.NO_TIME) {
       // An answer that was held up makes the time look earlier than it is, so the latest wins.
       // Its word fades as fast as the cluster's time can drift back.
@@ -410,6 +414,7 @@ final class ProxyMetadata {
           believe(proxy, link, link.view);
         }
       }
+      optOuts.review();
       reached.complete(null);
     }
     boolean alone = views.isEmpty() && silentMillis() >= CALL_MILLIS;

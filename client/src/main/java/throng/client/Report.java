@@ -6,7 +6,7 @@ import throng.model.Motions;
 /**
  * Where one phone was. If its speed or heading is unknown or impossible, it counts as still.
  *
- * @param phone text that {@linkplain PhoneNames names the phone}; only a keyed hash of it is sent
+ * @param phone its id, of the cluster's kind; only a keyed hash of it is sent
  * @param timeMillis the Unix time of the fix
  * @param speed metres a second; NaN or negative if unknown
  * @param heading degrees clockwise from north, from -360 to 360; NaN or -1 if unknown

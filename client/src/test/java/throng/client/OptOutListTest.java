@@ -21,6 +21,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.ids.PhoneHash;
+import throng.model.IdKind;
+import throng.net.tls.PhoneKey;
 
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
@@ -28,19 +31,27 @@ class OptOutListTest {
   private static final String NUMBER = "+447400123456";
 
   private final List<String> notes = new ArrayList<>();
-  private final PhoneHash hash;
+  private final boolean upgraded;
+  private PhoneHash hash;
   private long now;
   private Path file;
   private OptOutList list;
 
   OptOutListTest(boolean upgraded) {
-    hash = new PhoneHash(upgraded ? SpellingsTest.OLD_KEY : SpellingsTest.KEY, "GB");
+    this.upgraded = upgraded;
+    hash = hashOf("text");
+  }
+
+  private PhoneHash hashOf(String kind) {
+    IdKind ids = IdKind.parse(kind);
+    byte[] key = PhoneKey.of(new byte[16], upgraded ? 5 : IdKind.FIRST_VERSION, ids);
+    return new PhoneHash(key, ids.country(), ids);
   }
 
   @BeforeEach
   void create(@TempDir Path folder) {
     file = folder.resolve("opt-outs.txt");
-    list = new OptOutList(file, hash, notes::add, () -> now);
+    list = new OptOutList(file, () -> hash, notes::add, () -> now);
   }
 
   @ParameterizedTest
@@ -60,10 +71,11 @@ class OptOutListTest {
         "sip:447400123456@ims.example.org;user=phone\n",
         "phone,,\n+447400123456,,\n,,\n# end,,\n",
         "# end of March\n(+44) 7400 / 123456",
-        "a\n# end# exported today\n07400123456",
+        "07400123450\n# end# exported today\n07400123456",
         "tel:+44-7400-123456\n"
       })
   void aPhoneIsListedInAnySpelling(String text) throws IOException {
+    hash = hashOf("number GB");
     write(text + "\n# end");
 
     assertThat(listed(NUMBER, "+447400123457")).containsExactly(NUMBER);
@@ -108,7 +120,8 @@ class OptOutListTest {
         "4\0004\0007\000"
       })
   void aLineThatWouldMatchNoPhoneIsRefusedByItsNumberAlone(String line) throws IOException {
-    write("a\n" + line + "\n");
+    hash = hashOf("number GB");
+    write("+447400123450\n" + line + "\n");
 
     assertThat(list.problem().orElseThrow()).contains("line 2 ").doesNotContain("123456");
     assertThat(list.current()).isEmpty();
@@ -157,14 +170,18 @@ class OptOutListTest {
   }
 
   @Test
-  void aCutListKeepsBothHashesOfAName() throws IOException {
-    String name = "sip:447400123456@ims";
-    write(name + "\n# end\n");
-    write("a\n");
-    assertThat(listed(name)).hasSize(1);
+  void aListIsTakenOnlyOnceTheKindIsStatedAndIsReadAnewWithEachKind() throws IOException {
+    hash = hashOf("unstated");
+    write("35209900176148\n# end\n");
+    assertThat(list.problem().orElseThrow()).contains("throng set ids=");
 
-    write("a\n# end\n");
-    assertThat(listed(name)).isEmpty();
+    hash = hashOf("text");
+    poll(8);
+    assertThat(listed("35209900176148", "352099001761481")).containsExactly("35209900176148");
+
+    hash = hashOf("imei");
+    poll(8);
+    assertThat(listed("352099001761481")).hasSize(1);
   }
 
   @Test

@@ -35,7 +35,7 @@ final class FeedSink implements Sink {
     this.listener = listener;
     this.notes = notes;
     parts = feed.parts();
-    phoneId = feed::phone;
+    phoneId = feed::parsePhone;
   }
 
   @Override

@@ -50,7 +50,14 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
   public static final CatalogPart<List<OperatorChange>> AUDIT =
       new CatalogPart<>("audit", new TypeReference<>() {}, List.of());
 
-  /** The file on each proxy that lists the phones whose JSON reports are refused; or empty. */
+  /** From cluster version 7. {@link IdKind#of(Parameters, Catalog)} gives the kind in force. */
+  public static final CatalogPart<IdKind> IDS =
+      new CatalogPart<>("ids", new TypeReference<>() {}, IdKind.UNSTATED);
+
+  /**
+   * The file on each proxy that lists the phones that have opted out; or empty. Before cluster
+   * version 7, proxies check only JSON reports against it.
+   */
   public static final CatalogPart<String> JSON_OPT_OUT =
       new CatalogPart<>("jsonOptOut", new TypeReference<>() {}, "");
 
@@ -81,6 +88,7 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
           TIME_ZONE,
           ZONE_CHANGES,
           EXCLUSIONS,
+          IDS,
           JSON_OPT_OUT,
           JSON_OPT_OUT_CHOSEN);
 

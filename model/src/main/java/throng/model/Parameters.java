@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /**
  * What a cluster is created with. Stored data has no meaning without it. The catalog holds later
@@ -90,14 +91,19 @@ public record Parameters(
     if (!(holdback >= 0 && holdback <= MAX_HOLDBACK)) {
       problems.add("holdback must be from 0 to " + MAX_HOLDBACK + ", not " + holdback);
     }
-    if (!country.isEmpty()
-        && !Locale.getISOCountries(Locale.IsoCountryCode.PART1_ALPHA2).contains(country)
-        && !country.equals(KOSOVO)) {
-      problems.add("country must be a code of two letters, such as IT or GB, not " + country);
+    if (!country.isEmpty()) {
+      countryProblem(country).ifPresent(problems::add);
     }
     if (!problems.isEmpty()) {
       throw new IllegalArgumentException(String.join("\n", problems));
     }
+  }
+
+  static Optional<String> countryProblem(String code) {
+    return Locale.getISOCountries(Locale.IsoCountryCode.PART1_ALPHA2).contains(code)
+            || code.equals(KOSOVO)
+        ? Optional.empty()
+        : Optional.of("country must be a code of two letters, such as IT or GB, not " + code);
   }
 
   /** Parameters with the default carry and holdback, and no country. */

@@ -244,6 +244,7 @@ public final class ProxyCluster {
                     new ProxyService(
                         context,
                         world.signingKey(),
+                        new byte[16],
                         new Capacity(maxHeldBytes, maxReports, fewReports, UNPROVED_REPORTS),
                         notesOf(context.data()),
                         replica -> ledger.join(node.name(), replica))));

@@ -21,6 +21,7 @@ import throng.model.CatalogPart;
 import throng.model.Epochs;
 import throng.model.Exclusion;
 import throng.model.Grid;
+import throng.model.IdKind;
 import throng.model.Parameters;
 import throng.model.Place;
 
@@ -88,6 +89,7 @@ public record Exclusions(Grid grid, Epochs epochs, List<Square> squares, Optiona
     }
     return catalog
         .with(CatalogPart.EXCLUSIONS, List.copyOf(all))
+        .with(CatalogPart.IDS, IdKind.parse("text"))
         .with(CatalogPart.JSON_OPT_OUT, file.toString())
         .withVersion(catalog.version() + 1);
   }

@@ -170,7 +170,7 @@ final class Feeder {
       throws IOException, InterruptedException {
     Consumer<String> progress = ProgressThrottle.throttled(notes);
     return input.read(
-        feed::phone,
+        feed::parsePhone,
         (rows, paused) -> {
           for (Parsed row : rows) {
             if (row instanceof RowParser.Valid valid
@@ -191,7 +191,7 @@ final class Feeder {
     Consumer<String> progress = ProgressThrottle.throttled(notes);
     long count =
         reader.read(
-            numbering.feed::phone,
+            numbering.feed::parsePhone,
             (rows, paused) -> {
               if (writing != null && writing.isDone()) {
                 await(writing);

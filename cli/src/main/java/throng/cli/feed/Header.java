@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import throng.client.PhoneNames;
+import throng.client.ids.IdText;
 import throng.client.input.ColumnAdvice;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout;
@@ -140,7 +140,7 @@ final class Header {
    */
   boolean isUnits(CsvRecord row, long number) {
     boolean units =
-        PhoneNames.isNoValue(text(row, ReportField.PHONE).strip())
+        IdText.isNoValue(text(row, ReportField.PHONE).strip())
             || Arrays.stream(ReportField.values())
                 .anyMatch(field -> field.looksLikeUnit(text(row, field)));
     if (!units || isNumber(text(row, ReportField.LAT)) || isNumber(text(row, ReportField.LON))) {
@@ -148,7 +148,7 @@ final class Header {
     }
     for (ReportField field : MEASURES) {
       String unit = text(row, field).strip();
-      if (PhoneNames.isNoValue(unit) || isNumber(unit)) {
+      if (IdText.isNoValue(unit) || isNumber(unit)) {
         continue;
       }
       boolean told = field == ReportField.SPEED && choices.speedUnit() != null;

@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import throng.client.PhoneNames;
+import throng.client.ids.IdText;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout;
 import throng.client.input.ReportLayout.Choices;
@@ -59,8 +59,8 @@ final class ReportCsv {
     /** Whether it is a row that has no fix. No header has blanks there. */
     boolean lacksPosition() {
       return problem == null
-          && PhoneNames.isNoValue(text(ReportField.LAT).strip())
-          && PhoneNames.isNoValue(text(ReportField.LON).strip());
+          && IdText.isNoValue(text(ReportField.LAT).strip())
+          && IdText.isNoValue(text(ReportField.LON).strip());
     }
 
     boolean hasPosition() {
@@ -247,7 +247,7 @@ final class ReportCsv {
   /** Whether a line has a name for each value that a report needs, and no value. */
   private static boolean isWords(Header line) {
     return line.names.stream().noneMatch(name -> Header.isNumber(name) || RowParser.isTime(name))
-        && line.names.stream().filter(name -> !PhoneNames.isNoValue(name)).distinct().count()
+        && line.names.stream().filter(name -> !IdText.isNoValue(name)).distinct().count()
             >= Header.REQUIRED;
   }
 

@@ -14,10 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import throng.client.Feed;
-import throng.client.PhoneNames;
 import throng.client.Verdict;
+import throng.client.ids.PhoneHash;
 import throng.client.input.RowParser;
+import throng.model.IdKind;
 
 class LossesTest {
   private static final int K = 20;
@@ -154,7 +154,7 @@ class LossesTest {
     List<ReportCsv.Fields> records = new ArrayList<>();
     new ReportCsv(new ByteArrayInputStream(csv), new FeedOptions().choices()).split(records::add);
     new RowParser(null)
-        .parse(records, name -> PhoneNames.problem(name).isPresent() ? Feed.NO_PHONE : 1)
+        .parse(records, new PhoneHash(new byte[16], "", IdKind.UNSTATED)::of)
         .forEach(losses::noteRead);
   }
 

@@ -24,10 +24,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
-import throng.client.Feed;
-import throng.client.PhoneNames;
 import throng.client.Report;
+import throng.client.ids.PhoneHash;
 import throng.client.input.RowParser;
+import throng.model.IdKind;
 
 class ReportCsvTest {
   static final String HEADER = "phone,time,lat,lon,speed,heading\n";
@@ -416,7 +416,7 @@ class ReportCsvTest {
     List<Object> rows = new ArrayList<>();
     for (RowParser.Parsed row :
         new RowParser(options.zone())
-            .parse(records, name -> PhoneNames.problem(name).isPresent() ? Feed.NO_PHONE : 1)) {
+            .parse(records, new PhoneHash(new byte[16], "", IdKind.UNSTATED)::of)) {
       if (row instanceof RowParser.Valid valid) {
         Report r = valid.report();
         float speed = (float) r.speed(); // A unit's conversion is not exact to the last bit.

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
-import throng.client.OptOutNames;
-import throng.client.PhoneNames;
 import throng.client.Report;
+import throng.client.ids.IdText;
+import throng.client.ids.InvalidIdException;
 import throng.model.Times;
 
 /** Makes reports of a CSV's rows or a topic's records, on any thread. A bad row costs no other. */
@@ -79,7 +79,7 @@ public final class RowParser {
 
     BadRow(Flaw flaw, Fields row, ReportField field, String cause) {
       this(
-          PhoneNames.isNoValue(row.text(field).strip()) ? Flaw.LACKING : flaw,
+          IdText.isNoValue(row.text(field).strip()) ? Flaw.LACKING : flaw,
           row.text(field).isBlank() ? field + " is missing" : row.shown(field) + " " + cause);
     }
   }
@@ -93,7 +93,7 @@ public final class RowParser {
     times = new ReportTimes(zone);
   }
 
-  /** Takes each phone's id from {@code phoneId}, which is as {@link Feed#phone}. */
+  /** Takes each phone's id from {@code phoneId}, which is as {@link Feed#parsePhone}. */
   public List<Parsed> parse(List<? extends Fields> rows, ToLongFunction<String> phoneId) {
     return rows.stream().map(row -> parse(row, phoneId)).toList();
   }
@@ -104,14 +104,7 @@ public final class RowParser {
       if (row.problem() != null) {
         throw new BadRow(Flaw.UNREADABLE, row.problem());
       }
-      long id = phoneId.applyAsLong(phone);
-      if (id == Feed.NO_PHONE) {
-        throw new BadRow(
-            PhoneNames.isPlaceholder(phone) ? Flaw.LACKING : Flaw.UNREADABLE,
-            row,
-            ReportField.PHONE,
-            PhoneNames.problem(phone).orElse(OptOutNames.UNCHECKABLE));
-      }
+      long id = phoneId(row, phone, phoneId);
       return new Valid(
           new Report(
               phone,
@@ -124,6 +117,16 @@ public final class RowParser {
           id);
     } catch (BadRow e) {
       return new Invalid(phone, row.line(), String.valueOf(e.getMessage()), e.flaw);
+    }
+  }
+
+  private static long phoneId(Fields row, String phone, ToLongFunction<String> phoneId)
+      throws BadRow {
+    try {
+      return phoneId.applyAsLong(phone);
+    } catch (InvalidIdException e) {
+      Flaw flaw = IdText.isPlaceholder(phone) ? Flaw.LACKING : Flaw.UNREADABLE;
+      throw new BadRow(flaw, row, ReportField.PHONE, String.valueOf(e.getMessage()));
     }
   }
 
@@ -193,7 +196,7 @@ public final class RowParser {
       } catch (NumberFormatException e) {
         // Refused below, like any other text.
       }
-    } else if (PhoneNames.isNoValue(text)) {
+    } else if (IdText.isNoValue(text)) {
       return Double.NaN;
     }
     throw new BadRow(row, field, "is not a number");

@@ -14,6 +14,7 @@ import throng.client.Verdict;
 import throng.model.Build;
 import throng.model.CellSet;
 import throng.model.Epochs;
+import throng.model.IdKind;
 import throng.model.Node;
 import throng.model.Role;
 import throng.model.RuleChange;
@@ -67,6 +68,8 @@ public final class FeedProtocol {
    * @param excluded the version of the {@link Excluded} ground; 0 if there is none
    * @param room how many of the source's reports of an epoch this proxy can hold beside those of
    *     other sources, before it sheds. Proxies of 0.5.0 don't say.
+   * @param ids the cluster's kind of id. Proxies of 0.6.0 don't say.
+   * @param optOuts the version of this proxy's opt-out list, as {@link OptOutProtocol} has it
    */
   public record View(
       long boot,
@@ -79,12 +82,14 @@ public final class FeedProtocol {
       @Nullable Map<Long, Integer> admitted,
       @Nullable SourceStatus source,
       long excluded,
-      @Nullable Long room) {
+      @Nullable Long room,
+      @Nullable IdKind ids,
+      long optOuts) {
     public static final long NO_TIME = Long.MIN_VALUE;
 
     /** A view that leaves the rules as a feed has them. */
     public View(long boot, long nowMillis, long published, long catalog, List<Node> proxies) {
-      this(boot, nowMillis, published, catalog, proxies, null, null, null, null, 0, null);
+      this(boot, nowMillis, published, catalog, proxies, null, null, null, null, 0, null, null, 0);
     }
   }
 

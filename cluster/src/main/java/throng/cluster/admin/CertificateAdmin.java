@@ -23,7 +23,9 @@ import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.ClockSource;
+import throng.model.IdKind;
 import throng.model.Node;
+import throng.model.Parameters;
 import throng.model.PartnerKey;
 import throng.model.Revocations;
 import throng.model.Role;
@@ -143,10 +145,12 @@ public final class CertificateAdmin {
   public List<Issued> rotate(@Nullable Instant after) throws IOException {
     List<Issued> live;
     Catalog catalog;
+    Parameters parameters;
     long lastEpoch;
     folder.catchUp();
     try (AdminClient admin = AdminClient.open(folder.path())) {
-      boolean replay = admin.parameters().clock() == ClockSource.FEED;
+      parameters = admin.parameters();
+      boolean replay = parameters.clock() == ClockSource.FEED;
       if (after == null && replay) {
         throw new IllegalArgumentException(
             "under the feed clock, give --after: the time of the latest report that was ever fed");
@@ -180,7 +184,12 @@ public final class CertificateAdmin {
     List<Path> folders = live.stream().map(Issued::folder).toList();
     folder
         .authority()
-        .rotate(folders, lastEpoch, catalog.version(), catalog.get(CatalogPart.CLUSTER_VERSION));
+        .rotate(
+            folders,
+            lastEpoch,
+            catalog.version(),
+            catalog.get(CatalogPart.CLUSTER_VERSION),
+            IdKind.of(parameters, catalog));
     AuditAdmin.recordLater(
         folder.path(), "replaced the authority, the phone key and the signing key");
     return list().stream().filter(each -> folders.contains(each.folder())).toList();

@@ -12,6 +12,7 @@ import throng.cluster.admin.ClusterStatus.Member;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.Epochs;
+import throng.model.IdKind;
 import throng.model.OptOutChoice;
 import throng.model.Parameters;
 import throng.model.Place;
@@ -85,12 +86,31 @@ public final class ParameterAdmin {
     return all.isEmpty() ? Place.ALWAYS : Iterables.getLast(all).fromSlot();
   }
 
+  /** Returns the kind that the cluster had. It works at any version, and with any release. */
+  public IdKind setIds(IdKind ids) throws IOException {
+    IdKind before = IdKind.of(parameters, admin.catalog());
+    admin.note(ids.statement());
+    Catalog catalog = admin.catalog();
+    if (catalog.get(CatalogPart.CLUSTER_VERSION) >= IdKind.FIRST_VERSION) {
+      setAtOnce(CatalogPart.IDS, ids);
+    } else {
+      awaitSpread(catalog);
+    }
+    return before;
+  }
+
   /** Takes the file's path on every proxy, or an empty one for no list. */
-  public void setJsonOptOut(String path) throws IOException {
+  public void setOptOut(String path) throws IOException {
     long now = admin.endpoint().loop().wallMillis();
     awaitSpread(
         admin.change(
-            current -> CatalogDraft.after(OptOutChoice.choose(current.catalog(), path, now))));
+            current -> {
+              checkArgument(
+                  path.isEmpty() || IdKind.of(parameters, current.catalog()).isStated(),
+                  "to take an opt-out list, %s",
+                  IdKind.MUST_BE_STATED);
+              return CatalogDraft.after(OptOutChoice.choose(current.catalog(), path, now));
+            }));
   }
 
   /** Takes a tile address, a GeoJSON file's path on every gateway, or an empty one for none. */
@@ -102,7 +122,7 @@ public final class ParameterAdmin {
     setAtOnce(CatalogPart.BASE_MAP_CREDIT, credit);
   }
 
-  private void setAtOnce(CatalogPart<String> part, String value) throws IOException {
+  private <T> void setAtOnce(CatalogPart<T> part, T value) throws IOException {
     Catalog catalog =
         admin.change(
             current -> {

@@ -1,5 +1,6 @@
 package throng.cluster.admin;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static throng.model.CatalogPart.CLUSTER_VERSION;
 
 import java.io.IOException;
@@ -9,6 +10,9 @@ import throng.cluster.admin.ClusterStatus.Member;
 import throng.cluster.folder.TopologyRules;
 import throng.model.Build;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
+import throng.model.IdKind;
+import throng.model.Parameters;
 import throng.net.node.NodeStatus;
 
 /** Ends an upgrade, by raising the cluster's version to the newest that this release knows. */
@@ -28,11 +32,22 @@ public final class UpgradeAdmin {
                 requireUpgraded(admin.ask(current.catalog().nodes()));
                 CatalogDraft draft = CatalogDraft.after(current.catalog());
                 draft.set(CLUSTER_VERSION, Build.newestVersion());
+                draft.set(CatalogPart.IDS, requireIds(admin.parameters(), current.catalog()));
                 return draft;
               });
     }
     admin.awaitSpread(catalog, TopologyRules.NODE_ROLES);
     return before;
+  }
+
+  /** From now on, a proxy that can't read the opt-out list takes no reports at all. */
+  private static IdKind requireIds(Parameters parameters, Catalog catalog) {
+    IdKind ids = IdKind.of(parameters, catalog);
+    checkArgument(
+        ids.isStated() || catalog.get(CatalogPart.JSON_OPT_OUT).isEmpty(),
+        "nothing was changed: since it has an opt-out list, %s",
+        IdKind.MUST_BE_STATED);
+    return ids;
   }
 
   static void requireUpgraded(List<Member> nodes) {

@@ -3,6 +3,7 @@ package throng.cluster.folder;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import throng.model.IdKind;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
@@ -20,7 +21,8 @@ public record ClusterDefinition(
     Map<String, String> listen,
     Map<String, Role> clients,
     Map<String, PlaceDefinition> places,
-    ZoneId timeZone) {
+    ZoneId timeZone,
+    IdKind ids) {
   /** The clients that every cluster has, which commands use when given the cluster's folder. */
   public static final Map<String, Role> FIRST_CLIENTS =
       Map.of(FolderResolver.OPERATOR, Role.OPERATOR, FolderResolver.FEED, Role.FEED);
@@ -40,6 +42,12 @@ public record ClusterDefinition(
 
   public static ClusterDefinition local(ClusterSpec spec, List<Node> nodes) {
     return new ClusterDefinition(
-        spec.parameters(), nodes, Map.of(), FIRST_CLIENTS, spec.places(), spec.timeZone());
+        spec.parameters(),
+        nodes,
+        Map.of(),
+        FIRST_CLIENTS,
+        spec.places(),
+        spec.timeZone(),
+        spec.ids());
   }
 }

@@ -20,6 +20,7 @@ import throng.cluster.admin.KeyAdmin;
 import throng.model.Build;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
+import throng.model.IdKind;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.PartnerKey;
@@ -116,7 +117,8 @@ public final class ClusterFolder {
     Catalog catalog =
         new Catalog(Catalog.FIRST_VERSION, definition.nodes(), places, keys, List.of())
             .with(CatalogPart.CLUSTER_VERSION, Build.newestVersion())
-            .with(CatalogPart.TIME_ZONE, definition.timeZone().getId());
+            .with(CatalogPart.TIME_ZONE, definition.timeZone().getId())
+            .with(CatalogPart.IDS, definition.ids());
     CatalogValidator.check(definition.parameters(), catalog);
     CatalogValidator.checkNew(definition.parameters(), places);
     return catalog;
@@ -124,7 +126,9 @@ public final class ClusterFolder {
 
   private void writeAll(ClusterDefinition definition, Catalog catalog, Map<String, String> secrets)
       throws IOException {
-    CertificateAuthority authority = CertificateAuthority.create(path.resolve(AUTHORITY));
+    CertificateAuthority authority =
+        CertificateAuthority.create(
+            path.resolve(AUTHORITY), IdKind.of(definition.parameters(), catalog));
     for (Node node : catalog.nodes()) {
       String listen = definition.listen().getOrDefault(node.name(), "");
       writeNode(authority, node, listen, definition.parameters(), catalog);

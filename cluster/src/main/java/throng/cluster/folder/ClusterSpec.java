@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import throng.model.Bounds;
 import throng.model.CatalogPart;
+import throng.model.IdKind;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
@@ -26,7 +27,8 @@ public record ClusterSpec(
     int basePort,
     Map<String, PlaceDefinition> places,
     int sites,
-    ZoneId timeZone) {
+    ZoneId timeZone,
+    IdKind ids) {
   /** The service area of the simulated city. */
   public static final Bounds HALVERN = new Bounds(9.62, 44.73, 10.38, 45.27);
 
@@ -62,32 +64,38 @@ public record ClusterSpec(
         ANY_PORT,
         Map.of(),
         0,
-        UTC);
+        UTC,
+        IdKind.UNSTATED);
   }
 
   public ClusterSpec withNodes(int proxies, int storage, int gateways) {
     return new ClusterSpec(
-        parameters, proxies, storage, gateways, basePort, places, sites, timeZone);
+        parameters, proxies, storage, gateways, basePort, places, sites, timeZone, ids);
   }
 
   public ClusterSpec withBasePort(int basePort) {
     return new ClusterSpec(
-        parameters, proxies, storage, gateways, basePort, places, sites, timeZone);
+        parameters, proxies, storage, gateways, basePort, places, sites, timeZone, ids);
   }
 
   public ClusterSpec withPlaces(Map<String, PlaceDefinition> places) {
     return new ClusterSpec(
-        parameters, proxies, storage, gateways, basePort, places, sites, timeZone);
+        parameters, proxies, storage, gateways, basePort, places, sites, timeZone, ids);
   }
 
   public ClusterSpec withSites(int sites) {
     return new ClusterSpec(
-        parameters, proxies, storage, gateways, basePort, places, sites, timeZone);
+        parameters, proxies, storage, gateways, basePort, places, sites, timeZone, ids);
   }
 
   public ClusterSpec withTimeZone(ZoneId timeZone) {
     return new ClusterSpec(
-        parameters, proxies, storage, gateways, basePort, places, sites, timeZone);
+        parameters, proxies, storage, gateways, basePort, places, sites, timeZone, ids);
+  }
+
+  public ClusterSpec withIds(IdKind ids) {
+    return new ClusterSpec(
+        parameters, proxies, storage, gateways, basePort, places, sites, timeZone, ids);
   }
 
   /** The rack of the proxy or storage server with a number. */

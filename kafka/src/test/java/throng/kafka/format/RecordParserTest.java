@@ -35,13 +35,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import throng.client.Feed;
-import throng.client.PhoneNames;
 import throng.client.Report;
+import throng.client.ids.PhoneHash;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout.Choices;
 import throng.client.input.RowParser;
 import throng.kafka.format.Format.Kind;
+import throng.model.IdKind;
 
 /** Avro's records are written by Avro's own writer, and Protocol Buffers' by Wire's. */
 class RecordParserTest {
@@ -505,10 +505,7 @@ class RecordParserTest {
   private static Object read(RecordParser parser, byte[] value, Header... headers) {
     RowParser.Parsed row =
         parser.parse(
-            0,
-            value,
-            List.of(headers),
-            name -> PhoneNames.problem(name).isPresent() ? Feed.NO_PHONE : 1);
+            0, value, List.of(headers), new PhoneHash(new byte[16], "", IdKind.UNSTATED)::of);
     return row instanceof RowParser.Valid valid
         ? valid.report()
         : ((RowParser.Invalid) row).cause();

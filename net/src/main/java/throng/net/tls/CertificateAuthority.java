@@ -40,6 +40,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.jspecify.annotations.Nullable;
 import throng.model.Build;
+import throng.model.IdKind;
 import throng.model.PublisherKeys;
 import throng.model.PublisherKeys.Retired;
 import throng.model.Role;
@@ -73,10 +74,16 @@ public final class CertificateAuthority {
 
   /** Makes a new authority in a folder that has none. */
   public static CertificateAuthority create(Path home) throws IOException {
-    return create(home, Build.newestVersion());
+    return create(home, IdKind.UNSTATED);
   }
 
-  private static CertificateAuthority create(Path home, int clusterVersion) throws IOException {
+  /** As the form above, with a phone key that is made for a kind of id. */
+  public static CertificateAuthority create(Path home, IdKind ids) throws IOException {
+    return create(home, Build.newestVersion(), ids);
+  }
+
+  private static CertificateAuthority create(Path home, int clusterVersion, IdKind ids)
+      throws IOException {
     Path certificateFile = home.resolve(Credentials.AUTHORITY_FILE);
     if (Files.exists(certificateFile)) {
       throw new FileAlreadyExistsException(certificateFile.toString());
@@ -88,7 +95,7 @@ public final class CertificateAuthority {
       DurableFiles.writeSecret(
           home.resolve(Credentials.PHONE_FILE),
           Pem.encode(
-              Pem.PHONE_KEY, PhoneKey.of(randomBytes(PhoneKey.SECRET_BYTES), clusterVersion)));
+              Pem.PHONE_KEY, PhoneKey.of(randomBytes(PhoneKey.SECRET_BYTES), clusterVersion, ids)));
       KeyPair keys = newKeys();
       X500Principal name =
           new X500Principal("CN=Throng authority " + HexFormat.of().formatHex(randomBytes(4)));
@@ -172,12 +179,13 @@ public final class CertificateAuthority {
    * other folder stops working. The old signing key is retired as of an epoch and a version of the
    * catalog. If it is cut short, calling it again finishes it.
    */
-  public void rotate(List<Path> folders, long lastEpoch, long lastCatalog, int clusterVersion)
+  public void rotate(
+      List<Path> folders, long lastEpoch, long lastCatalog, int clusterVersion, IdKind ids)
       throws IOException {
     Path nextHome = DurableFiles.createFolders(home.resolve(NEXT_FOLDER));
     Path begun = nextHome.resolve(Credentials.AUTHORITY_FILE);
     CertificateAuthority next =
-        Files.exists(begun) ? open(nextHome) : create(nextHome, clusterVersion);
+        Files.exists(begun) ? open(nextHome) : create(nextHome, clusterVersion, ids);
     PublisherKeys old = PublisherFile.read(home);
     PublicKey fresh = PublisherFile.read(nextHome).current();
     if (!fresh.equals(old.current())) {

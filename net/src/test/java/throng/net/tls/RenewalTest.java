@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import throng.model.IdKind;
 import throng.model.Revocations;
 import throng.model.Role;
 
@@ -22,7 +23,7 @@ class RenewalTest {
     CertificateAuthority authority = CertificateAuthority.create(home);
     byte[] before = Files.readAllBytes(home.resolve(Credentials.SIGNING_FILE));
 
-    authority.rotate(List.of(), 0, 1, 6);
+    authority.rotate(List.of(), 0, 1, 6, IdKind.UNSTATED);
 
     assertThat(Files.readAllBytes(home.resolve(Credentials.SIGNING_FILE))).isNotEqualTo(before);
   }
@@ -39,8 +40,9 @@ class RenewalTest {
     old.issue(proxy, "proxy-1", Role.PROXY, "127.0.0.1");
     old.issue(stolen, "feed", Role.FEED, "");
 
-    assertThatIOException().isThrownBy(() -> old.rotate(List.of(feed, added, proxy), 0, 1, 6));
-    CertificateAuthority.open(home).rotate(List.of(feed, proxy), 0, 1, 6);
+    assertThatIOException()
+        .isThrownBy(() -> old.rotate(List.of(feed, added, proxy), 0, 1, 6, IdKind.UNSTATED));
+    CertificateAuthority.open(home).rotate(List.of(feed, proxy), 0, 1, 6, IdKind.UNSTATED);
     CertificateAuthority.open(home).issue(added, "added", Role.FEED, "");
 
     Credentials judge = Credentials.load(proxy);

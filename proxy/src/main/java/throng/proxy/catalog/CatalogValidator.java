@@ -30,7 +30,7 @@ import throng.model.Placement;
 import throng.model.Role;
 import throng.model.Wgs84;
 import throng.model.ZoneChange;
-import throng.proxy.intake.JsonOptOuts;
+import throng.proxy.intake.ClusterOptOuts;
 import throng.proxy.places.PlaceShapes;
 
 /**
@@ -146,7 +146,7 @@ public final class CatalogValidator {
     checkKeys(next.rulesAt(parameters, Long.MAX_VALUE).bounds(), current, next);
     ExclusionValidator.checkChange(parameters, current, next, slot);
     checkTimeZone(current, next, slot);
-    JsonOptOuts.checkPath(next.get(CatalogPart.JSON_OPT_OUT));
+    ClusterOptOuts.checkPath(next.get(CatalogPart.JSON_OPT_OUT));
     require(next.gaps().containsAll(current.gaps()), "a declared gap can't be taken back");
     require(
         next.get(CatalogPart.CLUSTER_VERSION) >= current.get(CatalogPart.CLUSTER_VERSION),

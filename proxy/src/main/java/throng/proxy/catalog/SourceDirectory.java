@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import throng.model.Catalog;
 import throng.model.Source;
+import throng.model.SourceNames;
 import throng.model.SourceStatus;
 import throng.proxy.decisions.LedgerClient;
 import throng.proxy.decisions.LedgerState;
@@ -34,6 +35,14 @@ public final class SourceDirectory {
         ? SourceStatus.unjudged(
             ledger.catalog().source(name).orElseGet(() -> Source.named(name, null)))
         : status;
+  }
+
+  /** Takes the {@linkplain SourceNames#number number} of a source, which may not be listed yet. */
+  public String nameOf(int number) {
+    return byName().keySet().stream()
+        .filter(name -> SourceNames.number(name) == number)
+        .findFirst()
+        .orElse("a new source");
   }
 
   @SuppressWarnings("ReferenceEquality") // A state is large, and never changes.

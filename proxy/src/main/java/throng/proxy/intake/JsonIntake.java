@@ -23,11 +23,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
 import throng.client.FeedSource;
-import throng.client.OptOutNames;
-import throng.client.PhoneHash;
 import throng.client.RefusedPhones;
 import throng.client.Report;
 import throng.client.Verdict;
+import throng.client.ids.InvalidIdException;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Epochs;
@@ -101,7 +100,7 @@ public final class JsonIntake implements Admission {
 
   private final ClusterClock clock;
   private final RequestNumbers numbers;
-  private final JsonOptOuts optOuts;
+  private final ClusterOptOuts optOuts;
 
   /** {@code detail} says what is wrong with a report. */
   private record Answer(@Nullable String epoch, String verdict, String reason, String detail) {}
@@ -116,6 +115,7 @@ public final class JsonIntake implements Admission {
       PeerClient peers,
       Supplier<Catalog> catalog,
       CallAdmission admission,
+      ClusterOptOuts optOuts,
       IntConsumer turnedAway) {
     this.admission = admission;
     this.context = context;
@@ -126,13 +126,7 @@ public final class JsonIntake implements Admission {
     numbers = new RequestNumbers(context.self().name());
     this.phoneKey = phoneKey.clone();
     epochs = context.settings().parameters().epochs();
-    PhoneHash hash = new PhoneHash(phoneKey, context.settings().parameters().country());
-    optOuts = new JsonOptOuts(context.loop(), hash, catalog);
-  }
-
-  /** What the operator must mend before this proxy takes JSON. */
-  public Optional<String> problem() {
-    return optOuts.problem().map(why -> "takes no JSON, since " + why);
+    this.optOuts = optOuts;
   }
 
   public void addTo(Routes http) {
@@ -222,7 +216,7 @@ public final class JsonIntake implements Admission {
     if (clock.nowMillis() == ClusterClock.NO_TIME) {
       return CompletableFuture.completedFuture(later(503, NO_TIME));
     }
-    if (optOuts.problem().isPresent()) {
+    if (optOuts.isUnreadable()) {
       return CompletableFuture.completedFuture(
           later(503, "this proxy can't read its opt-out list; 'throng status' says why"));
     }
@@ -327,10 +321,15 @@ public final class JsonIntake implements Admission {
     for (int tag : IntStream.range(0, rows.size()).boxed().sorted(byTime).toList()) {
       Row row = rows.get(tag);
       Report report = row.report();
-      long phone = report == null ? Feed.NO_PHONE : feed.phone(report.phone());
+      String problem = row.problem();
+      long phone = Feed.NO_PHONE;
+      try {
+        phone = report == null ? phone : feed.parsePhone(report.phone());
+      } catch (InvalidIdException e) {
+        problem = "phone " + e.getMessage();
+      }
       if (report == null || phone == Feed.NO_PHONE) {
         feed.noteInvalid();
-        String problem = report == null ? row.problem() : "phone " + OptOutNames.UNCHECKABLE;
         answers.set(
             tag, new Answer(null, Verdict.INVALID.kind(), Verdict.INVALID.reason(), problem));
       } else {

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import throng.client.FeedSource;
-import throng.client.PhoneNames;
 import throng.client.Report;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout;
@@ -205,13 +204,7 @@ final class JsonReportParser {
         throw new IllegalArgumentException("phone must be text");
       }
       // As a CSV has it, so that one too long to be exact is refused alike.
-      String name = whole ? phone.bigIntegerValue() + ".0" : phone.asText();
-      PhoneNames.problem(name)
-          .ifPresent(
-              problem -> {
-                throw new IllegalArgumentException("phone " + problem);
-              });
-      return name;
+      return whole ? phone.bigIntegerValue() + ".0" : phone.asText();
     }
 
     private long time() {

@@ -19,6 +19,7 @@ import throng.proxy.peers.PeerClient;
 public final class ReportIntake {
   private final ClusterClock clock;
   private final ReportHolder holder;
+  private final ClusterOptOuts optOuts;
   private final ProxyMetrics metrics;
   private final ParcelReplicator replicator;
 
@@ -27,7 +28,9 @@ public final class ReportIntake {
       ClusterClock clock,
       PeerClient peers,
       ReportHolder holder,
+      ClusterOptOuts optOuts,
       ProxyMetrics metrics) {
+    this.optOuts = optOuts;
     this.clock = clock;
     this.holder = holder;
     this.metrics = metrics;
@@ -49,7 +52,12 @@ public final class ReportIntake {
   }
 
   private CompletableFuture<Receipt> receive(Batch batch) {
-    return submit(batch).thenApply(receipt -> count(batch, receipt));
+    return optOuts
+        .screen(batch)
+        .thenCompose(
+            taken ->
+                taken.map(this::submit).orElse(CompletableFuture.completedFuture(Receipt.RETRY)))
+        .thenApply(receipt -> count(batch, receipt));
   }
 
   private CompletableFuture<Receipt> submit(Batch batch) {

@@ -103,7 +103,7 @@ final class UnprovenRecords {
                 .map(ground -> "excludes " + quoted(ground.name())),
             Stream.of(merged.get(CatalogPart.JSON_OPT_OUT))
                 .filter(path -> !path.equals(live.get(CatalogPart.JSON_OPT_OUT)))
-                .map(path -> "sets json-opt-out to " + quoted(path)))
+                .map(path -> "sets opt-out to " + quoted(path)))
         .limit(MAX_LISTED)
         .toList();
   }

@@ -30,6 +30,7 @@ import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerClient;
 import throng.proxy.holding.RulingStore;
+import throng.proxy.intake.ClusterOptOuts;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.peers.Stragglers;
 import throng.proxy.shedding.LoadShedder;
@@ -55,6 +56,7 @@ public final class VerdictHandler {
   private final LoadShedder shedder;
   private final SourceDirectory sources;
   private final ExclusionHandler exclusions;
+  private final ClusterOptOuts optOuts;
 
   public VerdictHandler(
       NodeContext context,
@@ -64,7 +66,9 @@ public final class VerdictHandler {
       RulingStore rulings,
       LoadShedder shedder,
       SourceDirectory sources,
-      GeographyCache geographies) {
+      GeographyCache geographies,
+      ClusterOptOuts optOuts) {
+    this.optOuts = optOuts;
     exclusions = new ExclusionHandler(context.settings().parameters(), geographies);
     this.sources = sources;
     this.context = context;
@@ -118,7 +122,9 @@ public final class VerdictHandler {
         shedder.sharesForFeeds(),
         source,
         exclusions.version(catalog, epoch),
-        shedder.roomFor(SourceNames.number(source.name())));
+        shedder.roomFor(SourceNames.number(source.name())),
+        optOuts.kind(),
+        optOuts.version());
   }
 
   private CompletableFuture<Rulings> ask(Ask ask) {

@@ -5,9 +5,14 @@ import static throng.proxy.decisions.ReconcilingTest.EPOCH;
 import static throng.proxy.decisions.ReconcilingTest.assertCounts;
 
 import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +24,7 @@ import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Exclusion;
+import throng.model.IdKind;
 import throng.model.Node;
 import throng.model.OperatorChange;
 import throng.model.Place;
@@ -41,9 +47,10 @@ import throng.testkit.SimMachine;
 @ValueSource(ints = {5, Build.VERSION_7})
 class PrivacyRecordsTest {
   private static final long LATER = EPOCH + 120;
-  private static final String OPT_OUT = "/lists/opt-out.txt";
-  private static final OperatorChange LINE = new OperatorChange(1, "ann", "added the clinic");
+  private static final IdKind IDS = IdKind.parse("text");
+  private static final OperatorChange LINE = new OperatorChange(1, "ann", IDS.statement());
 
+  private final String optOut;
   private final int version;
   private final ProxyCluster cluster;
   private final Network operator;
@@ -52,7 +59,9 @@ class PrivacyRecordsTest {
   private final long slot;
   private final Exclusion clinic;
 
-  PrivacyRecordsTest(int version) {
+  PrivacyRecordsTest(int version, @TempDir Path folder) throws IOException {
+    Path list = Files.writeString(folder.resolve("opt-outs.txt"), "# end\n");
+    optOut = Files.setLastModifiedTime(list, FileTime.fromMillis(0)).toString();
     this.version = version;
     cluster = ProxyCluster.ofVersion(version, ClockSource.FEED);
     operator = cluster.world.client("operator", Role.OPERATOR).network();
@@ -76,7 +85,7 @@ class PrivacyRecordsTest {
     bringBack(excluding(3, clinic).with(CatalogPart.AUDIT, List.of(LINE)), disk);
 
     Catalog live = live();
-    assertThat(live.get(CatalogPart.JSON_OPT_OUT)).isEqualTo(OPT_OUT);
+    assertThat(live.get(CatalogPart.JSON_OPT_OUT)).isEqualTo(optOut);
     // Version 5 has no part for the pause, and notes it in the trail.
     assertThat(live.get(CatalogPart.AUDIT)).startsWith(LINE).hasSize(version == 5 ? 2 : 1);
     assertThat(RestoreNotes.countsFrom(live)).isEqualTo(epochs.slot(LATER + 4) + 1);
@@ -102,7 +111,7 @@ class PrivacyRecordsTest {
     cluster.world.runFor(20_000);
 
     assertThat(live().get(CatalogPart.EXCLUSIONS)).containsExactly(clinic);
-    assertThat(live().get(CatalogPart.JSON_OPT_OUT)).isEqualTo(OPT_OUT);
+    assertThat(live().get(CatalogPart.JSON_OPT_OUT)).isEqualTo(optOut);
     assertThat(live().get(CatalogPart.AUDIT)).isNotEmpty().isEqualTo(trail);
   }
 
@@ -193,7 +202,8 @@ class PrivacyRecordsTest {
     return first
         .withVersion(version)
         .with(CatalogPart.EXCLUSIONS, List.of(exclusion))
-        .with(CatalogPart.JSON_OPT_OUT, exclusion.stands() ? OPT_OUT : "");
+        .with(CatalogPart.IDS, this.version < IdKind.FIRST_VERSION ? IdKind.UNSTATED : IDS)
+        .with(CatalogPart.JSON_OPT_OUT, exclusion.stands() ? optOut : "");
   }
 
   private void bringBack(Catalog old, boolean disk) {

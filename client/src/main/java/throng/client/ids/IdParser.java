@@ -1,0 +1,28 @@
+package throng.client.ids;
+
+import throng.model.IdKind;
+
+/**
+ * Reads the ids of one kind. Each method takes a {@linkplain IdText#clean clean} text, and throws
+ * an {@link InvalidIdException} if that is anything but one whole id.
+ */
+interface IdParser {
+  /** The id as it is usually written. */
+  String plain(String text);
+
+  /** The text that is hashed. */
+  default String name(String text) {
+    return plain(text);
+  }
+
+  static IdParser of(IdKind kind) {
+    return switch (kind.type()) {
+      case UNSTATED -> text -> text;
+      case NUMBER -> new NumberParser(kind.country());
+      case IMSI -> FixedIds::imsi;
+      case IMEI -> FixedIds::imei;
+      case UUID -> FixedIds::uuid;
+      case TEXT -> new TextParser(kind.detail());
+    };
+  }
+}

@@ -1,0 +1,72 @@
+# The cluster states its kind of id
+
+Phones that had opted out were counted in new ways at each review: a local number in Trinidad, a Qatari number that looked Italian, a Benin number from before its renumbering, `idfa:` before a UUID.
+Twelve classes guessed what an id was, and each wrong guess had earned another rule ([leak-25](bug-leak-25-a-line-that-matches-nobody.md), [leak-26](bug-leak-26-spellings-make-a-second-phone.md)).
+The operator knows the answer, so the cluster now states it, and one parser reads both reports and lists.
+
+A review of the structure estimated that this would remove 1,750 lines and add 300, at the price of one key rotation. The first figure was about right.
+The second was not: the parsers take about 840 lines, and keeping earlier hashes with no rotation 340 more.
+
+## What a number is
+
+libphonenumber's `parse` finds a number in any text, so it gets only digits, and `isValidNumber` decides.
+
+| Option | Why not, or why |
+|---|---|
+| Any number of a possible length | Benin's old 8 digits are still a possible length there. |
+| Any number of a mobile's length | It takes new ranges, but also typing errors and counted-up ids. |
+| **Only valid numbers** | Chosen. A range that is newer than the library is refused aloud, and `text` with a pattern takes it. |
+| Nothing but the library | It does not join Mexico's `+52 1`, Argentina's `+54 9` or Brazil's ninth digit, which 0.6.0 did. Three rows of a table keep those opt-outs. |
+
+Networks leave out the plus, so `33612345678` is a French mobile, and in Germany also a valid fixed line. The mobile reading wins.
+The hashed name is a home number's national digits, or a foreign one's with its code, so both readings mostly have one name anyway. That merges Brazil's `51 96123 4567` with Peru's `+51 961 234 567`, as 0.6.0 did.
+
+## An upgrade must change no hash
+
+A feed of 0.6.0 may run beside a new one, and proxies remember a hash for 26 hours. So any spelling whose hash changes is a second phone.
+
+| Option | Why not, or why |
+|---|---|
+| Rotate the keys | It stops the cluster, and partners need a new certificate. |
+| Have the proxies forget all phones at the change | Old feeds go on sending the old hashes. |
+| Keep all of the old rules for old keys | The guessing stays, with its splits. |
+| Trust that plain ids keep their hashes under the new parser | They don't. 0.6.0 hashes `+97439033551` as `3933551`, and with no country `+447400123456` as `7400123456`. |
+| **The key fixes each hash, and the kind only refuses** | Chosen. |
+
+A key that is made for a stated kind says so, and hashes the parser's own name. Any other key hashes by `PlainIds`, which is 0.6.0's result for plain spellings, frozen.
+A report is then taken only if its spelling has the same hash as its id's plain one. So stating a kind, or stating another, is safe at any time. A list may use any spelling, since its lines are never sent.
+
+`PlainIds` was run against 0.6.0's own jars on random ids in 29 wrappings, under both older keys and in random countries. The first runs found four kinds of difference:
+invisible marks around an id, dashes after a label, exit codes, and an exit code inside another. After those, none of 640,992 ids that it took had another hash. `PhoneHashTest` keeps a sample.
+
+**Cost.** Under an older key, a network that sends IMEIs of 14 digits, or Russia's `8` form with no country, must state `text` with a pattern, or rotate its keys.
+
+The kind must be known before `upgrade finish`, or new proxies could not read their list, and would take no JSON meanwhile. No new part may be stored then.
+So it is a line in the audit trail, which 0.6.0 writes too and every restore keeps. From version 7 a part also has it, since the trail is trimmed.
+
+## A feed that was not given the list
+
+| Option | Why not, or why |
+|---|---|
+| Refuse a feed that has no list | The proxies can't tell whether it has the same one. |
+| Mark listed rows at the proxy that takes them | One parcel may go through two proxies whose lists differ for a moment. Its holders would then have different bytes. |
+| Check in the phone tables | Both holders would need the same list for each epoch, so the ledger would have to decide it. |
+| **Feeds fetch the list, and proxies leave out a parcel that has a listed phone** | Chosen. A parcel is whole or absent, as after any fault. |
+
+A new feed gets exact verdicts, and needs no lease: a copy that is behind costs reports, never an opt-out. Proxies enforce a reading after 3 s, so a healthy feed loses nothing when the list changes.
+With a quarter of 400 phones listed, a feed of 0.6.0 that had no list got none of them counted. It lost half to four fifths of its other reports, and `status` named it.
+
+**Cost.** With a list, each feed holds it, and a proxy looks up each row once, off its loop. A proxy that can't read its list now takes no reports at all, not only no JSON.
+
+## A row's cost
+
+The library takes 10 to 20 µs for a number here. 0.6.0 asked it about a block's first and last number, and that cache is what split the Qatari numbers.
+
+| Option | Why not, or why |
+|---|---|
+| Remember each number | Forty million phones don't fit, and a list's numbers each come once. |
+| Check a whole block before trusting it | That costs as much as its numbers would. |
+| **Test the library's own mobile pattern** | Chosen. `MobilePlans` remembers no number, and leaves all doubt to the library. `NumberParserTest` holds the two equal in every country. |
+
+At first it knew only home numbers and those with a plus, and a roamer's number with no plus took 19 µs.
+

@@ -1,0 +1,265 @@
+package throng.proxy.intake;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import throng.client.Feed;
+import throng.client.ListedPhones;
+import throng.client.OptOutList;
+import throng.client.PhoneSet;
+import throng.client.ids.PhoneHash;
+import throng.client.wire.Batch;
+import throng.client.wire.OptOutProtocol;
+import throng.client.wire.OptOutProtocol.Page;
+import throng.client.wire.OptOutProtocol.PageRequest;
+import throng.client.wire.Parcel;
+import throng.client.wire.Rows;
+import throng.model.Catalog;
+import throng.model.CatalogPart;
+import throng.model.IdKind;
+import throng.model.Parameters;
+import throng.net.CallException;
+import throng.net.loop.Loop;
+import throng.net.node.NodeContext;
+
+/**
+ * The cluster's opt-out list, as this proxy reads it. The catalog names the file, so a proxy that
+ * is added or restored without it takes no reports. JSON requests are given the list, feeds fetch
+ * it, and a parcel that has a listed phone all the same is left out.
+ */
+public final class ClusterOptOuts {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterOptOuts.class);
+
+  private static final long PATIENCE_MILLIS = 1000;
+  private static final long RETRY_MILLIS = 50;
+
+  /** A tick that comes so early still polls, since the list's lease has little to spare. */
+  private static final long EARLY_MILLIS = 50;
+
+  /** Feeds have so long to hear of a new reading, fetch it, and deliver what they had packed. */
+  private static final long GRACE_MILLIS = 3000;
+
+  /** For so long, the status names a source that sent a listed phone. */
+  private static final long BLAME_MILLIS = 60_000;
+
+  private final Loop loop;
+  private final Parameters parameters;
+  private final Supplier<Catalog> catalog;
+  private final IntFunction<String> sourceNames;
+  private final byte[] phoneKey;
+  private @Nullable Catalog followed;
+  private IdKind kind = IdKind.UNSTATED;
+  private String path = "";
+  private Optional<OptOutList> list = Optional.empty();
+  private boolean polling;
+  private long nextPollMillis = Long.MIN_VALUE;
+
+  /** The list that feeds have had time to fetch; null until this proxy has taken a batch. */
+  private @Nullable PhoneSet settled;
+
+  private boolean settling;
+  private int blamed;
+  private long blamedUntil = Long.MIN_VALUE;
+
+  /** {@code sourceNames} gives the name of a source's number. */
+  public ClusterOptOuts(
+      NodeContext context,
+      byte[] phoneKey,
+      Supplier<Catalog> catalog,
+      IntFunction<String> sourceNames) {
+    loop = context.loop();
+    parameters = context.settings().parameters();
+    this.phoneKey = phoneKey.clone();
+    this.catalog = catalog;
+    this.sourceNames = sourceNames;
+    context.router().answer(OptOutProtocol.PAGE, this::page);
+  }
+
+  /** Throws an {@link IllegalArgumentException} unless a text is an absolute path, or empty. */
+  public static void checkPath(String path) {
+    if (!path.isEmpty() && !Path.of(path).isAbsolute()) {
+      throw new IllegalArgumentException(
+          "opt-out must be an absolute path, since each proxy reads it on its own machine");
+    }
+  }
+
+  public IdKind kind() {
+    follow();
+    return kind;
+  }
+
+  /** What a view tells a feed of the list. */
+  public long version() {
+    follow();
+    Optional<PhoneSet> phones = phones();
+    if (phones.isPresent()) {
+      return phones.get().digest();
+    }
+    return screens() ? OptOutProtocol.UNREAD : OptOutProtocol.NO_LIST;
+  }
+
+  /** Before the cluster's version knows of it, a proxy may run that checks only JSON. */
+  private boolean screens() {
+    return !path.isEmpty()
+        && catalog.get().get(CatalogPart.CLUSTER_VERSION) >= IdKind.FIRST_VERSION;
+  }
+
+  private Optional<PhoneSet> phones() {
+    return list.flatMap(OptOutList::lastSound).map(ListedPhones::phones);
+  }
+
+  private Page page(PageRequest request) {
+    PhoneSet phones =
+        phones()
+            .filter(newest -> newest.digest() == request.version())
+            .or(() -> Optional.ofNullable(settled).filter(old -> old.digest() == request.version()))
+            .orElseThrow(() -> new CallException(CallException.Code.INVALID, "it has changed"));
+    return new Page(phones.places(), phones.slice(request.from(), OptOutProtocol.PAGE_PHONES));
+  }
+
+  /**
+   * Gives a batch without the parcels that have a listed phone, or nothing if this proxy can't
+   * tell. Two proxies may be sent one parcel and have different lists, so none is ever edited.
+   */
+  CompletableFuture<Optional<Batch>> screen(Batch batch) {
+    follow();
+    if (!screens()) {
+      settled = PhoneSet.EMPTY;
+      return completedFuture(Optional.of(batch));
+    }
+    PhoneSet newest = phones().orElse(null);
+    if (newest == null) {
+      return completedFuture(Optional.empty());
+    }
+    PhoneSet known = settled == null ? newest : settled;
+    settled = known;
+    return loop.offload(
+            () -> batch.parcels().stream().filter(each -> lists(each, known, newest)).toList())
+        .thenApply(refused -> Optional.of(without(batch, refused)));
+  }
+
+  private static boolean lists(Parcel parcel, PhoneSet settled, PhoneSet newest) {
+    Rows rows = new Rows(parcel.rows());
+    for (int row = 0; row < rows.size(); row++) {
+      if (settled.contains(rows.phone(row)) && newest.contains(rows.phone(row))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Batch without(Batch batch, List<Parcel> refused) {
+    if (refused.isEmpty()) {
+      return batch;
+    }
+    blamed = Parcel.source(refused.get(0).feed());
+    blamedUntil = loop.elapsedMillis() + BLAME_MILLIS;
+    return new Batch(
+        batch.epoch(), batch.parcels().stream().filter(each -> !refused.contains(each)).toList());
+  }
+
+  /**
+   * Gives a request's feed the list that is in force, and completes with whether that could be done
+   * soon. A proxy that was paused or cut off may have an old list, or an old catalog that names
+   * none.
+   *
+   * @param feed is connected, so the other proxies have just told it their catalog's version
+   */
+  CompletableFuture<Boolean> applyTo(Feed feed) {
+    CompletableFuture<Boolean> applied = new CompletableFuture<>();
+    apply(feed, loop.elapsedMillis() + PATIENCE_MILLIS, applied);
+    return applied;
+  }
+
+  private void apply(Feed feed, long deadline, CompletableFuture<Boolean> applied) {
+    follow();
+    Optional<ListedPhones> listed = list.flatMap(OptOutList::current);
+    if (catalog.get().version() >= feed.catalogVersion()
+        && (listed.isPresent() || path.isEmpty())) {
+      listed.ifPresent(feed::optOut);
+      applied.complete(true);
+    } else if (loop.elapsedMillis() >= deadline) {
+      applied.complete(false);
+    } else {
+      loop.schedule(RETRY_MILLIS, () -> apply(feed, deadline, applied));
+    }
+  }
+
+  boolean isUnreadable() {
+    follow();
+    return list.flatMap(OptOutList::problem).isPresent();
+  }
+
+  /** What the operator must mend. */
+  public Optional<String> problem() {
+    follow();
+    return list.flatMap(OptOutList::problem)
+        .map(why -> "takes no %s, since %s".formatted(screens() ? "reports" : "JSON", why))
+        .or(
+            () ->
+                loop.elapsedMillis() < blamedUntil
+                    ? Optional.of(
+                        "refuses some reports of %s, whose feed sends phones that have opted out; upgrade that feed, or give it the list"
+                            .formatted(sourceNames.apply(blamed)))
+                    : Optional.empty());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A catalog is large, and never changes.
+  private void follow() {
+    Catalog now = catalog.get();
+    if (now == followed) {
+      return;
+    }
+    followed = now;
+    IdKind stated = IdKind.of(parameters, now);
+    String wanted = now.get(CatalogPart.JSON_OPT_OUT);
+    if (!stated.equals(kind) || !wanted.equals(path)) {
+      kind = stated;
+      path = wanted;
+      list = wanted.isEmpty() ? Optional.empty() : Optional.of(open());
+    }
+  }
+
+  private OptOutList open() {
+    PhoneHash hash = new PhoneHash(phoneKey, parameters.country(), kind);
+    return new OptOutList(Path.of(path), () -> hash, LOG::info, loop::wallMillis);
+  }
+
+  /** To be called several times a second. */
+  public void tick() {
+    follow();
+    OptOutList current = list.orElse(null);
+    if (current != null && !polling && loop.elapsedMillis() >= nextPollMillis) {
+      nextPollMillis = loop.elapsedMillis() + OptOutList.POLL_MILLIS - EARLY_MILLIS;
+      polling = true;
+      loop.when(
+          loop.offload(Executors.callable(current::poll, true)),
+          done -> {
+            polling = false;
+            phones().ifPresent(this::settle);
+          },
+          failure -> polling = false);
+    }
+  }
+
+  private void settle(PhoneSet reading) {
+    if (!settling && !reading.equals(settled)) {
+      settling = true;
+      loop.schedule(
+          GRACE_MILLIS,
+          () -> {
+            settling = false;
+            settled = reading;
+          });
+    }
+  }
+}
