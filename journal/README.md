@@ -11,6 +11,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Old and coarse positions: spreading, witnesses and ranges](coarse-positions.md)
 - [Excluded ground](excluded-ground.md)
 - [Opt-outs, and a list that may be half written](opt-outs.md)
+- [The cluster states its kind of id](kinds-of-id.md)
 - [Estimates for areas](area-estimates.md)
 - [Sharpness: widening, motion tables, cell sizes and `visits`](accuracy.md)
 - [Counting named places by their own outline](named-places.md)
@@ -42,6 +43,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [What a feed declares, and how](declarations.md)
 - [What a feed says of its rows: senders, marks and stretches](senders-and-marks.md)
 - [Reading a Kafka topic](reading-kafka.md)
+- [No part of an input is passed over](nothing-passed-over.md)
 - [Checking `complete` from the clients' record](checking-complete.md)
 - [An independent test of named sources](checking-sources.md)
 - [The last runs of named sources](running-the-sources-checks.md)

@@ -45,7 +45,9 @@ import throng.kafka.TopicSettings;
 import throng.kafka.format.Format;
 import throng.kafka.format.RecordParser;
 import throng.model.ClockSource;
+import throng.model.IdKind;
 import throng.model.Parameters;
+import throng.net.tls.Credentials;
 
 /**
  * Readers between a real broker and a real cluster. The carry is so long that no verdict depends on
@@ -65,7 +67,10 @@ class RealBrokerIT {
   static void start() throws Exception {
     Parameters parameters =
         Parameters.defaults(ClusterSpec.HALVERN, ClockSource.WALL).withCarry(300_000);
-    cluster = LocalCluster.create(home.resolve("c"), ClusterSpec.of(parameters).withNodes(3, 4, 1));
+    cluster =
+        LocalCluster.create(
+            home.resolve("c"),
+            ClusterSpec.of(parameters).withNodes(3, 4, 1).withIds(IdKind.parse("number IT")));
     // Any certificate for 127.0.0.1 will do for the broker.
     broker =
         new Broker(
@@ -287,7 +292,8 @@ class RealBrokerIT {
   private static long committed(String topic) throws Exception {
     return broker
         .admin()
-        .listConsumerGroupOffsets("throng-" + topic)
+        .listConsumerGroupOffsets(
+            "throng-" + topic + "-" + Credentials.load(cluster.feedFolder()).authorityId())
         .partitionsToOffsetAndMetadata()
         .get()
         .values()

@@ -56,6 +56,7 @@ final class ProxyMetadata {
   private static final int MAX_SHED_EPOCHS = 128;
 
   final ExclusionFollower exclusions;
+  final OptOutFollower optOuts;
   private final Loop loop;
   private final Network network;
   private final FormerProxies former;
@@ -104,12 +105,14 @@ final class ProxyMetadata {
       Settings settings,
       FormerProxies former,
       String sourceName,
+      OptOutFollower optOuts,
       Loop loop,
       Network network,
       Runnable onPublished,
       Consumer<String> onRestart) {
     source = SourceStatus.unjudged(Source.named(sourceName, null));
     exclusions = new ExclusionFollower(settings.parameters(), loop, network);
+    this.optOuts = optOuts;
     this.loop = loop;
     this.network = network;
     this.former = former;
@@ -346,6 +349,7 @@ final class ProxyMetadata {
     }
     link.boot = view.boot();
     clusterVersion = Math.max(clusterVersion, view.version());
+    optOuts.hear(proxy, view);
     if (view.nowMillis() != View.NO_TIME) {
       // An answer that was held up makes the time look earlier than it is, so the latest wins.
       // Its word fades as fast as the cluster's time can drift back.
@@ -418,6 +422,7 @@ final class ProxyMetadata {
           believe(proxy, link, link.view);
         }
       }
+      optOuts.review();
       reached.complete(null);
     }
     boolean alone = views.isEmpty() && silentMillis() >= CALL_MILLIS;

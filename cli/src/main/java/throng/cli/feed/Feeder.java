@@ -187,7 +187,7 @@ final class Feeder {
     Consumer<String> progress = ProgressThrottle.throttled(notes);
     long count =
         reader.read(
-            numbering.feed::phone,
+            numbering.feed::parsePhone,
             (rows, paused) -> {
               if (writing != null && writing.isDone()) {
                 await(writing);

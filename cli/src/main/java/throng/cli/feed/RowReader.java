@@ -93,7 +93,7 @@ final class RowReader {
       throws IOException, InterruptedException {
     Consumer<String> progress = ProgressThrottle.throttled(notes);
     return read(
-        feed::phone,
+        feed::parsePhone,
         (rows, paused) -> {
           for (Parsed row : rows) {
             if (row instanceof RowParser.Valid valid
