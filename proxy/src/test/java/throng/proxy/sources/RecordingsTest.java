@@ -1,5 +1,7 @@
 package throng.proxy.sources;
 
+import throng.model.SourceStatus.Failure;
+import throng.model.SourceRule;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -83,10 +85,14 @@ class RecordingsTest {
     assertThat(flags().subList(3, 10)).containsOnly(true);
   }
 
+  /** After the hole, each epoch hears from another quarter of the phones. */
   @Test
-  void aHoleInARecordingMakesItIncompleteForACarry() {
+  void aHoleInARecordingMakesItIncompleteUntilItsPhonesAreBack() {
     Feed feed = replay(cluster.feed("a"), 0, 5, PHONES);
-    cluster.finish(replay(feed, 12, 17, PHONES));
+    for (int quarters = 1; quarters <= 4; quarters++) {
+      replay(feed, 11 + quarters, 12 + quarters, quarters * PHONES / 4);
+    }
+    cluster.finish(replay(feed, 16, 17, PHONES));
 
     assertThat(flags()).endsWith(true, false, false, false, true, true);
   }
@@ -109,10 +115,13 @@ class RecordingsTest {
     cluster.world.runFor(splitMillis);
     cluster.finish(replay(feed, 3, 4, PHONES));
 
-    Manifest last = cluster.archive.manifests().get(3);
+    cluster.proxies.subList(0, 2).forEach(SimMachine::crash);
+
     assertThat(flags()).containsExactly(false, true, true, false);
-    assertThat(last.coverage())
-        .isCloseTo((double) cluster.archive.weight(last) / PHONES, within(0.02));
+    assertThat(cluster.archive.manifests().get(3).totals().overall().knownShare()).isNull();
+    assertThat(cluster.sources().get(0).failures())
+        .extracting(Failure::rule)
+        .contains(SourceRule.TABLE_LOST);
   }
 
   private Feed replay(Feed feed, int from, int to, int phones) {
