@@ -35,7 +35,8 @@ public final class Fall {
    */
   public record Usual(double counted, double heard) {}
 
-  Fall(Subject subject, boolean faulty) {
+  /** While it has a fault, the usual number also keeps so many phones that are out by that. */
+  Fall(Subject subject, boolean faulty, double absent) {
     this.subject = subject;
     double received = (double) subject.declared().all().sum(Account::received);
     double rows = received + (double) subject.declared().all().sum(Account::leftOut);
@@ -48,9 +49,11 @@ public final class Fall {
       fallen = false;
       return;
     }
+    double out = blind ? absent : 0;
     Usual now =
         new Usual(
-            follow(last.counted, counted), follow(last.heard, rows == 0 ? last.heard : heard));
+            follow(last.counted, counted + out),
+            follow(last.heard, rows == 0 ? last.heard : heard + out));
     boolean fewer = fell(now.counted, counted);
     // A fault explains the phones that go during it, and not those that had gone before.
     fallen = blind ? subject.before().fails(SourceRule.FALLEN) : fewer && fell(now.heard, heard);

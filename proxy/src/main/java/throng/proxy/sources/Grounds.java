@@ -25,6 +25,7 @@ final class Grounds {
   private final Map<Integer, Ground> byGroup;
   private final Map<String, Integer> indexes = new HashMap<>();
   private final Supplier<PatchSums> present;
+  private final Supplier<Long> crowdsGone;
   private final boolean burst;
   private final boolean emptied;
 
@@ -35,6 +36,7 @@ final class Grounds {
     byGroup = Maps.uniqueIndex(facts.counts().grounds(), Ground::group);
     memory.states().forEach(each -> indexes.put(each.name(), indexes.size()));
     present = Suppliers.memoize(() -> patches.sum(facts.present()));
+    crowdsGone = Suppliers.memoize(() -> Crowd.gone(memory.crowds(), facts.present(), patches));
     burst = findBurst();
     emptied = findEmptied();
   }
@@ -53,6 +55,11 @@ final class Grounds {
   /** The counted phones that have a position. */
   PatchSums present() {
     return present.get();
+  }
+
+  /** The phones of the crowds that were there before tables were lost, and are not now. */
+  long crowdsGone() {
+    return crowdsGone.get();
   }
 
   /** Whether many of some tile's phones ran out in this epoch. */

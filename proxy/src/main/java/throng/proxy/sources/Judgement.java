@@ -22,6 +22,7 @@ import throng.model.Completeness;
 import throng.model.Completeness.State;
 import throng.model.Source;
 import throng.model.SourceNames;
+import throng.proxy.sources.Declarations.Declared;
 import throng.proxy.wire.SenderCount;
 
 /**
@@ -40,7 +41,7 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
           facts.shed() ? State.UNKNOWN : facts.inVersion(6) ? State.FALLEN : State.UNDECLARED;
       return new Judgement(
           Completeness.unlisted(facts.admitted(), Completeness.WHOLE, state),
-          new SourceMemory(memory.sources(), List.of(), shed, shedMillis, List.of()));
+          new SourceMemory(memory.sources(), List.of(), shed, shedMillis, List.of(), List.of()));
     }
     Grounds grounds = new Grounds(memory, facts, patches);
     List<SourceJudge> judges = new Sources(memory, facts, patches).judge(grounds);
@@ -69,8 +70,15 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
                 }
               });
     }
+    boolean blind =
+        facts.gap()
+            || judges.stream()
+                .anyMatch(
+                    each ->
+                        !each.those(SenderJudge::blind).stream().allMatch(SenderJudge::forgotten));
+    List<Crowd> crowds = blind ? memory.crowds() : Crowd.in(facts.present(), patches);
     return new Judgement(
-        completeness, new SourceMemory(List.of(), entering, shed, shedMillis, states));
+        completeness, new SourceMemory(List.of(), entering, shed, shedMillis, states, crowds));
   }
 
   /** Finds the sources that there are, and what each is judged from. */
@@ -106,9 +114,7 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
       double placed =
           Math.min(1, grounds.placedNameless() / facts.admittedShare() / Math.max(1, nameless));
       return subjects.stream()
-          .map(
-              each ->
-                  new SourceJudge(each, senders(each), grounds.burst(), grounds.emptied(), placed))
+          .map(each -> new SourceJudge(each, senders(each), grounds, placed))
           .toList();
     }
 
@@ -119,12 +125,9 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
       }
       long unnamed =
           subject.declared().all().all().stream()
-              .map(
-                  each ->
-                      each.run().origin().request()
-                          ? 0
-                          : each.run().origin().parts() == 0 ? each.run().feed() : null)
-              .filter(Objects::nonNull)
+              .map(Declared::run)
+              .filter(run -> run.origin().parts() == 0)
+              .map(run -> run.origin().sender(run.feed(), 0))
               .distinct()
               .count();
       return List.of(OldSources.sender(before, facts, unnamed));

@@ -68,6 +68,7 @@ final class OldSources {
         0,
         false,
         lost ? since : 0,
+        null,
         null);
   }
 

@@ -30,7 +30,7 @@ public record Rhythm(
   /** Chance leaves a pause in which so many rows were due once in 500 million times. */
   private static final int TELLING_ROWS = 20;
 
-  private static final int SAMPLES = 5;
+  static final int SAMPLES = 5;
 
   /** A dropped batch doubles the usual pause. */
   private static final double STRETCH = 1.5;
@@ -62,9 +62,17 @@ public record Rhythm(
 
   /** Whether so many rows were due in a length of time that chance can't explain their absence. */
   boolean tells(long millis) {
+    return samples.isEmpty() || rowsIn(millis) >= TELLING_ROWS;
+  }
+
+  /** The rows that usually come in a length of time. */
+  double rowsIn(long millis) {
     double rows = samples.stream().mapToDouble(Sample::rows).sum();
-    return rows * (double) millis
-        >= TELLING_ROWS * samples.stream().mapToDouble(Sample::millis).sum();
+    return rows * (double) millis / Math.max(1, samples.stream().mapToDouble(Sample::millis).sum());
+  }
+
+  long longestUsualPause() {
+    return (long) (STRETCH * (double) usualPause()) + JITTER_MILLIS;
   }
 
   /**
@@ -91,9 +99,12 @@ public record Rhythm(
             .toList();
     Rhythm next = new Rhythm(newest, doubtMillis, suspectMillis, lost, kept);
     Rhythm usual = samples.isEmpty() ? next : this;
-    long limit = Math.min(longestMillis, (long) (STRETCH * usualPause()) + JITTER_MILLIS);
+    long limit = Math.min(longestMillis, longestUsualPause());
+    // One batch does not tell when the next is due.
+    boolean oneBatch =
+        samples.size() == 1 && samples.get(0).millis < JITTER_MILLIS && longest <= longestMillis;
     for (Span pause : pauses) {
-      if (judged && length(pause) > limit && usual.tells(length(pause))) {
+      if (judged && !oneBatch && length(pause) > limit && usual.tells(length(pause))) {
         next = next.losing(facts, length(pause) - (known() ? usualPause() : 0), pause.last());
       }
     }

@@ -20,6 +20,7 @@ import throng.model.SourceStatus.Failure;
  *     0 once that is a carry
  * @param fresh it began so, and has yet to stand in for another
  * @param blindMillis when tables with its phones were lost; 0 if it has made up for that
+ * @param backlog null unless it is filling, and began with old rows
  * @param handover null unless it has stopped, and its phones come through others
  */
 @JsonInclude(NON_DEFAULT)
@@ -38,6 +39,7 @@ public record Sender(
     long fillingSince,
     boolean fresh,
     long blindMillis,
+    @Nullable Backlog backlog,
     @Nullable Handover handover) {
 
   /**
@@ -116,6 +118,7 @@ public record Sender(
         fillingSince,
         fresh,
         blindMillis,
+        backlog,
         handover);
   }
 }

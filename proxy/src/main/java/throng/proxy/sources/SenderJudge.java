@@ -57,7 +57,9 @@ final class SenderJudge {
   private long fillingSince;
   private boolean fresh;
   private long blindMillis;
+  private @Nullable Backlog backlog;
   private boolean taken;
+  private boolean emptied;
 
   SenderJudge(Subject source, Sender last, boolean isNew) {
     this.source = source;
@@ -77,6 +79,7 @@ final class SenderJudge {
     switchedOff = last.switchedOff();
     fillingSince = last.fillingSince();
     fresh = last.fresh();
+    backlog = last.backlog();
     handover = last.handover();
     boolean blinded = facts.tally() == Tally.TABLE_LOST && !isNew;
     blindMillis = blinded ? end - facts.epochMillis() : last.blindMillis();
@@ -101,6 +104,7 @@ final class SenderJudge {
         0,
         false,
         0,
+        null,
         null);
   }
 
@@ -144,7 +148,10 @@ final class SenderJudge {
   }
 
   private void refill(long sinceMillis) {
-    fillingSince = fillingSince == 0 ? 0 : Math.max(fillingSince, sinceMillis);
+    if (fillingSince > 0 && sinceMillis > fillingSince) {
+      fillingSince = sinceMillis;
+      backlog = null;
+    }
   }
 
   /** Takes the tables' word on its phones. */
@@ -163,6 +170,13 @@ final class SenderJudge {
     } else if (!facts.shed() && standing() + missing() + passedOn < (double) peak.phones() / 2) {
       // The tables have let its phones go, as they do after an overload or a very long gap.
       blindMillis = handover == null && !sendsRows() && shows() ? end : blindMillis;
+    }
+    backlog =
+        backlog == null || !wentOn ? backlog : backlog.plus(accounts.rows(), rhythm, !silent());
+    if (backlog != null && backlog.isPast()) {
+      fillingSince =
+          backlog.wasWhole(rhythm) ? Math.min(fillingSince, backlog.sinceMillis()) : fillingSince;
+      backlog = null;
     }
     if (end > fillingSince + facts.carryMillis() && !silent()) {
       fillingSince = 0;
@@ -198,9 +212,12 @@ final class SenderJudge {
                 standing() * (newcomers > facts.rules().k() ? Math.max(1, pace) : 1))
             > 0) {
       fresh = true;
-      // A backlog that comes in order has every report since it began.
-      long backlog = isNew ? last.rhythm().newestMillis() + source.longestPause() : Long.MAX_VALUE;
-      fillingSince = Math.min(last.startMillis(), backlog);
+      fillingSince = last.startMillis();
+      long oldest = last.rhythm().newestMillis();
+      backlog =
+          isNew && oldest < fillingSince - source.longestPause()
+              ? new Backlog(oldest, 0, 0, 0)
+              : null;
       if (lost == SourceRule.LOST || rhythm.lastPause() > source.longestPause()) {
         refill(Math.max(last.startMillis(), rhythm.doubtMillis() - facts.carryMillis()));
       }
@@ -211,10 +228,9 @@ final class SenderJudge {
    * Judges it if it has no newer rows, or is far behind.
    *
    * @param peers the running senders of its name
-   * @param emptied some tile has few phones but those that replaced senders left
    * @param sourceSilent the source as a whole is silent
    */
-  void settle(List<SenderJudge> peers, boolean emptied, boolean sourceSilent) {
+  void settle(List<SenderJudge> peers, Grounds grounds, boolean sourceSilent) {
     if (wentOn && !silent()) {
       return;
     }
@@ -235,7 +251,9 @@ final class SenderJudge {
       }
     }
     if (handover != null) {
-      handover = handOver(handover, stale + gone, emptied && !blind());
+      emptied =
+          blind() ? !name.named() && 2 * grounds.crowdsGone() > peak.phones() : grounds.emptied();
+      handover = handOver(handover, stale + gone);
     }
     away = silent() && !taken && !replaced() && (sourceSilent || rhythm.tells(silence()));
   }
@@ -257,7 +275,7 @@ final class SenderJudge {
     return false;
   }
 
-  private Handover handOver(Handover open, double left, boolean emptied) {
+  private Handover handOver(Handover open, double left) {
     long hold = facts.harmless(open.pauseMillis()) ? 0 : facts.carryMillis();
     long took =
         Math.max(0, open.replacedMillis() - rhythm.newestMillis() - 2 * facts.epochMillis());
@@ -307,7 +325,10 @@ final class SenderJudge {
   void excuse(double usualShare, boolean vouches) {
     double anEpoch = usualShare * (double) peak.phones();
     if (vouches) {
-      switchedOff = 0;
+      // The tables hear of its word an epoch later.
+      double behind =
+          (double) facts.middleMillis() - (double) Math.min(last.throughMillis(), throughMillis);
+      switchedOff = behind() ? anEpoch * Math.min(3, behind / (double) facts.epochMillis()) : 0;
     } else if (!replaced()
         || end <= rhythm.newestMillis() + facts.carryMillis() + facts.epochMillis()) {
       switchedOff = Math.min((double) peak.phones(), switchedOff + anEpoch);
@@ -323,7 +344,8 @@ final class SenderJudge {
    * others have entered it.
    */
   boolean isGuessed() {
-    double unsure = away ? passedOn / 4 : switchedOff - excused;
+    boolean leaks = away && count.departed() < peak.phones() / 20;
+    double unsure = leaks ? passedOn / 4 : away ? 0 : switchedOff - excused;
     return rhythm.usualPause() > facts.carryMillis()
         || unsure > Subject.SLACK * (double) peak.phones();
   }
@@ -341,7 +363,8 @@ final class SenderJudge {
       long longest =
           Math.min(source.longestPause(), Math.max(0, facts.carryMillis() - facts.epochMillis()));
       throughMillis =
-          rhythm.throughMillis() + (rhythm.known() ? Math.min(longest, rhythm.usualPause()) : 0);
+          rhythm.throughMillis()
+              + Math.min(longest, (rhythm.samples().size() > 1 ? rhythm : ofSource).usualPause());
     }
   }
 
@@ -378,7 +401,9 @@ final class SenderJudge {
 
   /** Its missing phones, beyond those that would have switched off. */
   double unexcused() {
-    return behind() ? Math.max(0, (double) count.missing() - excused * facts.admittedShare()) : 0;
+    return behind() && !mayBeOff()
+        ? Math.max(0, (double) count.missing() - excused * facts.admittedShare())
+        : 0;
   }
 
   /**
@@ -393,6 +418,27 @@ final class SenderJudge {
             && (double) count.missing() < (1 - 2 * MOST_MISSING) * left
         ? left
         : (double) count.missing();
+  }
+
+  /** Whether it closed for a successor with no pause, so that its phones may have switched off. */
+  boolean mayBeOff() {
+    return closed
+        && replaced()
+        && handover != null
+        && handover.pauseMillis() == 0
+        && !forgotten()
+        && !emptied
+        && !blind()
+        && throughMillis != Doubts.NEVER;
+  }
+
+  /**
+   * Whether its phones that have just run out can be taken for a sample of those that switch off.
+   */
+  boolean showsUsual() {
+    boolean nearly = wentOn && (double) count.missing() <= Subject.SLACK * (double) count.phones();
+    return throughMillis != Doubts.NEVER
+        && (!behind() || nearly || (handover != null && handover.pauseMillis() == 0));
   }
 
   boolean silent() {
@@ -467,6 +513,7 @@ final class SenderJudge {
         fillingSince,
         fresh,
         blindMillis,
+        backlog,
         handover);
   }
 

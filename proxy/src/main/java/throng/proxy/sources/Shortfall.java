@@ -123,7 +123,7 @@ final class Shortfall {
 
   /** Adds a source's missing phones, less those that usually run out. */
   private void addMissing(SourceJudge source, PatchSums all) {
-    List<SenderJudge> behind = source.those(SenderJudge::behind);
+    List<SenderJudge> behind = source.those(each -> each.behind() && !each.mayBeOff());
     if (SourceJudge.sum(behind, SenderCount::missing) == 0) {
       return;
     }
@@ -193,6 +193,14 @@ final class Shortfall {
   private void addLacking() {
     Set<PatchId> ground = patches.footprint(absent.shown());
     for (SourceJudge source : sources) {
+      if (source.awaitsPhones()) {
+        PatchSums left = patches.sum(ground(source, Group.REPLACED).missing());
+        left.add(ground(source, Group.REPLACED).standing());
+        Set<PatchId> theirs =
+            patches.footprint(patches.hold(Counted.LEFT, ALL_SOURCES, left).shown());
+        serve(theirs.isEmpty() ? area(source) : theirs, State.FALLEN);
+        source.blame(SourceRule.FALLEN, Double.NaN);
+      }
       if (source.lacks()) {
         serve(
             ground.isEmpty() ? watch(source) : ground,
@@ -266,6 +274,7 @@ final class Shortfall {
             .sum();
     if (noise.shown(Counted.HEARD, ALL_SOURCES, strangers) > 0
         || 2 * strangers > phones
+        || (sources.isEmpty() && phones == 0)
         || refill.deviation() > MOST_SD) {
       serve(EVERYWHERE, State.UNKNOWN);
     }

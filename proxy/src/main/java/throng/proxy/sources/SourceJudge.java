@@ -61,13 +61,8 @@ final class SourceJudge {
   private long undeclaredThrough;
   private List<Integer> runOuts;
 
-  /**
-   * @param burst in some tile, many phones have just run out at once
-   * @param emptied some tile has few phones but those that replaced senders left
-   * @param placedShare of all sources' nameless rows, the share that the tables could place
-   */
-  SourceJudge(
-      Subject subject, List<Sender> known, boolean burst, boolean emptied, double placedShare) {
+  /** Takes the share of all sources' nameless rows that the tables could place. */
+  SourceJudge(Subject subject, List<Sender> known, Grounds grounds, double placedShare) {
     this.subject = subject;
     facts = subject.facts();
     before = subject.before();
@@ -78,9 +73,9 @@ final class SourceJudge {
     heldThrough = before.marks().heldThrough();
     runOuts = before.runOuts();
 
-    senders = listen(known, burst);
+    senders = listen(known, grounds.burst());
     if (!facts.gap()) {
-      settle(emptied);
+      settle(grounds);
     }
     vouch();
     parts = new StatedParts(subject, senders, young());
@@ -151,7 +146,7 @@ final class SourceJudge {
         : List.of(new Span(facts.parameters().epochs().endMillis(facts.epoch() - 1), end));
   }
 
-  private void settle(boolean emptied) {
+  private void settle(Grounds grounds) {
     List<SenderJudge> running = those(each -> !each.silent());
     ListMultimap<Long, SenderJudge> byName = Multimaps.index(running, each -> each.name.key());
     List<SenderJudge> kept = those(each -> !each.forgotten());
@@ -160,7 +155,7 @@ final class SourceJudge {
         each ->
             each.settle(
                 each.isOldId() ? running : byName.get(each.name.key()),
-                emptied,
+                grounds,
                 running.isEmpty()));
     // A few phones are not waited for. Many small senders together may be no few.
     List<SenderJudge> over =
@@ -188,15 +183,9 @@ final class SourceJudge {
         runOuts.stream().sorted().skip(runOuts.size() / 2).findFirst().orElse(0) / MILLION;
 
     kept.forEach(each -> each.excuse(share, vouches.test(each)));
-    // A few idle senders, as of a topic with no keys, leave the others' word good.
-    long inDoubt =
-        kept.stream()
-            .filter(vouches.negate())
-            .mapToLong(each -> each.count.phones() + each.count.missing())
-            .sum();
-    boolean settled = !facts.shed() && !lacks() && kept.stream().noneMatch(SenderJudge::filling);
-    if (count.phones() > 0 && 2 * inDoubt <= count.phones() && settled) {
-      List<SenderJudge> sound = kept.stream().filter(vouches).toList();
+    List<SenderJudge> sound = kept.stream().filter(SenderJudge::showsUsual).toList();
+    boolean settled = !facts.shed() && kept.stream().noneMatch(SenderJudge::filling);
+    if (settled && 2 * sum(sound, SenderCount::phones) > count.phones() + count.missing()) {
       long ranOut = sum(sound, SenderCount::ranOut);
       int now =
           (int)
@@ -315,18 +304,28 @@ final class SourceJudge {
     return !new Causes(subject).ofMissing(senders, false).isEmpty();
   }
 
-  /** Whether its missing phones may be many more than are still on. Those of a surge may be. */
+  /**
+   * Whether the phones that it lacks may be many more than are still on. Those of a surge may be,
+   * and so may marked ones on top of its usual number, whose rows may be old copies.
+   */
   boolean isGuessed() {
-    List<SenderJudge> behind = those(each -> each.unexcused() > 0);
+    Fall.Usual usual = statistics.usual;
     double had =
         subject.unshed(count.neverShed()) + (double) count.missing() / facts.admittedShare();
-    return subject.over(
-            Counted.ABSENT,
-            behind.stream().mapToDouble(SenderJudge::unexcused).sum(),
-            Subject.SLACK,
-            (double) count.phones())
-        && (behind.stream().anyMatch(SenderJudge::isGuessed)
-            || (statistics.usual != null && Fall.isSurge(statistics.usual, had)));
+    double marked = (double) count.marked() / facts.admittedShare();
+    double onTop = Math.min(marked, had + marked - (usual == null ? had : usual.counted()));
+    return those(each -> each.unexcused() > 0).stream().anyMatch(SenderJudge::isGuessed)
+        || (usual != null && Fall.isSurge(usual, had))
+        || subject.over(Counted.FIXLESS, onTop, MOST_MISSING, had);
+  }
+
+  /** Whether too many phones went with a run that closed, though they may have switched off. */
+  boolean awaitsPhones() {
+    double left =
+        those(SenderJudge::mayBeOff).stream()
+            .mapToDouble(each -> (double) each.count.missing() - each.excused)
+            .sum();
+    return subject.over(Counted.ABSENT, left, Subject.SLACK, (double) count.phones());
   }
 
   boolean undeclared() {

@@ -33,6 +33,7 @@ import throng.proxy.wire.SenderCount;
  * @param shed the recent epochs that shed more than any since, oldest first
  * @param shedMillis the reports that were shed in about the last carry, as time of the whole flow
  * @param states from cluster version 7, in order of their names
+ * @param crowds of the last epoch in which no sender's phones were lost
  */
 public record SourceMemory(
     List<ObjectNode> sources,
@@ -40,9 +41,11 @@ public record SourceMemory(
     List<Shed> shed,
     double shedMillis,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<SourceState> states) {
+        List<SourceState> states,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Crowd> crowds) {
   public static final SourceMemory NONE =
-      new SourceMemory(List.of(), List.of(), List.of(), 0, List.of());
+      new SourceMemory(List.of(), List.of(), List.of(), 0, List.of(), List.of());
 
   /** An epoch, and the share of phones that it took. */
   public record Shed(long epoch, int admitted) {}
@@ -146,9 +149,8 @@ public record SourceMemory(
         entering,
         shed,
         shedMillis,
-        states.stream()
-            .map(each -> numbers.contains(each.number()) ? each.ended() : each)
-            .toList());
+        states.stream().map(each -> numbers.contains(each.number()) ? each.ended() : each).toList(),
+        crowds);
   }
 
   /** The next version of a catalog, if some sources enter it; else the same. */

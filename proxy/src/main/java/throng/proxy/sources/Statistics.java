@@ -46,8 +46,12 @@ final class Statistics {
     if (!filling && !facts.shed()) {
       judgeNewcomers();
     }
-    // Phones that were shed say nothing of how often they report. Missing ones are not counted.
-    boolean sound = !facts.gap() && !facts.shed() && !wereLeftOut(count.returned());
+    // Phones that were shed, or lost before the feed, say nothing of how often they report.
+    boolean sound =
+        !facts.gap()
+            && !facts.shed()
+            && !before.fails(SourceRule.MIN_PHONES)
+            && !wereLeftOut(count.returned());
     absences = sound ? before.absences().at(facts).plus(facts, count) : before.absences().at(facts);
     absences
         .windows()
@@ -55,7 +59,11 @@ final class Statistics {
         .mapToDouble(some -> some.out() / some.phones())
         .max()
         .ifPresent(share -> fail(SourceRule.CARRY_TOO_SHORT, share));
-    Fall fall = new Fall(source, faulty || facts.shed());
+    Fall fall =
+        new Fall(
+            source,
+            faulty || facts.shed(),
+            (double) (count.missing() + count.marked()) / facts.admittedShare());
     usual = ending ? null : fall.usual;
     if (fall.fallen && !ending) {
       fail(SourceRule.FALLEN, Double.NaN);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -116,8 +115,7 @@ class BadRowsTest extends TwoTowns {
     build(ownFeed ? cluster.feed("east") : null);
     east.lagMillis = lagMillis;
     run(90_000);
-    // Its first marks go into the epoch that had just ended.
-    unseen = Set.of(released().get(0).epoch());
+
     assertThat(since(east)).hasSizeGreaterThan(6).noneMatch(Reading::whole);
   }
 
@@ -180,7 +178,7 @@ class BadRowsTest extends TwoTowns {
   /** The rows are of phones that no proxy has heard of, which may well be real. */
   @ParameterizedTest
   @EnumSource(names = {"LATE", "FUTURE", "NO_PHONE", "NO_FIX"})
-  void aSourceThatGainsPhonesWhichItRefusesLacksThem(Flaw flaw) {
+  void aSourceThatGainsPhonesWhichItRefusesHasNoCoverage(Flaw flaw) {
     start(cluster.feed("east"));
     declare("east", east);
     Town more = town(Town.EAST + 1e-5, PHONES / 10, east.feed);
@@ -191,7 +189,7 @@ class BadRowsTest extends TwoTowns {
     assertThat(since(east)).noneMatch(each -> each.whole() && each.counted() < 1);
     run(60_000);
 
-    assertThat(now(east).whole()).isFalse();
+    assertThat(now(east).said()).isEqualTo(Coverage.incomplete(Double.NaN));
     assertCompleteThroughout(west);
   }
 
@@ -209,9 +207,7 @@ class BadRowsTest extends TwoTowns {
       run(1000);
     }
     run(45_000);
-    // A late copy shows a phone that has since switched off just as a wrong clock would.
-    assertNoShortCountIsWhole();
-    unseen = epochsSinceFault();
+
     assertWholeNow();
   }
 

@@ -154,12 +154,13 @@ class ExpectedFeedsTest extends TwoTowns {
     run(25_000);
     stop(west, closes);
     run(330_000);
-    assertThat(failed("city")).containsExactly(SourceRule.SILENT);
+    assertThat(failed("city")).containsExactly(closes ? SourceRule.FALLEN : SourceRule.SILENT);
     copy.dropped = 0;
     run(60_000);
     assertThat(sinceEverywhere())
         .filteredOn(each -> each.counted() < 1 - DOUBT)
         .noneMatch(each -> each.said().equals(Coverage.COMPLETE));
+    unseen = closes ? fallenEpochs() : unseen;
 
     assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
   }
@@ -265,7 +266,7 @@ class ExpectedFeedsTest extends TwoTowns {
     deploy(west);
     west.phones = west.phones * 95 / 100;
     run(100_000);
-    assertThat(failed("city")).containsExactly(SourceRule.SILENT);
+    assertThat(failed("city")).containsExactly(SourceRule.FALLEN);
     for (int epoch = 0; epoch < 60; epoch++) {
       west.phones -= 8;
       run(10_000);

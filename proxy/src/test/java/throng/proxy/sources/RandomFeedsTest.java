@@ -66,6 +66,7 @@ class RandomFeedsTest extends TwoTowns {
         library, east.periodMillis, east.churn, east.batchMillis, east.polled);
     run(between(10, 90));
     settle();
+    declare("east", east);
     for (int left = 1 + random.nextInt(4); left > 0; left--) {
       trouble();
       run(pick(between(10, 60), between(10, 60), between(60, 150)));

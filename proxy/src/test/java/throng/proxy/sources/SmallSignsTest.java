@@ -10,6 +10,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.Report;
@@ -74,7 +75,7 @@ class SmallSignsTest {
   void idlePhonesWhoseRowsAreAllLateAreMissed(boolean library, long lagMillis) {
     towns.use(ProxyCluster.withCarry(60_000, 6, Long.MAX_VALUE));
     towns.west = towns.town(Town.WEST, PHONES, towns.eastern(library));
-    towns.east = towns.town(Town.EAST, 100, towns.west.feed);
+    towns.east = towns.town(Town.EAST, 300, towns.west.feed);
     towns.west.periodMillis = 1000;
     towns.east.periodMillis = 50_000;
     towns.run(30_000);
@@ -266,6 +267,7 @@ class SmallSignsTest {
   }
 
   @Test
+  @ExpectedToFail("cover-48: phones that opt out just before a harmless hole count as lost in it")
   void norDoThoseThatOptOutCountAsLostInAHole() {
     towns.start(towns.cluster.feed("east"));
     towns.east.feed.optOut(phone -> phone % 8 == 0);

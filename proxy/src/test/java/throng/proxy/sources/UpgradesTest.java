@@ -2,6 +2,7 @@ package throng.proxy.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,8 +34,11 @@ class UpgradesTest extends TwoTowns {
 
   @ParameterizedTest
   @ValueSource(strings = {"running", "silent"})
-  void aDecisionOfThatReleaseKeepsItsBytes(String name) throws IOException {
-    assertThat(Decision.decode(decision(name)).encode()).isEqualTo(decision(name));
+  void aDecisionOfThatReleaseIsPassedOnAsItIs(String name) throws IOException {
+    CBORMapper cbor = new CBORMapper();
+
+    assertThat(cbor.readTree(Decision.decode(decision(name)).encode()))
+        .isEqualTo(cbor.readTree(decision(name)));
   }
 
   @Test
