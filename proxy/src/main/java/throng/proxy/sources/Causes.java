@@ -94,7 +94,7 @@ final class Causes {
             : Stream.of(SourceRule.REFUSED, SourceRule.DELAYED)
                 .filter(source.before()::fails)
                 .findFirst()
-                .orElse(SourceRule.NO_FIX);
+                .orElse(accounts.rows() > 0 ? SourceRule.NO_FIX : SourceRule.SILENT);
     return new Failure(
         rule,
         Failure.WHOLE,

@@ -13,7 +13,7 @@ import throng.model.SourceStatus.Failure;
  * @param startMillis when its first good row came
  * @param throughMillis its phones that ran out by then have switched off
  * @param closed its run has said that it is done
- * @param sharing over 0 if its phones mostly came through other senders the time before
+ * @param sharing under 0 if its phones mostly came through it the time before too
  * @param passedOn its phones that have lately gone to other senders, less those that it took
  * @param switchedOff so many of its phones would usually have run out while it did not vouch
  * @param fillingSince it began with mostly new phones, and has had all their rows since this time;

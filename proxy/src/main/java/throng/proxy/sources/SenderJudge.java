@@ -110,7 +110,7 @@ final class SenderJudge {
 
   /** Follows its rows' times, and notes those that were lost. */
   void listen(List<Span> stretches) {
-    sharing = Math.round(0.9 * (double) last.sharing()) + count.gained() - count.reporting() / 2;
+    sharing = Math.round(0.9 * (double) last.sharing()) + count.gained() - (count.reporting() - count.newcomers()) / 2;
     long rows = accounts.rows();
     rhythm = rhythm.after(facts, stretches, rows, source.longestPause(), !shares());
     wentOn = rhythm.newestMillis() > last.rhythm().newestMillis();
@@ -134,8 +134,8 @@ final class SenderJudge {
       lose(SourceRule.REFUSED, Math.min(1, (double) nameless / (double) Math.max(1, rows)));
     }
     if (wentOn) {
-      handover = null;
-      blindMillis = rhythm.throughMillis() > blindMillis + facts.carryMillis() ? 0 : blindMillis;
+ handover = null;
+ blindMillis = !isOwed() && rhythm.throughMillis() > blindMillis + facts.carryMillis() ? 0 : blindMillis;
     }
   }
 
@@ -159,7 +159,7 @@ final class SenderJudge {
     double fade = wentOn ? 1 - 1.0 / facts.carryEpochs() : 1;
     double moved = (double) (count.departed() - count.gained()) / facts.admittedShare();
     passedOn = Math.max(0, passedOn * fade + moved);
-    if (wentOn && (blindMillis == 0 || !isOldId())) {
+    if (wentOn && !isOwed()) {
       peak =
           new Peak(
               source.noise().phones(Counted.OF_SENDER, last.id(), standing() + passedOn),
@@ -242,7 +242,7 @@ final class SenderJudge {
     if (!replaced()) {
       boolean most =
           passedOnOver(stale + gone)
-              || (stale + gone == 0 && count.marked() == 0)
+              || stale + gone == 0
               || findsHeir(others, stale + gone);
       long pause = Math.max(0, silence() - 2 * facts.epochMillis());
       if (taken || most) {
@@ -391,7 +391,7 @@ final class SenderJudge {
 
   /** Whether it is a partition whose pauses are other partitions' turns. */
   boolean shares() {
-    return name.keyless() && sharing > 0;
+    return name.keyless() && sharing >= 0;
   }
 
   /** Whether its phones that have run out by now may be missing. */
@@ -477,6 +477,11 @@ final class SenderJudge {
     return last.id() == source.number();
   }
 
+  /** Whether it stands for phones that were lost before the upgrade, which no rows of its bring. */
+  private boolean isOwed() {
+    return last.startMillis() == 0 && !closed;
+  }
+
   long peakPhones() {
     return peak.phones();
   }
@@ -494,7 +499,7 @@ final class SenderJudge {
   }
 
   private double missing() {
-    return (double) count.missing() / facts.admittedShare();
+    return (double) (count.missing() + count.marked()) / facts.admittedShare();
   }
 
   Sender next(boolean watched) {

@@ -356,7 +356,7 @@ final class SourceJudge {
                 each ->
                     !each.forgotten()
                         || facts.gap()
-                        || each.count.phones() + each.count.missing() > 0)
+                        || each.count.phones() + each.count.missing() + each.count.marked() > 0)
             .sorted(
                 Comparator.comparing(SenderJudge::forgotten)
                     .thenComparingLong(SenderJudge::silence))

@@ -106,7 +106,8 @@ class BadRowsTest extends TwoTowns {
     east.spoiledPercent = 10;
     run(600_000);
 
-    assertThat(now(east).said().share()).isCloseTo(0.9, within(DOUBT));
+    // Nothing tells those with nameless rows from those that have switched off since.
+    assertThat(now(east)).matches(each -> !each.whole() && (each.numbered() || flaw == Flaw.NO_PHONE));
   }
 
   @ParameterizedTest

@@ -229,7 +229,8 @@ class SuccessorsTest {
     deploy(towns.east, 15_000);
     towns.east.phones -= towns.east.phones * percent / 100;
     towns.run(90_000);
-    assertThat(towns.now(towns.east).said()).isEqualTo(Coverage.FALLEN);
+    // Most of them have by then come through the new run, which vouches for them.
+    assertThat(towns.now(towns.east).said()).isEqualTo(percent < 10 ? Coverage.COMPLETE : Coverage.FALLEN);
     deploy(towns.east, 15_000);
     towns.run(270_000);
     assertCompleteNow();

@@ -96,7 +96,14 @@ class SwitchedOffPhonesTest extends TwoTowns {
     east.phones /= 2;
     run(100_000);
 
-    assertCompleteUntilFallen(east, "east");
+    if (batchMillis > 10_000) {
+      // They run out while a batch that could have had their reports is still to come.
+      unseen = epochsSinceFault();
+      assertThat(since(east)).filteredOn(each -> !each.whole()).hasSizeLessThan(3);
+      assertThat(now(east).said()).isEqualTo(Coverage.FALLEN);
+    } else {
+      assertCompleteUntilFallen(east, "east");
+    }
   }
 
   @Test
