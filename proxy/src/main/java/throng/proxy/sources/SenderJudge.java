@@ -110,7 +110,10 @@ final class SenderJudge {
 
   /** Follows its rows' times, and notes those that were lost. */
   void listen(List<Span> stretches) {
-    sharing = Math.round(0.9 * (double) last.sharing()) + count.gained() - (count.reporting() - count.newcomers()) / 2;
+    sharing =
+        Math.round(0.9 * (double) last.sharing())
+            + count.gained()
+            - (count.reporting() - count.newcomers()) / 2;
     long rows = accounts.rows();
     rhythm = rhythm.after(facts, stretches, rows, source.longestPause(), !shares());
     wentOn = rhythm.newestMillis() > last.rhythm().newestMillis();
@@ -134,8 +137,9 @@ final class SenderJudge {
       lose(SourceRule.REFUSED, Math.min(1, (double) nameless / (double) Math.max(1, rows)));
     }
     if (wentOn) {
- handover = null;
- blindMillis = !isOwed() && rhythm.throughMillis() > blindMillis + facts.carryMillis() ? 0 : blindMillis;
+      handover = null;
+      blindMillis =
+          !isOwed() && rhythm.throughMillis() > blindMillis + facts.carryMillis() ? 0 : blindMillis;
     }
   }
 
@@ -186,7 +190,13 @@ final class SenderJudge {
   private void noteFilling() {
     long age = end - last.startMillis();
     // The rows that it sent in the grace were tallied before it declared any.
-    long newcomers = count.newcomers() + (isNew ? count.phones() - count.reporting() : 0);
+    long known =
+        count.gained()
+            + source.before().senders().stream()
+                .filter(each -> each.handover() == null)
+                .mapToLong(Sender::passedOn)
+                .sum();
+    long newcomers = Math.max(count.newcomers(), isNew ? count.phones() - known : 0);
     // A recording may leap over any time, after which the tables still know an earlier one's
     // phones.
     Rhythm earlier = source.before().rhythm();
@@ -241,10 +251,10 @@ final class SenderJudge {
     taken = !others.isEmpty() && passedOnOver(gone);
     if (!replaced()) {
       boolean most =
-          passedOnOver(stale + gone)
-              || stale + gone == 0
-              || findsHeir(others, stale + gone);
-      long pause = Math.max(0, silence() - 2 * facts.epochMillis());
+          passedOnOver(stale + gone) || stale + gone == 0 || findsHeir(others, stale + gone);
+      Rhythm ofSource = source.before().rhythm();
+      long usual = ofSource == null ? 0 : Math.min(ofSource.usualPause(), source.longestPause());
+      long pause = Math.max(0, silence() - 2 * facts.epochMillis() - usual);
       if (taken || most) {
         Handover open = handover == null ? new Handover(pause, 0, false, false) : handover;
         handover = new Handover(open.pauseMillis(), most ? end : 0, open.whole(), false);

@@ -24,6 +24,7 @@ import throng.proxy.sources.Declarations.Accounts;
 import throng.proxy.sources.EpochFacts.Tally;
 import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.sources.SourceState.Marks;
+import throng.proxy.wire.Doubts;
 import throng.proxy.wire.SenderCount;
 
 /** Holds one source to the rule of {@code docs/coverage.md}, for one epoch. */
@@ -170,8 +171,12 @@ final class SourceJudge {
   private void vouch() {
     List<SenderJudge> kept = those(each -> !each.forgotten());
     kept.forEach(each -> each.vouch(rhythm == null ? each.rhythm : rhythm));
+    // A forgotten sender's phones may now come through any that has not itself been replaced.
     long least =
-        kept.stream().mapToLong(each -> each.throughMillis).reduce(Long.MAX_VALUE, Math::min);
+        kept.stream()
+            .filter(each -> !each.replaced() || each.throughMillis == Doubts.NEVER)
+            .mapToLong(each -> each.throughMillis)
+            .reduce(Long.MAX_VALUE, Math::min);
     those(SenderJudge::forgotten).forEach(each -> each.throughMillis = least);
     if (facts.gap()) {
       return;
@@ -183,7 +188,7 @@ final class SourceJudge {
         runOuts.stream().sorted().skip(runOuts.size() / 2).findFirst().orElse(0) / MILLION;
 
     kept.forEach(each -> each.excuse(share, vouches.test(each)));
-    List<SenderJudge> sound = kept.stream().filter(SenderJudge::showsUsual).toList();
+    List<SenderJudge> sound = those(SenderJudge::showsUsual);
     boolean settled = !facts.shed() && kept.stream().noneMatch(SenderJudge::filling);
     if (settled && 2 * sum(sound, SenderCount::phones) > count.phones() + count.missing()) {
       long ranOut = sum(sound, SenderCount::ranOut);

@@ -107,7 +107,8 @@ class BadRowsTest extends TwoTowns {
     run(600_000);
 
     // Nothing tells those with nameless rows from those that have switched off since.
-    assertThat(now(east)).matches(each -> !each.whole() && (each.numbered() || flaw == Flaw.NO_PHONE));
+    assertThat(now(east))
+        .matches(each -> !each.whole() && (each.numbered() || flaw == Flaw.NO_PHONE));
   }
 
   @ParameterizedTest

@@ -230,7 +230,8 @@ class SuccessorsTest {
     towns.east.phones -= towns.east.phones * percent / 100;
     towns.run(90_000);
     // Most of them have by then come through the new run, which vouches for them.
-    assertThat(towns.now(towns.east).said()).isEqualTo(percent < 10 ? Coverage.COMPLETE : Coverage.FALLEN);
+    assertThat(towns.now(towns.east).said())
+        .isEqualTo(percent < 10 ? Coverage.COMPLETE : Coverage.FALLEN);
     deploy(towns.east, 15_000);
     towns.run(270_000);
     assertCompleteNow();
