@@ -13,13 +13,14 @@ import throng.model.SourceStatus.Failure;
  * @param startMillis when its first good row came
  * @param throughMillis its phones that ran out by then have switched off
  * @param closed its run has said that it is done
- * @param sharing over 0 if its phones mostly came through other senders the time before
+ * @param sharing under 0 if its phones mostly came through it the time before too
  * @param passedOn its phones that have lately gone to other senders, less those that it took
  * @param switchedOff so many of its phones would usually have run out while it did not vouch
  * @param fillingSince it began with mostly new phones, and has had all their rows since this time;
  *     0 once that is a carry
  * @param fresh it began so, and has yet to stand in for another
  * @param blindMillis when tables with its phones were lost; 0 if it has made up for that
+ * @param backlog null unless it is filling, and began with old rows
  * @param handover null unless it has stopped, and its phones come through others
  */
 @JsonInclude(NON_DEFAULT)
@@ -38,6 +39,7 @@ public record Sender(
     long fillingSince,
     boolean fresh,
     long blindMillis,
+    @Nullable Backlog backlog,
     @Nullable Handover handover) {
 
   /**
@@ -116,6 +118,7 @@ public record Sender(
         fillingSince,
         fresh,
         blindMillis,
+        backlog,
         handover);
   }
 }
