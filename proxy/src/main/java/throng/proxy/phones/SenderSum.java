@@ -38,12 +38,12 @@ final class SenderSum {
     this.sender = sender;
   }
 
-  /** Adds a counted phone with some {@link Standing}, or takes it away. */
-  void addCounted(long standing, int sign) {
-    phones += sign;
-    neverShed += Standing.has(standing, Standing.ONCE_SHED) ? 0 : sign;
-    lately += Standing.has(standing, Standing.ONCE_SHED | Standing.STALE) ? 0 : sign;
-    unplaced += Standing.has(standing, Standing.UNPLACED) ? sign : 0;
+  /** Adds some counted phones with one {@link Standing}, or takes them away. */
+  void addCounted(long standing, int count) {
+    phones += count;
+    neverShed += Standing.has(standing, Standing.ONCE_SHED) ? 0 : count;
+    lately += Standing.has(standing, Standing.ONCE_SHED | Standing.STALE) ? 0 : count;
+    unplaced += Standing.has(standing, Standing.UNPLACED) ? count : 0;
   }
 
   void addMissing(int tile, int count) {
