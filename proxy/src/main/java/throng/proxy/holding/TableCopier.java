@@ -48,7 +48,7 @@ record TableCopier(
   private static final class Pieces {
     final List<ByteBuffer> chunks = new ArrayList<>();
     final Visits.Copy visits = new Visits.Copy();
-    final List<long[]> missing = new ArrayList<>();
+    final List<long[]> sums = new ArrayList<>();
   }
 
   /** Asks each source in turn, until one has the table or it is no longer {@code wanted}. */
@@ -103,7 +103,7 @@ record TableCopier(
               part.chunks()
                   .forEach(bytes -> sofar.chunks.add(arena.allocate(bytes.length).put(0, bytes)));
               part.visits().forEach(sofar.visits::add);
-              sofar.missing.addAll(part.missing());
+              sofar.sums.addAll(part.sums());
               if (part.last()) {
                 Optional.ofNullable(part.kept()).ifPresent(onKept);
                 TableImage image =
@@ -112,7 +112,7 @@ record TableCopier(
                         part.tick(),
                         sofar.chunks,
                         sofar.visits.finish(),
-                        sofar.missing,
+                        sofar.sums,
                         arena);
                 return loop.offload(() -> Optional.of(image.toTable(pool)));
               }
@@ -120,7 +120,7 @@ record TableCopier(
                   request.firstPiece()
                       + part.chunks().size()
                       + part.visits().size()
-                      + part.missing().size();
+                      + part.sums().size();
               TableRequest next =
                   new TableRequest(request.epoch(), request.shard(), request.table(), piece);
               return copyParts(source, next, sofar, arena, wanted);
@@ -131,16 +131,16 @@ record TableCopier(
   static TablePart part(TableImage table, int first, PastShares past) {
     List<byte[]> chunks = new ArrayList<>();
     List<byte[]> visits = new ArrayList<>();
-    List<long[]> missing = new ArrayList<>();
+    List<long[]> sums = new ArrayList<>();
     int firstOfVisits = table.chunks().size();
-    int firstOfMissing = firstOfVisits + table.visits().parts();
-    int pieces = firstOfMissing + table.missing().size();
+    int firstOfSums = firstOfVisits + table.visits().parts();
+    int pieces = firstOfSums + table.sums().size();
     int piece = first;
     for (long bytes = 0; piece < pieces && bytes < BYTES_A_CALL; piece++) {
-      if (piece >= firstOfMissing) {
-        long[] sums = table.missing().get(piece - firstOfMissing);
-        missing.add(sums);
-        bytes += (long) sums.length * Long.BYTES;
+      if (piece >= firstOfSums) {
+        long[] some = table.sums().get(piece - firstOfSums);
+        sums.add(some);
+        bytes += (long) some.length * Long.BYTES;
       } else {
         boolean chunk = piece < firstOfVisits;
         byte[] copy = chunk ? table.copyOfChunk(piece) : table.visits().part(piece - firstOfVisits);
@@ -155,7 +155,7 @@ record TableCopier(
         table.tick(),
         chunks,
         visits,
-        missing,
+        sums,
         last,
         last ? past.byEpoch() : null);
   }

@@ -8,7 +8,8 @@ import throng.client.wire.Origin;
 /**
  * Counts {@link PlainReports} by sender, ahead of some {@link ScanSums}. On a topic with no keys,
  * nearly every row takes its phone from another sender. A log's senders have consecutive ids, so
- * their low bits index an array, in which a row takes no hash and no branch that is hard to predict.
+ * their low bits index an array, in which a row takes no hash and no branch that is hard to
+ * predict.
  */
 final class PlainHandOvers {
   /** Two senders that share a slot only cost time. */

@@ -21,20 +21,23 @@ final class ScanSums {
   private final Int2ObjectMap<SenderSum> bySender = new Int2ObjectOpenHashMap<>(2, 0.25f);
   private @Nullable SenderSum last;
 
-  // These follow from the phones' standings, and so last from one epoch to the next.
+  // These follow from the phones' standings and the {@link TableSums}, and so last from one epoch
+  // to the next.
   final List<TileSum> unplaced = List.of(new TileSum(), new TileSum());
   final TileSum withoutVelocity = new TileSum();
   final TileSum lapsed = new TileSum();
   final TileSum marked = new TileSum();
+  final TileSum nameless = new TileSum();
   long hidden;
 
   // The rest is the news of one epoch.
   final Map<Long, ScanCounts.Run> runs = new HashMap<>();
-  final TileSum nameless = new TileSum();
+  final TileSum newNameless = new TileSum();
 
   /** By side, what the phones that report take from the unplaced ones, to leave the carried. */
   final List<TileSum> notCarried = List.of(new TileSum(), new TileSum());
 
+  long placedNameless;
   long forgotten;
 
   static int side(long standing) {
@@ -76,13 +79,14 @@ final class ScanSums {
     withoutVelocity.add(other.withoutVelocity);
     lapsed.add(other.lapsed);
     marked.add(other.marked);
+    nameless.add(other.nameless);
     hidden += other.hidden;
   }
 
   void addNews(ScanSums other) {
     other.senders().forEach(sum -> find(sum.sender).addNews(sum));
     other.runs.forEach((feed, run) -> runs.merge(feed, run, ScanCounts.Run::plus));
-    nameless.add(other.nameless);
+    placedNameless += other.placedNameless;
     for (int side = 0; side < notCarried.size(); side++) {
       notCarried.get(side).add(other.notCarried.get(side));
     }

@@ -31,7 +31,7 @@ final class SenderSum {
   long returned;
   final long[] absentEpochs = new long[CarrySteps.COUNT];
 
-  /** Where the phones were that leave their entries for the {@link MissingSums}. */
+  /** Where the phones were that leave their entries for the {@link TableSums}. */
   final TileSum summed = new TileSum();
 
   SenderSum(int sender) {

@@ -17,7 +17,7 @@ import throng.proxy.places.WatchedPhone;
  * A copy of a {@link PhoneTable} that never changes, as it goes from one proxy to another.
  *
  * @param chunks the entries, in little-endian longs
- * @param missing the pieces of its {@link MissingSums}
+ * @param sums the pieces of its {@link TableSums}
  * @param arena holds the chunks
  */
 public record TableImage(
@@ -25,7 +25,7 @@ public record TableImage(
     int tick,
     List<ByteBuffer> chunks,
     Visits visits,
-    List<long[]> missing,
+    List<long[]> sums,
     BufferPool.Arena arena) {
   public static final int PHONE_BYTES = WORDS * Long.BYTES;
 
@@ -57,7 +57,7 @@ public record TableImage(
       }
     }
     return new TableImage(
-        state.epoch(), state.tick(), chunks, state.visits(), state.missing().pieces(), arena);
+        state.epoch(), state.tick(), chunks, state.visits(), state.sums().pieces(), arena);
   }
 
   public byte[] copyOfChunk(int index) {
@@ -86,7 +86,7 @@ public record TableImage(
     }
     free();
     return PhoneTable.of(
-        pool, entries, new PhoneTable.State(epoch, tick, totals, MissingSums.of(missing), visits));
+        pool, entries, new PhoneTable.State(epoch, tick, totals, TableSums.of(sums), visits));
   }
 
   /** Gives its memory back. Nothing may read it afterwards. */

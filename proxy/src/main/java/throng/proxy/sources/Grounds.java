@@ -72,11 +72,6 @@ final class Grounds {
     return emptied;
   }
 
-  double placedNameless() {
-    TileCounts rows = facts.counts().nameless();
-    return (double) (rows.total() - rows.in(TileCounts.NO_TILE));
-  }
-
   private boolean findBurst() {
     TileCounts ranOut = facts.counts().ranOut();
     return facts.carryMillis() > EpochFacts.WATCH_MILLIS

@@ -112,7 +112,11 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
               .mapToDouble(each -> (double) each.declared().all().sum(Account::nameless))
               .sum();
       double placed =
-          Math.min(1, grounds.placedNameless() / facts.admittedShare() / Math.max(1, nameless));
+          Math.min(
+              1,
+              (double) facts.counts().placedNameless()
+                  / facts.admittedShare()
+                  / Math.max(1, nameless));
       return subjects.stream()
           .map(each -> new SourceJudge(each, senders(each), grounds, placed))
           .toList();

@@ -1,11 +1,8 @@
 package throng.proxy.sources;
 
-import static throng.model.Completeness.MOST_MISSING;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +31,6 @@ final class Shortfall {
 
   /** Three such deviations are the 0.02 by which a coverage may be off. */
   private static final double MOST_SD = 0.02 / 3;
-
-  /** The phones that nameless rows stand for are a guess, which may be off by this share. */
-  private static final double GUESSED = 0.25;
 
   final EpochFacts facts;
   final Patches patches;
@@ -82,8 +76,8 @@ final class Shortfall {
     sources.forEach(each -> addMissing(each, out));
     senderLacks = noise.shown(Counted.ABSENT, ALL_SOURCES, Math.round(out.of(Patches.WHOLE))) > 0;
     out.add(counts.marked());
-    absent = patches.hold(Counted.ABSENT, ALL_SOURCES, out);
     addNameless(out);
+    absent = patches.hold(Counted.ABSENT, ALL_SOURCES, out);
     long excluded = noise.shown(Counted.EXCLUDED, ALL_SOURCES, counts.hidden());
     hidden = (double) excluded > Subject.SLACK * (double) phones ? excluded : 0;
     long noTile = counts.unplaced().in(TileCounts.NO_TILE);
@@ -162,9 +156,11 @@ final class Shortfall {
     }
   }
 
-  /** Rows that name no phone may be of phones that no table has. Only a guess says how many. */
+  /**
+   * Rows that name no phone may be of phones that no table has. Each stands for as much of a phone
+   * as a good row does.
+   */
   private void addNameless(PatchSums out) {
-    Layer rows = patches.hold(Counted.REFUSED, ALL_SOURCES, patches.sum(counts.nameless()));
     double good =
         sources.stream()
             .mapToDouble(
@@ -173,20 +169,12 @@ final class Shortfall {
                         - (double) each.subject.declared().all().sum(Account::nameless))
             .sum();
     double perRow =
-        Math.min(facts.carryEpochs(), (double) phones / facts.admittedShare() / Math.max(1, good));
-    Map<PatchId, Double> unexplained = new HashMap<>();
-    rows.shown()
-        .forEach(
-            (key, some) -> {
-              double guess = some * Math.max(1, perRow);
-              if (guess > MOST_MISSING * grounds.present().of(key)
-                  && (1 - GUESSED) * guess > out.of(key)) {
-                unexplained.put(key, some);
-              }
-            });
-    Set<PatchId> ground = patches.footprint(rows.shown());
-    ground.removeIf(key -> !unexplained.containsKey(key));
-    serve(ground, State.UNKNOWN);
+        Math.min(
+            1, (double) phones / facts.admittedShare() / Math.max(1, good * facts.carryEpochs()));
+    patches
+        .sum(counts.nameless())
+        .forEach((key, rows) -> out.addTo(key, Math.max(0, rows * perRow - out.of(key))));
+    patches.raiseParents(out);
   }
 
   /** A source that lacks over a hundredth is short where it does, so no noise hides 2%. */

@@ -16,7 +16,7 @@ import java.util.function.Function;
  * @param grounds one for each group of the scan's {@link Doubts}
  * @param ranOut where the phones were that ran out in this epoch, of senders in no doubt
  * @param marked where the {@linkplain SenderCount#marked marked} phones were
- * @param nameless where this epoch's rows were that name no phone
+ * @param nameless where the last carry's rows were that name no phone
  * @param lapsed where the {@linkplain SenderCount#lapsed lapsed} phones were
  * @param unplaced roughly where the counted phones are that have no position
  * @param withoutVelocity where those are that have a position but no velocity
@@ -24,6 +24,7 @@ import java.util.function.Function;
  *     and were not shed in the last carry
  * @param carriedBack the same, for those that were
  * @param hidden the marked phones on excluded ground, which are in no other count
+ * @param placedNameless how many nameless rows this epoch has that are in some tile
  * @param forgot a table had to evict phones that were expected back, or had lived for less than a
  *     carry
  */
@@ -40,6 +41,7 @@ public record ScanCounts(
     TileCounts carriedUnshed,
     TileCounts carriedBack,
     long hidden,
+    long placedNameless,
     boolean forgot) {
   public static final ScanCounts NONE = sum(List.of());
 
@@ -90,6 +92,7 @@ public record ScanCounts(
         tiles(some, ScanCounts::carriedUnshed),
         tiles(some, ScanCounts::carriedBack),
         some.stream().mapToLong(ScanCounts::hidden).sum(),
+        some.stream().mapToLong(ScanCounts::placedNameless).sum(),
         some.stream().anyMatch(ScanCounts::forgot));
   }
 

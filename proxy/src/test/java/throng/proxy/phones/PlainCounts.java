@@ -62,6 +62,7 @@ final class PlainCounts {
   private final LongArrayList keys = new LongArrayList();
   private int phones;
   private long hidden;
+  private long placedNameless;
   private boolean forgot;
 
   PlainCounts(ScanContext context) {
@@ -98,6 +99,10 @@ final class PlainCounts {
   void addExcluded(int sender, boolean neverShed) {
     phones++;
     add(sender, Count.EXCLUDED, neverShed ? 1 : 0);
+  }
+
+  void addPlacedNameless() {
+    placedNameless++;
   }
 
   void addHidden(int number) {
@@ -168,6 +173,7 @@ final class PlainCounts {
         of(Ground.CARRIED_UNSHED),
         of(Ground.CARRIED_BACK),
         hidden,
+        placedNameless,
         forgot);
   }
 

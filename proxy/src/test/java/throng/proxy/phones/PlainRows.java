@@ -13,13 +13,15 @@ import throng.client.wire.CoarseFix;
 import throng.client.wire.Rows;
 import throng.client.wire.Shards;
 import throng.proxy.phones.PlainCounts.Count;
-import throng.proxy.phones.PlainCounts.Ground;
 import throng.proxy.phones.PlainPhone.State;
 import throng.proxy.wire.CarrySteps;
 
 /** What one epoch's rows do to the phones of a {@link PlainTable}, and what comes of each. */
 final class PlainRows {
   private static final int MOST_SECONDS = 4095;
+
+  /** Where each row was that named no phone. */
+  final List<Long> nameless = new ArrayList<>();
 
   private final int shard;
   private final ScanContext context;
@@ -79,7 +81,10 @@ final class PlainRows {
     long point = PositionRule.pointOf(position, word);
     if (parcel.isNameless(third)) {
       if (point == NOWHERE || positions.cellOf(point) >= 0) {
-        counts.add(Ground.NAMELESS, positions.nearestTile(point));
+        nameless.add(positions.middleOf(positions.nearestTile(point)));
+        if (point != NOWHERE) {
+          counts.addPlacedNameless();
+        }
       }
     } else if (Shards.of(phone) == shard
         && !window.sheds(HeldParcel.rank(phone))

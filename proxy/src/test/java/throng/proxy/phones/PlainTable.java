@@ -6,7 +6,9 @@ import static throng.proxy.phones.PositionRule.HIDDEN;
 import static throng.proxy.phones.PositionRule.LEFT;
 import static throng.proxy.phones.PositionRule.NOWHERE;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +36,7 @@ final class PlainTable {
   private final Map<Long, PlainPhone> phones = new HashMap<>();
   private final Map<Long, long[]> watched = new HashMap<>();
   private final Multiset<Sum> sums = HashMultiset.create();
+  private final ListMultimap<Long, Long> namelessByEpoch = ArrayListMultimap.create();
   private Visits visits = Visits.NONE;
   private long lastEpoch = Epochs.NONE;
 
@@ -74,6 +77,7 @@ final class PlainTable {
     List<HeldParcel> parcels = unsorted.stream().sorted(HeldParcel.ORDER).toList();
     taken = new PlainRows(shard, next, into);
     Map<Long, List<Row>> rows = taken.read(parcels);
+    countNameless();
     chooseEvicted();
     if (lastEpoch != Epochs.NONE && next.epochs().referenceMillis(lastEpoch) < oldest - HOUR) {
       phones.entrySet().removeIf(each -> rows.containsKey(each.getKey()) || !each.getValue().seen);
@@ -87,6 +91,14 @@ final class PlainTable {
     visits = next.terms().forgetsVisitors() ? step.finish().afresh() : step.finish();
     lastEpoch = next.epoch();
     return new RowOutcomes(shard, parcels, taken.outcomes());
+  }
+
+  private void countNameless() {
+    long carry = (long) Math.ceil((double) (middle - oldest) / window.length());
+    long bucket = Math.max(1, carry / 16);
+    namelessByEpoch.keySet().removeIf(epoch -> epoch <= context.epoch() - carry);
+    namelessByEpoch.putAll((context.epoch() + bucket - 1) / bucket * bucket, taken.nameless);
+    namelessByEpoch.values().forEach(at -> counts.add(Ground.NAMELESS, positions.nearestTile(at)));
   }
 
   /** It goes by the last table alone, and takes all of a priority or none. */

@@ -146,7 +146,7 @@ final class PatchObserver {
             List.of(),
             new ScanCounts(
                 Map.of(), List.of(), List.of(), none, none, none, none, poor, none, none, none, 0,
-                false),
+                0, false),
             Map.of(),
             TileCounts.of(Map.of(tile, own + (view == View.MISSING ? 0 : more))),
             2L * own + 1,
