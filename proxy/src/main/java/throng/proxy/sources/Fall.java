@@ -33,7 +33,13 @@ public final class Fall {
    *
    * @param heard with those that have opted out, or are outside or on excluded ground
    */
-  public record Usual(double counted, double heard) {}
+  public record Usual(double counted, double heard) {
+    /** With the phones that a new sender has brought, as far as the source has so many now. */
+    Usual plus(double brought, double now) {
+      double more = Math.max(0, Math.min(brought, now - counted));
+      return new Usual(counted + more, heard + more);
+    }
+  }
 
   /** While it has a fault, the usual number also keeps so many phones that are out by that. */
   Fall(Subject subject, boolean faulty, double absent) {

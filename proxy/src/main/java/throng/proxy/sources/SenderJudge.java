@@ -472,6 +472,11 @@ final class SenderJudge {
     return fillingSince > 0 && !forgotten() && (!silent() || wentOn);
   }
 
+  /** Whether it began with new phones, and has just had them for a whole carry. */
+  boolean justFilled() {
+    return last.fillingSince() > 0 && fillingSince == 0;
+  }
+
   /** Whether the tables have lost phones of its. */
   boolean blind() {
     return blindMillis > 0 && peak.phones() > 0;

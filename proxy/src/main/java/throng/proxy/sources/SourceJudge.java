@@ -54,6 +54,7 @@ final class SourceJudge {
   private final long end;
   private final StatedParts parts;
   private final Statistics statistics;
+  private final Fall.@Nullable Usual usual;
   private final List<Failure> failures = new ArrayList<>();
   private @Nullable Rhythm rhythm;
   private @Nullable SourceRule held;
@@ -94,6 +95,12 @@ final class SourceJudge {
             state == State.UNKNOWN,
             facts.replay() && senders.stream().anyMatch(each -> each.closed));
     statistics.failures.forEach(this::failEverywhere);
+    // Another town's feed is no surge.
+    long brought = those(SenderJudge::justFilled).stream().mapToLong(SenderJudge::peakPhones).sum();
+    usual =
+        statistics.usual == null
+            ? null
+            : statistics.usual.plus((double) brought, (double) subject.heldPhones());
     if (facts.shed()) {
       blame(SourceRule.SHED, Double.NaN);
     }
@@ -314,7 +321,6 @@ final class SourceJudge {
    * and so may marked ones on top of its usual number, whose rows may be old copies.
    */
   boolean isGuessed() {
-    Fall.Usual usual = statistics.usual;
     double had =
         subject.unshed(count.neverShed()) + (double) count.missing() / facts.admittedShare();
     double marked = (double) count.marked() / facts.admittedShare();
@@ -402,7 +408,7 @@ final class SourceJudge {
                 statistics.leftOut,
                 statistics.strangers),
             runOuts,
-            statistics.usual,
+            usual,
             statistics.absences));
   }
 

@@ -1,9 +1,6 @@
 package throng.proxy.sources;
 
-import throng.model.SourceStatus.Failure;
-import throng.model.SourceRule;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,7 +10,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.model.ClockSource;
-import throng.model.Manifest;
+import throng.model.SourceRule;
+import throng.model.SourceStatus.Failure;
 import throng.proxy.ProxyCluster;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
