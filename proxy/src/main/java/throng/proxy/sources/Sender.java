@@ -13,7 +13,7 @@ import throng.model.SourceStatus.Failure;
  * @param startMillis when its first good row came
  * @param throughMillis its phones that ran out by then have switched off
  * @param closed its run has said that it is done
- * @param sharing under 0 if its phones mostly came through it the time before too
+ * @param loyalty about the percentage of its reporting phones that it had before
  * @param passedOn its phones that have lately gone to other senders, less those that it took
  * @param switchedOff so many of its phones would usually have run out while it did not vouch
  * @param fillingSince it began with mostly new phones, and has had all their rows since this time;
@@ -33,7 +33,7 @@ public record Sender(
     boolean closed,
     Group group,
     Peak peak,
-    long sharing,
+    int loyalty,
     long passedOn,
     double switchedOff,
     long fillingSince,
@@ -80,9 +80,9 @@ public record Sender(
    * @param pauseMillis from its last row until they began to
    * @param replacedMillis when they had most of its phones; 0 until then
    * @param whole under a long carry, its source had its number once they had begun
-   * @param forgotten it is kept only while some tables name it
+   * @param forgottenMillis since then it is kept only while some tables name it; 0 until then
    */
-  public record Handover(long pauseMillis, long replacedMillis, boolean whole, boolean forgotten) {}
+  public record Handover(long pauseMillis, long replacedMillis, boolean whole, long forgottenMillis) {}
 
   /** With which others of its source the next scan sums its phones by tile. */
   public enum Group {
@@ -99,7 +99,7 @@ public record Sender(
   }
 
   boolean forgotten() {
-    return handover != null && handover.forgotten;
+    return handover != null && handover.forgottenMillis > 0;
   }
 
   Sender asClosed() {
@@ -111,8 +111,7 @@ public record Sender(
         throughMillis,
         true,
         group,
-        peak,
-        sharing,
+        peak, loyalty,
         passedOn,
         switchedOff,
         fillingSince,

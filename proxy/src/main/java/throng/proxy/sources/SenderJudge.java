@@ -23,6 +23,9 @@ final class SenderJudge {
   /** Under a long carry, those heard lately vary by more than a count of all phones does. */
   private static final double MOST_LACKING_LATELY = 0.04;
 
+  /** Three epochs of only its own phones take a partition's loyalty past this. */
+  private static final int LOYAL = 60;
+
   final Sender last;
   final SenderCount count;
   final Accounts accounts;
@@ -51,7 +54,7 @@ final class SenderJudge {
   boolean away;
 
   private Peak peak;
-  private long sharing;
+  private int loyalty;
   private double passedOn;
   private double switchedOff;
   private long fillingSince;
@@ -110,10 +113,8 @@ final class SenderJudge {
 
   /** Follows its rows' times, and notes those that were lost. */
   void listen(List<Span> stretches) {
-    sharing =
-        Math.round(0.9 * (double) last.sharing())
-            + count.gained()
-            - (count.reporting() - count.newcomers()) / 2;
+    long known = count.reporting() - count.newcomers();
+    loyalty = known <= 0 ? last.loyalty() : (int) ((2 * last.loyalty() + 100 * (known - count.gained()) / known) / 3);
     long rows = accounts.rows();
     rhythm = rhythm.after(facts, stretches, rows, source.longestPause(), !shares());
     wentOn = rhythm.newestMillis() > last.rhythm().newestMillis();
@@ -256,8 +257,8 @@ final class SenderJudge {
       long usual = ofSource == null ? 0 : Math.min(ofSource.usualPause(), source.longestPause());
       long pause = Math.max(0, silence() - 2 * facts.epochMillis() - usual);
       if (taken || most) {
-        Handover open = handover == null ? new Handover(pause, 0, false, false) : handover;
-        handover = new Handover(open.pauseMillis(), most ? end : 0, open.whole(), false);
+        Handover open = handover == null ? new Handover(pause, 0, false, 0) : handover;
+        handover = new Handover(open.pauseMillis(), most ? end : 0, open.whole(), 0);
       }
     }
     if (handover != null) {
@@ -310,7 +311,7 @@ final class SenderJudge {
             && (!closed
                 || end <= open.replacedMillis() + facts.watchMillis() + EpochFacts.WATCH_MILLIS);
     boolean forgotten = due && !lacks && !(emptied && open.pauseMillis() < EpochFacts.WATCH_MILLIS);
-    return new Handover(open.pauseMillis(), open.replacedMillis(), whole, forgotten);
+    return new Handover(open.pauseMillis(), open.replacedMillis(), whole, forgotten ? end : 0);
   }
 
   /** The share of its phones that its source has lost since its last row. */
@@ -354,10 +355,10 @@ final class SenderJudge {
    * others have entered it.
    */
   boolean isGuessed() {
-    boolean leaks = away && count.departed() < peak.phones() / 20;
-    double unsure = leaks ? passedOn / 4 : away ? 0 : switchedOff - excused;
+    boolean leaks = away && handover == null && count.departed() < peak.phones() / 20;
+    double unsure = leaks ? passedOn / 2 : away ? 0 : switchedOff - excused;
     return rhythm.usualPause() > facts.carryMillis()
-        || unsure > Subject.SLACK * (double) peak.phones();
+        || unsure > MOST_MISSING * (double) peak.phones();
   }
 
   /** Works out up to when its phones have switched off, given how its source's rows come. */
@@ -395,13 +396,13 @@ final class SenderJudge {
   }
 
   void forget() {
-    handover = new Handover(0, end, true, true);
+    handover = new Handover(0, end, true, end);
     away = false;
   }
 
   /** Whether it is a partition whose pauses are other partitions' turns. */
   boolean shares() {
-    return name.keyless() && sharing >= 0;
+    return name.keyless() && loyalty < LOYAL;
   }
 
   /** Whether its phones that have run out by now may be missing. */
@@ -409,11 +410,14 @@ final class SenderJudge {
     return throughMillis < facts.middleMillis();
   }
 
-  /** Its missing phones, beyond those that would have switched off. */
+  /** Its missing phones less those that would have switched off, which may be another sender's. */
   double unexcused() {
-    return behind() && !mayBeOff()
-        ? Math.max(0, (double) count.missing() - excused * facts.admittedShare())
-        : 0;
+    return behind() && !mayBeOff() ? (double) count.missing() - excused * facts.admittedShare() : 0;
+  }
+
+  /** Once it is forgotten, its phones are spoken for by the senders that they may come through. */
+  void defer(long othersThroughMillis) {
+    throughMillis = Math.max(othersThroughMillis, handover == null ? 0 : handover.forgottenMillis());
   }
 
   /**
@@ -464,7 +468,7 @@ final class SenderJudge {
   }
 
   boolean forgotten() {
-    return handover != null && handover.forgotten();
+    return handover != null && handover.forgottenMillis() > 0;
   }
 
   /** Whether phones that it serves may never have reached the tables. */
@@ -522,7 +526,7 @@ final class SenderJudge {
         closed,
         group(watched),
         peak,
-        name.keyless() ? sharing : 0,
+        name.keyless() ? loyalty : 0,
         Math.round(passedOn),
         forgotten() ? 0 : switchedOff,
         fillingSince,

@@ -89,6 +89,7 @@ final class Shortfall {
     sources.forEach(
         each -> serve(each.state == State.COMPLETE ? Set.of() : area(each), each.state));
     addLacking();
+    addStrayMarks();
     addAway();
     addUndeclared();
     addUnknown();
@@ -135,8 +136,7 @@ final class Shortfall {
     double share =
         behind.stream()
             .mapToDouble(each -> each.excused / (double) Math.max(1, each.peakPhones()))
-            .max()
-            .orElse(0);
+            .reduce(number / Math.max(1, (double) source.subject.count().phones() + number), Math::max);
     PatchSums beyond = patches.sum(TileCounts.NONE);
     theirs.forEach(
         (key, missing) -> {
@@ -194,6 +194,15 @@ final class Shortfall {
             ground.isEmpty() ? watch(source) : ground,
             source.isGuessed() ? State.UNKNOWN : State.SHORT);
       }
+    }
+  }
+
+  /** Marks that come in the grace are tallied an epoch before their feed declares them. */
+  private void addStrayMarks() {
+    long known = sources.stream().mapToLong(each -> each.subject.count().marked()).sum();
+    long all = counts.senders().stream().mapToLong(SenderCount::marked).sum();
+    if (noise.shown(Counted.FIXLESS, ALL_SOURCES, all - known) > 0) {
+      serve(patches.footprint(absent.shown()), State.UNKNOWN);
     }
   }
 

@@ -177,7 +177,7 @@ final class SourceJudge {
             .filter(each -> !each.replaced() || each.throughMillis == Doubts.NEVER)
             .mapToLong(each -> each.throughMillis)
             .reduce(Long.MAX_VALUE, Math::min);
-    those(SenderJudge::forgotten).forEach(each -> each.throughMillis = least);
+    those(SenderJudge::forgotten).forEach(each -> each.defer(least));
     if (facts.gap()) {
       return;
     }

@@ -131,8 +131,11 @@ class RandomFeedsTest extends TwoTowns {
     if (kind >= 6) {
       disturbed.add(aftermath);
     }
-    if (!wasWhole) {
-      relapsed.add(aftermath);
+    // Lost tables leave a source's loss unknown until it has been sound for a carry.
+    if (kind == 9 || (!wasWhole && disturbed.contains(from))) {
+      disturbed.add(Range.closed(from, epoch() + 5));
+    }
+    if (!wasWhole) { relapsed.add(aftermath);
     }
   }
 
