@@ -55,7 +55,8 @@ final class Causes {
     List<Failure> failures = new ArrayList<>();
     double phones = (double) count.phones();
     List<SenderJudge> behind = senders.stream().filter(each -> each.unexcused() > 0).toList();
-    double missing = senders.stream().mapToDouble(SenderJudge::unexcused).sum();
+    double missing =
+        senders.stream().mapToDouble(each -> each.unexcused() / (each.lags() ? 2 : 1)).sum();
     if (source.over(Counted.ABSENT, missing, somewhere ? 0 : Subject.SLACK, phones)) {
       // A forgotten sender is behind only since another is.
       senders.stream()

@@ -125,6 +125,10 @@ public record Rhythm(
     return new Rhythm(newestMillis, Math.max(doubtMillis, suspectMillis), 0, lostMillis, samples);
   }
 
+  long longestPause() {
+    return samples.stream().mapToLong(Sample::pauseMillis).max().orElse(0);
+  }
+
   /** The longest pause of its last rows. */
   long lastPause() {
     return samples.isEmpty() ? 0 : samples.get(samples.size() - 1).pauseMillis;

@@ -82,7 +82,8 @@ public record Sender(
    * @param whole under a long carry, its source had its number once they had begun
    * @param forgottenMillis since then it is kept only while some tables name it; 0 until then
    */
-  public record Handover(long pauseMillis, long replacedMillis, boolean whole, long forgottenMillis) {}
+  public record Handover(
+      long pauseMillis, long replacedMillis, boolean whole, long forgottenMillis) {}
 
   /** With which others of its source the next scan sums its phones by tile. */
   public enum Group {
@@ -111,7 +112,8 @@ public record Sender(
         throughMillis,
         true,
         group,
-        peak, loyalty,
+        peak,
+        loyalty,
         passedOn,
         switchedOff,
         fillingSince,

@@ -114,7 +114,10 @@ final class SenderJudge {
   /** Follows its rows' times, and notes those that were lost. */
   void listen(List<Span> stretches) {
     long known = count.reporting() - count.newcomers();
-    loyalty = known <= 0 ? last.loyalty() : (int) ((2 * last.loyalty() + 100 * (known - count.gained()) / known) / 3);
+    loyalty =
+        known <= 0
+            ? last.loyalty()
+            : (int) ((2 * last.loyalty() + 100 * (known - count.gained()) / known) / 3);
     long rows = accounts.rows();
     rhythm = rhythm.after(facts, stretches, rows, source.longestPause(), !shares());
     wentOn = rhythm.newestMillis() > last.rhythm().newestMillis();
@@ -345,9 +348,10 @@ final class SenderJudge {
       switchedOff = Math.min((double) peak.phones(), switchedOff + anEpoch);
     }
     // The usual share may no longer hold, and as many others have switched on unseen.
-    double most = anEpoch * ((double) facts.watchMillis() / (double) facts.epochMillis() + 2);
-    boolean back = replaced() && facts.carryMillis() <= EpochFacts.WATCH_MILLIS;
-    excused = back ? switchedOff : Math.min(switchedOff, most);
+    boolean shortCarry = facts.carryMillis() <= EpochFacts.WATCH_MILLIS;
+    long millis = facts.watchMillis() + (shortCarry && !silent() ? rhythm.longestPause() : 0);
+    double most = anEpoch * ((double) millis / (double) facts.epochMillis() + 2);
+    excused = replaced() && shortCarry ? switchedOff : Math.min(switchedOff, most);
   }
 
   /**
@@ -357,7 +361,8 @@ final class SenderJudge {
   boolean isGuessed() {
     boolean leaks = away && handover == null && count.departed() < peak.phones() / 20;
     double unsure = leaks ? passedOn / 2 : away ? 0 : switchedOff - excused;
-    return rhythm.usualPause() > facts.carryMillis()
+    return fillingSince > 0
+        || rhythm.usualPause() > facts.carryMillis()
         || unsure > MOST_MISSING * (double) peak.phones();
   }
 
@@ -417,7 +422,8 @@ final class SenderJudge {
 
   /** Once it is forgotten, its phones are spoken for by the senders that they may come through. */
   void defer(long othersThroughMillis) {
-    throughMillis = Math.max(othersThroughMillis, handover == null ? 0 : handover.forgottenMillis());
+    throughMillis =
+        Math.max(othersThroughMillis, handover == null ? 0 : handover.forgottenMillis());
   }
 
   /**
@@ -453,6 +459,11 @@ final class SenderJudge {
     boolean nearly = wentOn && (double) count.missing() <= Subject.SLACK * (double) count.phones();
     return throughMillis != Doubts.NEVER
         && (!behind() || nearly || (handover != null && handover.pauseMillis() == 0));
+  }
+
+  /** Whether it only lags, so that its next rows will speak for its missing phones. */
+  boolean lags() {
+    return wentOn && !silent() && throughMillis != Doubts.NEVER;
   }
 
   boolean silent() {

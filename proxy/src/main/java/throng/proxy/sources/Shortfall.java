@@ -52,7 +52,10 @@ final class Shortfall {
   /** Those that are not even roughly anywhere. */
   final long nowhere;
 
-  /** The marked phones on excluded ground, which only the whole service area lacks. */
+  /**
+   * The marked phones that are nowhere or on excluded ground, which only the whole service area
+   * lacks.
+   */
   final long hidden;
 
   private final List<SourceJudge> sources;
@@ -75,10 +78,12 @@ final class Shortfall {
     PatchSums out = patches.sum(TileCounts.NONE);
     sources.forEach(each -> addMissing(each, out));
     senderLacks = noise.shown(Counted.ABSENT, ALL_SOURCES, Math.round(out.of(Patches.WHOLE))) > 0;
+    long markedNowhere = counts.marked().in(TileCounts.NO_TILE);
     out.add(counts.marked());
+    out.add(TileCounts.NO_TILE, (double) -markedNowhere);
     addNameless(out);
     absent = patches.hold(Counted.ABSENT, ALL_SOURCES, out);
-    long excluded = noise.shown(Counted.EXCLUDED, ALL_SOURCES, counts.hidden());
+    long excluded = noise.shown(Counted.EXCLUDED, ALL_SOURCES, counts.hidden() + markedNowhere);
     hidden = (double) excluded > Subject.SLACK * (double) phones ? excluded : 0;
     long noTile = counts.unplaced().in(TileCounts.NO_TILE);
     PatchSums rough = patches.sum(counts.unplaced());
@@ -136,7 +141,8 @@ final class Shortfall {
     double share =
         behind.stream()
             .mapToDouble(each -> each.excused / (double) Math.max(1, each.peakPhones()))
-            .reduce(number / Math.max(1, (double) source.subject.count().phones() + number), Math::max);
+            .reduce(
+                number / Math.max(1, (double) source.subject.count().phones() + number), Math::max);
     PatchSums beyond = patches.sum(TileCounts.NONE);
     theirs.forEach(
         (key, missing) -> {

@@ -221,11 +221,13 @@ final class SourceJudge {
     }
     for (SenderJudge each : those(each -> !each.forgotten())) {
       if (each.blind()) {
+        // One that has been replaced is forgotten within a few carries, unless phones are lacking.
+        boolean waits =
+            each.away || each.silence() > 3 * facts.carryMillis() + subject.longestPause();
         failEverywhere(
-            new Failure(
-                each.away ? SourceRule.SILENT : SourceRule.TABLE_LOST,
-                each.away ? each.name.part() : Failure.WHOLE,
-                Double.NaN));
+            waits
+                ? new Failure(SourceRule.SILENT, each.name.part(), Double.NaN)
+                : new Failure(SourceRule.TABLE_LOST, Failure.WHOLE, Double.NaN));
       } else if (each.filling()) {
         failEverywhere(SourceRule.SETTLING, Double.NaN);
       }

@@ -46,10 +46,11 @@ final class Statistics {
     if (!filling && !facts.shed()) {
       judgeNewcomers();
     }
-    // Phones that were shed, or lost before the feed, say nothing of how often they report.
+    // Phones that come back from a known loss say nothing of how often they report.
     boolean sound =
         !facts.gap()
             && !facts.shed()
+            && !filling
             && !before.fails(SourceRule.MIN_PHONES)
             && !wereLeftOut(count.returned());
     absences = sound ? before.absences().at(facts).plus(facts, count) : before.absences().at(facts);

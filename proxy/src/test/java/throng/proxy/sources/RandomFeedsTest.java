@@ -135,7 +135,8 @@ class RandomFeedsTest extends TwoTowns {
     if (kind == 9 || (!wasWhole && disturbed.contains(from))) {
       disturbed.add(Range.closed(from, epoch() + 5));
     }
-    if (!wasWhole) { relapsed.add(aftermath);
+    if (!wasWhole) {
+      relapsed.add(aftermath);
     }
   }
 

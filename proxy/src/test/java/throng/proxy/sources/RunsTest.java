@@ -284,7 +284,7 @@ class RunsTest extends TwoTowns {
       close(east);
     }
 
-    assertThat(now(east).said().share()).isZero();
+    assertThat(now(east).whole()).isFalse();
   }
 
   @ParameterizedTest

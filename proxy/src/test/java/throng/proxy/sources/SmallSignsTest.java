@@ -334,7 +334,10 @@ class SmallSignsTest {
     for (int epoch = 0; epoch < 12; epoch++) {
       towns.cluster.sendCrowd(large, PHONES, towns.cluster.world.nowMillis());
       for (int phone = 0; phone < PHONES / 20; phone++) {
-        towns.cluster.send(small, new Report("own" + phone, towns.cluster.world.nowMillis(), Town.LATITUDE, Town.EAST, 0, 0));
+        towns.cluster.send(
+            small,
+            new Report(
+                "own" + phone, towns.cluster.world.nowMillis(), Town.LATITUDE, Town.EAST, 0, 0));
       }
       towns.run(10_000);
     }
