@@ -1,5 +1,6 @@
 package throng.proxy.sources;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -81,8 +82,9 @@ final class Shortfall {
     long markedNowhere = counts.marked().in(TileCounts.NO_TILE);
     out.add(counts.marked());
     out.add(TileCounts.NO_TILE, (double) -markedNowhere);
-    addNameless(out);
+    Set<PatchId> guessed = addNameless(out);
     absent = patches.hold(Counted.ABSENT, ALL_SOURCES, out);
+    serve(Sets.intersection(patches.footprint(absent.shown()), guessed), State.UNKNOWN);
     long excluded = noise.shown(Counted.EXCLUDED, ALL_SOURCES, counts.hidden() + markedNowhere);
     hidden = (double) excluded > Subject.SLACK * (double) phones ? excluded : 0;
     long noTile = counts.unplaced().in(TileCounts.NO_TILE);
@@ -166,7 +168,7 @@ final class Shortfall {
    * Rows that name no phone may be of phones that no table has. Each stands for as much of a phone
    * as a good row does.
    */
-  private void addNameless(PatchSums out) {
+  private Set<PatchId> addNameless(PatchSums out) {
     double good =
         sources.stream()
             .mapToDouble(
@@ -177,15 +179,28 @@ final class Shortfall {
     double perRow =
         Math.min(
             1, (double) phones / facts.admittedShare() / Math.max(1, good * facts.carryEpochs()));
+    Set<PatchId> guessed = new HashSet<>();
     patches
         .sum(counts.nameless())
-        .forEach((key, rows) -> out.addTo(key, Math.max(0, rows * perRow - out.of(key))));
+        .forEach(
+            (key, rows) -> {
+              double more = Math.max(0, rows * perRow - out.of(key));
+              out.addTo(key, more);
+              // They may as well be of phones that still stand, so that no coverage can be given.
+              if (more > Subject.SLACK * (grounds.present().of(key) + out.of(key))) {
+                guessed.add(key);
+              }
+            });
     patches.raiseParents(out);
+    return guessed;
   }
 
   /** A source that lacks over a hundredth is short where it does, so no noise hides 2%. */
   private void addLacking() {
     Set<PatchId> ground = patches.footprint(absent.shown());
+    // A loss that barely shows may do so only in a patch far larger than its source's ground.
+    ground.removeIf(
+        key -> key.level() != Patches.PatchLevel.TILE && absent.of(key) < 2 * noise.floor());
     for (SourceJudge source : sources) {
       if (source.awaitsPhones()) {
         PatchSums left = patches.sum(ground(source, Group.REPLACED).missing());
@@ -277,7 +292,7 @@ final class Shortfall {
             .sum();
     if (noise.shown(Counted.HEARD, ALL_SOURCES, strangers) > 0
         || 2 * strangers > phones
-        || (sources.isEmpty() && phones == 0)
+        || facts.stored() == 0
         || refill.deviation() > MOST_SD) {
       serve(EVERYWHERE, State.UNKNOWN);
     }

@@ -92,6 +92,7 @@ final class SourceJudge {
             subject,
             faulty,
             state == State.UNKNOWN,
+            faulty ? senders.stream().mapToDouble(each -> each.excused).sum() : 0,
             facts.replay() && senders.stream().anyMatch(each -> each.closed));
     statistics.failures.forEach(this::failEverywhere);
     if (facts.shed()) {
@@ -317,12 +318,21 @@ final class SourceJudge {
    */
   boolean isGuessed() {
     Fall.Usual usual = statistics.usual;
+    if (usual == null) {
+      return !facts.replay();
+    }
     double had =
         subject.unshed(count.neverShed()) + (double) count.missing() / facts.admittedShare();
     double marked = (double) count.marked() / facts.admittedShare();
-    double onTop = Math.min(marked, had + marked - (usual == null ? had : usual.counted()));
+    double onTop =
+        Math.min(
+            marked,
+            had
+                + marked
+                - usual.counted()
+                - senders.stream().mapToDouble(each -> each.excused).sum());
     return those(each -> each.unexcused() > 0).stream().anyMatch(SenderJudge::isGuessed)
-        || (usual != null && Fall.isSurge(usual, had))
+        || Fall.isSurge(usual, had)
         || subject.over(Counted.FIXLESS, onTop, MOST_MISSING, had);
   }
 

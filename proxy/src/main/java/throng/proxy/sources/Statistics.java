@@ -33,9 +33,10 @@ final class Statistics {
   /**
    * @param faulty it is known to lack phones
    * @param filling it is known to be getting new ones
+   * @param expected so many new ones only replace those that switched off during its fault
    * @param ending a recording of it has ended
    */
-  Statistics(Subject source, boolean faulty, boolean filling, boolean ending) {
+  Statistics(Subject source, boolean faulty, boolean filling, double expected, boolean ending) {
     this.source = source;
     facts = source.facts();
     before = source.before();
@@ -44,7 +45,7 @@ final class Statistics {
     long unknown = Math.max(0, count.newcomers() - count.returned());
     strangers = 2 * unknown >= count.reporting() ? before.marks().strangers() + unknown : 0;
     if (!filling && !facts.shed()) {
-      judgeNewcomers();
+      judgeNewcomers(expected);
     }
     // Phones that come back from a known loss say nothing of how often they report.
     boolean sound =
@@ -71,7 +72,7 @@ final class Statistics {
     }
   }
 
-  private void judgeNewcomers() {
+  private void judgeNewcomers(double expected) {
     if (count.reporting() == 0) {
       before.failures().stream()
           .filter(each -> each.rule() == SourceRule.NOT_STANDING && count.phones() > 0)
@@ -79,7 +80,7 @@ final class Statistics {
       return;
     }
     // Many may come a few at a time.
-    double many = (double) Math.max(count.newcomers(), strangers);
+    double many = (double) Math.max(count.newcomers(), strangers) - expected;
     if (source.over(Counted.NEWCOMERS, many, MOST_NOT_STANDING, (double) count.reporting())
         && !wereLeftOut(count.newcomers())) {
       fail(SourceRule.NOT_STANDING, (double) count.newcomers() / (double) count.reporting());

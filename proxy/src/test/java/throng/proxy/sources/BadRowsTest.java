@@ -92,7 +92,12 @@ class BadRowsTest extends TwoTowns {
     east.spoiledPercent = 0;
     run(80_000);
 
-    assertShortAndNumbered();
+    if (flaw == Flaw.NO_PHONE || flaw == Flaw.NO_PLACE) {
+      // Such rows may be of phones that stand, or of others.
+      assertNoShortCountIsComplete(east);
+    } else {
+      assertShortAndNumbered();
+    }
     assertWholeNow();
   }
 
