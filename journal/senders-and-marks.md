@@ -62,4 +62,22 @@ That sealer gets no tiles, so it can't place refused rows.
 
 ## On real processes
 
-REAL
+One run each, on three shared cores, before the judge had its last changes. Two towns had 3,000 phones each, one by a live CSV and one by JSON, with epochs of 2 s and a carry of 12 s.
+A count was *short* if it was under 90% of the town's highest. No short count read `true` in any run.
+
+| Fault, for 26 s | Least count | Its `coverage` | The other town |
+|---|---|---|---|
+| 30% of phones late, future or with no fix, by CSV | 69 to 70% | 0.70 to 0.71 | `true` |
+| 30% late, or refused with 400, by JSON | 70% | 0.71 | `true` |
+| 30% refused with 400, and sent again | 99%, and `true` throughout | 1 | `true` |
+| 30% with no phone, by CSV, which gives them no place | 70% | `null` | `false` |
+| All rows lost for 10 s | 49% | 0.49 | `true` |
+| The feed killed for 34 s | 0 | 0 | `true` |
+| A deploy | 99%, and `true` throughout | 1 | `true` |
+| A feed of 0.6.0, healthy and then with 30% late | 69% | `null` | `null` |
+
+After that last fault, and a deploy back to the new feed, both towns were mostly `false` for 80 s. The cause was not sought.
+
+A new feed on a cluster of 0.6.0 was `true` when healthy and through a deploy. Late, future, fixless and lost rows and a kill all read `false`, with the right `coverage`.
+
+`broker/run faults`, with 30,000 phones, passed six of its faults: a killed member, a rolling deploy, a restarted broker, a stalled producer, lost records and added partitions. The other ten were not run.

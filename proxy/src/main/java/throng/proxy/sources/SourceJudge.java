@@ -93,6 +93,7 @@ final class SourceJudge {
             subject,
             faulty,
             state == State.UNKNOWN,
+            faulty ? senders.stream().mapToDouble(each -> each.excused).sum() : 0,
             facts.replay() && senders.stream().anyMatch(each -> each.closed));
     statistics.failures.forEach(this::failEverywhere);
     // Another town's feed is no surge.
@@ -184,7 +185,7 @@ final class SourceJudge {
             .filter(each -> !each.replaced() || each.throughMillis == Doubts.NEVER)
             .mapToLong(each -> each.throughMillis)
             .reduce(Long.MAX_VALUE, Math::min);
-    those(SenderJudge::forgotten).forEach(each -> each.throughMillis = least);
+    those(SenderJudge::forgotten).forEach(each -> each.defer(least));
     if (facts.gap()) {
       return;
     }
@@ -228,11 +229,13 @@ final class SourceJudge {
     }
     for (SenderJudge each : those(each -> !each.forgotten())) {
       if (each.blind()) {
+        // One that has been replaced is forgotten within a few carries, unless phones are lacking.
+        boolean waits =
+            each.away || each.silence() > 3 * facts.carryMillis() + subject.longestPause();
         failEverywhere(
-            new Failure(
-                each.away ? SourceRule.SILENT : SourceRule.TABLE_LOST,
-                each.away ? each.name.part() : Failure.WHOLE,
-                Double.NaN));
+            waits
+                ? new Failure(SourceRule.SILENT, each.name.part(), Double.NaN)
+                : new Failure(SourceRule.TABLE_LOST, Failure.WHOLE, Double.NaN));
       } else if (each.filling()) {
         failEverywhere(SourceRule.SETTLING, Double.NaN);
       }
@@ -321,12 +324,21 @@ final class SourceJudge {
    * and so may marked ones on top of its usual number, whose rows may be old copies.
    */
   boolean isGuessed() {
+    if (usual == null) {
+      return !facts.replay();
+    }
     double had =
         subject.unshed(count.neverShed()) + (double) count.missing() / facts.admittedShare();
     double marked = (double) count.marked() / facts.admittedShare();
-    double onTop = Math.min(marked, had + marked - (usual == null ? had : usual.counted()));
+    double onTop =
+        Math.min(
+            marked,
+            had
+                + marked
+                - usual.counted()
+                - senders.stream().mapToDouble(each -> each.excused).sum());
     return those(each -> each.unexcused() > 0).stream().anyMatch(SenderJudge::isGuessed)
-        || (usual != null && Fall.isSurge(usual, had))
+        || Fall.isSurge(usual, had)
         || subject.over(Counted.FIXLESS, onTop, MOST_MISSING, had);
   }
 
