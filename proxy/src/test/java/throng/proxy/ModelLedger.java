@@ -339,9 +339,4 @@ public final class ModelLedger {
     @Override
     public void close() {}
   }
-
-  public SourceMemory newestMemory() {
-    for (int i = log.size() - 1; ; i--)
-      if (LedgerEntry.decode(log.get(i)) instanceof Release r) return r.decision().memory();
-  }
 }

@@ -125,6 +125,11 @@ public record Rhythm(
     return new Rhythm(newestMillis, Math.max(doubtMillis, suspectMillis), 0, lostMillis, samples);
   }
 
+  /** For so long after its newest row, no other is due. */
+  long surePause() {
+    return Math.max(0, usualPause() - JITTER_MILLIS);
+  }
+
   long longestPause() {
     return samples.stream().mapToLong(Sample::pauseMillis).max().orElse(0);
   }

@@ -168,11 +168,16 @@ final class SenderJudge {
     double moved = (double) (count.departed() - count.gained()) / facts.admittedShare();
     passedOn = Math.max(0, passedOn * fade + moved);
     if (wentOn && !isOwed()) {
+      // Just after an outage, most of its phones have yet to report again.
+      boolean owes = rhythm.throughMillis() == Doubts.NEVER;
+      long out = owes ? Math.round(Math.max(0, source.unshed(count.missing()) - switchedOff)) : 0;
       peak =
           new Peak(
-              source.noise().phones(Counted.OF_SENDER, last.id(), standing() + passedOn),
-              source.heldPhones(),
-              source.heldLately(),
+              source
+                  .noise()
+                  .phones(Counted.OF_SENDER, last.id(), standing() + passedOn + (double) out),
+              source.heldPhones() + out,
+              source.heldLately() + (facts.carryMillis() > SenderCount.LATELY_MILLIS ? 0 : out),
               peers.stream().allMatch(each -> each == this || each.closed));
       noteFilling();
     } else if (!facts.shed() && standing() + missing() + passedOn < (double) peak.phones() / 2) {
@@ -380,7 +385,7 @@ final class SenderJudge {
           Math.min(source.longestPause(), Math.max(0, facts.carryMillis() - facts.epochMillis()));
       throughMillis =
           rhythm.throughMillis()
-              + Math.min(longest, (rhythm.samples().size() > 1 ? rhythm : ofSource).usualPause());
+              + Math.min(longest, (rhythm.samples().size() > 1 ? rhythm : ofSource).surePause());
     }
   }
 

@@ -197,10 +197,7 @@ final class Shortfall {
 
   /** A source that lacks over a hundredth is short where it does, so no noise hides 2%. */
   private void addLacking() {
-    Set<PatchId> ground = patches.footprint(absent.shown());
-    // A loss that barely shows may do so only in a patch far larger than its source's ground.
-    ground.removeIf(
-        key -> key.level() != Patches.PatchLevel.TILE && absent.of(key) < 2 * noise.floor());
+    Set<PatchId> ground = clearGround(absent);
     for (SourceJudge source : sources) {
       if (source.awaitsPhones()) {
         PatchSums left = patches.sum(ground(source, Group.REPLACED).missing());
@@ -225,6 +222,13 @@ final class Shortfall {
     if (noise.shown(Counted.FIXLESS, ALL_SOURCES, all - known) > 0) {
       serve(patches.footprint(absent.shown()), State.UNKNOWN);
     }
+  }
+
+  /** Phones that barely show may do so only in a patch far larger than their ground. */
+  private Set<PatchId> clearGround(Layer phones) {
+    return Sets.filter(
+        patches.footprint(phones.shown()),
+        key -> key.level() == Patches.PatchLevel.TILE || phones.of(key) >= 2 * noise.floor());
   }
 
   /** Where a source's phones are, from the next epoch on. */
@@ -257,7 +261,7 @@ final class Shortfall {
     serve(
         away.isEmpty() && 2 * sums.of(Patches.WHOLE) > (double) phones
             ? EVERYWHERE
-            : patches.footprint(away.shown()),
+            : clearGround(away),
         State.SHORT);
   }
 

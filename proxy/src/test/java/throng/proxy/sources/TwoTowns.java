@@ -119,25 +119,7 @@ abstract class TwoTowns {
   }
 
   void run(long millis) {
-    if (Boolean.getBoolean("trace")) {
-      for (long l = millis; l > 0; l -= 500) {
-        int n = released().size();
-        scenario.run(Math.min(l, 500));
-        if (released().size() > n)
-          System.out.println(
-              "TRACE "
-                  + scenario.everywhere(newest())
-                  + " "
-                  + cluster.sources().stream()
-                      .map(s -> s.name() + s.phones() + s.failures())
-                      .toList()
-                  + (Boolean.getBoolean("deep")
-                      ? cluster.ledger.newestMemory().states().stream()
-                          .map(SourceState::senders)
-                          .toList()
-                      : ""));
-      }
-    } else scenario.run(millis);
+    scenario.run(millis);
   }
 
   /** The east's feed: the library, or a JSON client that declares nothing. */
