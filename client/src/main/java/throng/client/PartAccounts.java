@@ -196,11 +196,13 @@ final class PartAccounts {
     entry.nameless += marked ? 0 : 1;
   }
 
-  void skipped(long arrivalMillis, long rows) {
+  /** A log's reader skips a stretch of it, which is a gap. Any other feed may skip any rows. */
+  void skipped(long arrivalMillis, long rows, boolean ofLog) {
     Entry entry = arrived(arrivalMillis, NEVER);
     entry.received += rows;
     entry.skipped += rows;
-    entry.nameless += rows;
+    entry.nameless += ofLog ? 0 : rows;
+    entry.unread = LongMath.saturatedAdd(entry.unread, ofLog ? rows : 0);
   }
 
   void gap(long arrivalMillis, long records) {

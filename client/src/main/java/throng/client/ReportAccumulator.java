@@ -185,7 +185,7 @@ final class ReportAccumulator {
   }
 
   synchronized void addSkipped(long rows) {
-    parts.current().skipped(arrival(PartAccounts.NEVER), rows);
+    parts.current().skipped(arrival(PartAccounts.NEVER), rows, parts.origin().log() != 0);
   }
 
   synchronized void addGap(int part, long records) {

@@ -21,13 +21,14 @@ import org.jspecify.annotations.Nullable;
  * @param skipped those that the feed's caller passed over
  * @param delayed those sent or shed though older than the source's {@code max-delay}, and the
  *     <i>backlog</i>: late rows that are within {@code max-delay} of the part's newest so far
- * @param nameless those that were dropped with no mark, the skipped ones too
+ * @param nameless those that were dropped with no mark, the skipped ones too unless they are a
+ *     log's
  * @param leftOut the rows that are outside or excluded
  * @param arrivals when the first and last row of any kind came; null if none did
  * @param stretches how the newest time of the part's good rows rose, split at its longest jumps. A
  *     time that is later than its arrival counts as its arrival. Feeds of 0.6.0 give only {@code
  *     times}.
- * @param gap over 1% of its rows may have been lost on their way to the feed
+ * @param gap over 1% of its rows may have been lost on their way to the feed, or skipped in its log
  * @param awaited the part is not just empty: a feed was started for it alone, or records wait in it
  * @param scattered the source's rows go to any of its parts, whichever phone they are of
  * @param used its log has had records for the part, perhaps long ago
