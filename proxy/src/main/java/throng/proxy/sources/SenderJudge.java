@@ -451,6 +451,7 @@ final class SenderJudge {
         && replaced()
         && handover != null
         && handover.pauseMillis() == 0
+        && source.count().reporting() > 0
         && !forgotten()
         && !emptied
         && !blind()
