@@ -37,6 +37,9 @@ final class PhoneRule {
    */
   static final int WATCHED_MILLIS = 30_000;
 
+  /** A healthy sender may always be so far behind. Places still bridge its phones' silences. */
+  static final int LAG_MILLIS = 10_000;
+
   private static final long STANDS = Standing.REMEMBERED | Standing.STANDS;
 
   private static final long FOLLOWED = Standing.IN_CELL | Standing.UNPLACED | Standing.MISSING;
@@ -231,6 +234,12 @@ final class PhoneRule {
         >= window.middleMillis() + phone.heardTime - window.oldest();
   }
 
+  /** Whether its sender was hardly behind when it was judged, an epoch ago. */
+  private boolean merelyLags() {
+    return doubts.throughMillis(phone.sender)
+        >= window.middleMillis() - window.length() - LAG_MILLIS;
+  }
+
   /**
    * Takes a phone to be missing for one epoch, since the sealer judges its sender only after the
    * scan, and then until that sender vouches. Its stay at a place is kept open meanwhile.
@@ -267,11 +276,12 @@ final class PhoneRule {
     }
     quietMillis = phone.stood || isWatched() ? 0 : quietMillis;
     phone.fixTime = MISSING;
-    signs = PhoneBatch.AWAITED;
+    boolean vouched = isVouchedFor();
+    signs = vouched || merelyLags() ? PhoneBatch.AWAITED : PhoneBatch.MISSING;
     if (phone.isMarked()) {
       return Standing.REMEMBERED | Standing.MARKED | where;
     }
-    boolean lapsed = expectedMillis() > 0 && isVouchedFor();
+    boolean lapsed = expectedMillis() > 0 && vouched;
     return Standing.REMEMBERED | Standing.MISSING | (lapsed ? Standing.LAPSED : 0) | where;
   }
 

@@ -153,7 +153,14 @@ final class PlainTable {
       kept = countRoughly(rank, phone, before);
     } else {
       kept = runOut(rank, phone);
-      missPlaces(rank, false, kept && phone.state == State.MISSING);
+      boolean awaited = kept && phone.state == State.MISSING;
+      boolean behind = through(phone.sender) < middle - window.length() - PhoneRule.LAG_MILLIS;
+      if (awaited && behind && !isVouchedFor(phone) && watched.containsKey(rank)) {
+        step.lose(watched.get(rank), 0);
+        watch(rank, watched.get(rank));
+      } else {
+        missPlaces(rank, false, awaited);
+      }
     }
     if (!kept) {
       phones.remove(rank);

@@ -3,6 +3,7 @@ package throng.proxy.phones;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,7 @@ class SilentPhonesTest {
   private Rules rules = PARAMETERS.initialRules();
   private List<Place> places = List.of();
   private int[] failing = {SOURCE};
+  private LongSupplier vouched = () -> Doubts.NEVER;
   private PhoneTable table;
   private long epoch = 1000;
 
@@ -70,6 +72,26 @@ class SilentPhonesTest {
     LongStream.range(0, 370).forEach(each -> scan(Rows.NO_POSITION));
 
     assertThat(LongStream.range(0, 4).mapToObj(each -> scan())).endsWith(Found.MISSING);
+  }
+
+  /** A place bridges a phone's own silence, also if its sender always lags a little. */
+  @ParameterizedTest
+  @CsvSource({"25, 0", "15, 1", "0, 1"})
+  void aStoppedSendersPhoneIsNotBothMissingAndPresent(int secondsBehind, int present) {
+    String hall = "POLYGON ((10.04 45.04, 10.06 45.04, 10.06 45.06, 10.04 45.06, 10.04 45.04))";
+    places = List.of(new Place(1, "Hall", hall, Place.ALWAYS, Place.FOREVER));
+    vouched = () -> PARAMETERS.epochs().referenceMillis(epoch) - 1000L * secondsBehind;
+    scan(LATITUDE);
+    assertThat(LongStream.range(0, 2).mapToObj(each -> scan())).containsOnly(Found.COUNTED);
+    assertThat(table.visits().tally().present(1)).isOne();
+
+    for (int silent = 0; silent < 5; silent++) {
+      assertThat(scan().counted()).isZero();
+      assertThat(table.visits().tally().present(1)).isEqualTo(present);
+    }
+    scan(LATITUDE);
+
+    assertThat(table.visits().tally().present(1)).isOne();
   }
 
   /** Its source fails for so many of the 40 epochs of silence. */
@@ -127,7 +149,7 @@ class SilentPhonesTest {
     }
     Doubts doubts =
         new Doubts(
-            IntStream.of(failing).mapToObj(id -> new Doubt(id, Doubts.NEVER, 0, false)).toList());
+            IntStream.of(failing).mapToObj(id -> new Doubt(id, vouched.getAsLong(), 0, false)).toList());
     ScanContext context =
         new ScanContext(
             new Terms(
