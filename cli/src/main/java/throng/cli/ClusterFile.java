@@ -31,6 +31,7 @@ import throng.cluster.folder.TopologyRules;
 import throng.model.ClockSource;
 import throng.model.Durations;
 import throng.model.IdKind;
+import throng.model.LocalPaths;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
@@ -177,7 +178,10 @@ final class ClusterFile {
       String name, Duration minStay, Parameters parameters) {
     try {
       return PlaceFile.read(
-          file.resolveSibling(name), PlaceOptions.withMinStay(minStay), parameters, List.of());
+          file.resolveSibling(LocalPaths.parse(name)),
+          PlaceOptions.withMinStay(minStay),
+          parameters,
+          List.of());
     } catch (IOException e) {
       throw new IllegalArgumentException(ErrorMessages.describe(e), e);
     }

@@ -12,6 +12,7 @@ import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.SourceAdmin;
 import throng.index.area.GeoJson;
 import throng.model.Durations;
+import throng.model.LocalPaths;
 import throng.model.Source;
 
 /** {@code throng source}. */
@@ -76,7 +77,8 @@ final class SourceCommands {
           yield old -> old.withMinPhones(phones);
         }
         case "area" -> {
-          String area = setting.value().equals("none") ? null : area(Path.of(setting.value()));
+          String area =
+              setting.value().equals("none") ? null : area(LocalPaths.parse(setting.value()));
           yield old -> old.withArea(area);
         }
         default ->

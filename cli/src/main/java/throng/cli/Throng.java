@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalTime;
@@ -29,6 +30,7 @@ import throng.cluster.ErrorMessages;
 import throng.model.Bounds;
 import throng.model.Build;
 import throng.model.Durations;
+import throng.model.LocalPaths;
 
 /** The {@code throng} command. */
 @Command(
@@ -104,6 +106,7 @@ public final class Throng {
         .registerConverter(Instant.class, converter(Values::instant))
         .registerConverter(LocalTime.class, converter(Values::timeOfDay))
         .registerConverter(ZoneId.class, converter(Values::timeZone))
+        .registerConverter(Path.class, converter(LocalPaths::parse))
         .registerConverter(Bounds.class, converter(Values::bounds))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)

@@ -31,6 +31,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 import throng.client.input.ReportLayout;
 import throng.kafka.format.Format;
+import throng.model.LocalPaths;
 
 /** The file of {@code feed --kafka}: a consumer's properties, and a few of Throng's own. */
 public final class TopicSettings {
@@ -123,7 +124,7 @@ public final class TopicSettings {
 
   private @Nullable Path takePath(String name) {
     String value = take(name);
-    Path path = value == null ? null : file.resolveSibling(value);
+    Path path = value == null ? null : file.resolveSibling(LocalPaths.parse(value));
     check(
         path == null || Files.isRegularFile(path),
         "'%s' names %s, which is not a file".formatted(name, path));

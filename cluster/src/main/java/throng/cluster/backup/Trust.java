@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import throng.cluster.folder.SignedCatalogFile;
 import throng.model.Catalog;
+import throng.model.LocalPaths;
 import throng.model.PublisherKeys;
 import throng.model.Signed;
 
@@ -19,7 +20,7 @@ record Trust(String fingerprint, Optional<Path> folder) {
     int at = text.indexOf('@');
     return at < 0
         ? new Trust(text, Optional.empty())
-        : new Trust(text.substring(0, at), Optional.of(Path.of(text.substring(at + 1))));
+        : new Trust(text.substring(0, at), Optional.of(LocalPaths.parse(text.substring(at + 1))));
   }
 
   /** The signed catalog in the folder, if one is named. */

@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.Json;
+import throng.model.LocalPaths;
 
 /**
  * The streets that the operator gives the map page.
@@ -42,7 +43,7 @@ public record BaseMap(String source, String credit) {
           "a tile address must be like https://tiles.example.com/{z}/{x}/{y}.png");
       return typed;
     }
-    Path file = Path.of(typed).toAbsolutePath();
+    Path file = LocalPaths.parse(typed).toAbsolutePath();
     read(file);
     return file.toString();
   }
