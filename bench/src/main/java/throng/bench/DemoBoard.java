@@ -67,15 +67,23 @@ record DemoBoard(LocalDate today, Epochs epochs, long seed, int phones, boolean 
         null);
   }
 
-  void replayThePast(PhoneDriver driver) {
-    sample(driver, today.minusWeeks(1), Scenario.RUSH);
-    sample(driver, today.minusDays(MATCH_DAYS_AGO), Scenario.STADIUM);
+  /**
+   * An epoch's usual level needs the same epoch of last week, so from {@code live} none is skipped.
+   */
+  void replayThePast(PhoneDriver driver, LocalTime live) {
+    LocalDate lastWeek = today.minusWeeks(1);
+    sample(driver, lastWeek, Scenario.RUSH, live);
+    long last = epochs.at(at(lastWeek, LAST_SAMPLE).toEpochMilli());
+    for (long epoch = epochs.at(at(lastWeek, live).toEpochMilli()); epoch < last; epoch++) {
+      driver.replay();
+    }
+    sample(driver, today.minusDays(MATCH_DAYS_AGO), Scenario.STADIUM, LAST_SAMPLE);
   }
 
-  /** Forecasts and usual levels read only the first epoch of each slot, so the rest are skipped. */
-  private void sample(PhoneDriver driver, LocalDate day, Scenario scenario) {
+  /** Forecasts can do with the first epoch of each slot, so the rest are skipped. */
+  private void sample(PhoneDriver driver, LocalDate day, Scenario scenario, LocalTime through) {
     SimulationSpec city = evening(day, scenario);
-    long end = at(day, LAST_SAMPLE).toEpochMilli();
+    long end = at(day, through).toEpochMilli();
     for (long slot = city.startMillis(); slot <= end; slot += Epochs.SLOT_MILLIS) {
       long first = epochs.at(slot - LEAD_IN.toMillis());
       driver.start(city, first);
@@ -90,13 +98,13 @@ record DemoBoard(LocalDate today, Epochs epochs, long seed, int phones, boolean 
     return List.of(match(today.minusDays(MATCH_DAYS_AGO)), match(today));
   }
 
-  /** The members of the board's address, but for the key. */
+  /** The members of the page's address, but for the key. */
   String address() throws IOException {
     Map<String, Long> limits =
         Map.of(
             HalvernPlan.stadiumStation().name(), Math.round(phones * STADIUM_STATION_LIMIT),
             City.HALVERN.stadium().name(), Math.round(phones * STADIUM_LIMIT));
-    return "view=board&zone=UTC&limit=%d&limits=%s&events=%s"
+    return "zone=UTC&limit=%d&limits=%s&events=%s"
         .formatted(Math.round(phones * OTHER_LIMITS), encode(limits), encode(events()));
   }
 

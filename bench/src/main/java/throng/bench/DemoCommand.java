@@ -119,7 +119,7 @@ public final class DemoCommand implements Callable<Integer> {
               PhoneSlice.all(seed, phones),
               (e, o) -> {})) {
         say.accept("Replaying samples of an ordinary evening, and of an earlier match.");
-        board.replayThePast(driver);
+        board.replayThePast(driver, NOW);
         say.accept(
             "Replaying %,d phones from %s to %s on a match day.".formatted(phones, START, NOW));
         replay(driver, city, ProgressThrottle.throttled(say));
@@ -129,8 +129,9 @@ public final class DemoCommand implements Callable<Integer> {
         printStadium(out, partner, board, atStadium.join());
         printStadiumStation(out, partner, board, onPlatforms.join());
         printMovers(out, partner);
-        out.printf("%nMap: %s/#key=%s%n", partner.url(), cluster.partnerKey());
-        out.printf("Board: %s/#key=%s&%s%n", partner.url(), cluster.partnerKey(), board.address());
+        String link = partner.url() + "/#key=" + cluster.partnerKey();
+        out.printf("%nMap: %s&%s%n", link, board.address());
+        out.printf("Board: %s&view=board&%s%n", link, board.address());
         if (!exit) {
           out.printf("Try: throng count --dir %s --place '%s'%n", scratch.dir(), station.name());
           out.printf(

@@ -102,7 +102,7 @@ class PartnerIT {
   }
 
   @Nested
-  class MapPage extends DailyWorkChecks {
+  class MapPage extends ControlRoomChecks {
     @Test
     void excludedGroundIsNamedAndNotShownAsEmpty() throws Exception {
       alterAnswers(

@@ -106,7 +106,7 @@ class SimulatedPhonesIT {
     assertThat(throng.ok("demo", "--exit", "--phones", 20_000).out())
         .contains("inside Quay Station between 17:00 and 17:20?", "in the next 15 minutes?")
         .containsPattern("different people +[1-9][\\d,]* +[\\d,]+ to [\\d,]+ +[1-9]")
-        .containsPattern("Map: http://\\S+#key=\\S+")
+        .containsPattern("Map: http://\\S+#key=\\S+&zone=UTC\\S+&events=")
         .contains("And at Stadium Station", "&view=board&");
   }
 

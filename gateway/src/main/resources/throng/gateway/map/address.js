@@ -14,6 +14,9 @@ export function readJson(name, isValid) {
   }
 }
 
+/** Leaves the address behind for the browser's Back button, which loads the page from it again. */
+export const remember = () => history.pushState(null, "");
+
 /** Sets some members, and removes those that are null or empty. */
 export function write(changes) {
   const all = members();

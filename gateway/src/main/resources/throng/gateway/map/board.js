@@ -2,11 +2,11 @@
 
 import * as address from "./address.js";
 import { Card, limitIn, onLimitTyped } from "./card.js";
-import { byId, element, whole, whyBlurred } from "./format.js";
+import { byId, element, hasNoData, whole, whyBlurred } from "./format.js";
 import { Refresher } from "./refresher.js";
 import { clock, date, zone } from "./time.js";
 import { HORIZON_MILLIS } from "./timeline.js";
-import { STATES } from "./verdict.js";
+import { STATES, urgency } from "./verdict.js";
 
 const PAST_MILLIS = 20 * 60_000;
 
@@ -15,11 +15,10 @@ const POINTS = 1200;
 const LEAST_POINTS = 4;
 const MOST_POINTS = 20;
 
-const urgency = (card) => Object.keys(STATES).indexOf(card.state);
 const byUnusualness = (a, b) => b.unusualness - a.unusualness;
 
 /** Places that need nobody's attention rank together. */
-const rank = (card) => Math.min(urgency(card), urgency({ state: "withheld" }));
+const rank = (card) => Math.min(urgency(card.state), urgency("withheld"));
 const ORDERS = {
   warnings: (a, b) => rank(a) - rank(b) || byUnusualness(a, b),
   unusual: byUnusualness,
@@ -84,10 +83,12 @@ export class Board extends Refresher {
     for (const card of cards) card.showState(stale);
     this.#arrange(cards.sort((a, b) => ORDERS[byId("sort").value](a, b) || b.people - a.people));
     byId("board").classList.toggle("out-of-date", stale);
+    const blank = [...this.#answers.values()].every(({ present }) => hasNoData(present));
+    const fault = (stale && "Out of date") || (blank && "No data");
     Object.assign(byId("board-mode"), {
       hidden: cards.length === 0,
-      textContent: stale ? "Out of date" : timeline.liveName,
-      className: stale ? "badge delayed" : "badge live",
+      textContent: fault || timeline.liveName,
+      className: fault ? "badge delayed" : "badge live",
     });
     const tallies = Object.entries(STATES).flatMap(([state, words]) => {
       const count = cards.filter((card) => card.state === state).length;

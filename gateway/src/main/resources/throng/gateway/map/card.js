@@ -2,7 +2,7 @@
 
 import { best, byId, inPlaceOf, range, whole } from "./format.js";
 import { Plot } from "./plot.js";
-import { inPlaceOfForecast, unusualness, verdict } from "./verdict.js";
+import { grounds, inPlaceOfForecast, unusualness, verdict } from "./verdict.js";
 
 /** About so many times k of a place's phones are held back, at the default holdback. */
 const GROUPS_HELD_BACK = 3;
@@ -38,6 +38,7 @@ export class Card {
   #plot;
   #inView = false;
   #answers;
+  #grounds;
   #limit;
 
   constructor(name, { k, holdback, scope }, { onOpen, onLimit }) {
@@ -66,7 +67,8 @@ export class Card {
     const { present, future } = answers;
     this.#answers = answers;
     this.#limit = own ?? common;
-    this.verdict = verdict(answers, this.#limit, this.#k);
+    this.#grounds = grounds(answers, this.#grounds, this.#limit);
+    this.verdict = verdict(answers, this.#limit, this.#k, this.#grounds);
     this.unusualness = unusualness(answers, this.#leastShown);
     this.people = present.peak.estimate?.value ?? -1;
     this.#showPeak("now", present, inPlaceOf(present.peak, present, this.#k));

@@ -6,9 +6,12 @@ import {
   byId,
   element,
   gapPercent,
+  hasNoData,
   inPlaceOf,
   isShort,
   isUnknown,
+  lacksForecast,
+  NO_FORECAST,
   range,
   UNKNOWN_COVERAGE,
   WITHHELD,
@@ -17,12 +20,13 @@ import {
   whyShort,
 } from "./format.js";
 import { Refresher } from "./refresher.js";
-import { clock, during, local, shortClock, zone } from "./time.js";
+import { clock, during, local, parseDuration, shortClock, zone } from "./time.js";
 
 /** What `people` counts, by its method. */
 const UNITS = {
   snapshot: "present",
   distinct: "different people",
+  distinct_by_part: "visitors",
   visits: "visits",
   busiest: "expected at the busiest",
   expected: "expected to be present",
@@ -43,9 +47,12 @@ const asBusiest = (answer) => ({
 
 const minutes = ({ from, to }) => Math.round((Date.parse(to) - Date.parse(from)) / 60_000);
 
+const inPlaceOfPeople = (answer, k) =>
+  inPlaceOf(answer.people, answer, k) ?? (lacksForecast(answer) ? NO_FORECAST : null);
+
 function headline(answer, k) {
   const { people } = answer;
-  const words = inPlaceOf(people, answer, k);
+  const words = inPlaceOfPeople(answer, k);
   if (words) return [element("strong", words, "missing")];
   return [element("strong", whole(best(people))), element("span", ` ${UNITS[people.method]}`)];
 }
@@ -53,9 +60,12 @@ function headline(answer, k) {
 /** The upper bound on visits lets everyone leave and return each epoch, and so says little. */
 function certainty(people) {
   if (people.estimate) return `Likely ${range(people)}`;
-  return people.method === "visits" ? `At least ${whole(people.min)}` : `Bounds ${range(people)}`;
+  return ["visits", "distinct_by_part"].includes(people.method)
+    ? `At least ${whole(people.min)}`
+    : `Bounds ${range(people)}`;
 }
 
+const BY_PART = "Someone who comes on several days, or around a restart, may count again.";
 const WHY_WITHHELD = "Too few phones are here to show, so that none stands out. Try a larger area.";
 
 /** The API's time is that of the highest count, which need not be the highest estimate's. */
@@ -71,16 +81,22 @@ function details(answer, k) {
   if (answer.excluded === 1) return ["The operator counts nobody here, however many there are."];
   if (people.count === null) return ["This is a gap. It does not mean that nobody was there."];
   if (isUnknown(answer)) return [UNKNOWN_COVERAGE, `At least ${whole(people.min)}`];
-  const words = inPlaceOf(people, answer, k);
+  const words = inPlaceOfPeople(answer, k);
+  const spansEpochs =
+    Date.parse(answer.to) - Date.parse(answer.from) > parseDuration(answer.peak.over);
   return [
-    !words && certainty(people),
-    !words && series && !passing && peakOf(answer, k),
+    (!words || (words === WITHHELD && people.estimate)) && certainty(people),
+    !words && people.method === "distinct_by_part" && BY_PART,
+    !words && (series || spansEpochs) && !passing && peakOf(answer, k),
     !words &&
       passing &&
       forecast?.peak_time &&
       `Busiest at about ${shortClock(forecast.peak_time)}`,
-    !words && passing?.estimate && `${whole(best(passing))} will be here at some time`,
+    !words &&
+      passing?.estimate &&
+      `${whole(best(passing))} will be here at some time (${range(passing)})`,
     !words && passing && forecast?.earlier_days === 0 && "There is no earlier day to go by yet.",
+    words === NO_FORECAST && "There are too few minutes of counts to go by yet.",
     withheld_at_most > 0 && `Up to ${whole(withheld_at_most)} may be withheld for privacy.`,
     words === WITHHELD && WHY_WITHHELD,
     answer.uncounted && "A crowd may be here that is not counted yet.",
@@ -168,12 +184,15 @@ export class Counts {
     const chart = new Chart(timeline, k);
     const onChange = () => {
       chart.show(this.past.answer, this.future.answer);
+      // With no heat map, only the place's own count tells whether there is data.
+      const { answer } = this.moment;
+      if (answer && scope.places && !scope.area) timeline.showBlank(hasNoData(answer));
       byId("save-csv").disabled = !this.past.answer;
     };
     this.moment = new Figure("moment", k, {
       ask: (where) => {
-        const told = timeline.time >= timeline.now ? events.list : undefined;
-        return api.count({ ...where, from: timeline.when, events: told }).then(asPresent);
+        const ahead = timeline.time >= timeline.now && { events: events.list, forecast: true };
+        return api.count({ ...where, from: timeline.when, ...ahead }).then(asPresent);
       },
       title: (answer) => (scope.min_step ? during(answer) : `At ${clock(answer.from)}`),
       onChange,
@@ -223,20 +242,25 @@ export class Counts {
     return this.#question(where, { ...timeline.future, events: events.list });
   }
 
-  /** Saves the chart's points as the API writes them. The future starts where the past ends. */
+  /**
+   * Saves the chart's points as the API writes them. The future starts where the past ends. While
+   * counts are stale there is no forecast, so it saves the past alone, and returns a note of that.
+   */
   async #save() {
     const { api, timeline } = this.#page;
     const { name, where } = this.#area;
     const past = this.#question(where, timeline.past);
-    const questions = timeline.fixed ? [past] : [past, { ...this.#ahead(where), from: past.to }];
-    const tables = await Promise.all(
-      questions.map((each) => api.csv({ ...each, time_zone: zone })),
-    );
-    const rows = tables.map((table, i) => (i === 0 ? table : table.slice(table.indexOf("\n") + 1)));
+    const table = (question) => api.csv({ ...question, time_zone: zone });
+    const [counted, coming] = await Promise.all([
+      table(past),
+      timeline.fixed ? "" : table({ ...this.#ahead(where), from: past.to }).catch(() => null),
+    ]);
+    const rows = [counted, coming?.slice(coming.indexOf("\n") + 1) ?? ""];
     const href = URL.createObjectURL(new Blob(rows, { type: "text/csv" }));
     const download = `${name} ${local(past.from).slice(0, 10)}.csv`;
     Object.assign(document.createElement("a"), { href, download }).click();
     URL.revokeObjectURL(href);
+    if (coming === null) return "Saved without the forecast, which can't be given just now.";
   }
 
   /** Counts an area from now on, or none if it is null. */

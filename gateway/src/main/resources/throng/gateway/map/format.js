@@ -27,6 +27,9 @@ export function range(figure) {
 export const WITHHELD = "Withheld";
 export const EXCLUDED = "Excluded";
 
+/** A share of a thin region can come to nobody, or one person, where its range has hundreds. */
+export const isTrace = (people) => Math.round(people) < 2;
+
 /**
  * What to say in place of a figure whose count would mislead, or null. `about` is the answer or
  * point that it belongs to. Epochs of the first format have no estimate at all, and are withheld
@@ -35,12 +38,25 @@ export const EXCLUDED = "Excluded";
 export function inPlaceOf({ estimate, count, min }, about, k) {
   if (about.excluded === 1) return EXCLUDED;
   if (count === null || isUnknown(about)) return "No data";
-  if (estimate === null) {
+  if (estimate === null || isTrace(estimate?.value)) {
     if (about.excluded) return EXCLUDED;
     const few = !about.blur && !about.uncounted && min < k && count < k + about.withheld_at_most;
     return few && about.coverage > 0 && about.complete !== false ? WITHHELD : "No estimate";
   }
   return !estimate && min === 0 && count < about.withheld_at_most ? WITHHELD : null;
+}
+
+export const NO_FORECAST = "No forecast";
+
+/** With no past to go on, the estimate of a coming time is only that of the present. */
+export const lacksForecast = (answer) => answer.forecast?.peak === null;
+
+/** Whether a count or a heat map has no number to show because reports are missing. */
+export function hasNoData(answer) {
+  const { peak, cells, complete } = answer;
+  if ((peak ? peak.count === null : !cells) || isUnknown(answer)) return answer.excluded !== 1;
+  const estimated = peak ? peak.estimate : cells.estimate?.value.flat().some(Boolean);
+  return complete === false && !estimated;
 }
 
 /** Whether there is no coverage, and no word on whether the count is complete. */

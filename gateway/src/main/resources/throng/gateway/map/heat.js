@@ -1,6 +1,6 @@
 // The heat map: one shape for each band of density, and hatching where people are withheld.
 
-import { best, byId, element, isShort, range, whole } from "./format.js";
+import { best, byId, element, isShort, isTrace, range, whole } from "./format.js";
 import * as L from "./lib/leaflet.js";
 
 /** Where each band starts, in people per km². Fixed, so a colour means the same at any zoom. */
@@ -109,7 +109,8 @@ export class HeatLayer {
     if (cell.outsideKey) return "";
     const size = `${whole(this.#grid.cell)} m cell`;
     if (cell.excluded === 1) return `${size}: excluded, so nobody is counted`;
-    const people = cell.blank ? "withheld" : `${whole(cell.count)} people (${range(cell)})`;
+    const number = isTrace(cell.count) ? "too few to show" : `${whole(cell.count)} people`;
+    const people = cell.blank ? "withheld" : `${number} (${range(cell)})`;
     const lacks = [
       isShort(this.#grid) && "the map is not complete",
       cell.excluded > 0 && "partly excluded",

@@ -1,7 +1,15 @@
 // People present over time: counted, forecast and usual, with their range. What is not known is
 // shaded, and has no line. What is not complete is shaded too.
 
-import { best, EXCLUDED, inPlaceOf, isShort, WITHHELD } from "./format.js";
+import {
+  best,
+  EXCLUDED,
+  inPlaceOf,
+  isShort,
+  lacksForecast,
+  NO_FORECAST,
+  WITHHELD,
+} from "./format.js";
 import uPlot from "./lib/uplot.js";
 import { date, shortClock, zone } from "./time.js";
 
@@ -14,7 +22,9 @@ function pointsOf(answer, k) {
     ...point,
     from: Date.parse(point.time),
     to: Date.parse(series[i + 1]?.time ?? answer.to),
-    words: inPlaceOf(point, { ...point, blur: answer.blur }, k),
+    words:
+      inPlaceOf(point, { ...point, blur: answer.blur }, k) ??
+      (point.predicted && lacksForecast(answer) ? NO_FORECAST : null),
   }));
 }
 

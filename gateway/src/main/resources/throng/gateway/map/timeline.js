@@ -24,6 +24,7 @@ export class Timeline extends EventTarget {
   #pinned = null;
   #ahead = 0;
   #drawn = null;
+  #blank = false;
 
   constructor(info) {
     super();
@@ -126,6 +127,12 @@ export class Timeline extends EventTarget {
   /** Takes the time of the map's picture, or null. The clock never runs ahead of a picture. */
   showDrawn(time) {
     this.#drawn = time;
+    this.#renderClock();
+  }
+
+  /** Takes whether the chosen time has no data. Epochs go on coming when every feed is dead. */
+  showBlank(blank) {
+    this.#blank = blank;
     this.#renderClock();
   }
 
@@ -236,11 +243,15 @@ export class Timeline extends EventTarget {
   #renderClock() {
     const time = this.#drawn ?? this.time;
     const chosen = !this.following ? "past" : this.#ahead > 0 ? "forecast" : "live";
-    const mode = this.time - time > this.#epoch ? "delayed" : chosen;
+    const late = this.time - time > this.#epoch;
+    const mode = (late && "delayed") || (chosen === "live" && this.#blank ? "no data" : chosen);
     byId("time").textContent = clock(time);
     byId("date").textContent = `${date(time)}, ${zone}`;
     const textContent = mode === "live" ? this.liveName : mode;
-    Object.assign(byId("mode"), { textContent, className: `badge ${mode}` });
+    Object.assign(byId("mode"), {
+      textContent,
+      className: `badge ${mode === "no data" ? "delayed" : mode}`,
+    });
     document.body.classList.toggle("past-time", chosen === "past");
     byId("go-live").disabled = chosen === "live";
     this.#slider.ariaValueText = `${clock(time)}, ${mode}`;

@@ -1,7 +1,15 @@
 // How a place stands to its limit. As in /v1/watch, it is calm only if that is known.
 
-import { best, gapPercent, inPlaceOf, WITHHELD } from "./format.js";
-import { shortClock } from "./time.js";
+import {
+  best,
+  gapPercent,
+  hasNoData,
+  inPlaceOf,
+  lacksForecast,
+  NO_FORECAST,
+  WITHHELD,
+} from "./format.js";
+import { clock, shortClock } from "./time.js";
 
 /** From the most urgent, each with its words in the board's summary. */
 export const STATES = {
@@ -19,9 +27,10 @@ export const STATES = {
  * so only the place's own count of now tells that too few are there.
  */
 export function inPlaceOfForecast({ present, future }, k) {
-  if (!future) return "No forecast";
+  if (!future) return NO_FORECAST;
   const quiet = inPlaceOf(present.peak, present, k) === WITHHELD && !future.excluded;
-  return quiet && future.peak.estimate === null ? WITHHELD : inPlaceOf(future.peak, future, k);
+  if (quiet && future.peak.estimate === null) return WITHHELD;
+  return inPlaceOf(future.peak, future, k) ?? (lacksForecast(future) ? NO_FORECAST : null);
 }
 
 /** Why an answer can't vouch for a place, if it can't. Takes what stands in place of its peak. */
@@ -54,13 +63,35 @@ function warning({ present, future }, limit) {
   return null;
 }
 
-/** Takes the answers about now and the next minutes; the latter is missing if it was refused. */
-export function verdict({ present, future }, limit, k) {
+export const urgency = (state) => Object.keys(STATES).indexOf(state);
+
+/**
+ * The answers that a place's warning goes by: the new ones, or else those that it went by before.
+ * A count that lacks phones may raise a warning, but can't lower or end one.
+ */
+export function grounds(answers, before, limit) {
+  const { present } = answers;
+  if (!before || !(present.complete === false || hasNoData(present))) return answers;
+  const [now, then] = [answers, before].map((each) =>
+    urgency(warning(each, limit)?.state ?? "calm"),
+  );
+  return now < then || (now === then && !hasNoData(present)) ? answers : before;
+}
+
+/**
+ * Takes the answers about now and the next minutes; the latter is missing if it was refused.
+ * `held` are their `grounds`.
+ */
+export function verdict(answers, limit, k, held = answers) {
+  const { present, future } = answers;
   const why =
     doubt(present, inPlaceOf(present.peak, present, k)) ??
     doubt(future, inPlaceOfForecast({ present, future }, k));
-  const warned = warning({ present, future }, limit);
-  if (warned) return why ? { ...warned, words: `${warned.words}. ${why}` } : warned;
+  const warned = warning(held, limit);
+  if (warned) {
+    const when = held === answers ? "" : `, as of ${clock(held.present.from)}`;
+    return { ...warned, words: `${warned.words}${when}${why ? `. ${why}` : ""}` };
+  }
   if (why) return { state: "unknown", words: why };
   if (!present.peak.estimate || !future.peak.estimate) {
     return { state: "withheld", words: "Too few to show" };

@@ -2,7 +2,15 @@
 
 import * as address from "./address.js";
 import { showBaseMap } from "./basemap.js";
-import { byId, isShort, isUnknown, UNKNOWN_COVERAGE, whyBlurred, whyShort } from "./format.js";
+import {
+  byId,
+  hasNoData,
+  isShort,
+  isUnknown,
+  UNKNOWN_COVERAGE,
+  whyBlurred,
+  whyShort,
+} from "./format.js";
 import { HeatLayer, ring, shapes } from "./heat.js";
 import * as L from "./lib/leaflet.js";
 import { Refresher } from "./refresher.js";
@@ -150,6 +158,11 @@ export class MapView extends Refresher {
     byId("map-problem").textContent = problem ? this.#explain(problem) : "";
     const whyNone = this.#placesOnly ? PLACES_ONLY : problem ? "" : "Counting…";
     byId("map-note").textContent = grid ? noteOn(grid) : whyNone;
+    byId("map-note").classList.toggle(
+      "warning",
+      Boolean(grid && (hasNoData(grid) || isShort(grid))),
+    );
+    if (grid) this.#timeline.showBlank(hasNoData(grid));
     this.#timeline.showDrawn(grid && Date.parse(grid.time));
   }
 

@@ -50,7 +50,7 @@ export class Views {
   constructor(page) {
     this.#page = page;
     for (const name of ["board", "map"]) {
-      byId(`show-${name}`).addEventListener("click", () => this.#places && this.#show(name));
+      byId(`show-${name}`).addEventListener("click", () => this.#places && this.#go(name));
     }
   }
 
@@ -76,8 +76,13 @@ export class Views {
     address.write({ view: name });
   }
 
+  #go(name) {
+    if (name !== document.body.dataset.view) address.remember();
+    this.#show(name);
+  }
+
   #open(id) {
-    this.#show("map");
+    this.#go("map");
     this.#page.timeline.goLive();
     this.#shown.pick(id);
     byId("places").focus();
