@@ -98,6 +98,7 @@ final class AnswerText {
         switch (text(people, "method")) {
           case "snapshot" -> "people present";
           case "distinct" -> "different people";
+          case "distinct_by_part" -> "visitors";
           case "predicted" -> "people expected";
           default -> "visits";
         };

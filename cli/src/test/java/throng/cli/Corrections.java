@@ -8,8 +8,10 @@ import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import throng.model.Json;
@@ -85,6 +87,10 @@ final class Corrections {
           range("/4/answer/peak", 421, 394, 448, 377, 460),
           range("/4/answer/mean", 407, 384, 430, 377, 443));
 
+  private static final Pattern FLAT_PEOPLE =
+      Pattern.compile(
+          "\"properties\":\\{\"estimate\":([^,]+),\"low\":([^,]+),\"high\":([^,]+),(?!\"people_)");
+
   private Corrections() {}
 
   /** A fixture's questions, each with the answer that it must get. */
@@ -107,6 +113,24 @@ final class Corrections {
       ((ObjectNode) caveats).putIfAbsent("complete", NullNode.instance);
     }
     return answers;
+  }
+
+  /** A saved body as it must be now. A batch's GeoJSON had its people as {@code estimate}. */
+  static String bodyOf(JsonNode saved) throws IOException {
+    String body = saved.get("body").asText();
+    if (!saved.get("path").asText().equals("/v1/counts?format=geojson")) {
+      return body;
+    }
+    Iterator<JsonNode> features = Json.MAPPER.readTree(body).get("features").iterator();
+    return FLAT_PEOPLE
+        .matcher(body)
+        .replaceAll(
+            people -> {
+              JsonNode mean = features.next().at("/properties/mean/estimate");
+              return ("\"properties\":{\"estimate\":%s,\"low\":%s,\"high\":%s,"
+                      + "\"people_estimate\":$1,\"people_low\":$2,\"people_high\":$3,")
+                  .formatted(mean.get("value"), mean.get("low"), mean.get("high"));
+            });
   }
 
   private static Correction range(

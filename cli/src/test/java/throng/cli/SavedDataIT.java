@@ -124,7 +124,7 @@ class SavedDataIT {
     for (JsonNode each : fixture.bodies()) {
       assertThat(bodyFor(each, partner))
           .as("%s %s", each.get("path"), each.get("question"))
-          .isEqualTo(each.get("body").asText());
+          .isEqualTo(Corrections.bodyOf(each));
     }
   }
 

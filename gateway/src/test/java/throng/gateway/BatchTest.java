@@ -8,6 +8,7 @@ import static throng.gateway.StationCrowds.ALWAYS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -157,6 +158,26 @@ class BatchTest {
 
     assertThat(ask("/v1/count?format=csv", "{'place':'Quay Station',%s}".formatted(quiet)).text())
         .contains("\n%s,,,%s,,false,".formatted(time(START), point.get("max")));
+  }
+
+  @Test
+  void aFeaturesPlainNumbersMeanWhatTheyDoInCsv() {
+    String question = "{'places':['Quay Station'],'from':'-6m','to':'now'}";
+    JsonNode feature =
+        ask("/v1/counts?format=geojson", question).json().at("/features/0/properties");
+    List<List<String>> table =
+        ask("/v1/counts?format=csv", question)
+            .text()
+            .lines()
+            .map(Splitter.on(',')::splitToList)
+            .toList();
+
+    assertThat(feature.get("estimate")).isNotEqualTo(feature.get("people_estimate"));
+    for (String name : List.of("estimate", "low", "high", "people", "people_low", "people_high")) {
+      assertThat(feature.get(name.equals("people") ? "people_estimate" : name).asText())
+          .as(name)
+          .isEqualTo(table.get(1).get(table.get(0).indexOf(name)));
+    }
   }
 
   @Test

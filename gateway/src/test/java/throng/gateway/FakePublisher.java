@@ -234,13 +234,14 @@ public final class FakePublisher {
   private void change(List<Node> nodes, List<Place> places, List<PartnerKey> keys) {
     publish(
         new Catalog(
-            catalog.version() + 1,
-            nodes,
-            places,
-            keys,
-            List.of(),
-            catalog.gaps(),
-            catalog.changes()));
+                catalog.version() + 1,
+                nodes,
+                places,
+                keys,
+                List.of(),
+                catalog.gaps(),
+                catalog.changes())
+            .with(CatalogPart.CLUSTER_VERSION, catalog.get(CatalogPart.CLUSTER_VERSION)));
   }
 
   /** Declares the epochs from one that was published up to {@code to} a gap. */
@@ -250,18 +251,23 @@ public final class FakePublisher {
     gaps.add(new Gap(from, to, first.previous(), first.previousDigest()));
     publish(
         new Catalog(
-            catalog.version() + 1,
-            catalog.nodes(),
-            catalog.places(),
-            catalog.keys(),
-            List.of(),
-            gaps,
-            catalog.changes()));
+                catalog.version() + 1,
+                catalog.nodes(),
+                catalog.places(),
+                catalog.keys(),
+                List.of(),
+                gaps,
+                catalog.changes())
+            .with(CatalogPart.CLUSTER_VERSION, catalog.get(CatalogPart.CLUSTER_VERSION)));
   }
 
   /** From now on its manifests name the current estimator, and state these phones. */
   public void state(VaguePhones vague) {
     state(vague, NoVelocityPatches.NONE);
+  }
+
+  void nameEstimator(int estimator) {
+    stating = totals -> totals.with(ManifestPart.ESTIMATOR, estimator);
   }
 
   void state(PositionDoubt doubt) {

@@ -16,7 +16,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import throng.model.Bounds;
+import throng.model.Build;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.Json;
 import throng.model.Node;
@@ -81,7 +83,9 @@ public final class GatewayCluster {
     Place station = new Place(1, "Quay Station", wkt(STATION), Place.ALWAYS, Place.FOREVER);
     List<Place> places = parameters.bounds().equals(BOUNDS) ? List.of(station) : List.of();
     PartnerKey key = new PartnerKey("harborline", PartnerKey.hashOf(KEY), 1e6, 1e9, false);
-    Catalog catalog = new Catalog(1, nodes, places, List.of(key), List.of());
+    Catalog catalog =
+        new Catalog(1, nodes, places, List.of(key), List.of())
+            .with(CatalogPart.CLUSTER_VERSION, Build.newestVersion());
     world = new World(seed, parameters, catalog);
     for (Node node : catalog.nodes(Role.STORAGE)) {
       servers.add(world.start(node, context -> StorageService.start(context)));

@@ -166,6 +166,13 @@ final class Expectation {
     }
   }
 
+  /** Before estimator 3, a place's window of several parts was called visits. */
+  private boolean byPart() {
+    return present.keySet().stream()
+        .map(history::manifest)
+        .anyMatch(manifest -> manifest != null && manifest.totals().estimator() >= 3);
+  }
+
   /** With other epochs beside a place's own, the count is only held to its bounds. */
   private void expectVisitors(String method) {
     List<Numbers> parts =
@@ -173,7 +180,7 @@ final class Expectation {
     Collection<Numbers> others =
         Maps.filterKeys(present, epoch -> !samples.containsKey(epoch)).values();
     boolean distinct = parts.size() == 1 && others.isEmpty() && window.last() <= window.newest();
-    check("the method", method, distinct ? "distinct" : "visits");
+    check("the method", method, distinct ? "distinct" : byPart() ? "distinct_by_part" : "visits");
     Numbers sum = parts.stream().reduce(Numbers.ZERO, Numbers::plus);
     Numbers peak = highest(present.values());
     double min = Math.max(highest(parts).min(), peak.min());

@@ -138,6 +138,8 @@ public record Answer(
     SNAPSHOT,
     @JsonProperty("distinct")
     DISTINCT,
+    @JsonProperty("distinct_by_part")
+    DISTINCT_BY_PART,
     @JsonProperty("visits")
     VISITS,
     @JsonProperty("predicted")

@@ -2,6 +2,7 @@ package throng.gateway.answer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Strings;
@@ -15,11 +16,16 @@ import throng.index.area.GeoJson;
 
 /** Writes each of a batch's answers as it comes, on any thread, and then joins them. */
 public record BatchWriter(AnswerFormat format, Terms terms) {
-  /** A map is coloured by a plain property, so the estimate of the people stands by itself too. */
+  /**
+   * A map is coloured by a plain property, so the mean's and the people's estimates are such too.
+   */
   record Properties(
       @Nullable Number estimate,
       @Nullable Number low,
       @Nullable Number high,
+      @JsonProperty("people_estimate") @Nullable Number peopleEstimate,
+      @JsonProperty("people_low") @Nullable Number peopleLow,
+      @JsonProperty("people_high") @Nullable Number peopleHigh,
       @JsonUnwrapped ItemAnswer answer) {}
 
   record Feature(String type, @Nullable String id, Properties properties, JsonNode geometry) {}
@@ -36,11 +42,19 @@ public record BatchWriter(AnswerFormat format, Terms terms) {
   }
 
   private static Feature feature(ItemAnswer item) {
+    FlatFigure mean = FlatFigure.of(item.answer().asPoint());
     FlatFigure people = FlatFigure.of(item.answer().people());
     return new Feature(
         "Feature",
         item.id(),
-        new Properties(people.estimate(), people.low(), people.high(), item),
+        new Properties(
+            mean.estimate(),
+            mean.low(),
+            mean.high(),
+            people.estimate(),
+            people.low(),
+            people.high(),
+            item),
         GeoJson.write(item.area().geometry()));
   }
 

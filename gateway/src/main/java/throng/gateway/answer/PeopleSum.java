@@ -29,6 +29,8 @@ final class PeopleSum {
   /** Two outlines are of one place if they share so much. */
   private static final double MOSTLY = 0.99;
 
+  private static final int FIRST_ESTIMATOR_BY_PART = 3;
+
   /** A place's {@link PlaceVisitors}. */
   private record Own(
       Area outline, PlaceAnswer visitors, long first, PlaceAnswer there, PlaceAnswer left) {}
@@ -111,7 +113,7 @@ final class PeopleSum {
   /** Takes the sum of the same epochs, and version 1's different visitors if they are known. */
   Answer.People people(PartialSum whole, Optional<Answer.People> distinct) {
     Answer.Method method =
-        method(distinct.isPresent() || (whole.isEmpty() && DistinctVisitors.suits(plan)));
+        method(distinct.isPresent() || (whole.isEmpty() && DistinctVisitors.suits(plan)), whole);
     if (whole.isEmpty()) {
       return new Answer.People(null, null, null, method, null);
     }
@@ -119,18 +121,24 @@ final class PeopleSum {
       case SNAPSHOT -> of(whole.total(), method).with(whole.peakEstimate());
       case PREDICTED -> of(passers, method).with(estimate(whole, passers.min(), passers.max()));
       case DISTINCT -> distinct.orElseGet(() -> visitors(whole, method));
-      case VISITS -> visitors(whole, method);
+      case DISTINCT_BY_PART, VISITS -> visitors(whole, method);
     };
   }
 
-  private Answer.Method method(boolean bySlots) {
+  private Answer.Method method(boolean bySlots, PartialSum whole) {
     if (plan.window().first() > plan.window().newest()) {
       return Answer.Method.PREDICTED;
     }
     if (plan.window().length() == 1) {
       return Answer.Method.SNAPSHOT;
     }
-    return bySlots || isDistinct() ? Answer.Method.DISTINCT : Answer.Method.VISITS;
+    if (bySlots || isDistinct()) {
+      return Answer.Method.DISTINCT;
+    }
+    // Earlier epochs' answers are closed, and called these visits too.
+    return hasPlace() && whole.estimates().grounds().estimator() >= FIRST_ESTIMATOR_BY_PART
+        ? Answer.Method.DISTINCT_BY_PART
+        : Answer.Method.VISITS;
   }
 
   private static Answer.People of(Total total, Answer.Method method) {
