@@ -165,6 +165,12 @@
         <version>1.20.0</version>
       </dependency>
       <dependency>
+        <!-- Closed answers rest on this version's time zone data. See journal/time-zone-rules.md. -->
+        <groupId>org.threeten</groupId>
+        <artifactId>threetenbp</artifactId>
+        <version>1.7.5</version>
+      </dependency>
+      <dependency>
         <groupId>net.sf.geographiclib</groupId>
         <artifactId>GeographicLib-Java</artifactId>
         <version>2.0</version>

@@ -15,7 +15,11 @@ import picocli.CommandLine.Parameters;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.ParameterAdmin;
 import throng.gateway.map.BaseMap;
+import throng.index.zones.TimeZones;
+import throng.index.zones.ZoneDatabase;
 import throng.model.Bounds;
+import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.IdKind;
@@ -28,14 +32,16 @@ import throng.proxy.intake.ClusterOptOuts;
     name = "set",
     description =
         "Change carry or retention, raise k, or widen bbox, from the next hour of the cluster's"
-            + " time. Stored epochs keep their own rules. A time-zone begins with a coming five minutes. The kind of ids, with its country or id-pattern, an opt-out list, a base-map and a base-map-credit are in force at once.",
+            + " time. Stored epochs keep their own rules. A time-zone begins with a coming five minutes. time-zone-rules=java takes this Java's rules for all zones, from a day later. The kind of ids, with its country or id-pattern, an opt-out list, a base-map and a base-map-credit are in force at once.",
     footer = "%nUntil that hour begins, setting a name again replaces its new value.")
 final class SetCommand extends ClusterCommand {
   private static final String NONE = "none";
+  private static final String JAVA = "java";
   private static final Set<String> ID_SETTINGS = Set.of("ids", "country", "id-pattern");
   private static final Set<String> NOT_HOURLY =
       Set.of(
           "time-zone",
+          "time-zone-rules",
           "ids",
           "country",
           "id-pattern",
@@ -61,6 +67,10 @@ final class SetCommand extends ClusterCommand {
             .map(SetCommand::edit)
             .reduce(Function::andThen);
     Optional<ZoneId> zone = last(all, "time-zone").map(Values::timeZone);
+    Optional<String> zoneRules = last(all, "time-zone-rules");
+    checkArgument(
+        zoneRules.orElse(JAVA).equals(JAVA),
+        "time-zone-rules can only be 'java', for those of the Java that runs this command");
     Optional<String> baseMap =
         last(all, "base-map").map(typed -> typed.equals(NONE) ? "" : BaseMap.checked(typed));
     Optional<String> credit = last(all, "base-map-credit");
@@ -91,6 +101,9 @@ final class SetCommand extends ClusterCommand {
             .rules(admin.parameters())
             .cautions(admin.parameters().minCell())
             .forEach(OutputOption::note);
+      }
+      if (zoneRules.isPresent()) {
+        System.out.println(zoneRulesOf(parameters.updateZoneRules(ZoneDatabase.ofThisJava())));
       }
       if (zone.isPresent()) {
         long slot = parameters.setTimeZone(zone.get());
@@ -124,6 +137,19 @@ final class SetCommand extends ClusterCommand {
         System.out.println("From now: base-map-credit=" + credit.get());
       }
     }
+  }
+
+  private static String zoneRulesOf(Catalog catalog) {
+    long second =
+        catalog.get(CatalogPart.ZONE_CHANGES).stream()
+            .filter(change -> change.rules() != null)
+            .mapToLong(change -> ZoneDatabase.beginsAt(change.fromSlot()))
+            .max()
+            .orElse(0);
+    return "From %s: time-zone-rules=%s"
+        .formatted(
+            second == 0 ? "the first epoch" : Instant.ofEpochSecond(second),
+            TimeZones.of(catalog).version());
   }
 
   private static Optional<String> last(List<Assignment> all, String name) {
@@ -169,7 +195,7 @@ final class SetCommand extends ClusterCommand {
           throw new IllegalArgumentException(
               "'"
                   + name
-                  + "' can't be set: only carry, retention, k, bbox, time-zone, ids, country, id-pattern, opt-out, base-map and base-map-credit can");
+                  + "' can't be set: only carry, retention, k, bbox, time-zone, time-zone-rules, ids, country, id-pattern, opt-out, base-map and base-map-credit can");
     };
   }
 }

@@ -250,7 +250,11 @@ final class UpCommand extends ClusterCommand {
         retention,
         Lists.transform(values, at -> Duration.ofMillis(at.retentionMillis())),
         time);
-    check("--time-zone", timeZone, catalog.timeZone(), ZoneId::getId);
+    check(
+        "--time-zone",
+        timeZone == null ? null : timeZone.getId(),
+        catalog.timeZone(),
+        name -> name);
     check("--clock", clock, fixed.clock(), source -> Ascii.toLowerCase(source.name()));
     if (!Set.copyOf(PlaceDefinition.byId(catalog.places()).values())
         .containsAll(places(PlaceFile.newest(fixed, catalog)).values())) {

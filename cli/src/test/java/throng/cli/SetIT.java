@@ -41,6 +41,7 @@ class SetIT {
     assertThat(throng.refused("set", "holdback=1", "--dir", DIR)).contains("can't be set");
     assertThat(throng.refused("set", "time-zone=+01:00", "--dir", DIR)).contains("Europe/Rome");
     assertThat(throng.refused("up", "--time-zone=UTC", "--dir", DIR)).contains("has Europe/Rome");
+    assertThat(throng.refused("set", "time-zone-rules=2099a", "--dir", DIR)).contains("'java'");
     throng.ok("set", "time-zone=Asia/Kolkata", "--dir", DIR);
     throng.ok("set", "k=300", "carry=0s", "--dir", DIR);
     assertThat(throng.ok("set", "k=25", "bbox=9,44,12,46", "--dir", DIR).out())

@@ -20,6 +20,7 @@ import throng.gateway.question.Footprint;
 import throng.gateway.question.Window;
 import throng.gateway.read.ManifestFollower;
 import throng.gateway.read.StorageReaders;
+import throng.index.zones.TimeZones;
 import throng.net.MemoryBudget;
 import throng.net.http.Request;
 import throng.net.http.Response;
@@ -68,7 +69,11 @@ final class BatchRoute implements RequestPipeline.Handler {
   public CompletableFuture<Response> handle(Caller caller, Request request) {
     Footprint.reserve(request.memory(), Footprint.ofKept(request.body()));
     return caller
-        .read(request.body(), body -> Batch.read(readers.follower().frame(), body))
+        .read(
+            request.body(),
+            body ->
+                Batch.read(
+                    readers.follower().frame(), TimeZones.of(readers.follower().catalog()), body))
         .thenCompose(
             batch ->
                 readers

@@ -17,6 +17,8 @@ import throng.gateway.question.Question;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Terms;
 import throng.gateway.read.ManifestFollower;
+import throng.index.zones.TimeZones;
+import throng.model.CatalogPart;
 import throng.model.Epochs;
 import throng.net.http.Request;
 import throng.net.http.Response;
@@ -45,7 +47,11 @@ final class CountRoute implements RequestPipeline.Handler {
     boolean csv = AnswerFormat.of(request, FORMATS) == AnswerFormat.CSV;
     AnswerCache.Asking asking =
         new AnswerCache.Asking(
-            follower.history(), caller.key().hash(), csv, ByteBuffer.wrap(request.body()));
+            follower.history(),
+            follower.catalog().get(CatalogPart.ZONE_CHANGES).size(),
+            caller.key().hash(),
+            csv,
+            ByteBuffer.wrap(request.body()));
     AnswerCache.Last last = answerCache.find(asking);
     if (last == null) {
       return caller.read(
@@ -86,7 +92,7 @@ final class CountRoute implements RequestPipeline.Handler {
   }
 
   private Question read(byte[] body, boolean csv) {
-    Question question = Question.read(follower.frame(), body);
+    Question question = Question.read(follower.frame(), TimeZones.of(follower.catalog()), body);
     if (csv && question.terms().stepMillis() == 0) {
       throw Problem.invalid("step", "is needed for CSV, which holds only the series");
     }

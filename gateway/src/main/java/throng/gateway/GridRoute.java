@@ -25,6 +25,7 @@ import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.ExcludedShares;
 import throng.gateway.read.StorageReaders;
 import throng.index.prediction.DualSpaceIndex;
+import throng.index.zones.TimeZones;
 import throng.model.Parameters;
 import throng.net.MemoryBudget.Reservation;
 import throng.net.http.Request;
@@ -60,7 +61,8 @@ record GridRoute(
   }
 
   private GridQuestion.Body read(byte[] text, AnswerFormat format) {
-    GridQuestion.Body body = GridQuestion.Body.read(parameters, text);
+    GridQuestion.Body body =
+        GridQuestion.Body.read(parameters, TimeZones.of(readers.follower().catalog()), text);
     if (body.regions() && format != AnswerFormat.JSON) {
       throw Problem.invalid("regions", "come only in JSON; the other forms hold only the cells");
     }

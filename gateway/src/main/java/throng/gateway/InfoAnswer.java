@@ -116,7 +116,7 @@ record InfoAnswer(
         Durations.text(parameters.epochMillis()),
         Durations.text(inForce.retentionMillis()),
         Ascii.toLowerCase(parameters.clock().name()),
-        readers.follower().catalog().timeZone().getId(),
+        readers.follower().catalog().timeZone(),
         range.isEmpty() ? null : epochs.start(range.oldest()),
         range.isEmpty() ? null : epochs.start(newest),
         range.isEmpty() ? null : Instant.ofEpochMilli(epochs.endMillis(newest)),

@@ -9,7 +9,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
-import java.time.ZoneId;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -194,15 +193,17 @@ public record Catalog(
         == 1;
   }
 
-  /** Where the service area's days begin and end, once every change has begun. */
-  public ZoneId timeZone() {
+  /**
+   * The IANA name of the zone in which the service area's days begin and end, once every change has
+   * begun.
+   */
+  public String timeZone() {
     return timeZoneIn(Place.FOREVER);
   }
 
-  public ZoneId timeZoneIn(long slot) {
-    return ZoneId.of(
-        Iterables.getLast(
-            Lists.transform(zonesThrough(slot), ZoneChange::zone), get(CatalogPart.TIME_ZONE)));
+  public String timeZoneIn(long slot) {
+    return Iterables.getLast(
+        Lists.transform(zonesThrough(slot), ZoneChange::zone), get(CatalogPart.TIME_ZONE));
   }
 
   List<ZoneChange> zonesThrough(long slot) {

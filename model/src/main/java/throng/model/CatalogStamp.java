@@ -35,6 +35,9 @@ public record CatalogStamp(long version, Digest digest) {
     }
     for (ZoneChange change : catalog.zonesThrough(epochs.slot(epoch))) {
       out.signed(change.fromSlot()).bytes(change.zone().getBytes(UTF_8));
+      if (change.rules() != null) {
+        change.rules().write(out);
+      }
     }
     return new CatalogStamp(catalog.version(), Digest.of(out.toByteArray()));
   }

@@ -99,7 +99,7 @@ public final class Times {
 
   /** As {@link #parse(String, ZoneId)}, and a date alone is the start of that day. */
   public static Instant parseLocal(String text, ZoneId zone) {
-    if (!DATE.matcher(text).matches()) {
+    if (!isDate(text)) {
       return parse(text, zone);
     }
     try {
@@ -109,6 +109,11 @@ public final class Times {
     }
   }
 
+  /** Whether a text has the form of a date alone. */
+  public static boolean isDate(String text) {
+    return DATE.matcher(text).matches();
+  }
+
   private static Instant inZone(LocalDateTime time, @Nullable ZoneId zone) {
     if (zone == null) {
       throw new NoOffsetException();
@@ -116,8 +121,8 @@ public final class Times {
     List<ZoneOffset> offsets = zone.getRules().getValidOffsets(time);
     if (offsets.size() != 1) {
       throw new DateTimeException(
-          "%s in %s, where the clocks change then; give it an offset"
-              .formatted(offsets.isEmpty() ? "does not exist" : "comes twice", zone));
+          "%s in its time zone, where the clocks change then; give it an offset"
+              .formatted(offsets.isEmpty() ? "does not exist" : "comes twice"));
     }
     return time.toInstant(offsets.get(0));
   }

@@ -60,7 +60,7 @@ class TimesTest {
     assertThat(Times.parse("2027-07-05 19:00:00Z", rome)).isEqualTo("2027-07-05T19:00:00Z");
     assertThatExceptionOfType(DateTimeException.class)
         .isThrownBy(() -> Times.parse("2027-10-31 02:30:00", rome))
-        .withMessageStartingWith("comes twice in Europe/Rome");
+        .withMessageStartingWith("comes twice in its time zone");
     assertThatExceptionOfType(DateTimeException.class)
         .isThrownBy(() -> Times.parse("2027-03-28 02:30:00", rome))
         .withMessageStartingWith("does not exist");

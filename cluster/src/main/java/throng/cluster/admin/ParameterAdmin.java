@@ -9,6 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import throng.cluster.admin.ClusterStatus.Member;
+import throng.index.zones.TimeZones;
+import throng.index.zones.ZoneDatabase;
+import throng.model.Build;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.Epochs;
@@ -67,7 +70,11 @@ public final class ParameterAdmin {
         admin.change(
             current -> {
               CatalogDraft draft = CatalogDraft.after(current.catalog());
-              if (!current.catalog().timeZone().equals(zone)) {
+              if (!current.catalog().timeZone().equals(zone.getId())) {
+                checkArgument(
+                    TimeZones.of(current.catalog()).named(zone.getId()).isPresent(),
+                    "the cluster has no rules for %s; first set time-zone-rules=java",
+                    zone);
                 checkArgument(
                     draft.get(CatalogPart.CLUSTER_VERSION) >= ZoneChange.FIRST_VERSION,
                     "time-zone can't be set until 'throng upgrade finish' has been run");
@@ -80,6 +87,30 @@ public final class ParameterAdmin {
             });
     awaitSpread(catalog);
     return lastSlot(catalog.get(CatalogPart.ZONE_CHANGES));
+  }
+
+  /** Takes a database's rules if they are newer, and gives the catalog that has them. */
+  public Catalog updateZoneRules(ZoneDatabase database) throws IOException {
+    Catalog catalog =
+        admin.change(
+            current -> {
+              CatalogDraft draft = CatalogDraft.after(current.catalog());
+              checkArgument(
+                  draft.get(CatalogPart.CLUSTER_VERSION) >= Build.VERSION_7,
+                  "time-zone-rules can't be set until 'throng upgrade finish' has been run");
+              String own = TimeZones.of(current.catalog()).version();
+              checkArgument(
+                  database.version().compareTo(own) >= 0,
+                  "this Java has the time zone rules %s, and the cluster has %s; set JAVA_HOME to a newer Java",
+                  database.version(),
+                  own);
+              draft.set(
+                  CatalogPart.ZONE_CHANGES,
+                  database.updated(current.catalog(), current.firstFreeSlot()));
+              return draft;
+            });
+    awaitSpread(catalog);
+    return catalog;
   }
 
   private static long lastSlot(List<ZoneChange> all) {

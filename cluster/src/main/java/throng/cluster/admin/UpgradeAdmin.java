@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.cluster.folder.TopologyRules;
+import throng.index.zones.ZoneDatabase;
 import throng.model.Build;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
@@ -33,6 +34,9 @@ public final class UpgradeAdmin {
                 CatalogDraft draft = CatalogDraft.after(current.catalog());
                 draft.set(CLUSTER_VERSION, Build.newestVersion());
                 draft.set(CatalogPart.IDS, requireIds(admin.parameters(), current.catalog()));
+                draft.set(
+                    CatalogPart.ZONE_CHANGES,
+                    ZoneDatabase.ofThisJava().updated(current.catalog(), current.firstFreeSlot()));
                 return draft;
               });
     }

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import throng.cluster.admin.KeyAdmin;
+import throng.index.zones.ZoneDatabase;
 import throng.model.Build;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
@@ -119,6 +120,9 @@ public final class ClusterFolder {
             .with(CatalogPart.CLUSTER_VERSION, Build.newestVersion())
             .with(CatalogPart.TIME_ZONE, definition.timeZone().getId())
             .with(CatalogPart.IDS, definition.ids());
+    catalog =
+        catalog.with(
+            CatalogPart.ZONE_CHANGES, ZoneDatabase.ofThisJava().updated(catalog, Place.ALWAYS));
     CatalogValidator.check(definition.parameters(), catalog);
     CatalogValidator.checkNew(definition.parameters(), places);
     return catalog;

@@ -37,6 +37,7 @@ import throng.index.forecast.Today;
 import throng.index.forecast.UsualLevel;
 import throng.index.places.Arrivals;
 import throng.index.prediction.DualSpaceIndex;
+import throng.index.zones.TimeZones;
 import throng.model.Epochs;
 import throng.model.Place;
 import throng.model.PlaceBlock;
@@ -335,7 +336,7 @@ public final class ForecastReader {
         hour.toEpochMilli()
             - epochs.startMillis(
                 (slots.firstHour() - 1) * readers.follower().frames().epochsPerSpan());
-    ZoneId zone = readers.follower().catalog().timeZone();
+    ZoneId zone = TimeZones.ofCluster(readers.follower().catalog(), Place.FOREVER);
     int mostDays = Iterables.getLast(daysAgo, 0);
     // Whoever skips days, because each is dear, can't afford every epoch of any.
     boolean betweenMarks = daysAgo.size() == mostDays;

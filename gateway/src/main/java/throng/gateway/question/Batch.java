@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import throng.index.area.Area;
 import throng.index.area.GeoJson;
 import throng.index.geometry.ReferenceFrame;
+import throng.index.zones.TimeZones;
 
 /**
  * One question about many places or areas.
@@ -34,8 +35,8 @@ public record Batch(@Nullable List<Item> listed, Terms terms) {
   }
 
   /** Reads the body of {@code POST /v1/counts}, in the newest frame. */
-  public static Batch read(ReferenceFrame frame, byte[] body) {
-    return read(frame, Fields.read(body, FIELDS));
+  public static Batch read(ReferenceFrame frame, TimeZones zones, byte[] body) {
+    return read(frame, Fields.read(body, FIELDS, zones));
   }
 
   static Batch read(ReferenceFrame frame, Fields fields) {

@@ -2,14 +2,14 @@ package throng.gateway.question;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
-import com.google.common.collect.Maps;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import throng.index.zones.TimeZones;
 import throng.model.Durations;
 import throng.model.JsonInput;
 import throng.model.Times;
@@ -22,10 +22,6 @@ public final class Fields {
   private static final JsonInput INPUT = JsonInput.upTo(MAX_TOKENS).allowingNaN();
 
   private static final String TIME_ZONE = "time_zone";
-
-  /** IANA's names, by their lower case. */
-  private static final Map<String, String> ZONES =
-      Maps.uniqueIndex(ZoneId.getAvailableZoneIds(), Ascii::toLowerCase);
 
   private static final int MAX_QUOTED = 60;
   private static final long MAX_SECONDS = 1_000_000_000;
@@ -49,6 +45,16 @@ public final class Fields {
 
   /** Reads a JSON object that has no fields but the {@code known}. */
   public static Fields read(byte[] body, List<String> known) {
+    return new Fields(object(body, known), "", known, null);
+  }
+
+  /** The same, for a body that may have a {@code time_zone}. */
+  static Fields read(byte[] body, List<String> known, TimeZones zones) {
+    JsonNode json = object(body, known);
+    return new Fields(json, "", known, zoneOf(json.path(TIME_ZONE), zones));
+  }
+
+  private static JsonNode object(byte[] body, List<String> known) {
     JsonNode json;
     try {
       json = INPUT.read(body);
@@ -59,19 +65,20 @@ public final class Fields {
       throw Problem.invalid("body", "must be a JSON object");
     }
     requireKnown(json, "", known);
-    return new Fields(json, "", known, zoneOf(json.path(TIME_ZONE)));
+    return json;
   }
 
-  private static @Nullable ZoneId zoneOf(JsonNode name) {
+  private static @Nullable ZoneId zoneOf(JsonNode name, TimeZones zones) {
     if (name.isMissingNode() || name.isNull()) {
       return null;
     }
-    String id = ZONES.get(Ascii.toLowerCase(name.asText().strip()));
-    if (id == null) {
-      throw Problem.invalid(
-          TIME_ZONE, quote(name.asText()) + " is not an IANA time zone such as Europe/Rome");
-    }
-    return ZoneId.of(id);
+    return zones
+        .named(name.asText().strip())
+        .orElseThrow(
+            () ->
+                Problem.invalid(
+                    TIME_ZONE,
+                    quote(name.asText()) + " is not an IANA time zone such as Europe/Rome"));
   }
 
   @Nullable ZoneId zone() {
@@ -156,6 +163,26 @@ public final class Fields {
       throw Problem.invalid(prefix + field, "must be longer than zero");
     }
     return millis;
+  }
+
+  /**
+   * The time that a question is about, from some field to {@code to}. A date is the start of its
+   * day, so one that is all of the window would count a single epoch where a day was meant.
+   */
+  When when(String start) {
+    When when = new When(start(start), end("to"), millis("max_staleness"));
+    if (when.from() != null && (when.to() == null || when.to().equals(when.from()))) {
+      for (String field : List.of("to", start)) {
+        String text = text(field);
+        if (text != null && Times.isDate(text)) {
+          throw Problem.invalid(
+              field,
+              "a date is the start of its day; for that whole day, give 'from' %s and 'to' %s"
+                  .formatted(text, LocalDate.parse(text).plusDays(1)));
+        }
+      }
+    }
+    return when;
   }
 
   /** A time, rounded down to a millisecond. */

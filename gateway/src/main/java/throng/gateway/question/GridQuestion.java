@@ -17,6 +17,7 @@ import throng.index.area.AreaException;
 import throng.index.forecast.Event;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.Raster;
+import throng.index.zones.TimeZones;
 import throng.model.Bounds;
 import throng.model.Parameters;
 
@@ -67,8 +68,8 @@ public record GridQuestion(
       Events events,
       ZoneId zone) {
 
-    public static Body read(Parameters parameters, byte[] body) {
-      Fields fields = Fields.read(body, FIELDS);
+    public static Body read(Parameters parameters, TimeZones zones, byte[] body) {
+      Fields fields = Fields.read(body, FIELDS, zones);
       JsonNode bbox = fields.get("bbox");
       JsonNode cell = fields.get("cell");
       String start = fields.get("from") == null && fields.get("to") == null ? "time" : "from";
@@ -76,7 +77,7 @@ public record GridQuestion(
         throw Problem.invalid("time", "give 'time', or 'from' and 'to', not both");
       }
       return new Body(
-          new When(fields.start(start), fields.end("to"), fields.millis("max_staleness")),
+          fields.when(start),
           start,
           bbox == null ? null : bounds(bbox),
           parameters.minCell(),

@@ -45,7 +45,7 @@ public record Terms(
   }
 
   static Terms read(Fields fields) {
-    When when = new When(fields.start("from"), fields.end("to"), fields.millis("max_staleness"));
+    When when = fields.when("from");
     long stepMillis = fields.millis("step");
     JsonNode step = fields.get("step");
     return new Terms(

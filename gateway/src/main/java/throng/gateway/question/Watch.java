@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import throng.index.geometry.ReferenceFrame;
+import throng.index.zones.TimeZones;
 
 /**
  * A question that is asked again in each epoch.
@@ -24,8 +25,8 @@ public record Watch(
       Terms.fieldsWith("place", "area", "places", "areas", "above", BY_ID);
 
   /** Reads the body of {@code POST /v1/watch}, in the newest frame. */
-  public static Watch read(ReferenceFrame frame, byte[] body) {
-    Fields fields = Fields.read(body, FIELDS);
+  public static Watch read(ReferenceFrame frame, TimeZones zones, byte[] body) {
+    Fields fields = Fields.read(body, FIELDS, zones);
     List<String> given = GROUNDS.stream().filter(field -> fields.get(field) != null).toList();
     if (given.size() != 1) {
       throw Problem.invalid(

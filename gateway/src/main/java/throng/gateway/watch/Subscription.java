@@ -6,6 +6,7 @@ import throng.gateway.question.Terms;
 import throng.gateway.question.Watch;
 import throng.gateway.question.When;
 import throng.index.geometry.ReferenceFrame;
+import throng.index.zones.TimeZones;
 import throng.net.http.Request;
 
 /**
@@ -14,9 +15,11 @@ import throng.net.http.Request;
  * @param digest of its body, so that equal watches can share their events
  */
 record Subscription(Request request, Watch watch, HashCode digest) {
-  static Subscription read(ReferenceFrame frame, Request request) {
+  static Subscription read(ReferenceFrame frame, TimeZones zones, Request request) {
     return new Subscription(
-        request, Watch.read(frame, request.body()), Hashing.sha256().hashBytes(request.body()));
+        request,
+        Watch.read(frame, zones, request.body()),
+        Hashing.sha256().hashBytes(request.body()));
   }
 
   Terms terms() {

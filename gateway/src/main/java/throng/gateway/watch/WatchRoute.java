@@ -20,6 +20,7 @@ import throng.gateway.question.Problem;
 import throng.gateway.question.When;
 import throng.gateway.read.StorageReaders;
 import throng.gateway.read.WindowResolver;
+import throng.index.zones.TimeZones;
 import throng.model.KeyScope;
 import throng.model.Times;
 import throng.net.MemoryBudget;
@@ -69,7 +70,13 @@ public final class WatchRoute implements RequestPipeline.Handler {
     Optional<Instant> last = lastId(request);
     Footprint.reserve(request.memory(), Footprint.ofKept(request.body()));
     return caller
-        .read(request.body(), body -> Subscription.read(readers.follower().frame(), request))
+        .read(
+            request.body(),
+            body ->
+                Subscription.read(
+                    readers.follower().frame(),
+                    TimeZones.of(readers.follower().catalog()),
+                    request))
         .thenCompose(
             asked ->
                 first(caller, asked, last)
