@@ -48,6 +48,15 @@ class ClusterFileTest {
   }
 
   @Test
+  void aCountryAloneStatesTheKindOfId() throws IOException {
+    assertThat(read(SMALLEST + "country: NO\n").ids()).hasToString("number NO");
+    assertThat(read(SMALLEST + "ids: text\nid-pattern: 'u\\d+'\n").ids()).hasToString("text u\\d+");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> read(SMALLEST + "ids: imsi\ncountry: IT\n"))
+        .withMessageContaining("line 6: country is for ids of the kind number");
+  }
+
+  @Test
   void serversOnOneHostShareARack() throws IOException {
     ClusterDefinition definition =
         read(SMALLEST.replace("[a, b, c, {", "[a, b, {host: A, port: 7430}, c, {"));

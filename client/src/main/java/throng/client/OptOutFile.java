@@ -13,7 +13,6 @@ import java.util.concurrent.ForkJoinTask;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import throng.client.ids.IdText;
 import throng.client.ids.InvalidIdException;
 import throng.client.ids.PhoneHash;
 
@@ -133,8 +132,7 @@ record OptOutFile(PhoneSet phones, boolean whole) {
         if (JOINED_TO_END.matcher(id).matches()) {
           fault = "has more after '# end'; put a line break between them";
         }
-      } else if (!IdText.isPlaceholder(id)) {
-        // No report with a placeholder for its phone is ever sent.
+      } else if (!id.isBlank()) {
         whole = false;
         try {
           found.add(hash.listed(id));

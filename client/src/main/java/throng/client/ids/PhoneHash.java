@@ -60,8 +60,8 @@ public final class PhoneHash {
     String name = nameByKey(text);
     if (!plain.equals(text) && !nameByKey(plain).equals(name)) {
       throw new InvalidIdException(
-          "is in a spelling that would be a second phone under this cluster's phone key; write"
-              + " numbers with a plus and IMEIs with their check digit, or run 'throng cert rotate'");
+          "is in a spelling that would be a second phone under this cluster's phone key; if all"
+              + " reports use it, set ids=text with an id-pattern for it, or run 'throng cert rotate'");
     }
     return hash(name);
   }

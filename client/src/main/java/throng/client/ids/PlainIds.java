@@ -21,6 +21,17 @@ final class PlainIds implements IdParser {
   private static final CharMatcher HEX_OR_PUNCTUATION =
       HEX.or(CharMatcher.anyOf(" -.:(){}")).precomputed();
 
+  private static final CharMatcher IN_A_WORD =
+      CharMatcher.inRange('a', 'z')
+          .or(CharMatcher.inRange('A', 'Z'))
+          .or(DIGIT)
+          .or(CharMatcher.anyOf("-_"))
+          .precomputed();
+
+  /** No hexadecimal digit, and the first letter of no label that needs no colon. */
+  private static final CharMatcher FIRST_OF_A_WORD =
+      IN_A_WORD.and(LETTER).and(CharMatcher.noneOf("abcdefimABCDEFIM")).precomputed();
+
   /** Digits after a standard label. The first rules knew only the labels of the first group. */
   private static final Pattern LABELLED =
       Pattern.compile(
@@ -77,6 +88,9 @@ final class PlainIds implements IdParser {
     if (IdText.isDigits(text, start)) {
       return digits.name(text.substring(start));
     }
+    if (isWord(text)) {
+      return text;
+    }
     if (!IdText.INVISIBLE.trimFrom(text).equals(text)) {
       throw new InvalidIdException("has an invisible character at one end");
     }
@@ -105,6 +119,11 @@ final class PlainIds implements IdParser {
     }
     String name = uuid == null ? other(text) : uuid;
     return IdText.isDigits(name, 0) ? digits.name(name) : Accents.compose(name);
+  }
+
+  /** Spares most texts the patterns: nothing below changes such a one. */
+  private static boolean isWord(String text) {
+    return FIRST_OF_A_WORD.matches(text.charAt(0)) && IN_A_WORD.matchesAllOf(text);
   }
 
   private boolean isNumber(String text, int digitCount) {
