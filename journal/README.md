@@ -13,6 +13,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Opt-outs, and a list that may be half written](opt-outs.md)
 - [The cluster states its kind of id](kinds-of-id.md)
 - [Estimates for areas](area-estimates.md)
+- [Estimator 3: calibrated tables, and a bound on wide cells](estimator-3.md)
 - [Sharpness: widening, motion tables, cell sizes and `visits`](accuracy.md)
 - [Counting named places by their own outline](named-places.md)
 - [Facts that the proxies state, in place of the gateways' guesses](stated-facts.md)

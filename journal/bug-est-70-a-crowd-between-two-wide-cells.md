@@ -39,8 +39,14 @@ On a real cluster, the tester's 3,000 now read 221 (25 to 4,412). [The manual](.
 | Drop thin tiles with under one position in fifty | Among 1,500 GPS phones a km², cells of 3 km held 52%. |
 | Have gateways pass over squares with only the usual fallbacks | Those still paid, and cells of 3 km held 69%. |
 
+## The widest cells, and positions that lie evenly
+
+[Estimator 3](estimator-3.md#wide-cells) makes `high` a bound there, and states thin squares where one cell's spread covers all the ground. That entry has the gain and the cost.
+Its first form added the bound to the value, and capped it by the total less the stated squares. A dense town then held only 77%, mostly by a few dozen phones.
+
+**Tests.** `CellTrialTest.soItDoesOnTheWidestCells`, and `WitnessesTest.unlessTheirCellsReachOverAllOfItsGround`.
+
 ## Still open
 
-A crowd that leaves under about 200 positions in every square is still unseen, as on cells of 6 km. The holdback exists to hide so few.
-So is one whose positions lie evenly over a GPS feed's whole town: its sums are those of the feed's fallbacks.
-`CellTrialTest.soItDoesOnTheWidestCells` is marked as expected to fail.
+A crowd that leaves under about 180 positions in every square is stated nowhere, as one of under about 1,000 is on cells of 6 km. The holdback exists to hide so few, and one more sum would help an observer.
+`CellTrialTest.soItDoesIfTheCrowdIsSmallToo` is marked as expected to fail. It may be worth stating the whole area's coarse positions, where they are nearly all of such cells.

@@ -44,7 +44,7 @@ public final class DoubtSummary {
     List<DoubtedRegion> allTiles =
         all.stream().filter(each -> grid.level(each.region()) == grid.topLevel()).toList();
     List<DoubtedRegion> tiles = allTiles.stream().filter(matters).toList();
-    List<DoubtedRegion> thin = ThinTiles.worthStating(allThin, allTiles, totals);
+    List<DoubtedRegion> thin = ThinTiles.worthStating(allThin, allTiles, totals, grid);
     if (tiles.isEmpty() && thin.isEmpty()) {
       return totals;
     }
@@ -100,8 +100,8 @@ public final class DoubtSummary {
         withheld);
   }
 
-  private static int blurMetres(int blurred, int phones) {
-    double share = Math.max(0, Math.min(1, (double) blurred / Math.max(1, phones)));
+  static int blurMetres(double blurred, double phones) {
+    double share = Math.max(0, Math.min(1, blurred / Math.max(1, phones)));
     return (int) (share * share * PositionDoubt.MAX_BLUR_METRES);
   }
 

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.HoldbackSpec;
+import throng.model.PositionDoubt;
 import throng.model.VaguePhones;
 
 /**
@@ -55,7 +56,7 @@ public record ThinTiles(int patch, int weight, int phones, int blurred) {
    * @param totals as {@link VagueCloak#state} gave them
    */
   static List<DoubtedRegion> worthStating(
-      List<DoubtedRegion> squares, List<DoubtedRegion> tiles, EpochTotals.V2 totals) {
+      List<DoubtedRegion> squares, List<DoubtedRegion> tiles, EpochTotals.V2 totals, Grid grid) {
     double everyone = VaguePhones.of(totals).placed();
     double doubted = 0;
     double marked = 0;
@@ -63,13 +64,24 @@ public record ThinTiles(int patch, int weight, int phones, int blurred) {
       doubted += each.phones();
       marked += each.blurred();
     }
-    double usual = doubted > MOST_FALLBACKS * everyone ? 0 : marked / everyone;
     double sd = VaguePhones.HOLDBACK.scaled(totals.rules().holdback()).sd();
+    boolean mayBeOneCrowd =
+        totals.estimator() >= 3 && reachAll(marked - 2 * sd, doubted, totals, grid);
+    double usual = doubted > MOST_FALLBACKS * everyone || mayBeOneCrowd ? 0 : marked / everyone;
     double leftOver = TILES_OF_SQUARE * HoldbackSpec.STILL.scaled(totals.rules().holdback()).mean();
     return squares.stream()
         .filter(each -> each.blurred() > SURELY_BLURRED * sd)
         .filter(each -> each.blurred() > STANDS_OUT * usual * (each.weight() + leftOver) + 2 * sd)
         .toList();
+  }
+
+  /**
+   * Whether one crowd's positions could lie over all the ground that has phones, and seem usual.
+   */
+  private static boolean reachAll(double marked, double doubted, EpochTotals.V2 totals, Grid grid) {
+    double reach = PositionDoubt.REACH * DoubtSummary.blurMetres(marked, doubted);
+    double side = grid.minCell() << grid.topLevel();
+    return Math.PI * reach * reach > totals.releasingTiles() * side * side;
   }
 
   private ThinTiles plus(ThinTiles other) {

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Bounds;
 import throng.model.ClockSource;
+import throng.model.Completeness;
 import throng.model.EpochTotals;
 import throng.model.Grid;
 import throng.model.ManifestPart;
@@ -171,6 +172,17 @@ class WitnessesTest {
         .hasSizeGreaterThan(47);
   }
 
+  /** One cell's crowd would give the same positions, so nothing shows that they are fallbacks. */
+  @Test
+  void unlessTheirCellsReachOverAllOfItsGround() {
+    addToEachTileOfASquare(26, 4000, 0);
+    tilesOfTheSquare().forEach(tile -> addFine(300, tile));
+
+    assertThat(IntStream.range(0, 50).mapToObj(this::stated))
+        .filteredOn(each -> each.squares().size() == 1)
+        .hasSizeGreaterThan(47);
+  }
+
   @Test
   void aSmallShareIsStatedIfOtherGroundHasNone() {
     addToEachTileOfASquare(40, 2500, 0);
@@ -234,7 +246,13 @@ class WitnessesTest {
     List<CloakedPartition> cloaked = cloak(secret);
     EpochTotals.V2 totals =
         EpochTotals.V2
-            .ofGap(RULES)
+            .of(
+                RULES,
+                1,
+                0,
+                cloaked.stream().mapToInt(CloakedPartition::releasedTiles).sum(),
+                Completeness.COMPLETE)
+            .with(ManifestPart.ESTIMATOR, EpochTotals.CURRENT_ESTIMATOR)
             .with(ManifestPart.VAGUE_PHONES, new VaguePhones(keys.size(), 0, keys.size()));
     return PositionDoubt.of(
         DoubtSummary.state(

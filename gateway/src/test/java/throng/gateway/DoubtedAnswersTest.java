@@ -47,7 +47,9 @@ class DoubtedAnswersTest {
     assertThat(fine.has("blur")).isFalse();
     assertThat(fine.at("/people/estimate/high").asInt()).isLessThan(5000);
     assertThat(coarse.get("blur").asInt()).isEqualTo(400);
-    assertThat(coarse.at("/people/estimate/value")).isEqualTo(fine.at("/people/estimate/value"));
+    // Of coarse positions, the tile's leftover is not taken to be the crowd's.
+    assertThat(fine.at("/people/estimate/value").asInt()).isEqualTo(CROWD + 80);
+    assertThat(coarse.at("/people/estimate/value").asInt()).isEqualTo(CROWD + 16);
     assertHolds(coarse.get("people"), 3300);
     assertHolds(coarse.get("people"), 8000);
     assertThat(ask(START, region, 400)).isEqualTo(fine);
@@ -116,6 +118,20 @@ class DoubtedAnswersTest {
     station.publish(40, 400);
 
     assertThat(station.ask(39, 400).at("/people/estimate/high").asInt()).isBetween(3000, 5000);
+  }
+
+  /** As in a GPS feed's first epoch, before any phone has a finer fix to keep. */
+  @Test
+  void aFewCoarseFixesAreNotTheBlurOfAllPositionsNorOfALongerWindow() {
+    StationCrowds station = new StationCrowds(1, 0).stay("all", 3000, 0, StationCrowds.ALWAYS);
+    station.cluster.publisher.state(
+        new PositionDoubt(ImmutableSortedMap.of(), new Square(3000, 3, 1400, 0), List.of(), 0, 0));
+    station.publish(0, 1);
+    station.cluster.publisher.state(VaguePhones.NONE);
+    station.publish(1, 40);
+
+    assertThat(station.ask(0, 1).get("blur").asInt()).isEqualTo(42);
+    assertThat(station.ask(0, 4).has("blur")).isFalse();
   }
 
   @Test

@@ -34,6 +34,9 @@ public record PositionDoubt(
   /** No greater blur can be stated. */
   public static final int MAX_BLUR_METRES = 6400;
 
+  /** In accuracies. A cell's point errs and is then spread, and 95% of positions end so near. */
+  public static final double REACH = 2.3;
+
   /**
    * Some ground's positions in doubt.
    *

@@ -23,7 +23,7 @@ import throng.gateway.question.KeyClock;
  * @param withheldAtMost k-1 for each blank tile that the area overlaps, in the worst epoch
  * @param dataShare the share of its epochs that are not gaps
  * @param clipped whether part of the area was outside the service area
- * @param blur the typical accuracy in metres of its old or coarse positions, if it rests on any
+ * @param blur the mean accuracy of its positions in metres, if enough are old or coarse
  * @param uncounted whether it has no estimate because a crowd may be there that is not yet counted
  * @param excluded the share of its ground and time that is excluded, if any is
  */

@@ -24,6 +24,7 @@ final class EstimateSum {
   private long above;
   private long reached;
   private long doubted;
+  private long blurs;
 
   /** The epochs that are not complete, and say nothing of how many they lack. */
   private long unmeasured;
@@ -80,6 +81,7 @@ final class EstimateSum {
   private void count(long more, Grounds ofEach, Coverage coverage) {
     epochs += more;
     doubted += more * Math.round(ofEach.doubted() * PARTS);
+    blurs += more * Math.round(ofEach.doubted() * ofEach.blurMetres() * PARTS);
     unmeasured += isMeasured(coverage) ? 0 : more;
     reached += more * Math.round(share(ofEach, coverage) * PARTS);
   }
@@ -110,6 +112,7 @@ final class EstimateSum {
     below += later.below;
     above += later.above;
     doubted += later.doubted;
+    blurs += later.blurs;
     reached += later.reached;
     unmeasured += later.unmeasured;
     grounds = grounds.or(later.grounds);
@@ -130,6 +133,11 @@ final class EstimateSum {
   /** The mean share of positions that were old or coarse. Before estimator 2, the highest. */
   double doubted() {
     return grounds.estimator() < 2 ? grounds.doubted() : doubted / PARTS / epochs;
+  }
+
+  /** An answer's {@code blur}. */
+  @Nullable Integer blur() {
+    return epochs == 0 ? null : grounds.blur(doubted(), blurs / PARTS / epochs);
   }
 
   /**

@@ -128,7 +128,9 @@ public record GridAnswer(
     // Measuring the view is slow, and most epochs don't need it.
     return totals.parts().get(ManifestPart.POSITION_DOUBT).isEmpty()
         ? null
-        : Grounds.NONE.doubting(sums.question().view().doubtIn(totals)).blur();
+        : Grounds.of(Grounds.Basis.RELEASED, sums.source().frame().k(), totals)
+            .doubting(sums.question().view().doubtIn(totals))
+            .blur();
   }
 
   /** That of the whole view. */

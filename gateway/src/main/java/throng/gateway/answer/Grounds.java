@@ -61,9 +61,23 @@ public record Grounds(
         basis, k, admitted, placed, predicted, estimator, doubt.share(), doubt.blurMetres());
   }
 
-  /** An answer's {@code blur}. */
+  /** The {@code blur} of one epoch. */
   @Nullable Integer blur() {
-    return doubted == 0 ? null : (int) Math.round(blurMetres);
+    return blur(doubted, doubted * blurMetres);
+  }
+
+  /**
+   * An answer's {@code blur}. Before estimator 3 it was the worst epoch's, and of the positions in
+   * doubt alone, however few they were.
+   *
+   * @param share the epochs' mean share of positions in doubt
+   * @param metres the mean accuracy of all their positions, in which fine ones count as exact
+   */
+  @Nullable Integer blur(double share, double metres) {
+    if (estimator < 3) {
+      return doubted == 0 ? null : (int) Math.round(blurMetres);
+    }
+    return share >= AreaDoubt.LEAST_SHARE ? (int) Math.round(metres) : null;
   }
 
   /** An answer's {@code uncounted}. Closed answers of estimators 0 and 1 must stay without it. */

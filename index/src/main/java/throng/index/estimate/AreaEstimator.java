@@ -60,12 +60,14 @@ public final class AreaEstimator {
    * What an epoch's objects say about an area.
    *
    * @param users its count without the rest object, plus the shift
+   * @param shift how many more are inside than if each object were spread evenly
    * @param lean how many more are inside if the density changes at the outline; may be negative
    * @param tiles the sum of its shares of all tiles
    * @param releasing the same, of those that hold an object
    */
   public record Evidence(
       double users,
+      double shift,
       double variance,
       double lean,
       double tiles,
@@ -77,6 +79,7 @@ public final class AreaEstimator {
       double whole = (double) Share.WHOLE;
       return new Evidence(
           count / whole + sums.get(OutlineSum.SHIFT, row),
+          sums.get(OutlineSum.SHIFT, row),
           sums.get(OutlineSum.VARIANCE, row),
           sums.get(OutlineSum.LEAN, row),
           tiles / whole,
@@ -116,6 +119,12 @@ public final class AreaEstimator {
   /** False for estimators 0 and 1, likewise. */
   private final boolean spills;
 
+  /** From estimator 3. */
+  private final boolean third;
+
+  private final boolean followsMovers;
+  private final Spill.Arithmetic arithmetic;
+
   private final VaguePhones vague;
 
   private final @Nullable UnstatedPositions unstated;
@@ -143,6 +152,9 @@ public final class AreaEstimator {
     admitted = admitted(totals);
     leans = totals.estimator() != 0;
     spills = totals.needsSpills();
+    third = totals.estimator() >= 3;
+    followsMovers = RegionUsers.followsMovers(rules);
+    arithmetic = third ? Spill.Arithmetic.ROOTS : Spill.Arithmetic.POWERS;
     unstated = totals.estimator() == 0 ? new UnstatedPositions(totals, inBlank) : null;
   }
 
@@ -187,6 +199,11 @@ public final class AreaEstimator {
     boolean everywhere = area.tiles >= releasingTiles + blankTiles;
     double users =
         area.users + inReleasing * ofReleasing + inItsBlank + (everywhere ? surplus + withheld : 0);
+    if (third && followsMovers) {
+      // The shift gives a region's pool to its busy quarters, whose movers it would be. But coarse
+      // positions wait there because their own quarters lack witnesses.
+      users -= area.shift * doubt.coarse(minCell);
+    }
     // The tiles' leftovers have a known sum, unless excluded phones are mixed in with them.
     boolean mixed = excludes && !everywhere;
     double variance =
@@ -224,6 +241,9 @@ public final class AreaEstimator {
       counted =
           withFit(counted, users + area.fit.shift(), distinct * unsettled * area.fit.belief());
     }
+    if (third && !everywhere) {
+      counted = RangeTable.stretch(counted, figure.breadth(), hidden);
+    }
     counted = counted.holding(Math.max(counted.high(), hidden * figure.pieces()));
     if (!everywhere && blank > 0 && withheld > 0) {
       counted = counted.plus(doubt.withheld());
@@ -248,9 +268,13 @@ public final class AreaEstimator {
     double others =
         Math.sqrt(Math.max(0, square(even.below()) - square(Approximation.REACH) * area.variance));
     double fewer =
-        fine * area.spill.mayBeOutside(figure.breadth(), even.value() - area.users, chance);
+        fine
+            * area.spill.mayBeOutside(
+                figure.breadth(), even.value() - area.users, chance, arithmetic);
     double more =
-        fine * area.spill.mayBeInside(figure.breadth(), Math.min(inBlank, hidden), chance);
+        fine
+            * area.spill.mayBeInside(
+                figure.breadth(), Math.min(inBlank, hidden), chance, arithmetic);
     return new Approximation(
         even.value(),
         reach(even.below(), others, fewer),
@@ -261,8 +285,8 @@ public final class AreaEstimator {
    * Takes one side's reach by the variance, the part of it that is not the cut regions', and the
    * spill.
    */
-  private static double reach(double even, double others, double spill) {
-    return Math.max(even - EXPLAINED * Math.min(even, spill), StrictMath.hypot(others, spill));
+  private double reach(double even, double others, double spill) {
+    return Math.max(even - EXPLAINED * Math.min(even, spill), arithmetic.hypot(others, spill));
   }
 
   /**

@@ -51,6 +51,29 @@ public record Spill(
    */
   private static final double ALONE = 6;
 
+  /** The two differ little, but in bits that closed answers keep. */
+  enum Arithmetic {
+    /** Estimator 2's. */
+    POWERS,
+    /** Square roots alone, which a processor works out exactly and far sooner. */
+    ROOTS;
+
+    double hypot(double a, double b) {
+      return this == POWERS ? StrictMath.hypot(a, b) : Math.sqrt(a * a + b * b);
+    }
+
+    /** By what factor the errors cancel, along an area of so many times the usual breadth. */
+    double cancelling(double relative) {
+      if (this == POWERS) {
+        return StrictMath.pow(relative, CANCELLING);
+      }
+      // The power 13 / 16.
+      double root = Math.sqrt(relative);
+      double fourth = Math.sqrt(root);
+      return root * fourth * Math.sqrt(Math.sqrt(fourth));
+    }
+  }
+
   static Spill of(OutlineSums sums, int row) {
     return new Spill(
         sums.get(OutlineSum.INNER_USERS, row),
@@ -69,8 +92,8 @@ public record Spill(
    * @param leftOver its part of the rest object, which may be of the same crowd
    * @param chance {@link Spills#chance}
    */
-  double mayBeOutside(double metres, double leftOver, double chance) {
-    return Math.min(innerUsers + leftOver, misplaced(BELOW, innerUsers, metres, chance));
+  double mayBeOutside(double metres, double leftOver, double chance, Arithmetic by) {
+    return Math.min(innerUsers + leftOver, misplaced(BELOW, innerUsers, metres, chance, by));
   }
 
   /**
@@ -79,13 +102,13 @@ public record Spill(
    *
    * @param inBlankTiles those whom the edge of a crowd may have in tiles that released nothing
    */
-  double mayBeInside(double metres, double inBlankTiles, double chance) {
+  double mayBeInside(double metres, double inBlankTiles, double chance, Arithmetic by) {
     double outside = outerUsers > 0 ? outerUsers + inBlankTiles : 0;
     double contrast =
         outerCompared > 0 ? Doubles.constrainToRange(outerExcess / outerCompared, 0, 1) : 1;
     double ifAlone =
         outside * StrictMath.pow(contrast, ALONE * relative(metres) * relative(metres));
-    return Math.min(outside, StrictMath.hypot(ifAlone, misplaced(ABOVE, outside, metres, chance)));
+    return Math.min(outside, by.hypot(ifAlone, misplaced(ABOVE, outside, metres, chance, by)));
   }
 
   /** The share of the narrow regions' users that is excess. */
@@ -93,13 +116,12 @@ public record Spill(
     return narrowUsers > 0 ? narrowExcess / narrowUsers : 0;
   }
 
-  private double misplaced(Side side, double users, double metres, double chance) {
+  private double misplaced(Side side, double users, double metres, double chance, Arithmetic by) {
     double clear = Math.max(0, excess - BY_CHANCE * chance * relative(metres));
     double contrast = narrowContrast();
-    return StrictMath.hypot(
+    return by.hypot(
         side.packed * users * contrast * contrast,
-        StrictMath.hypot(side.perExcess * clear, ON_ROADS * ridersUsers)
-            / StrictMath.pow(relative(metres), CANCELLING));
+        by.hypot(side.perExcess * clear, ON_ROADS * ridersUsers) / by.cancelling(relative(metres)));
   }
 
   private static double relative(double metres) {

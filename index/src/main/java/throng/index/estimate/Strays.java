@@ -28,16 +28,19 @@ import throng.model.VaguePhones;
  * @param blurMetres their typical accuracy
  * @param worstBlurMetres the same, if the holdback has lowered it
  * @param inCrowds those of the named crowds beside it, that are within their own accuracy of it
+ * @param bound all that may be within reach of it; 0 before estimator 3
  */
 public record Strays(
-    double most, double density, double blurMetres, double worstBlurMetres, double inCrowds) {
-  static final Strays NONE = new Strays(0, 0, 0, 0, 0);
+    double most,
+    double density,
+    double blurMetres,
+    double worstBlurMetres,
+    double inCrowds,
+    double bound) {
+  static final Strays NONE = new Strays(0, 0, 0, 0, 0, 0);
 
   /** A square's positions may all be in a quarter of it. */
   private static final double MOST_CONCENTRATED = 4;
-
-  /** In accuracies. A cell's point errs and is then spread, and 95% of positions end so near. */
-  private static final double REACH = 2.3;
 
   /** A crowd at a corner may be too thin to show in three of its four squares. */
   private static final double UNSTATED_SQUARES = 3;
@@ -49,7 +52,8 @@ public record Strays(
     PositionDoubt stated = PositionDoubt.of(totals);
     HoldbackSpec holdback = VaguePhones.HOLDBACK.scaled(totals.rules().holdback());
     // Every position in doubt is also among those with no velocity.
-    double unstated = VaguePhones.of(totals).withoutVelocity() + 2 * holdback.sd();
+    double everywhere = VaguePhones.of(totals).withoutVelocity() + 2 * holdback.sd();
+    double unstated = everywhere;
     Rectangle area = shape.envelope();
     int tile = grid.nearestTile(area.west(), area.south());
     double side = TILES_ACROSS * (grid.minCell() << grid.topLevel());
@@ -61,8 +65,8 @@ public record Strays(
       Square square = listed.getValue();
       Box box = grid.patchBox(listed.getKey());
       double worst = worstBlur(square, holdback);
-      double east = REACH * square.blurMetres() * grid.unitsPerMetreEast(tile);
-      double north = REACH * square.blurMetres() * grid.unitsPerMetreNorth(tile);
+      double east = PositionDoubt.REACH * square.blurMetres() * grid.unitsPerMetreEast(tile);
+      double north = PositionDoubt.REACH * square.blurMetres() * grid.unitsPerMetreNorth(tile);
       double inReach =
           overlap(box.west(), box.east(), area.west() - east, area.east() + east)
               * overlap(box.south(), box.north(), area.south() - north, area.north() + north);
@@ -73,12 +77,21 @@ public record Strays(
       worstBlur += near * worst;
       unstated -= square.phones();
     }
+    // Any square within reach may have as many more as the holdback can hide.
+    double reach = 2 * PositionDoubt.REACH * blur / Math.max(1, phones);
+    double squaresInReach =
+        (1 + ((area.east() - area.west()) / grid.unitsPerMetreEast(tile) + reach) / side)
+            * (1 + ((area.north() - area.south()) / grid.unitsPerMetreNorth(tile) + reach) / side);
+    double hidden = squaresInReach * (holdback.most() + totals.rules().k());
     return new Strays(
         most + Doubles.constrainToRange(unstated, 0, UNSTATED_SQUARES * most),
         phones / (side * side),
         blur / Math.max(1, phones),
         worstBlur / Math.max(1, phones),
-        outside(crowds, grid, shape));
+        outside(crowds, grid, shape),
+        totals.estimator() < 3 || most == 0
+            ? 0
+            : Math.min(phones + hidden, Math.max(phones, everywhere)));
   }
 
   /**
@@ -112,8 +125,16 @@ public record Strays(
     return wholes.values().stream().reduce(0.0, Double::sum);
   }
 
+  /** Whether an area is so much narrower than the fixes around it that its own tell nothing. */
+  boolean areBoundIn(Figure area) {
+    return bound > 0 && worstBlurMetres >= Math.max(AreaDoubt.WIDE_CELL_METRES, area.breadth() / 2);
+  }
+
   /** The most of them that may stand together in an area. */
   double gatheredIn(Figure area) {
+    if (areBoundIn(area)) {
+      return bound;
+    }
     double even = density * area.squareMetres();
     return most == 0
         ? 0

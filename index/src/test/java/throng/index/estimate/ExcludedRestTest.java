@@ -41,12 +41,15 @@ class ExcludedRestTest {
 
     assertThat(
             town.estimate(
-                    new Evidence(3820, 0, 0, 2, 2, Spill.NONE, OutlineFit.NONE), FIGURE, 3820, 4178)
+                    new Evidence(3820, 0, 0, 0, 2, 2, Spill.NONE, OutlineFit.NONE),
+                    FIGURE,
+                    3820,
+                    4178)
                 .value())
         .isCloseTo(4000, within(5.0));
     assertThat(
             town.estimate(
-                    new Evidence(11_460, 0, 0, 6, 6, Spill.NONE, OutlineFit.NONE),
+                    new Evidence(11_460, 0, 0, 0, 6, 6, Spill.NONE, OutlineFit.NONE),
                     FIGURE,
                     11_460,
                     16_000)
@@ -76,6 +79,7 @@ class ExcludedRestTest {
 
   private static Approximation outskirts(EpochTotals.V2 totals) {
     return new AreaEstimator(totals, 100, 100)
-        .estimate(new Evidence(1910, 0, 0, 41, 1, Spill.NONE, OutlineFit.NONE), FIGURE, 1910, 6450);
+        .estimate(
+            new Evidence(1910, 0, 0, 0, 41, 1, Spill.NONE, OutlineFit.NONE), FIGURE, 1910, 6450);
   }
 }

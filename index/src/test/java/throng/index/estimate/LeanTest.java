@@ -28,7 +28,7 @@ class LeanTest {
             ManifestParts.NONE.with(ManifestPart.ESTIMATOR, 2));
     OutlineFit exact =
         new OutlineFit(20, new OutlineFit.Squares(100, 1e4, 1e6), OutlineFit.NONE.cells(), 1900);
-    Evidence strip = new Evidence(100, 0, 0, 0.01, 0.01, Spill.NONE, exact);
+    Evidence strip = new Evidence(100, 0, 0, 0, 0.01, 0.01, Spill.NONE, exact);
     AreaEstimator estimator = new AreaEstimator(totals, 1, 100);
 
     assertThat(estimator.estimate(strip, new Figure(640, 6000), 0, 5000).value()).isLessThan(110);
@@ -54,7 +54,7 @@ class LeanTest {
             estimator == 0
                 ? ManifestParts.NONE
                 : ManifestParts.NONE.with(ManifestPart.ESTIMATOR, estimator));
-    Evidence square = new Evidence(1000, sd * sd, 2000, 0.01, 0.01, Spill.NONE, OutlineFit.NONE);
+    Evidence square = new Evidence(1000, 0, sd * sd, 2000, 0.01, 0.01, Spill.NONE, OutlineFit.NONE);
 
     double value =
         new AreaEstimator(totals, 1, 100)

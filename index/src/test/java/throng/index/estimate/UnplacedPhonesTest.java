@@ -27,7 +27,7 @@ class UnplacedPhonesTest {
             .with(ManifestPart.ESTIMATOR, 2)
             .with(ManifestPart.VAGUE_PHONES, new VaguePhones(100_000, 1500, 0));
     EpochTotals.V2 totals = EpochTotals.V2.of(rules, 1, 1500 + 20 * 90, 20, parts);
-    Evidence tile = new Evidence(910, 0, 0, 1, 1, Spill.NONE, OutlineFit.NONE);
+    Evidence tile = new Evidence(910, 0, 0, 0, 1, 1, Spill.NONE, OutlineFit.NONE);
 
     Approximation people =
         new AreaEstimator(totals, 20, 100).estimate(tile, new Figure(6400, 2.56e6), 910, 4210);

@@ -22,6 +22,7 @@ import throng.model.Completeness;
 import throng.model.Digest;
 import throng.model.EpochTotals;
 import throng.model.Manifest;
+import throng.model.ManifestPart;
 import throng.model.Partitions;
 import throng.net.loop.Loop;
 import throng.proxy.catalog.Geography;
@@ -154,12 +155,11 @@ final class ReleaseBuilder {
   }
 
   private EpochTotals.V2 withDoubt(EpochTotals.V2 totals, List<Cloaked> cloaked) {
+    int estimator = EpochTotals.estimatorUnder(draft.catalog());
     List<ThinTiles> thin =
-        EpochTotals.estimatorUnder(draft.catalog()) < 2
-            ? List.of()
-            : cloaked.stream().flatMap(some -> some.thin().stream()).toList();
+        estimator < 2 ? List.of() : cloaked.stream().flatMap(some -> some.thin().stream()).toList();
     return DoubtSummary.state(
-        totals,
+        totals.with(ManifestPart.ESTIMATOR, estimator),
         geography.grid(),
         cloaked.stream().flatMap(some -> some.doubted().stream()).toList(),
         ThinTiles.heldBack(thin, totals, geography.grid(), holdback, draft.epoch()));

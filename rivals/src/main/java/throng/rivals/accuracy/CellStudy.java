@@ -29,7 +29,7 @@ public final class CellStudy {
             "In range",
             "Width");
     for (Neighbours neighbours : Neighbours.values()) {
-      for (int accuracy : List.of(250, 500, 1000, 2000, 3000)) {
+      for (int accuracy : List.of(250, 500, 1000, 2000, 3000, 6000)) {
         String group = neighbours + " " + accuracy;
         trials.parallelStream().forEach(trial -> trial.run(group, neighbours, accuracy, CROWDS));
         table.add(

@@ -65,13 +65,18 @@ final class CellTrial {
    * there are too few to count is a miss. One that says that it can't tell has no range to judge.
    */
   void run(String group, Neighbours neighbours, int accuracy, int crowds) {
+    run(group, neighbours, accuracy, crowds, 10_000);
+  }
+
+  /** The same, of crowds up to some size. */
+  void run(String group, Neighbours neighbours, int accuracy, int crowds, int largest) {
     for (int i = 0; i < crowds; i++) {
       double longitude =
           bounds.west() + random.nextDouble(0.35, 0.65) * (bounds.east() - bounds.west());
       double latitude =
           bounds.south() + random.nextDouble(0.35, 0.65) * (bounds.north() - bounds.south());
       Scene scene = new Scene(metresFrom(longitude, latitude), accuracy);
-      scene.addCrowd((int) (700 * Math.pow(10_000 / 700.0, random.nextDouble())));
+      scene.addCrowd((int) (700 * Math.pow(largest / 700.0, random.nextDouble())));
       scene.add(neighbours);
       epoch += Population.EPOCHS.perSlot();
       List<SpanCounts> stored =

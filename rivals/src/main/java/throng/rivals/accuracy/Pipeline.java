@@ -35,6 +35,9 @@ import throng.protocol.EpochSummary;
 
 /** Takes epochs from reports to what storage would hold, through the real cloak, and to answers. */
 final class Pipeline {
+  /** The estimators that the studies of ranges set side by side. */
+  static final List<Integer> COMPARED = List.of(EpochTotals.CURRENT_ESTIMATOR, 2);
+
   final Parameters parameters;
   final ReferenceFrame frame;
   private final Holdback holdback;
@@ -62,6 +65,21 @@ final class Pipeline {
     AnswerBuilder builder = new AnswerBuilder(plan(stored.area(), first, end, end));
     builder.add(stored);
     return builder.answer(Optional.empty()).people();
+  }
+
+  /** The same epochs, as if their manifests named this estimator. */
+  static SpanCounts under(int estimator, SpanCounts stored) {
+    return new SpanCounts(
+        stored.area(),
+        stored.present().stream()
+            .map(
+                each ->
+                    new EpochSummary(
+                        each.epoch(),
+                        each.partitions(),
+                        ((EpochTotals.V2) each.totals()).with(ManifestPart.ESTIMATOR, estimator)))
+            .toList(),
+        stored.counts());
   }
 
   Census census(Simulation simulation, long epoch) {

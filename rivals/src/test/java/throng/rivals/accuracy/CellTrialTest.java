@@ -29,9 +29,16 @@ class CellTrialTest {
   }
 
   @Test
-  @ExpectedToFail("est-70: the range misses a crowd whose positions are too thin in every square")
   void soItDoesOnTheWidestCells() {
     trial.run(GROUP, Neighbours.WITH_GPS, 6000, 25);
+
+    assertThat(AccuracyMeasure.inRange(samples, GROUP)).isGreaterThanOrEqualTo(90);
+  }
+
+  @Test
+  @ExpectedToFail("est-70: the range misses a crowd that the holdback hides in every square")
+  void soItDoesIfTheCrowdIsSmallToo() {
+    trial.run(GROUP, Neighbours.WITH_GPS, 6000, 25, 800);
 
     assertThat(AccuracyMeasure.inRange(samples, GROUP)).isGreaterThanOrEqualTo(90);
   }

@@ -1,0 +1,80 @@
+# Estimator 3: calibrated tables, and a bound on wide cells
+
+**The problem.** Three kinds of range missed far more than one time in ten under estimator 2.
+
+- A model tester fed a town whose phones report their nearest mast, 1 km from the next, under `--carry 5m`. Of circles 1 to 3 km wide, 54 to 59% of ranges held.
+- [A dense city's quiet ground](bug-est-67-other-ranges-that-miss.md) held 81 to 91%.
+- [A crowd on cells of 6 km](bug-est-70-a-crowd-between-two-wide-cells.md) was often in no range.
+
+It applies from cluster version 7. It takes the same sums from storage as estimator 2, and storage learns no new kind of number.
+
+## Between masts
+
+The range allowed for coarse positions by the area's breadth alone, at a rate fitted to one simulated network with fine cells. Its bottom knew nothing of the blur.
+An hour's carry hid that by accident: every fix is then recent, so the range also allows for any change.
+
+The value is off too, by about three times what spreading alone gives. A quarter of a tile with no mast has no witnesses, so its phones wait in the tile's pool.
+Under a carry of up to five minutes, the estimator gives a pool mostly to the quarters that released, since it takes them for those quarters' movers.
+
+`MastTrial` has such towns. These are mean errors of circles 500 m to 5 km wide, with 2,000 phones a km² or more, on the tuning seeds.
+
+| Value | Masts 700 m apart | 1,000 m | 1,500 m |
+|---|---|---|---|
+| Estimator 2 | 18.6% | 31.1% | 43.5% |
+| Believe no outline's fit or lean of coarse positions | 18.5% | 30.9% | 43.4% |
+| **Drop the shift, as far as positions are coarse** | 16.4% | 25.5% | 32.9% |
+| A pool shared as under an hour's carry | 14.3% | 21.8% | 26.1% |
+
+The first guess was the fit, since a tenth of the values were 30% over the objects' own sum. Those were withheld phones, rightly added.
+The last row would be best. But storage works the shift out from an epoch's rules, without its manifest, so that needs a new version of the rules or another column. It was not built.
+Dropping the shift costs a lone coarse crowd its leftovers: one of 4,000 reads 4,016, for 4,080. Under a longer carry it made values worse, and so is kept there.
+
+`RangeTable.offBy` gives the factor by which coarse positions err, by the blur over the breadth. It is a little beyond the 3.5% point of the tuning seeds, since evenly spaced masts are worse than the rest.
+On real processes, the tester's three towns went from 54 to 91% to 94 to 100%.
+
+## Quiet ground
+
+The marked test and the old figures rested on a few dozen squares. Some 60,000 showed where ranges miss: on ground with under about 100 phones a km² in a city of 4 million, mostly by reading too high.
+`RangeTable.stretch` has a factor for each side, by five breadths and five values. Each is what the worse city and size needed for 93% on seeds 1 to 14, rounded, and never under 1.
+
+Narrowing was not tried again. Quiet squares' tops could shrink sixfold on random squares, but [a suburb and a lone crowd can store the same bytes](bug-est-67-other-ranges-that-miss.md#limits).
+
+## Wide cells
+
+Where the blur is over 600 m and half an area's breadth, `high` now adds all the coarse positions within reach. Each square within reach may also hide as many as the holdback can, up to the stated total.
+With less blur, a crowd has enough positions in its own area, which bound it far more tightly.
+
+Thin squares were passed over if they had no more coarse positions than the feed's usual share. In a town that one cell's spread covers, a crowd is that usual share. There they are now stated.
+Their numbers are held back as before, and the observer of network events was already given every square's.
+
+| Considered, and not built | Why |
+|---|---|
+| Sum thin squares by district | A phone would be in one more count. The last such count took an observer from 4.1 to 6.3% of stays. |
+| State the whole area's coarse positions | It shows nobody's place, but in a city a hidden crowd is lost among the fallbacks. |
+| State every square with over 2% | A GPS town with 5% fallbacks on cells of 1 km would pay, though its even spread shows that they are no crowd. |
+
+## `blur`
+
+It was the worst epoch's accuracy, of the coarse positions alone. In a GPS feed's first epoch, one phone in 40 has only a poor fix, so any window that held it said "about 1,422 m off".
+It is now the mean over the window's positions, with fine ones as exact, and absent if under 1% are old or coarse. Hiding it under a tenth was rejected: CAMARA's device count needs it to refuse beside a wide cell's crowd.
+
+## Gains and costs
+
+Held-out seeds, from 3101. `./study SquareStudy` and `./study MastStudy` print both estimators.
+
+| | Estimator 2 | Estimator 3 |
+|---|---|---|
+| GPS squares: the worst of 74 groups holds | 80.9% | 91.0% |
+| Groups under 93% | 14 | 5 |
+| Their median width, at 1 km with 500 people or more | | 3 to 7% more |
+| At 500 m with 100 to 499, the most of any | | 19 to 20% more |
+| Masts, five minutes' carry: the worst of 25 groups holds | 77.9% | 96.3% |
+| Masts 1 km apart: the width of a circle of 3 km | 31% | 61% |
+| Masts 1.5 km apart: that of a circle of 1 km, which is now a bound | 12 times the truth | 57 times |
+
+## Time
+
+A study of reads proposed working out an outline's sums once a minute. Replayed on 6,000 minutes, that moved values by 6% of a half-range at the 95th percentile, and ranges' widths by 45%.
+It was not built: a train's crowd comes and goes within a minute, and an epoch's answer would need another epoch, which may be a gap or outside the window.
+
+Before that, the sums were moved into columns that a thread uses again, with each shape's neighbours kept. The study timed 120 epochs at 634 µs, for 1,201. All of 12,000 answers kept their bits.
