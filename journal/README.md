@@ -13,6 +13,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Opt-outs, and a list that may be half written](opt-outs.md)
 - [The cluster states its kind of id](kinds-of-id.md)
 - [Estimates for areas](area-estimates.md)
+- [Estimator 3: calibrated tables, and a bound on wide cells](estimator-3.md)
 - [Sharpness: widening, motion tables, cell sizes and `visits`](accuracy.md)
 - [Counting named places by their own outline](named-places.md)
 - [Facts that the proxies state, in place of the gateways' guesses](stated-facts.md)
@@ -20,6 +21,9 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Measuring a region against an area](area-shares.md)
 - [The formulas behind the counts](count-formulas.md)
 - [Clients that are generated from the OpenAPI document](generated-clients.md)
+- [One meaning for each field](one-meaning-for-a-field.md)
+- [Time zone rules that no Java and no release can change](time-zone-rules.md)
+- [The page where counts are thin, short or dead](the-page-in-a-control-room.md)
 - [CAMARA's hours, and its release 1.0.0](camara-hours.md)
 
 ## The trusted side
