@@ -494,6 +494,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-70: on a network's events, a crowd between two wide cells is out of range](bug-est-70-a-crowd-between-two-wide-cells.md)
 - [est-71: a watch says `below` while a known train is overdue](bug-est-71-a-late-train-reads-below.md)
 - [est-72: each repeat of `usual` was charged in full](bug-est-72-usual-was-charged-again.md)
+- [est-73: a stopped sender's phones were both present and missing](bug-est-73-present-and-missing.md)
 
 ### Alerts and the board
 

@@ -149,7 +149,9 @@ class SilentPhonesTest {
     }
     Doubts doubts =
         new Doubts(
-            IntStream.of(failing).mapToObj(id -> new Doubt(id, vouched.getAsLong(), 0, false)).toList());
+            IntStream.of(failing)
+                .mapToObj(id -> new Doubt(id, vouched.getAsLong(), 0, false))
+                .toList());
     ScanContext context =
         new ScanContext(
             new Terms(
