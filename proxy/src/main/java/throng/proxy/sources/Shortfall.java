@@ -52,7 +52,10 @@ final class Shortfall {
   /** Those that are not even roughly anywhere. */
   final long nowhere;
 
-  /** The marked phones on excluded ground, which only the whole service area lacks. */
+  /**
+   * The marked phones that are nowhere or on excluded ground, which only the whole service area
+   * lacks.
+   */
   final long hidden;
 
   private final List<SourceJudge> sources;
@@ -75,10 +78,12 @@ final class Shortfall {
     PatchSums out = patches.sum(TileCounts.NONE);
     sources.forEach(each -> addMissing(each, out));
     senderLacks = noise.shown(Counted.ABSENT, ALL_SOURCES, Math.round(out.of(Patches.WHOLE))) > 0;
+    long markedNowhere = counts.marked().in(TileCounts.NO_TILE);
     out.add(counts.marked());
+    out.add(TileCounts.NO_TILE, (double) -markedNowhere);
     addNameless(out);
     absent = patches.hold(Counted.ABSENT, ALL_SOURCES, out);
-    long excluded = noise.shown(Counted.EXCLUDED, ALL_SOURCES, counts.hidden());
+    long excluded = noise.shown(Counted.EXCLUDED, ALL_SOURCES, counts.hidden() + markedNowhere);
     hidden = (double) excluded > Subject.SLACK * (double) phones ? excluded : 0;
     long noTile = counts.unplaced().in(TileCounts.NO_TILE);
     PatchSums rough = patches.sum(counts.unplaced());
@@ -89,6 +94,7 @@ final class Shortfall {
     sources.forEach(
         each -> serve(each.state == State.COMPLETE ? Set.of() : area(each), each.state));
     addLacking();
+    addStrayMarks();
     addAway();
     addUndeclared();
     addUnknown();
@@ -135,8 +141,8 @@ final class Shortfall {
     double share =
         behind.stream()
             .mapToDouble(each -> each.excused / (double) Math.max(1, each.peakPhones()))
-            .max()
-            .orElse(0);
+            .reduce(
+                number / Math.max(1, (double) source.subject.count().phones() + number), Math::max);
     PatchSums beyond = patches.sum(TileCounts.NONE);
     theirs.forEach(
         (key, missing) -> {
@@ -194,6 +200,15 @@ final class Shortfall {
             ground.isEmpty() ? watch(source) : ground,
             source.isGuessed() ? State.UNKNOWN : State.SHORT);
       }
+    }
+  }
+
+  /** Marks that come in the grace are tallied an epoch before their feed declares them. */
+  private void addStrayMarks() {
+    long known = sources.stream().mapToLong(each -> each.subject.count().marked()).sum();
+    long all = counts.senders().stream().mapToLong(SenderCount::marked).sum();
+    if (noise.shown(Counted.FIXLESS, ALL_SOURCES, all - known) > 0) {
+      serve(patches.footprint(absent.shown()), State.UNKNOWN);
     }
   }
 
