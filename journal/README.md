@@ -397,6 +397,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-64: a dead feed of idle phones passes for replaced](bug-cover-64-a-dead-feed-of-idle-phones.md)
 - [cover-65: one source's fault makes far, healthy towns incomplete](bug-cover-65-a-hamlet-makes-a-source-serve-everywhere.md)
 - [cover-66: an added part that waits for its rows reads incomplete](bug-cover-66-an-added-part-that-waits-for-rows.md)
+- [cover-67: a whole town reads `false` for a few epochs](bug-cover-67-a-whole-town-reads-false.md)
 
 ### Leaks and ways in
 
