@@ -10,7 +10,7 @@ A model tester used the board and map of 0.6.0 in Chromium, as a control room wo
 | "Under the limit" with no forecast | In a cluster's first five minutes the coming estimate is only the present one | "No forecast", by the rule of `/v1/watch`. |
 | "587 will be here at some time", then 399, 370, 621 and 716 | It had no range | It has its range. |
 | The demo's map forecast 43, its board 572, and the truth was 567 | Only the board's link had the matches and the zone | Both have them. |
-| The demo's usual level was unknown after 17:20 | Last week had only four epochs in every 30, and since estimator 2 an epoch's usual level reads that same epoch | The demo replays all of last week's 17:20 to 17:50. DEMO |
+| The demo's usual level was unknown after 17:20 | Last week had only four epochs in every 30, and since estimator 2 an epoch's usual level reads that same epoch | The demo replays all of last week's 17:20 to 17:50. On three cores it starts in 132 s, against about 100 s, in one run each. |
 
 Holding a warning for every state that is not known was the first plan. A partly excluded place is never known, so its warning would never have ended.
 A held warning lives in the tab, and a page that is opened after the feed died has none.

@@ -27,7 +27,9 @@ and so repeats the local hour before it. A closed question about that hour would
 `ZoneId` can't be subclassed, so each zone's rules are registered with Java under an id of their own. The forecast's code needed no change.
 The library lacks `UTC`, `GMT`, `GMT0` and Java's 13 `SystemV` names, which 0.6.0 took. They never change, and still come from Java.
 
-**The cost.** A library of 0.5 MB. An operator must act when the rules change, a day ahead; if late, the days between keep the old offsets for good.
+**Checked** on a real cluster, with a copy of Java 17 whose database was altered by hand: a gateway that restarted on it gave the same closed answer, and `set` took its rules.
+
+**The cost.** A library of 0.5 MB. That update made a gateway's settings 40 kB. An operator must act when the rules change, a day ahead; if late, the days between keep the old offsets for good.
 Answers of 0.6.0 change once where its Java had other rules, since nothing recorded which those were.
 A watch that stays open keeps the rules that it began with. Its times carry their offsets, so they are still the right instants.
 The page draws its clock by the browser's rules, and asks in UTC.
