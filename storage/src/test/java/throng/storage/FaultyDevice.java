@@ -32,6 +32,13 @@ public final class FaultyDevice implements Device {
   private final Set<Object> syncedNames = new HashSet<>();
   private Fault fault = Fault.NONE;
 
+  private int syncs;
+
+  /** How many files and folders it has been asked to sync. */
+  int syncs() {
+    return syncs;
+  }
+
   public void set(Fault fault) {
     this.fault = fault;
   }
@@ -47,6 +54,7 @@ public final class FaultyDevice implements Device {
 
   @Override
   public void sync(Path file, FileChannel channel) throws IOException {
+    syncs++;
     if (fault == Fault.FAILING_SYNC) {
       throw new IOException("Input/output error");
     }
@@ -55,6 +63,7 @@ public final class FaultyDevice implements Device {
 
   @Override
   public void syncFolder(Path folder) throws IOException {
+    syncs++;
     if (fault == Fault.FAILING_FOLDER_SYNC) {
       throw new IOException("Input/output error");
     }

@@ -194,7 +194,12 @@ public final class StorageCluster {
   }
 
   public <Q, R> R asProxy(SimMachine<?> to, RpcMethod<Q, R> method, Q request) {
-    return world.await(proxy.network().call(to.node(), method, request, CALL_MILLIS));
+    return world.await(send(to, method, request));
+  }
+
+  /** As {@link #asProxy}, but does not wait. */
+  <Q, R> CompletableFuture<R> send(SimMachine<?> to, RpcMethod<Q, R> method, Q request) {
+    return proxy.network().call(to.node(), method, request, CALL_MILLIS);
   }
 
   public <Q, R> CompletableFuture<R> ask(Node to, RpcMethod<Q, R> method, Q request) {

@@ -7,18 +7,21 @@ import java.util.Optional;
  * shows nothing, so it takes three in a row.
  */
 public final class SlowWrites {
-  /** A vote must be synced within an election, and publishing takes four syncs in turn. */
-  private static final long SLOW_MILLIS = 400;
-
   private static final int IN_A_ROW = 3;
 
+  private final long slowMillis;
   private int slow;
   private long lastMillis;
 
-  /** Notes how long a synced write took. */
+  /** {@code slowMillis} is the longest that a write with one sync may take. */
+  public SlowWrites(long slowMillis) {
+    this.slowMillis = slowMillis;
+  }
+
+  /** Notes how long a write took, for each of its syncs. */
   public void took(long millis) {
     lastMillis = millis;
-    slow = millis > SLOW_MILLIS ? Math.min(IN_A_ROW, slow + 1) : 0;
+    slow = millis > slowMillis ? Math.min(IN_A_ROW, slow + 1) : 0;
   }
 
   public boolean lastWasSlow() {

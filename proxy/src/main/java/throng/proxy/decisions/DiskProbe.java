@@ -22,9 +22,12 @@ public final class DiskProbe {
   /** A write that has yet to end counts as one more slow one in each such time. */
   private static final long HUNG_MILLIS = 3000;
 
+  /** A vote must be synced within an election. */
+  private static final long SLOW_MILLIS = 400;
+
   private final Loop loop;
   private final Callable<?> write;
-  private final SlowWrites slowWrites = new SlowWrites();
+  private final SlowWrites slowWrites = new SlowWrites(SLOW_MILLIS);
 
   public DiskProbe(Loop loop, Path data) {
     this(loop, () -> sync(data.resolve("probe")));

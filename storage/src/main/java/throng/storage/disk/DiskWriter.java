@@ -40,6 +40,9 @@ public final class DiskWriter {
 
   private static final long STALLED_MILLIS = 10_000;
 
+  /** Publishing takes six syncs in turn, and a failover leaves it little over a second. */
+  private static final long SLOW_SYNC_MILLIS = 200;
+
   /** After a slow write, the disk is tried again once it has been idle for this long. */
   private static final long RECHECK_MILLIS = 3000;
 
@@ -74,7 +77,7 @@ public final class DiskWriter {
   private long queuedBytes;
   private boolean busy;
   private long busySince;
-  private final SlowWrites slowWrites = new SlowWrites();
+  private final SlowWrites slowWrites = new SlowWrites(SLOW_SYNC_MILLIS);
   private long idleSince;
   private @Nullable String failure;
 
@@ -208,7 +211,8 @@ public final class DiskWriter {
 
   private void succeeded(List<Change> batch, long offset) {
     if (batch.get(0).kind != Kind.DELETE) {
-      slowWrites.took(loop.elapsedMillis() - busySince);
+      int syncs = batch.get(0).kind == Kind.REPLACE ? 2 : 1;
+      slowWrites.took((loop.elapsedMillis() - busySince) / syncs);
     }
     if (batch.get(0).kind == Kind.TRIAL && failure != null) {
       LOG.info("the disk works again");

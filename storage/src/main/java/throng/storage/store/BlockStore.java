@@ -46,6 +46,9 @@ public final class BlockStore {
     final Map<Integer, LoggedCopy> copies = new HashMap<>();
     long version;
 
+    /** Where this process began to append. What it found before that may never have been synced. */
+    long ownFrom = Long.MAX_VALUE;
+
     /** Whether the file may hold records that could not be read, and so are not listed. */
     boolean damaged;
   }
@@ -65,6 +68,7 @@ public final class BlockStore {
   private final SetMultimap<Long, Integer> damaged = HashMultimap.create();
 
   private final Multiset<Long> appending = HashMultiset.create();
+  private final Map<Digest, CompletableFuture<?>> underWay = new HashMap<>();
   private final List<LongConsumer> listeners = new ArrayList<>();
   private long changes;
 
@@ -200,15 +204,37 @@ public final class BlockStore {
   }
 
   /**
-   * Appends blocks of one span. A block that is in the log already is written again, because it may
-   * have been read back after a crash without ever having been synced.
+   * Completes once some blocks of one span are on disk. One that this process has written, or is
+   * writing, is not written again.
    */
   public CompletableFuture<?> store(long span, List<IncomingBlock> arrivals) {
-    List<IncomingBlock> blocks =
-        arrivals.stream().filter(block -> segment(span, block.partition()) == null).toList();
-    if (blocks.isEmpty() || span < chain.firstKeptSpan()) {
+    if (span < chain.firstKeptSpan()) {
       return CompletableFuture.completedFuture(null);
     }
+    underWay.values().removeIf(CompletableFuture::isDone);
+    List<IncomingBlock> lacking =
+        arrivals.stream()
+            .filter(block -> segment(span, block.partition()) == null && !hasWritten(span, block))
+            .toList();
+    List<IncomingBlock> fresh =
+        lacking.stream().filter(block -> !underWay.containsKey(block.digest())).toList();
+    CompletableFuture<?> appended =
+        fresh.isEmpty() ? CompletableFuture.completedFuture(null) : append(span, fresh);
+    fresh.forEach(block -> underWay.put(block.digest(), appended));
+    return CompletableFuture.allOf(
+        lacking.stream()
+            .map(block -> underWay.get(block.digest()))
+            .distinct()
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private boolean hasWritten(long span, IncomingBlock block) {
+    Log log = logs.get(span);
+    LogRecords.Location at = log == null ? null : log.records.get(block.digest());
+    return log != null && at != null && at.offset() >= log.ownFrom;
+  }
+
+  private CompletableFuture<?> append(long span, List<IncomingBlock> blocks) {
     byte[][] records =
         blocks.stream().map(block -> LogRecords.frame(block.bytes())).toArray(byte[][]::new);
     appending.add(span);
@@ -217,6 +243,7 @@ public final class BlockStore {
         .thenAccept(
             start -> {
               Log log = logs.computeIfAbsent(span, key -> new Log());
+              log.ownFrom = Math.min(log.ownFrom, start);
               long offset = start;
               for (int i = 0; i < records.length; i++) {
                 log.records.put(blocks.get(i).digest(), LogRecords.Location.of(offset, records[i]));

@@ -35,6 +35,7 @@ public final class CatalogStore {
   private final DiskWriter disk;
   private final DamageListener damage;
   private final List<Consumer<Catalog>> listeners = new ArrayList<>();
+  private final SharedWrite last = new SharedWrite();
   private Catalog current;
   private @Nullable Published stored;
 
@@ -141,7 +142,7 @@ public final class CatalogStore {
       current = newest.catalog;
       listeners.forEach(listener -> listener.accept(current));
     }
-    return disk.replace(file, encode(newest))
+    return write(newest)
         .whenComplete((done, failure) -> refused = failure == null ? null : newest)
         .thenRun(() -> take(newest));
   }
@@ -195,9 +196,14 @@ public final class CatalogStore {
         failure -> {
           if (failure != null && offered != null) {
             damage.found(file, failure);
-            disk.replace(file, encode(offered));
+            last.forget();
+            write(offered);
           }
         });
+  }
+
+  private CompletableFuture<?> write(Published published) {
+    return last.of(published.signed, () -> disk.replace(file, encode(published)));
   }
 
   private void take(Published published) {

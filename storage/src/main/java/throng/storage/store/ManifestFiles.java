@@ -58,6 +58,7 @@ public final class ManifestFiles {
   private final DamageListener damage;
   private final LongConsumer onLost;
   private final Predicate<List<ChainedManifest>> regain;
+  private final SharedWrite last = new SharedWrite();
 
   /** Sealed spans whose files could not be read, and have not been replaced. */
   private final NavigableSet<Long> setAside = new TreeSet<>();
@@ -258,7 +259,8 @@ public final class ManifestFiles {
   }
 
   CompletableFuture<?> write(ChainedManifest chained) {
-    return disk.append(folder.manifestLog(spans.span(chained.epoch())), chained.toRecord());
+    Path log = folder.manifestLog(spans.span(chained.epoch()));
+    return last.of(chained.signed(), () -> disk.append(log, chained.toRecord()));
   }
 
   /** Takes a manifest that is in its span's log. */
@@ -282,6 +284,7 @@ public final class ManifestFiles {
                     ManifestRun.of(List.copyOf(chaineds.values())),
                     SpanLayout.of(chaineds.values()));
                 cache.put(span, chaineds);
+                last.forget();
                 disk.delete(folder.manifestLog(span));
               }
             });
@@ -357,6 +360,7 @@ public final class ManifestFiles {
   }
 
   private void forget(long span) {
+    last.forget();
     setAside.remove(span);
     all.remove(span);
     open.remove(span);
@@ -434,6 +438,7 @@ public final class ManifestFiles {
     setAside.remove(span);
     all.add(span);
     if (open.remove(span) != null) {
+      last.forget();
       disk.delete(folder.manifestLog(span));
     }
   }

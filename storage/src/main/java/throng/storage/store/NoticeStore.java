@@ -29,6 +29,7 @@ public final class NoticeStore {
   private final ToLongFunction<Signed> coveredBy;
   private final DiskWriter disk;
   private final DamageListener damage;
+  private final SharedWrite last = new SharedWrite();
   private @Nullable Signed newest;
   private boolean stored;
 
@@ -93,6 +94,7 @@ public final class NoticeStore {
         failure -> {
           if (failure != null && newest != null) {
             damage.found(file, failure);
+            last.forget();
             write(newest);
           }
         });
@@ -105,6 +107,7 @@ public final class NoticeStore {
   private CompletableFuture<?> write(Signed notice) {
     Output out = new Output();
     notice.write(out);
-    return disk.replace(file, FORMAT.wrap(out.toByteArray())).thenRun(() -> stored = true);
+    return last.of(notice, () -> disk.replace(file, FORMAT.wrap(out.toByteArray())))
+        .thenRun(() -> stored = true);
   }
 }
