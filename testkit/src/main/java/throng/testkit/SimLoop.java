@@ -28,6 +28,7 @@ final class SimLoop implements Loop {
   private long startMicros;
   private long pausedAt;
   private long stalledMillis;
+  private long workedMillis;
   private boolean paused;
   private boolean dead;
   private int workSlowdown = 1;
@@ -100,6 +101,11 @@ final class SimLoop implements Loop {
     return elapsedMillis() - stalledMillis();
   }
 
+  @Override
+  public long workedMillis() {
+    return workedMillis;
+  }
+
   private static long stallIn(long gapMillis) {
     return Math.max(0, gapMillis - TURN_MILLIS);
   }
@@ -167,6 +173,15 @@ final class SimLoop implements Loop {
   void pause() {
     pausedAt = paused ? pausedAt : elapsedMillis();
     paused = true;
+  }
+
+  /** Stands still for a while, as for one long task. It does nothing unless the loop runs. */
+  void work(long millis) {
+    if (!paused) {
+      pause();
+      workedMillis += millis;
+      events.after(millis * MICROS_PER_MILLI, this::resume);
+    }
   }
 
   void resume() {

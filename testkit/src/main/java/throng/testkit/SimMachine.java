@@ -134,6 +134,11 @@ public final class SimMachine<S extends Service> {
     running().process.loop().pause();
   }
 
+  /** Has the loop spend so long on one task of its own, unless it is paused. */
+  public void work(long millis) {
+    running().process.loop().work(millis);
+  }
+
   /** Makes the work that this process offloads take so many times as long. */
   public void slowWork(int times) {
     running().process.loop().slowWork(times);

@@ -71,7 +71,10 @@ final class SimProcess implements Network {
       callee
           .dispatcher
           .dispatch(
-              new Identity(self.name(), self.role()), method.id(), Unpooled.wrappedBuffer(request))
+              new Identity(self.name(), self.role()),
+              method.id(),
+              Unpooled.wrappedBuffer(request),
+              callee.loop::offload)
           .thenApply(this::encodeReply)
           .whenComplete(
               (bytes, failure) -> {

@@ -41,6 +41,11 @@ public interface Loop extends Executor {
    */
   long runningMillis();
 
+  /** The part of {@link #elapsedMillis} in which this loop had a core, and worked. */
+  default long workedMillis() {
+    return 0;
+  }
+
   Timer schedule(long delayMillis, Runnable task);
 
   /** As {@link #schedule}, but by {@link #runningMillis}, for giving up on another process. */

@@ -16,7 +16,10 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -37,15 +40,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("loop", true), NioIoHandler.newFactory());
   private final EventLoop thread = group.next();
-  private final ThreadPoolExecutor workers =
-      new ThreadPoolExecutor(
-          WORKERS,
-          WORKERS,
-          WORKER_IDLE_SECONDS,
-          SECONDS,
-          new LinkedBlockingQueue<>(),
-          new DefaultThreadFactory("offload", true),
-          new ThreadPoolExecutor.DiscardPolicy());
+  private final ThreadPoolExecutor workers = pool("offload", WORKERS);
+
+  /**
+   * Apart from the workers, so that messages and the work that they ask for can't crowd each other
+   * out.
+   */
+  private final ThreadPoolExecutor coders = pool("coder", WORKERS / 2);
+
+  private final Queue<Runnable> uncoded = new ArrayDeque<>();
+  private int idleCoders = coders.getCorePoolSize();
   private final long startNanos = System.nanoTime();
   private final RunningClock running = new RunningClock(this::elapsedMillis);
   private final long clockOffsetMillis;
@@ -59,7 +63,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
   public NettyLoop(long clockOffsetMillis, Consumer<Throwable> onBroken) {
     this.clockOffsetMillis = clockOffsetMillis;
     this.onBroken = onBroken;
-    workers.allowCoreThreadTimeOut(true);
     pulses = repeat(RunningClock.PULSE_MILLIS, running::pulse);
   }
 
@@ -139,6 +142,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   @Override
+  public long workedMillis() {
+    return NANOSECONDS.toMillis(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+  }
+
+  @Override
   public void execute(Runnable task) {
     offer(task);
   }
@@ -175,8 +183,42 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   @Override
   public <T> CompletableFuture<T> offload(Callable<T> work) {
+    return runOn(workers, work);
+  }
+
+  /**
+   * As {@link #offload}, for encoding or decoding a message. A coder starts on the next only once
+   * the loop has taken its last, so results can't pile up before a busy loop.
+   */
+  public <T> CompletableFuture<T> code(Callable<T> work) {
     CompletableFuture<T> result = new WatchedFuture<>(this::bug);
-    workers.execute(
+    uncoded.add(
+        () ->
+            runOn(coders, work)
+                .whenComplete(
+                    (value, failure) -> {
+                      if (failure == null) {
+                        result.complete(value);
+                      } else {
+                        result.completeExceptionally(failure);
+                      }
+                      idleCoders++;
+                      startCoder();
+                    }));
+    startCoder();
+    return result;
+  }
+
+  private void startCoder() {
+    if (idleCoders > 0 && !uncoded.isEmpty()) {
+      idleCoders--;
+      uncoded.remove().run();
+    }
+  }
+
+  private <T> CompletableFuture<T> runOn(ThreadPoolExecutor pool, Callable<T> work) {
+    CompletableFuture<T> result = new WatchedFuture<>(this::bug);
+    pool.execute(
         guarded(
             () -> {
               try {
@@ -193,6 +235,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   @Override
   public void close() {
     workers.shutdown();
+    coders.shutdown();
     var stopped = group.shutdownGracefully(0, STOP_SECONDS, SECONDS);
     if (!thread.inEventLoop()) {
       stopped.awaitUninterruptibly(STOP_SECONDS, SECONDS);
@@ -210,6 +253,20 @@ public final class NettyLoop implements Loop, AutoCloseable {
         onBroken.accept(e);
       }
     };
+  }
+
+  private static ThreadPoolExecutor pool(String name, int threads) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            WORKER_IDLE_SECONDS,
+            SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory(name, true),
+            new ThreadPoolExecutor.DiscardPolicy());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   private static Timer timer(Future<?> scheduled) {

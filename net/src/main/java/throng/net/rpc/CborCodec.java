@@ -10,8 +10,10 @@ import com.fasterxml.jackson.databind.util.StdConverter;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import com.google.common.base.Throwables;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import throng.model.Catalog;
 import throng.model.FormatException;
@@ -43,6 +45,24 @@ record CborCodec<T>(Class<T> type) implements Codec<T> {
     }
   }
 
+  /** Fails once it has been given a large message's bytes. */
+  private static final class SmallOutput extends ByteBufOutputStream {
+    boolean overflowed;
+
+    SmallOutput(ByteBuf out) {
+      super(out);
+    }
+
+    @Override
+    public void write(byte[] bytes, int from, int length) throws IOException {
+      overflowed |= writtenBytes() + length > LARGE_BYTES;
+      if (overflowed) {
+        throw new IOException("the message is large");
+      }
+      super.write(bytes, from, length);
+    }
+  }
+
   @Override
   public void write(T message, ByteBuf out) {
     try {
@@ -50,6 +70,24 @@ record CborCodec<T>(Class<T> type) implements Codec<T> {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Override
+  public boolean writeUnlessLarge(T message, ByteBuf out) {
+    SmallOutput small = new SmallOutput(out);
+    try {
+      MAPPER.writeValue((OutputStream) small, message);
+    } catch (IOException e) {
+      if (!small.overflowed) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return !small.overflowed;
+  }
+
+  @Override
+  public boolean isLarge(ByteBuf in) {
+    return in.readableBytes() > LARGE_BYTES;
   }
 
   @Override

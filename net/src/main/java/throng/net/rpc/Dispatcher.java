@@ -1,6 +1,8 @@
 package throng.net.rpc;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -52,9 +54,10 @@ public final class Dispatcher implements Router {
   }
 
   /** Answers an encoded request. The role is checked before any byte of it is read. */
-  public CompletableFuture<Reply<?>> dispatch(Identity caller, int method, ByteBuf request) {
+  public CompletableFuture<Reply<?>> dispatch(
+      Identity caller, int method, ByteBuf request, Coder coder) {
     try {
-      return decodeAndRun(caller, entry(caller.role(), method), request);
+      return decodeAndRun(caller, entry(caller.role(), method), request, coder);
     } catch (CallException refused) {
       return CompletableFuture.failedFuture(refused);
     }
@@ -101,15 +104,24 @@ public final class Dispatcher implements Router {
   }
 
   private <Q, R> CompletableFuture<Reply<?>> decodeAndRun(
-      Identity caller, Entry<Q, R> entry, ByteBuf bytes) {
-    Q request;
+      Identity caller, Entry<Q, R> entry, ByteBuf bytes, Coder coder) {
+    Function<R, Reply<?>> reply = response -> new Reply<>(entry.method.response(), response);
+    if (entry.method.request().isLarge(bytes)) {
+      byte[] copy = ByteBufUtil.getBytes(bytes);
+      return coder
+          .code(() -> decode(entry.method, Unpooled.wrappedBuffer(copy)))
+          .thenCompose(request -> run(caller, entry, request, reply));
+    }
+    return run(caller, entry, decode(entry.method, bytes), reply);
+  }
+
+  private static <Q> Q decode(RpcMethod<Q, ?> method, ByteBuf bytes) {
     try {
-      request = entry.method.request().read(bytes);
+      return method.request().read(bytes);
     } catch (RuntimeException e) {
       String cause = e instanceof FormatException ? ": " + e.getMessage() : "";
-      throw new CallException(Code.INVALID, "malformed " + entry.method.name() + cause);
+      throw new CallException(Code.INVALID, "malformed " + method.name() + cause);
     }
-    return run(caller, entry, request, response -> new Reply<>(entry.method.response(), response));
   }
 
   private <Q, R, T> CompletableFuture<T> run(

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import throng.model.Role;
 import throng.net.CallException;
 import throng.net.CallException.Code;
@@ -102,6 +103,19 @@ public final class Frames {
           body.accept(out);
           checkLength(out.readableBytes() - HEADER, from, to);
         });
+  }
+
+  /** As {@link #message}, or null if the message is for a {@link Coder} to encode. */
+  static <T> @Nullable ByteBuf smallMessage(
+      byte kind, int code, int id, Codec<T> codec, T message, Role from, Role to) {
+    boolean[] small = new boolean[1];
+    ByteBuf frame =
+        message(kind, code, id, out -> small[0] = codec.writeUnlessLarge(message, out), from, to);
+    if (small[0]) {
+      return frame;
+    }
+    frame.release();
+    return null;
   }
 
   private static ByteBuf encode(byte kind, int code, int id, Consumer<ByteBuf> body) {

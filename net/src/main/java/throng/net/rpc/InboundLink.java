@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslContext;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import throng.model.Role;
 import throng.net.CallException;
@@ -22,8 +24,10 @@ final class InboundLink extends Link {
 
   private final CallServer server;
   private final Dispatcher dispatcher;
+  private final Coder coder;
   private final Role self;
   private @Nullable Identity caller;
+  private CompletableFuture<?> lastLarge = CompletableFuture.completedFuture(null);
   private int calls;
   private long callBytes;
   private long spokeMillis;
@@ -39,6 +43,7 @@ final class InboundLink extends Link {
     this.server = server;
     this.dispatcher = dispatcher;
     this.self = self;
+    coder = loop::code;
   }
 
   /** Who is calling, once the handshake is done. */
@@ -110,31 +115,71 @@ final class InboundLink extends Link {
     calls++;
     callBytes += length;
     dispatcher
-        .dispatch(from, method, body)
+        .dispatch(from, method, body, coder)
         .whenComplete(
             (reply, failure) ->
                 loop.dispatch(
                     () -> {
-                      calls--;
                       callBytes -= length;
                       memory.release();
-                      if (!isClosed()) {
-                        say(
-                            failure == null
-                                ? encode(role, id, reply)
-                                : Frames.failure(id, CallException.of(failure)));
+                      if (failure == null) {
+                        reply(role, id, reply);
+                      } else {
+                        end(Frames.failure(id, CallException.of(failure)));
                       }
                     }));
   }
 
-  private ByteBuf encode(Role role, int id, Reply<?> reply) {
-    if (isBackedUp(role)) {
-      return Frames.failure(id, new CallException(Code.LOST, "too many replies are unread"));
+  private <R> void reply(Role role, int id, Reply<R> reply) {
+    Supplier<@Nullable ByteBuf> small =
+        () -> Frames.smallMessage(Frames.REPLY, 0, id, reply.codec(), reply.value(), self, role);
+    if (!answer(role, id, small)) {
+      lastLarge = lastLarge.thenCompose(turn -> replyLarge(role, id, reply));
     }
+  }
+
+  /** These go in turn, so that none is encoded for a caller that has not read the last. */
+  private <R> CompletableFuture<Boolean> replyLarge(Role role, int id, Reply<R> reply) {
+    if (answer(role, id, () -> null)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return coder
+        .encode(reply.codec(), reply.value())
+        .handle(
+            (body, failure) ->
+                answer(
+                    role,
+                    id,
+                    () ->
+                        failure == null
+                            ? Frames.message(
+                                Frames.REPLY, 0, id, out -> out.writeBytes(body), self, role)
+                            : Frames.failure(id, dispatcher.explain(failure))));
+  }
+
+  /** Ends a call, unless there is no frame for its reply yet. */
+  private boolean answer(Role role, int id, Supplier<@Nullable ByteBuf> reply) {
+    ByteBuf frame;
     try {
-      return Frames.message(Frames.REPLY, 0, id, reply::write, self, role);
+      frame =
+          isClosed() || isBackedUp(role)
+              ? Frames.failure(id, new CallException(Code.LOST, "too many replies are unread"))
+              : reply.get();
     } catch (RuntimeException e) {
-      return Frames.failure(id, dispatcher.explain(e));
+      frame = Frames.failure(id, dispatcher.explain(e));
+    }
+    if (frame != null) {
+      end(frame);
+    }
+    return frame != null;
+  }
+
+  private void end(ByteBuf answer) {
+    calls--;
+    if (isClosed()) {
+      answer.release();
+    } else {
+      say(answer);
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import throng.model.Node;
@@ -90,27 +91,44 @@ public final class NetworkClient implements Network {
       loop.execute(() -> callSelf(method, request, result, timeoutMillis));
       return result;
     }
-    ByteBuf frame;
+    Codec<Q> codec = method.request();
     try {
-      frame =
-          Frames.message(
-              Frames.CALL,
-              method.id(),
-              0,
-              out -> method.request().write(request, out),
-              credentials.role(),
-              to.role());
+      if (loop.thread().inEventLoop()) {
+        ByteBuf frame =
+            Frames.smallMessage(
+                Frames.CALL, method.id(), 0, codec, request, credentials.role(), to.role());
+        if (frame == null) {
+          sendLarge(to, method, request, result, timeoutMillis);
+        } else {
+          send(to, method, frame, result, timeoutMillis);
+        }
+      } else {
+        ByteBuf frame = frame(to, method, out -> codec.write(request, out));
+        if (!loop.offer(() -> send(to, method, frame, result, timeoutMillis))) {
+          frame.release();
+          result.completeExceptionally(stopping());
+        }
+      }
     } catch (CallException tooLong) {
       loop.execute(() -> result.completeExceptionally(tooLong));
-      return result;
-    }
-    if (loop.thread().inEventLoop()) {
-      send(to, method, frame, result, timeoutMillis);
-    } else if (!loop.offer(() -> send(to, method, frame, result, timeoutMillis))) {
-      frame.release();
-      result.completeExceptionally(stopping());
     }
     return result;
+  }
+
+  /** Smaller calls may overtake it while it is encoded. */
+  private <Q, R> void sendLarge(
+      Node to, RpcMethod<Q, R> method, Q request, CompletableFuture<R> result, long timeout) {
+    Coder coder = loop::code;
+    loop.when(
+        coder
+            .encode(method.request(), request)
+            .thenApply(body -> frame(to, method, out -> out.writeBytes(body))),
+        frame -> send(to, method, frame, result, timeout),
+        result::completeExceptionally);
+  }
+
+  private ByteBuf frame(Node to, RpcMethod<?, ?> method, Consumer<ByteBuf> body) {
+    return Frames.message(Frames.CALL, method.id(), 0, body, credentials.role(), to.role());
   }
 
   /** Opens a link only to hear the node's greeting, and runs {@code done} however that ends. */

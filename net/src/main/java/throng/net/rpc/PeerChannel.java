@@ -127,7 +127,7 @@ final class PeerChannel {
       stopWatching();
     }
     if (call != null) {
-      call.reply(body);
+      call.reply(body, loop::code);
     }
   }
 

@@ -8,6 +8,7 @@ import static throng.net.NetFixture.TIMEOUT_MILLIS;
 import static throng.net.NetFixture.echo;
 import static throng.net.NetFixture.failureOf;
 
+import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.primitives.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -201,6 +202,43 @@ class BoundsTest extends AbstractNetTest {
       replied += answer.kind() == Frames.REPLY ? answer.body().length : 0;
     }
     assertThat(replied).isBetween(1L, Frames.maxPending(Role.PROXY, Role.FEED) + MIB);
+  }
+
+  @Test
+  void noLargeReplyIsEncodedOnlyToBeDropped() throws Exception {
+    Node node = fixture.node("p1", Role.PROXY);
+    RpcMethod<Empty, Counted> method =
+        RpcMethod.of(203, "counted", Empty.class, Counted.class, Role.FEED);
+    Counted reply = new Counted();
+    fixture.start(node, (context, http) -> context.router().answer(method, empty -> reply));
+    RawLink deaf =
+        fixture.keep(new RawLink(fixture.endpoint("feed", Role.FEED).credentials(), node));
+    byte[] emptyMap = {(byte) 0xa0};
+    deaf.write(
+        Bytes.concat(
+            IntStream.range(0, 500)
+                .mapToObj(id -> RawLink.frame(Frames.CALL, method.id(), id, emptyMap))
+                .toArray(byte[][]::new)));
+
+    int replies = 0;
+    for (int id = 0; id < 500; id++) {
+      replies += deaf.answer().kind() == Frames.REPLY ? 1 : 0;
+    }
+
+    assertThat(replies).isPositive();
+    assertThat(reply.encodedOffTheLoop.get()).isBetween(replies, replies + 1);
+  }
+
+  /** A megabyte. */
+  static final class Counted {
+    private final byte[] bytes = new byte[MIB];
+    private final AtomicInteger encodedOffTheLoop = new AtomicInteger();
+
+    @JsonValue
+    byte[] bytes() {
+      encodedOffTheLoop.addAndGet(Thread.currentThread().getName().startsWith("loop") ? 0 : 1);
+      return bytes;
+    }
   }
 
   @Test
