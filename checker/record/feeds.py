@@ -228,7 +228,7 @@ class JsonFeed(Feed):
             connection.connect()
             connection.sock.settimeout(self.run.options.json_timeout)
             connected = True
-            connection.request("POST", "/v1/reports", body)
+            connection.request("POST", "/v1/reports", body, {"Prefer": "heartbeat"})
             response = connection.getresponse()
             return response.status, response.read()
         except (OSError, http.client.HTTPException) as failure:

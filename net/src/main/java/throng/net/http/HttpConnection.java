@@ -10,19 +10,14 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http.TooLongHttpHeaderException;
-import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.NetUtil;
@@ -206,7 +201,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void read(HttpObject part) {
     try {
       if (part.decoderResult().isFailure()) {
-        refuse(malformed(part.decoderResult().cause()));
+        refuse(HttpMessages.malformed(part.decoderResult().cause()));
       } else if (part instanceof HttpRequest request) {
         begin(request);
       }
@@ -240,7 +235,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             : HttpUtil.getContentLength(request, 0L);
     String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING);
     if (length > Request.MAX_BODY_BYTES) {
-      refuse(tooLarge(admission, head));
+      refuse(HttpMessages.tooLarge(admission, head));
     } else if (encoding != null && COMPRESSED.matcher(encoding).find()) {
       refuse(
           admission
@@ -285,7 +280,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void append(Arriving request, ByteBuf body, ByteBuf content) {
     int length = body.readableBytes() + content.readableBytes();
     if (length > body.maxCapacity()) {
-      refuse(tooLarge(request.admission, request.head));
+      refuse(HttpMessages.tooLarge(request.admission, request.head));
     } else if (length <= SHORT_BODY_BYTES || reserve(request.admission, body.maxCapacity())) {
       body.writeBytes(content);
     } else {
@@ -309,11 +304,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     byte[] body = ByteBufUtil.getBytes(whole.body, 0, whole.body.readableBytes(), false);
     reserve(admission, body.length);
     state = State.WORKING;
+    EarlyAnswer early = new EarlyAnswer(channel, keepAlive, this::abort);
+    if (takesChunks && EarlyAnswer.isPreferredBy(head)) {
+      head.early().thenAccept(early::begin);
+    }
     routes
         .handle(head.withBody(body, memory))
         .thenAccept(
             response -> {
-              if (response.stream() != null) {
+              if (early.hasBegun()) {
+                state = State.SENDING;
+                early
+                    .end(response, server.resize(memory, response.body().length))
+                    .addListener(sent -> sent(keepAlive && sent.isSuccess()));
+              } else if (response.stream() != null && !server.admitStream(this)) {
+                send(HttpMessages.tooManyStreams(admission, head), keepAlive);
+              } else if (response.stream() != null) {
                 stream(response, response.stream());
               } else if (server.resize(memory, response.body().length)) {
                 send(response, keepAlive);
@@ -330,14 +336,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     dropBacklog();
     // Only a read shows that the client has gone.
     channel.config().setAutoRead(true);
-    FullHttpResponse whole = encode(response, false);
-    DefaultHttpResponse head =
-        new DefaultHttpResponse(
-            whole.protocolVersion(),
-            whole.status(),
-            whole.headers().remove(HttpHeaderNames.CONTENT_LENGTH));
-    HttpUtil.setTransferEncodingChunked(head, takesChunks);
-    channel.writeAndFlush(head);
+    channel.writeAndFlush(HttpMessages.head(response, false, takesChunks));
     writer.accept(new ChannelSink(channel, () -> active = true, this::abort));
   }
 
@@ -349,7 +348,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void send(Response response, boolean keepAlive) {
     state = State.SENDING;
     channel
-        .writeAndFlush(encode(response, keepAlive && !backlogDropped))
+        .writeAndFlush(HttpMessages.encode(response, keepAlive && !backlogDropped))
         .addListener(sent -> sent(keepAlive && sent.isSuccess()));
   }
 
@@ -380,7 +379,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Answers a request that was not read to its end, after which the connection is of no use. */
   private void refuse(Response problem) {
-    channel.write(encode(problem, false));
+    channel.write(HttpMessages.encode(problem, false));
     linger();
   }
 
@@ -407,44 +406,5 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       channel.close();
     }
     active = isWorking();
-  }
-
-  private static FullHttpResponse encode(Response response, boolean keepAlive) {
-    FullHttpResponse out =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(response.status()),
-            Unpooled.wrappedBuffer(response.body()));
-    try {
-      response.headers().forEach(out.headers()::set);
-    } catch (IllegalArgumentException illegalHeader) {
-      return encode(Routes.bug(illegalHeader), keepAlive);
-    }
-    out.headers()
-        .setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length)
-        .set("x-content-type-options", "nosniff")
-        .set(
-            HttpHeaderNames.CONNECTION,
-            keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
-    return out;
-  }
-
-  private static Response tooLarge(Admission admission, Request head) {
-    return admission.refuse(
-        head, 413, "a body can have at most " + Request.MAX_BODY_BYTES + " bytes");
-  }
-
-  private static Response malformed(Throwable cause) {
-    if (cause instanceof TooLongHttpLineException) {
-      return Response.problem(
-          414, "the request line can have at most " + HttpServer.MAX_LINE_BYTES + " bytes");
-    }
-    if (cause instanceof TooLongHttpHeaderException) {
-      return Response.problem(
-          431,
-          "there can be at most %d headers, of %d bytes in all"
-              .formatted(BoundedHeaders.MAX_HEADERS, HttpServer.MAX_HEADER_BYTES));
-    }
-    return Response.problem(400, "this is not a well-formed HTTP/1.1 request");
   }
 }

@@ -112,6 +112,11 @@ public final class HttpServer {
     connections.used(connection, client);
   }
 
+  /** Streams leave a sixteenth of the connections to other requests, and to their own refusals. */
+  boolean admitStream(HttpConnection connection) {
+    return connections.admitStream(connection, maxConnections - maxConnections / 16);
+  }
+
   Reservation open(@Nullable String client) {
     return budget.open(client == null ? STRANGERS : client);
   }

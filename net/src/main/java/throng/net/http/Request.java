@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import throng.model.Role;
@@ -19,6 +20,9 @@ import throng.net.tls.Identity;
  * @param caller who showed a certificate of this cluster, if anyone did
  * @param address the IP address of the connection's other end
  * @param memory what it holds of its client's share; a route may resize it until it answers
+ * @param early a route that is sure of its status, but slow with its JSON, completes this with the
+ *     head. A client that sent {@code Prefer: heartbeat} then gets that at once, and a space each
+ *     second.
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Request(
@@ -29,7 +33,8 @@ public record Request(
     byte[] body,
     @Nullable Identity caller,
     String address,
-    Reservation memory) {
+    Reservation memory,
+    CompletableFuture<Response> early) {
   public static final int MAX_BODY_BYTES = 2 << 20;
 
   /** What starts a target in the form that is sent to a proxy, which a server must take too. */
@@ -43,7 +48,16 @@ public record Request(
       HttpHeaders headers,
       byte[] body,
       @Nullable Identity caller) {
-    this(method, path, query, headers, body, caller, "", new MemoryBudget(Long.MAX_VALUE).open(""));
+    this(
+        method,
+        path,
+        query,
+        headers,
+        body,
+        caller,
+        "",
+        new MemoryBudget(Long.MAX_VALUE).open(""),
+        new CompletableFuture<>());
   }
 
   /** A request from someone with no certificate. */
@@ -70,7 +84,7 @@ public record Request(
   }
 
   private Request withBody(byte[] whole, String from, Reservation charged) {
-    return new Request(method, path, query, headers, whole, caller, from, charged);
+    return new Request(method, path, query, headers, whole, caller, from, charged, early);
   }
 
   /** The first header with a name, in any letter case. */

@@ -286,6 +286,7 @@ public final class JsonIntake implements Admission {
                         }
                         feed.noteSkipped(received == null ? 0 : received - rows.size());
                         offer(feed, rows, answers);
+                        request.early().complete(Response.json(200, new Answers(List.of())));
                         return feed.finish()
                             .thenApply(done -> Response.json(200, new Answers(answers)));
                       });
