@@ -2,15 +2,21 @@ package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
 import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol;
+import throng.client.wire.FeedProtocol.Ask;
 import throng.client.wire.Rows;
+import throng.client.wire.Shards;
 import throng.model.ClockSource;
+import throng.model.Role;
+import throng.net.rpc.Network;
 import throng.proxy.wire.ProxyProtocol;
+import throng.testkit.SimMachine;
 import throng.testkit.World;
 
 /** Slowness that every proxy shares must not multiply the traffic. */
@@ -42,6 +48,71 @@ class CongestionTest {
     assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
     assertThat(rows[0]).as("rows that the feed sent").isBetween((long) REPORTS, 2L * REPORTS);
     assertThat(rows[1]).as("rows that proxies copied").isBetween((long) REPORTS, 3L * REPORTS);
+  }
+
+  /** Two holders are paused, so the leader waits three seconds for them. */
+  @Test
+  void anEpochThatWaitsIsAskedForLessAndLessOften() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 5, 10_000, ClockSource.WALL);
+    World world = cluster.world;
+    Feed feed = cluster.feed("a");
+    world.runFor(10_000 - world.nowMillis() % 10_000);
+    cluster.sendCrowd(feed, 500, world.nowMillis());
+    world.runFor(9000);
+    List<SimMachine<ProxyService>> followers =
+        cluster.proxies.stream()
+            .filter(each -> !each.name().equals(cluster.ledger.leader()))
+            .toList();
+    followers.subList(0, 2).forEach(SimMachine::pause);
+    int[] freezes = new int[1];
+    world.tap(
+        call -> {
+          if (call.to().equals(followers.get(2).name())
+              && call.from().equals(cluster.ledger.leader())) {
+            call.request(ProxyProtocol.FREEZE).ifPresent(freeze -> freezes[0]++);
+          }
+        });
+
+    world.runFor(6000);
+
+    assertThat(freezes[0]).isBetween(2, 30);
+  }
+
+  @Test
+  void standInsAddNoCopiesOfAReleaseToASlowLedger() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 5, 10_000, ClockSource.WALL);
+    Feed feed = cluster.feed("a");
+    cluster.world.runFor(15_000 - cluster.world.nowMillis() % 10_000);
+    cluster.ledger.slowDisks(1900);
+    long before = cluster.ledger.releasesAppended();
+
+    for (int epoch = 0; epoch < 3; epoch++) {
+      cluster.sendCrowd(feed, 100, cluster.world.nowMillis());
+      cluster.world.runFor(10_000);
+    }
+
+    assertThat(cluster.ledger.releasesAppended() - before).isEqualTo(3);
+  }
+
+  @Test
+  void aQuestionThatNobodyCanAnswerIsPassedOnTwentyTimesASecondAtMost() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 5, 10_000, ClockSource.WALL);
+    World world = cluster.world;
+    Feed live = cluster.feed("live");
+    long epoch = cluster.sendCrowd(live, 10, world.nowMillis()).get(0).epoch;
+    cluster.finish(live);
+    cluster.proxies.forEach(SimMachine::restart);
+    cluster.awaitReady();
+    Network feed = world.client("a", Role.FEED).network();
+    Ask forgotten = new Ask(1, epoch, List.of(Shards.of(ProxyCluster.phone("p0"))), true);
+    int[] passedOn = new int[1];
+    world.tap(call -> call.request(ProxyProtocol.RULE).ifPresent(ask -> passedOn[0]++));
+
+    for (long end = world.nowMillis() + 2000; world.nowMillis() < end; ) {
+      world.await(feed.call(cluster.proxies.get(0).node(), FeedProtocol.ASK, forgotten, 5000));
+    }
+
+    assertThat(passedOn[0]).isBetween(4, 44);
   }
 
   private static long rows(Batch batch) {

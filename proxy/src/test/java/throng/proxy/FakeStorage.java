@@ -26,6 +26,7 @@ import throng.net.node.NodeContext;
 import throng.net.node.NodeStatus;
 import throng.net.node.Service;
 import throng.net.rpc.Empty;
+import throng.net.rpc.Router;
 import throng.protocol.AdminProtocol;
 import throng.protocol.EpochSummary;
 import throng.protocol.Notice;
@@ -38,6 +39,8 @@ import throng.testkit.VersionFour;
 
 /** Stands in for all storage servers, and checks everything that any of them receives. */
 public final class FakeStorage {
+  final FakeDisks disks = new FakeDisks();
+
   private final int servers;
   private final Map<Key, Stored> blocks = new HashMap<>();
   private final NavigableMap<Long, Stored> manifests = new TreeMap<>();
@@ -72,10 +75,12 @@ public final class FakeStorage {
 
   public Service serve(NodeContext context) {
     String name = context.self().name();
-    context.router().answer(PublishProtocol.NOTICE, signed -> note(name, signed));
-    context.router().answer(PublishProtocol.PREPARE, signed -> prepare(name, signed));
-    context.router().answer(PublishProtocol.BLOCKS, sent -> store(name, sent));
-    context.router().answer(PublishProtocol.MANIFEST, signed -> store(name, signed));
+    FakeDisks.Disk disk = disks.of(context.loop());
+    Router router = context.router();
+    router.on(PublishProtocol.NOTICE, signed -> disk.write(2, () -> note(name, signed)));
+    router.on(PublishProtocol.PREPARE, signed -> disk.write(2, () -> prepare(name, signed)));
+    router.on(PublishProtocol.BLOCKS, sent -> disk.write(1, () -> store(name, sent)));
+    router.on(PublishProtocol.MANIFEST, signed -> disk.write(1, () -> store(name, signed)));
     context
         .router()
         .answer(

@@ -31,6 +31,7 @@ public final class ModelLedger {
 
   private final World world;
   private final Map<String, Member> members = new LinkedHashMap<>();
+  private final List<byte[]> appended = new ArrayList<>();
   private final List<byte[]> log = new ArrayList<>();
   private final Map<String, Snapshot> snapshots = new LinkedHashMap<>();
   private final Set<String> cutOff = new HashSet<>();
@@ -43,6 +44,7 @@ public final class ModelLedger {
   private long noElectionUntil;
   private long commitGapMillis;
   private long nextCommitAt;
+  private int syncMillis;
   private Consumer<byte[]> beforeCommit = entry -> {};
 
   private record Snapshot(int applied, byte[] bytes) {}
@@ -133,6 +135,11 @@ public final class ModelLedger {
     commitGapMillis = gapMillis;
   }
 
+  /** Every commit takes so much longer. */
+  public void slowDisks(int millis) {
+    syncMillis = millis;
+  }
+
   /** Keeps a proxy's member going while its loop stands still. */
   public void outlastPausesOf(String proxy) {
     outlastingPauses.add(proxy);
@@ -150,6 +157,11 @@ public final class ModelLedger {
 
   public int size() {
     return log.size();
+  }
+
+  /** How often a release has been handed to the log, whatever became of it. */
+  public long releasesAppended() {
+    return appended.stream().filter(each -> LedgerEntry.decode(each) instanceof Release).count();
   }
 
   public void elect(String member) {
@@ -243,12 +255,13 @@ public final class ModelLedger {
 
     @Override
     public CompletableFuture<Void> append(byte[] entry) {
+      appended.add(entry);
       CompletableFuture<Void> committed = new CompletableFuture<>();
       if (healthy() && leader != null) {
-        world.schedule(world.random().nextInt(5, 30), () -> commit(entry, committed));
+        world.schedule(syncMillis + world.random().nextInt(5, 30), () -> commit(entry, committed));
       }
       if (world.random().nextInt(4) == 0) {
-        world.schedule(world.random().nextInt(3000), () -> commit(entry, committed));
+        world.schedule(syncMillis + world.random().nextInt(3000), () -> commit(entry, committed));
       }
       world.schedule(TIMEOUT_MILLIS, () -> committed.completeExceptionally(new TimeoutException()));
       return committed;

@@ -2,7 +2,9 @@ package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +73,54 @@ class SlowLeaderTest {
     String successor = cluster.ledger.leader();
     cluster.world.delay(successor, 100);
     assertThat(leadersUnderLoad(cluster)).containsExactly(successor);
+  }
+
+  /** Each leader's loop works for so long on every epoch, and any other would have to. */
+  @ParameterizedTest
+  @CsvSource({"3, 1200", "5, 1200", "5, 2000"})
+  void aLeaderThatIsBusyWithLeadingIsNotVotedOut(int proxies, int workMillis) {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, proxies, 10_000, ClockSource.WALL);
+    cluster.proxies.forEach(proxy -> cluster.ledger.outlastPausesOf(proxy.name()));
+    long start = 10_000 - cluster.world.nowMillis() % 10_000;
+    for (int epoch = 0; epoch < 9; epoch++) {
+      long millis = Math.min(workMillis, 700 << epoch);
+      cluster.world.schedule(
+          start + epoch * 10_000 + 1000,
+          () -> cluster.world.machine(cluster.ledger.leader()).work(millis));
+    }
+
+    assertThat(leadersUnderLoad(cluster)).hasSize(1);
+    assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
+    assertThat(cluster.sent).allMatch(each -> each.answeredAt - each.sentAt <= 15_000);
+  }
+
+  /** Nobody can know of the first such work before it is over. */
+  @Test
+  void workThatComesUnannouncedCostsOneElection() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 5, 10_000, ClockSource.WALL);
+    cluster.proxies.forEach(proxy -> cluster.ledger.outlastPausesOf(proxy.name()));
+    List<String> leaders = new ArrayList<>();
+    for (int epoch = 0; epoch < 6; epoch++) {
+      leaders.add(cluster.ledger.leader());
+      cluster.world.machine(cluster.ledger.leader()).work(2000);
+      cluster.world.runFor(10_000);
+    }
+
+    assertThat(Set.copyOf(leaders.subList(1, leaders.size()))).hasSize(1);
+  }
+
+  @Test
+  void aLeaderThatIsALittleBusyStillLosesTheLeadForItsLinks() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 5, 10_000, ClockSource.WALL);
+    String slow = cluster.ledger.leader();
+    cluster.ledger.outlastPausesOf(slow);
+    cluster.world.machine(slow).work(300);
+    cluster.world.runFor(1000);
+
+    cluster.world.delay(slow, 150);
+    cluster.world.runFor(4000);
+
+    assertThat(cluster.ledger.leader()).isNotEqualTo(slow);
   }
 
   /** Each finds it gone at another moment, and two that stood at once would split the vote. */

@@ -1,6 +1,7 @@
 package throng.proxy.peers;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import throng.ledger.Ledger;
 import throng.model.Node;
@@ -14,15 +15,17 @@ import throng.proxy.wire.ProxyProtocol.Heartbeat;
 
 /** Trades heartbeats with every other proxy, and hands what they say to whom it concerns. */
 public final class Gossip {
-  private static final long HEARTBEAT_MILLIS = 200;
+  static final long HEARTBEAT_MILLIS = 200;
 
   private final NodeContext context;
   private final Loop loop;
   private final PeerClient peers;
   private final LeaderWatch leaderWatch;
+  private final LeadersWork leadersWork;
   private final ClusterClock clock;
   private final LoadShedder shedder;
   private final LongSupplier heldMillis;
+  private final BooleanSupplier publishing;
   private final Runnable onTime;
 
   /** {@code onTime} runs whenever the cluster's time may have moved. */
@@ -33,15 +36,18 @@ public final class Gossip {
       ClusterClock clock,
       LoadShedder shedder,
       LongSupplier heldMillis,
+      BooleanSupplier publishing,
       Runnable onTime) {
     this.context = context;
     this.peers = peers;
     this.clock = clock;
     this.shedder = shedder;
     this.heldMillis = heldMillis;
+    this.publishing = publishing;
     this.onTime = onTime;
     loop = context.loop();
-    leaderWatch = new LeaderWatch(context.self().name(), peers, ledger);
+    leadersWork = new LeadersWork(loop, ledger);
+    leaderWatch = new LeaderWatch(context.self().name(), peers, ledger, leadersWork);
     loop.repeat(HEARTBEAT_MILLIS, this::tick);
     context
         .router()
@@ -54,13 +60,14 @@ public final class Gossip {
     context.router().answer(ProxyProtocol.PROBE, nothing -> nothing);
   }
 
-  /** Tells every peer this proxy's time at once. */
+  /** Sends every peer a heartbeat at once. */
   public void announce() {
     peers.others().stream().filter(peers::up).forEach(this::heartbeat);
     onTime.run();
   }
 
   private void tick() {
+    leadersWork.tick();
     peers.links().tick();
     peers.setAllSlow(shedder.outpaced());
     for (Node node : peers.others()) {
@@ -128,6 +135,8 @@ public final class Gossip {
         leaderWatch.slowLeader(),
         peers.down().size(),
         shedder.shares(),
-        shedder.pace());
+        shedder.pace(),
+        publishing.getAsBoolean(),
+        leadersWork.delayMillis());
   }
 }

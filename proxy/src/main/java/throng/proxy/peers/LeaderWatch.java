@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import throng.ledger.Ledger;
 import throng.model.Node;
 import throng.model.Quorum;
+import throng.proxy.wire.ProxyProtocol.Heartbeat;
 
 /**
  * Takes the lead from a proxy that most voters find slow or gone. That is left to them, since a
@@ -16,9 +17,11 @@ final class LeaderWatch {
   private final String self;
   private final PeerClient peers;
   private final Ledger ledger;
+  private final LeadersWork leadersWork;
   private @Nullable String slowLeader;
 
-  LeaderWatch(String self, PeerClient peers, Ledger ledger) {
+  LeaderWatch(String self, PeerClient peers, Ledger ledger, LeadersWork leadersWork) {
+    this.leadersWork = leadersWork;
     this.self = self;
     this.peers = peers;
     this.ledger = ledger;
@@ -35,7 +38,8 @@ final class LeaderWatch {
     slowLeader =
         ledger
             .leader()
-            .filter(leader -> !leader.equals(self) && peers.links().slowToLead(leader))
+            .filter(
+                leader -> !leader.equals(self) && peers.links().slowToLead(leader, busyMillis()))
             .orElse(null);
     if (slowLeader == null) {
       return false;
@@ -44,6 +48,14 @@ final class LeaderWatch {
       ledger.takeOverFrom(slowLeader);
     }
     return !slowLeader.equals(before);
+  }
+
+  /** Whoever leads has the same work, so what it cost an earlier leader excuses this one too. */
+  private long busyMillis() {
+    return peers
+        .recentWords()
+        .mapToLong(Heartbeat::busyMillis)
+        .reduce(leadersWork.delayMillis(), Math::max);
   }
 
   /**

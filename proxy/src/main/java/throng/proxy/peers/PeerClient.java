@@ -28,6 +28,9 @@ public final class PeerClient {
   /** A peer that has been silent for this long is not just busy. */
   static final long CONTACT_MILLIS = 3000;
 
+  /** A claim lapses for a moment between two steps of publishing. */
+  private static final long CLAIM_MILLIS = 2 * Gossip.HEARTBEAT_MILLIS;
+
   private final NodeContext context;
   private final Loop loop;
   private final SlowLinks links;
@@ -38,6 +41,7 @@ public final class PeerClient {
   private List<Node> others = List.of();
   private Shards shards = new Shards(nodes);
   private boolean allSlow;
+  private long claimedAt = -CLAIM_MILLIS;
   private long lastLossAt = Long.MIN_VALUE;
 
   /** A wait for a proxy, which is given up once a test of that proxy fails. */
@@ -156,6 +160,11 @@ public final class PeerClient {
     return up(proxy) && told != null && leader.equals(told.slowLeader());
   }
 
+  /** Whether another proxy's heartbeats have just claimed the oldest unpublished release. */
+  public boolean anotherPublishes() {
+    return loop.elapsedMillis() - claimedAt < CLAIM_MILLIS;
+  }
+
   List<String> down() {
     return others().stream().filter(node -> !up(node)).map(Node::name).toList();
   }
@@ -269,6 +278,7 @@ public final class PeerClient {
     Heartbeat before = peer.told;
     peer.told = heartbeat;
     peer.toldAt = loop.runningMillis();
+    claimedAt = heartbeat.publishing() ? loop.elapsedMillis() : claimedAt;
     if (before == null || before.boot() != heartbeat.boot()) {
       lastLossAt = loop.elapsedMillis();
       // A machine that lost its power may be back before it seemed silent, and resets nothing.

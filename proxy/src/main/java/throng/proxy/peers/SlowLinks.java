@@ -18,7 +18,7 @@ import throng.proxy.wire.ProxyProtocol.Heartbeat;
  */
 public final class SlowLinks {
   /** A lag is the mean of so many heartbeats' ticks, since a thin link is slow only on and off. */
-  private static final int LAG_TICKS = 15;
+  static final int LAG_TICKS = 15;
 
   /** The operator is told of a link that was slow in three quarters of so many. */
   static final int LASTING_TICKS = 25;
@@ -44,10 +44,15 @@ public final class SlowLinks {
     this.clock = clock;
   }
 
-  /** Whether another proxy is gone, or would be much slower to commit than this one. */
-  boolean slowToLead(String proxy) {
+  /**
+   * Whether another proxy is gone, or would be much slower to commit than this one.
+   *
+   * @param busyMillis how much slower the lead would make this one too
+   */
+  boolean slowToLead(String proxy, long busyMillis) {
     boolean gone = peers.peer(proxy).failed;
-    long millis = gone ? clock.timeoutMillis(PeerClient.SILENCE_MILLIS) : linkMillis(proxy);
+    long millis =
+        gone ? clock.timeoutMillis(PeerClient.SILENCE_MILLIS) : linkMillis(proxy) - busyMillis;
     return (gone || (millis >= peers.hedgeMillis(SLOW_TO_LEAD_MILLIS) && isOnlyFault(proxy)))
         && millis / TIMES_SLOWER > lagMillis();
   }

@@ -17,10 +17,14 @@ import throng.proxy.storage.StorageClient;
 
 /**
  * One try at putting each of a release's blocks on three servers. It walks each block's ranking,
- * and adds the next server in line for any that fails or is slow.
+ * and adds the next server in line for any that fails or is slow. A server is slow only beside the
+ * first to answer, since more copies are no cure when every disk is.
  */
 final class BlockUpload {
   private static final long HEDGE_MILLIS = 300;
+
+  /** The patience if no server answers. A small release may have gone to just those that hang. */
+  private static final long ALONE_MILLIS = 1000;
 
   private enum State {
     SENT,
@@ -40,11 +44,17 @@ final class BlockUpload {
   private final StorageClient storage;
   private final List<Target> targets = new ArrayList<>();
   private final CompletableFuture<Void> done = new CompletableFuture<>();
+  private final long startedAt;
+
+  /** How long each server is given, once the first has answered. */
+  private final CompletableFuture<Long> patience = new CompletableFuture<>();
+
   private String lastFailure = "";
 
   private BlockUpload(Loop loop, StorageClient storage) {
     this.loop = loop;
     this.storage = storage;
+    startedAt = loop.elapsedMillis();
   }
 
   static CompletableFuture<Void> start(
@@ -57,8 +67,9 @@ final class BlockUpload {
       upload.targets.add(
           new Target(release.blocks().get(upload.targets.size()), ranking, new HashMap<>()));
     }
+    Loop.Timer alone = loop.schedule(ALONE_MILLIS, () -> upload.patience.complete(ALONE_MILLIS));
     upload.advance();
-    return upload.done;
+    return upload.done.whenComplete((done, failure) -> alone.cancel());
   }
 
   private void advance() {
@@ -89,16 +100,25 @@ final class BlockUpload {
   }
 
   private void send(Node server, List<Target> sent) {
+    long sentAt = loop.elapsedMillis();
+    PublishProtocol.Blocks blocks =
+        new PublishProtocol.Blocks(sent.stream().map(Target::block).toList());
+    CompletableFuture<?> call = storage.call(server, PublishProtocol.BLOCKS, blocks);
     Runnable onSlow =
         () -> {
           storage.slow(server);
           mark(server, sent, State.SLOW);
         };
-    PublishProtocol.Blocks blocks =
-        new PublishProtocol.Blocks(sent.stream().map(Target::block).toList());
     loop.when(
-        loop.hedged(storage.call(server, PublishProtocol.BLOCKS, blocks), HEDGE_MILLIS, onSlow),
-        stored -> mark(server, sent, State.STORED),
+        patience,
+        millis -> loop.hedged(call, Math.max(0, sentAt + millis - loop.elapsedMillis()), onSlow),
+        never -> {});
+    loop.when(
+        call,
+        stored -> {
+          patience.complete(Math.max(HEDGE_MILLIS, 2 * (loop.elapsedMillis() - startedAt)));
+          mark(server, sent, State.STORED);
+        },
         failure -> {
           lastFailure = server.name() + ": " + failure.getMessage();
           mark(server, sent, State.FAILED);

@@ -15,6 +15,8 @@ import throng.model.Signed;
 import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
+import throng.net.rpc.Empty;
+import throng.net.rpc.RpcMethod;
 import throng.protocol.Notice;
 import throng.protocol.Prepared;
 import throng.protocol.PublishProtocol;
@@ -23,17 +25,17 @@ import throng.proxy.decisions.LedgerClient;
 import throng.proxy.decisions.LedgerEntry.Published;
 import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.decisions.LedgerState;
+import throng.proxy.peers.PeerClient;
 import throng.proxy.storage.StorageClient;
 
 /**
  * Carries what the ledger has decided to storage, and nothing else: this is the only way out of the
- * trusted side. The leader publishes at once. Any other proxy publishes a release that stays
- * unpublished, since the leader may reach the ledger but not storage; both send the same bytes.
+ * trusted side. The leader publishes at once. It may reach the ledger but not storage, so another
+ * proxy {@linkplain PublisherTurn may stand in}; both send the same bytes.
  */
 public final class Publisher {
-  private static final long STAND_IN_MILLIS = 1000;
-  private static final long STAGGER_MILLIS = 150;
-  private static final long RETRY_MILLIS = 200;
+  /** For a record of delivery to be applied here. */
+  private static final long RECORD_MILLIS = 1000;
 
   /** How long a release waits before full servers are told what has expired, and how often. */
   private static final long STUCK_MILLIS = 20_000;
@@ -47,12 +49,14 @@ public final class Publisher {
   private final LedgerReconciler reconciler;
   private final Epochs epochs;
   private final CatalogPublisher catalogs;
+  private final PeerClient peers;
+  private final PublisherTurn turn;
+  private final Runnable onClaim;
 
   private boolean rehearsed;
   private boolean publishing;
   private long oldest = Epochs.NONE;
   private long oldestSince;
-  private long notBefore = Long.MIN_VALUE;
 
   /** Storage has every release up to this one, whether or not the ledger knows yet. */
   private long delivered = Epochs.NONE;
@@ -71,13 +75,18 @@ public final class Publisher {
   /** The oldest release when the problem came. Another proxy may have published it since. */
   private long problemEpoch = Epochs.NONE;
 
+  /** {@code onClaim} runs when the other proxies should hear at once of {@link #claims}. */
   public Publisher(
       NodeContext context,
       PrivateKey key,
       ClusterClock clock,
+      PeerClient peers,
       LedgerClient ledgerClient,
       StorageClient storage,
-      LedgerReconciler reconciler) {
+      LedgerReconciler reconciler,
+      Runnable onClaim) {
+    this.peers = peers;
+    this.onClaim = onClaim;
     this.reconciler = reconciler;
     this.context = context;
     this.key = key;
@@ -87,11 +96,17 @@ public final class Publisher {
     loop = context.loop();
     epochs = context.settings().parameters().epochs();
     catalogs = new CatalogPublisher(ledgerClient, storage, this::sign);
+    turn = new PublisherTurn(context, peers, ledgerClient.ledger(), storage);
     reconciler.onBehind(this::remind);
   }
 
   public CatalogPublisher catalogs() {
     return catalogs;
+  }
+
+  /** Whether other proxies should leave the oldest release to this one. */
+  public boolean claims() {
+    return turn.claims();
   }
 
   /** Why the oldest release is still unpublished, if this proxy has tried. */
@@ -116,19 +131,21 @@ public final class Publisher {
     if (!unpublished.isEmpty() && unpublished.get(0).decision().epoch() != oldest) {
       oldest = unpublished.get(0).decision().epoch();
       oldestSince = now;
+      turn.reset();
     }
+    turn.poll();
     if (!unpublished.isEmpty() && now - Math.max(oldestSince, expiryOfferedAt) >= STUCK_MILLIS) {
       expiryOfferedAt = now;
       offerExpiry();
     }
-    if (now >= notBefore && !publishing) {
+    if (turn.mayRetry() && !publishing) {
       reconciler.unfinished().ifPresent(this::finish);
     }
-    if (now < notBefore || !reconciler.caughtUp()) {
+    if (!turn.mayRetry() || !reconciler.caughtUp()) {
       return;
     }
     loop.when(catalogs.poll(), done -> {}, this::backOff);
-    if (unpublished.isEmpty() || (!ledgerClient.ledger().leading() && now - oldestSince < turn())) {
+    if (unpublished.isEmpty()) {
       return;
     }
     if (!recording && delivered >= oldest) {
@@ -136,7 +153,7 @@ public final class Publisher {
       long epoch = delivered;
       loop.schedule(clock.settleMillis(), () -> recordDelivery(epoch));
     }
-    if (!publishing) {
+    if ((turn.hasCome() || mayRehearse(unpublished)) && !publishing) {
       unpublished.stream()
           .filter(release -> release.decision().epoch() > delivered)
           .findFirst()
@@ -145,30 +162,35 @@ public final class Publisher {
   }
 
   /**
-   * How long this proxy leaves a release to the leader, and to proxies before it in the catalog. It
-   * sends its first blocks at once, so that a failover finds this code loaded.
+   * A process sends its first blocks at once, so that a failover finds this code loaded. It does
+   * not add them to a backlog.
    */
-  private long turn() {
-    if (!rehearsed && !ledgerClient.now().unpublished().get(0).blocks().isEmpty()) {
-      return 0;
-    }
-    List<String> names = ledgerClient.catalog().nodes(Role.PROXY).stream().map(Node::name).toList();
-    return STAND_IN_MILLIS + STAGGER_MILLIS * names.indexOf(context.self().name());
+  private boolean mayRehearse(List<Release> unpublished) {
+    return !rehearsed
+        && unpublished.size() == 1
+        && !unpublished.get(0).blocks().isEmpty()
+        && !peers.anotherPublishes();
   }
 
   private void publish(Release release) {
     publishing = true;
     rehearsed |= !release.blocks().isEmpty();
+    turn.began();
+    if (claims()) {
+      onClaim.run();
+    }
     Placement placement = new Placement(ledgerClient.catalog(), epochs);
     CompletableFuture<Signed> manifest = sign(release.decision().manifest().encode());
     CompletableFuture<Signed> prepared = sign(new Prepared(release.decision().manifest()).encode());
     loop.when(
         giveNotice(release)
-            .thenCompose(given -> BlockUpload.start(loop, storage, placement, release))
+            .thenCompose(
+                given -> turn.awaiting(BlockUpload.start(loop, storage, placement, release)))
             .thenCompose(
                 stored -> prepares() ? prepare(prepared) : CompletableFuture.completedFuture(null))
             .thenCompose(ready -> manifest)
-            .thenCompose(signed -> storage.toMajority(PublishProtocol.MANIFEST, signed)),
+            .thenCompose(signed -> toMajority(PublishProtocol.MANIFEST, signed))
+            .whenComplete((done, failure) -> turn.ended()),
         done -> {
           publishing = false;
           problem = null;
@@ -177,8 +199,13 @@ public final class Publisher {
         },
         failure -> {
           publishing = false;
+          turn.yieldToOthers();
           backOff(failure);
         });
+  }
+
+  private CompletableFuture<Void> toMajority(RpcMethod<Signed, Empty> step, Signed signed) {
+    return turn.awaiting(storage.toMajority(step, signed));
   }
 
   private boolean prepares() {
@@ -186,7 +213,7 @@ public final class Publisher {
   }
 
   private CompletableFuture<Void> prepare(CompletableFuture<Signed> prepared) {
-    return prepared.thenCompose(signed -> storage.toMajority(PublishProtocol.PREPARE, signed));
+    return prepared.thenCompose(signed -> toMajority(PublishProtocol.PREPARE, signed));
   }
 
   /**
@@ -219,7 +246,7 @@ public final class Publisher {
     }
     long epoch = ledgerClient.now().lastEpoch();
     return sign(new Notice(epoch, prepares()).encode())
-        .thenCompose(signed -> storage.toMajority(PublishProtocol.NOTICE, signed))
+        .thenCompose(signed -> toMajority(PublishProtocol.NOTICE, signed))
         // Any later ledger will see the notice. One that began before it must not exist.
         .thenCompose(given -> ledgerClient.confirmHistory())
         .thenRun(
@@ -271,7 +298,7 @@ public final class Publisher {
         ledgerClient
             .append(new Published(epoch))
             .thenCompose(
-                done -> ledgerClient.await(now -> now.published() >= epoch, STAND_IN_MILLIS)),
+                done -> ledgerClient.await(now -> now.published() >= epoch, RECORD_MILLIS)),
         done -> {
           recording = false;
           poll();
@@ -286,6 +313,6 @@ public final class Publisher {
   private void backOff(CallException failure) {
     problem = "can't publish: " + failure.getMessage();
     problemEpoch = oldest;
-    notBefore = loop.elapsedMillis() + RETRY_MILLIS;
+    turn.failed();
   }
 }

@@ -39,6 +39,9 @@ final class Proposer {
   /** The newest offer, until this proxy may decide. */
   private @Nullable Offer offered;
 
+  /** Ends when the last release that this proxy appended is decided, or given up. */
+  private CompletableFuture<?> appending = CompletableFuture.completedFuture(null);
+
   /** {@code onOffer} runs when there is one to {@link #takeOffer take}. */
   Proposer(
       NodeContext context,
@@ -63,7 +66,9 @@ final class Proposer {
 
   /** Appends a release that this proxy began as the leader, or has taken. */
   CompletableFuture<?> append(Release release) {
-    return ledgerClient.append(release).thenCompose(done -> awaitDecision(release, WAIT_MILLIS));
+    appending =
+        ledgerClient.append(release).thenCompose(done -> awaitDecision(release, WAIT_MILLIS));
+    return appending;
   }
 
   /** Offers a stand-in's release, made by some version of the catalog, to whoever comes to lead. */
@@ -88,10 +93,13 @@ final class Proposer {
                     : CompletableFuture.completedFuture(null));
   }
 
-  /** The release that a stand-in has offered, if this proxy may decide it as the next. */
+  /**
+   * The release that a stand-in has offered, if this proxy may decide it as the next. It takes none
+   * while one is on its way into the log, which is slow enough as it is.
+   */
   Optional<Release> takeOffer() {
     Offer offer = offered;
-    if (offer == null || !leaderCheck.mayDecide()) {
+    if (offer == null || !appending.isDone() || !leaderCheck.mayDecide()) {
       return Optional.empty();
     }
     offered = null;
@@ -107,6 +115,7 @@ final class Proposer {
 
   /** Notes that the ledger has moved on. */
   void dropOffer() {
+    appending = CompletableFuture.completedFuture(null);
     offered = null;
   }
 

@@ -122,7 +122,7 @@ public final class Sealer {
     } else if (leading && state.recovered()) {
       // Any closed epoch may have been cloaked by a lost decision, so all of them become a gap.
       underWay = skip(state, through);
-    } else if (mayAttempt(state, leading)) {
+    } else if (mayAttempt(state, leading) && !sealing.isPaused()) {
       attempt(through, leading);
     }
   }

@@ -30,6 +30,11 @@ final class Sealing {
   /** What is at hand is sealed this long before it would become a gap, whoever is missing. */
   private static final long LAST_CALL_MILLIS = 15_000;
 
+  /** Tries that come to nothing may delay the one that succeeds by one part in so many. */
+  private static final int PAUSES_IN_A_WAIT = 8;
+
+  private static final long MAX_PAUSE_MILLIS = 1000;
+
   /** The last decided epoch. */
   final long after;
 
@@ -45,6 +50,8 @@ final class Sealing {
   private final ClusterClock clock;
   private final LedgerClient ledgerClient;
   private long waitingSince = Long.MAX_VALUE;
+  private long firstEndedAt = Long.MAX_VALUE;
+  private long pausedUntil = Long.MIN_VALUE;
   private CompletableFuture<?> race = completedFuture(null);
   private boolean stopped;
 
@@ -85,7 +92,20 @@ final class Sealing {
                   ? completedFuture(choice)
                   : roll.ended().thenApply(all -> choose(state, through, leastMark, roll));
             })
-        .thenCompose(choice -> seal(roll, choice, through, leading));
+        .thenCompose(choice -> seal(roll, choice, through, leading))
+        .whenComplete((release, failure) -> pause(through));
+  }
+
+  /** Each try is a call to every proxy, so the longer an epoch waits, the rarer they get. */
+  private void pause(long through) {
+    long now = loop.elapsedMillis();
+    firstEndedAt = emptyThrough == through ? Long.MAX_VALUE : Math.min(firstEndedAt, now);
+    pausedUntil =
+        now + Math.min(MAX_PAUSE_MILLIS, Math.max(0, now - firstEndedAt) / PAUSES_IN_A_WAIT);
+  }
+
+  boolean isPaused() {
+    return loop.elapsedMillis() < pausedUntil;
   }
 
   private EpochChoice choose(LedgerState state, long through, long leastMark, RollCall roll) {

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import throng.model.Node;
+import throng.model.Placement;
 import throng.model.Quorum;
 import throng.model.Role;
 import throng.model.Signed;
@@ -76,8 +77,25 @@ public final class StorageClient {
     return majority(server -> call(server, method, signed));
   }
 
+  /**
+   * Completes once enough servers to take a release have answered a call that needs no disk. It
+   * waits behind whatever this proxy is sending them.
+   */
+  public CompletableFuture<Void> ping() {
+    return majority(
+        Placement.COPIES,
+        server ->
+            context
+                .network()
+                .call(server, PublishProtocol.CLOCK, Empty.VALUE, PublishProtocol.CALL_MILLIS));
+  }
+
   /** Calls every server, and completes as soon as the call has succeeded on a majority. */
   public CompletableFuture<Void> majority(Function<Node, CompletableFuture<?>> call) {
+    return majority(1, call);
+  }
+
+  private CompletableFuture<Void> majority(int fewest, Function<Node, CompletableFuture<?>> call) {
     List<Node> servers = ledgerClient.catalog().nodes(Role.STORAGE);
     CompletableFuture<Void> result = new CompletableFuture<>();
     Set<String> successes = new HashSet<>();
@@ -87,13 +105,14 @@ public final class StorageClient {
           call.apply(server),
           response -> {
             successes.add(server.name());
-            if (Quorum.reached(successes.size(), servers.size())) {
+            if (Quorum.reached(successes.size(), servers.size()) && successes.size() >= fewest) {
               result.complete(null);
             }
           },
           failure -> {
             failures.add(server.name());
-            if (Quorum.blocked(failures.size(), servers.size())) {
+            if (Quorum.blocked(failures.size(), servers.size())
+                || servers.size() - failures.size() < fewest) {
               result.completeExceptionally(
                   new CallException(
                       CallException.Code.UNAVAILABLE,

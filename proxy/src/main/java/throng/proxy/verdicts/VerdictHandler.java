@@ -47,6 +47,12 @@ public final class VerdictHandler {
    */
   private static final long CATCH_UP_MILLIS = 200;
 
+  /**
+   * A feed asks again at once, and each question that nobody can answer goes to every proxy. So an
+   * empty answer is held back by this much for each of them.
+   */
+  private static final long EMPTY_ANSWER_MILLIS = 50;
+
   private final NodeContext context;
   private final ClusterClock clock;
   private final PeerClient peers;
@@ -189,7 +195,13 @@ public final class VerdictHandler {
       if (!unanswered().shards().isEmpty()) {
         askOthers();
       }
-      if (--calls == 0 || unanswered().shards().isEmpty()) {
+      if (--calls == 0 && found.isEmpty()) {
+        context
+            .loop()
+            .schedule(
+                EMPTY_ANSWER_MILLIS * peers.others().size(),
+                () -> done.complete(new Rulings(List.of())));
+      } else if (calls == 0 || unanswered().shards().isEmpty()) {
         done.complete(
             RulingStore.page(
                 ask.bitmaps()
