@@ -17,4 +17,8 @@ The range must now also reach under half the value. That withholds 0 and 1% of t
 Under coarse positions the first rule stays: a model tester got a plain 191 there, for 3,187.
 Asking for three times the value instead still withheld 8%, and let through 10% of the squares beside a line with such an error.
 
+**It then withheld forecasts.** For the same station, `/v1/count` gave 952, in a range of 222 to 2,243, and CAMARA `TIME_INTERVAL_NO_DATA_FOUND`. A forecast's range always holds that nobody else comes, so its low end says nothing of its worth.
+A wide forecast is now given if the area's present count would be, and its top is at most three times its value or the present's top. That also withholds a forecast of 300 when 6,000 may come, which was given.
+The specification has no other status for a number that can't be told. Three is a judgement, and was not fitted. Such a request costs one more count. `DeviceForecastTest` has both cases.
+
 **Not covered.** A phone that leaves and returns counts twice, since storage can't link its reports. Density cells still learn from three days.

@@ -14,6 +14,7 @@ import throng.gateway.answer.Estimate;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Problem;
 import throng.gateway.question.QuestionPlan;
+import throng.gateway.question.When;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochFrames;
 import throng.gateway.read.WindowResolver;
@@ -26,6 +27,9 @@ import throng.net.http.Response;
 record DeviceCountRoute(EpochFrames frames, WindowResolver resolver, CountExecutor countExecutor)
     implements RequestPipeline.Handler {
   static final String SCOPE = "region-device-count:count";
+
+  /** A forecast can be planned with if at most so many times as many may come. */
+  private static final int MOST_TIMES_FORECAST = 3;
 
   enum Status {
     SUPPORTED_AREA,
@@ -72,11 +76,49 @@ record DeviceCountRoute(EpochFrames frames, WindowResolver resolver, CountExecut
   }
 
   private CompletableFuture<Devices> count(Caller caller, Area area, Window window) {
+    int k = countExecutor.k(window);
+    return answer(caller, area, window)
+        .thenCompose(
+            answer ->
+                misleads(caller, area, window, answer).thenApply(wide -> devices(answer, k, wide)));
+  }
+
+  private CompletableFuture<Answer> answer(Caller caller, Area area, Window window) {
     QuestionPlan plan =
         QuestionPlan.of(area.frame().epochs(), area, window).learningFrom(Precedents.ALL_DAYS);
-    int k = countExecutor.k(window);
     return CountExecutor.inScope(caller, plan)
-        .thenCompose(allowed -> countExecutor.count(caller, allowed, answer -> devices(answer, k)));
+        .thenCompose(allowed -> countExecutor.count(caller, allowed, answer -> answer));
+  }
+
+  /**
+   * Whether a count would mislead without its range. A forecast's range always holds that nobody
+   * else comes, so it is judged by its top, and by the present count that it starts from.
+   */
+  private CompletableFuture<Boolean> misleads(
+      Caller caller, Area area, Window window, Answer answer) {
+    Estimate estimate = answer.people().estimate();
+    boolean mostlyForecast = 2L * window.predicted() > window.length();
+    if (!mostlyForecast || estimate == null || !estimate.isWide()) {
+      return completedFuture(isInDoubt(answer));
+    }
+    return resolver
+        .window(
+            caller.key().scope(), When.NEWEST, DeviceCountQuestion.START, DeviceCountQuestion.END)
+        .thenCompose(newest -> answer(caller, area, newest))
+        .thenApply(present -> isInDoubt(present) || mayBeFarMore(estimate, present));
+  }
+
+  /** A village's range is wide upwards even now, which takes nothing from its forecast. */
+  private static boolean mayBeFarMore(Estimate forecast, Answer present) {
+    Estimate now = present.people().estimate();
+    return forecast.high()
+        > MOST_TIMES_FORECAST * Math.max(forecast.value(), now == null ? 0 : now.high());
+  }
+
+  private static boolean isInDoubt(Answer answer) {
+    Estimate estimate = answer.people().estimate();
+    return estimate != null
+        && (answer.blur() == null ? estimate.isInSeriousDoubt() : estimate.isWide());
   }
 
   /** A period that has expired has no data, and one past the horizon can't be asked about. */
@@ -90,7 +132,7 @@ record DeviceCountRoute(EpochFrames frames, WindowResolver resolver, CountExecut
     };
   }
 
-  private static Devices devices(Answer answer, int k) {
+  private static Devices devices(Answer answer, int k, boolean misleads) {
     BigDecimal people = answer.people().count();
     Estimate estimate = answer.people().estimate();
     if (answer.allExcluded()) {
@@ -106,8 +148,7 @@ record DeviceCountRoute(EpochFrames frames, WindowResolver resolver, CountExecut
           excluded ? Status.PART_OF_AREA_NOT_SUPPORTED : Status.DENSITY_BELOW_PRIVACY_THRESHOLD,
           null);
     }
-    if (estimate != null
-        && (answer.blur() == null ? estimate.isInSeriousDoubt() : estimate.isWide())) {
+    if (misleads) {
       return new Devices(Status.TIME_INTERVAL_NO_DATA_FOUND, null);
     }
     return new Devices(
