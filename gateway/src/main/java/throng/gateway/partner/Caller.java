@@ -74,6 +74,11 @@ public final class Caller {
     return result;
   }
 
+  /** Waits for its turn, or throws a {@link Problem}, where a body needs no {@link #read}. */
+  public CompletableFuture<?> turn() {
+    return partners.scheduler().turn(key.hash());
+  }
+
   /** Does, off the loop and in its turn, a part of reading a body that has been charged for. */
   public <T> CompletableFuture<T> readOn(Supplier<T> work) {
     return spend(0, worker -> worker.offLoop().compute(work));

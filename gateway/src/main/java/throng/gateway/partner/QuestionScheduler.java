@@ -18,7 +18,9 @@ import throng.net.loop.Loop;
  * storage. Any question waits while those under way fill the memory for them.
  *
  * <p>A body's size says little of the work in it, so every body is read off the loop. A key's next
- * is read only when there is room to hold what the last ones came to.
+ * is read only when there is room to hold what the last ones came to. Reading also waits behind the
+ * key's arithmetic, so an overload queues there, before any work is spent on it. That wait, and
+ * that of heavy questions, is a {@link BoundedWait}.
  */
 final class QuestionScheduler {
   static final double MAX_LIGHT_COST = 16;
@@ -50,15 +52,26 @@ final class QuestionScheduler {
   /** Fewer than the loop has, so that fetching a new epoch never waits for a question. */
   private final FairQueue threads;
 
-  private final FairQueue heavy = new FairQueue(4, 2);
+  private final BoundedWait heavy;
   private final FairQueue memory = new FairQueue(MAX_WORKING_BYTES, MAX_WORKING_BYTES / 2);
 
-  private final FairQueue reading = new FairQueue(Partners.MAX_IN_FLIGHT, MAX_READING_PER_KEY);
+  private final BoundedWait reading;
+  private final BoundedWait repeats;
   private final FairQueue shapes = new FairQueue(MAX_SHAPE_BYTES, MAX_SHAPE_BYTES / 4);
 
   QuestionScheduler(Loop loop) {
     this.loop = loop;
     threads = new FairQueue(loop.workers() - 2, loop.workers() - 4);
+    repeats = new BoundedWait(loop::runningMillis, new FairQueue(Partners.MAX_IN_FLIGHT, 1));
+    heavy = new BoundedWait(loop::runningMillis, new FairQueue(4, 2));
+    reading =
+        new BoundedWait(
+            loop::runningMillis, new FairQueue(Partners.MAX_IN_FLIGHT, MAX_READING_PER_KEY));
+  }
+
+  /** Completes once the key's earlier arithmetic has started, for a body that needs no reading. */
+  CompletableFuture<?> turn(String key) {
+    return repeats.run(key, () -> threads.run(key, () -> CompletableFuture.completedFuture(key)));
   }
 
   /** Parses a body of some cost, and holds the {@code bytes} of its result while that is used. */
