@@ -9,8 +9,8 @@ import java.util.function.IntFunction;
 import throng.net.loop.Loop;
 
 /**
- * Works through a request's many items, a few at a time. Each starts in a turn of the loop of its
- * own, so other requests go on between them.
+ * Works through a request's many items, a few at a time. The loop reads its sockets between the
+ * start of one and the next, so other requests go on meanwhile.
  */
 final class Lanes<R> {
   /** Enough to hide storage's round trips, and to keep a key's threads busy. */
@@ -21,7 +21,8 @@ final class Lanes<R> {
   private final IntFunction<CompletableFuture<R>> work;
   private final List<CompletableFuture<R>> started = new ArrayList<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
-  private int lanes = LANES;
+  private int running;
+  private boolean nextIsDue;
   private boolean failed;
 
   private Lanes(Loop loop, int items, IntFunction<CompletableFuture<R>> work) {
@@ -39,24 +40,36 @@ final class Lanes<R> {
       return completedFuture(List.of());
     }
     Lanes<R> all = new Lanes<>(loop, items, work);
-    for (int lane = 0; lane < LANES; lane++) {
-      loop.execute(all::next);
-    }
+    all.goOn();
     return all.ended.thenApply(done -> all.started.stream().map(CompletableFuture::join).toList());
   }
 
-  private void next() {
-    if (!failed && started.size() < items) {
-      started.add(
-          completedFuture(started.size())
-              .thenCompose(work::apply)
-              .whenComplete(
-                  (result, failure) -> {
-                    failed |= failure != null;
-                    loop.execute(this::next);
-                  }));
-    } else if (--lanes == 0) {
-      ended.complete(null);
+  private void goOn() {
+    if (failed || started.size() == items) {
+      if (running == 0) {
+        ended.complete(null);
+      }
+    } else if (running < LANES && !nextIsDue) {
+      nextIsDue = true;
+      // The loop runs plain tasks until there are none, and only then reads its sockets.
+      loop.schedule(0, this::startNext);
     }
+  }
+
+  private void startNext() {
+    if (!failed) {
+      running++;
+      CompletableFuture<R> item = completedFuture(started.size()).thenCompose(work::apply);
+      started.add(item);
+      loop.when(item, result -> end(false), failure -> end(true));
+    }
+    nextIsDue = false;
+    goOn();
+  }
+
+  private void end(boolean inFailure) {
+    failed |= inFailure;
+    running--;
+    goOn();
   }
 }
