@@ -98,6 +98,8 @@ of the time. [The manual](../README.md#docs) has today's.
 - [What a count costs a gateway](count-cost.md)
 - [A city with months of history: making one, and serving it](city-with-history.md)
 - [Learning a drawn area in milliseconds](learning-drawn-areas.md)
+- [A new area's timetable, from shared tiles](timetables-from-tiles.md)
+- [A gateway that is asked more than it can do](gateway-overload.md)
 - [A step's numbers, whatever the window](steps-and-windows.md)
 - [A key's scope, and the audit](key-scopes.md)
 - [An independent try of scopes, exclusions, opt-outs and the audit](privacy-controls-tried.md)

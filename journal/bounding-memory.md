@@ -98,5 +98,5 @@ byte of its answer is sent, for its body, the reports that are parsed from it, t
 |---|---|---|
 | Questions being worked out | A quarter, and half of that for one key | They wait their turn |
 | The areas of requests under way, by the vertices that they really have | A 16th, and a quarter of that for one key | That key's next body waits to be read |
-| Repeated answers; named places' areas | A 16th each | The least recently used is dropped |
+| Repeated answers; named places' areas | An eighth; a 16th | The least recently used is dropped |
 | Audit lines that wait to be written | A 32nd, up to 32 MiB, shared among keys | Lines are dropped, and counted |

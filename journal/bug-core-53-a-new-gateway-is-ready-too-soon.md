@@ -31,6 +31,16 @@ The last row was not traced. Its storage servers were cold, as they were in the 
 A whole cluster was started three times, with 15 days of history, 500,000 live phones and three cores. Its first gateway was ready after 36 to 39 s, and the slowest of 60 forecasts took 0.16, 0.17 and 0.27 s.
 So that row is still not traced.
 
-**One way is still open.** The sweep reads the hours around the newest stored epoch. After an outage of hours, a gateway that starts before the proxies have published again reads the wrong ones.
-`FirstForecastTest.soDoesOneThatStartsBeforeTheFirstEpochAfterAnOutageOfHours` is expected to fail: its first area takes 1.7 s, and the next 0.6 s. Without the outage it passes. That was not run on real processes.
-No fix was tried. Staying unready until an epoch is fresh would also hold back every answer about the past.
+## After an outage of hours
+
+The sweep read the hours around the newest stored epoch. A gateway that started before the proxies had published again read the wrong ones: its first area took 1.7 s, and the next 0.6 s.
+
+**Fix.** Under the wall clock it sweeps for the hour that storage's clocks show. Under either clock it sweeps again when epochs go on after more than an hour.
+It also reads the next hour's past if that is under 25 minutes away, and today's marks. A start just before the hour may have been the untraced row, but that was not shown.
+
+**What lost.** Turning unready for the second sweep. Every gateway would do so at once, and hold back every answer about the past.
+
+**Test.** `FirstForecastTest.soHasOneThatStartsBeforeTheFirstEpochAfterAnOutageOfHours`. It was not run on real processes.
+The class used to allow the first area 1.5 times the second's time. The second now takes a tenth of what it did, so it allows the first 0.6 s, and no call for an earlier day's tiles.
+
+**Cost.** Up to 90 s of background reading after such an outage. A forecast that comes before the sweep has reached its tiles still waits for them.

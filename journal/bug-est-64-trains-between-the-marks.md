@@ -18,7 +18,7 @@
 **Tests.** `TimetableTest`. On a real cluster, the tester's `usual` is 1,207, and the watch says `below` in none of the 361 epochs.
 
 **Cost.** `usual` estimates 30 times as many epochs, and a drawn area is charged for that. Each area's first forecast of an hour reads up to eight stored hours, even where the gateway has the tiles' marks.
-Neither time was measured. While an upgrade lasts, gateways of two releases can give different forecasts.
+Neither time was measured, and the second [proved far too long](timetables-from-tiles.md). While an upgrade lasts, gateways of two releases can give different forecasts.
 
 **What failed.** At first, a count that flickered in and out of a blank passed for a train, and the real series' ranges were up to 5% wider. Counts are now floored at a blank's size.
 The series then scored as before, but for the gym's error at 15 minutes: 0.82 for 0.81.

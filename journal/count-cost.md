@@ -150,5 +150,5 @@ prediction, what remains is the shares that are really partial, at 30 to 45 ns e
 | One epoch's heat map | 1.25 for each partition that it meets, at least 20, and 12 times that if it is predicted, + 1 and the unread hours of each cell that is forecast in full; + cells / 100, and 200 more with `regions` |
 | Reading a body | Bytes / 512, or the area's vertices / 25 if that is more |
 
-A gateway keeps the last hour's objects in at most a quarter of its heap (`throng_gateway_held_objects`), and tiles' earlier days in at most another quarter
+A gateway keeps the last hour's objects in at most a quarter of its heap (`throng_gateway_held_objects`), and tiles' earlier days in at most a third
 (`throng_gateway_forecast_tile_bytes`). It copies at most 8,192 segments to its disk (`throng_gateway_held_segments`).

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 import throng.gateway.question.Footprint;
 import throng.gateway.question.Question;
 import throng.gateway.question.QuestionPlan;
+import throng.gateway.question.Window;
+import throng.gateway.read.SlidingCounts;
 import throng.net.MemoryBudget;
 import throng.net.http.Response;
 
@@ -15,7 +17,7 @@ import throng.net.http.Response;
  * cutting the quadtree, and if its window has not moved, it skips counting too.
  */
 final class AnswerCache {
-  private static final long MAX_BYTES = MemoryBudget.partOfMemory(16);
+  private static final long MAX_BYTES = MemoryBudget.partOfMemory(8);
   private static final int MAX_ENTRY_BYTES = 1 << 20;
 
   private static final int BYTES_PER_ENTRY = 2000;
@@ -36,6 +38,8 @@ final class AnswerCache {
    */
   record Last(Question question, QuestionPlan plan, long usualFrom, Response response) {}
 
+  private final SlidingCounts sliding;
+
   private final Cache<Asking, Last> cache =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
@@ -51,6 +55,10 @@ final class AnswerCache {
   private final long[] sightedAt = new long[SIGHTINGS];
   private long evictedAt = -SIGHTINGS;
   private long now;
+
+  AnswerCache(SlidingCounts sliding) {
+    this.sliding = sliding;
+  }
 
   @Nullable Last find(Asking asking) {
     return cache.getIfPresent(asking);
@@ -68,6 +76,9 @@ final class AnswerCache {
     boolean soon = now - sightedAt[slot] <= cache.size() / 2;
     if (sightings[slot] == hash && (soon || !full) && weigh(asking, last) <= MAX_ENTRY_BYTES) {
       cache.put(asking, last);
+      if (last.plan.place() == null) {
+        sliding.keep(last.plan.area());
+      }
     }
     sightings[slot] = hash;
     sightedAt[slot] = now;
@@ -78,7 +89,14 @@ final class AnswerCache {
   }
 
   private static int weigh(Asking asking, Last last) {
+    Window window = last.plan.window();
+    // A forecast also counts the last five minutes.
+    long counted =
+        Math.max(
+            window.length() - window.predicted(),
+            window.closed() ? 0 : last.plan.epochs().perSlot() + 1);
     return BYTES_PER_ENTRY
+        + SlidingCounts.heapBytes(counted)
         + Footprint.ofAreas(last.plan)
         + 10 * asking.body.capacity()
         + last.response.body().length;

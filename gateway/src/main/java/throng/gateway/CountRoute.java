@@ -17,6 +17,7 @@ import throng.gateway.question.Question;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Terms;
 import throng.gateway.read.ManifestFollower;
+import throng.gateway.read.StorageReaders;
 import throng.index.zones.TimeZones;
 import throng.model.CatalogPart;
 import throng.model.Epochs;
@@ -29,10 +30,11 @@ final class CountRoute implements RequestPipeline.Handler {
 
   private final ManifestFollower follower;
   private final CountExecutor countExecutor;
-  private final AnswerCache answerCache = new AnswerCache();
+  private final AnswerCache answerCache;
 
-  CountRoute(ManifestFollower follower, CountExecutor countExecutor) {
-    this.follower = follower;
+  CountRoute(StorageReaders readers, CountExecutor countExecutor) {
+    follower = readers.follower();
+    answerCache = new AnswerCache(readers.past().sliding());
 
     this.countExecutor = countExecutor;
   }
@@ -69,7 +71,9 @@ final class CountRoute implements RequestPipeline.Handler {
             plan ->
                 plan.hasTheAnswerOf(last.plan()) && usualFrom(caller, plan) == last.usualFrom()
                     ? caller.spend(Cost.REPEAT, worker -> completedFuture(last.response()))
-                    : count(caller, asking, last.question(), plan));
+                    : caller
+                        .turn()
+                        .thenCompose(now -> count(caller, asking, last.question(), plan)));
   }
 
   private CompletableFuture<Response> count(

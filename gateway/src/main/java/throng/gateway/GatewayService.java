@@ -61,7 +61,7 @@ public final class GatewayService implements Service {
         new CountExecutor(readers, sums, places, forecasts, Precedents.ALL_DAYS);
 
     RequestPipeline pipeline = new RequestPipeline(context, http, follower, partners, audit);
-    CountRoute counts = new CountRoute(follower, countExecutor);
+    CountRoute counts = new CountRoute(readers, countExecutor);
     pipeline.on("POST", "/v1/count", counts);
     BatchExecutor batches =
         new BatchExecutor(context.loop(), parameters.epochs(), places, countExecutor);
@@ -92,6 +92,11 @@ public final class GatewayService implements Service {
         "forecast_tile_bytes",
         "The past of tiles that is kept for forecasts.",
         forecasts::heldBytes);
+    CounterWithCallback.builder()
+        .name("throng_gateway_forecast_estimates_total")
+        .help("Earlier epochs of drawn areas that were estimated in full, for forecasts and usual.")
+        .callback(counter -> counter.call((double) forecasts.estimated()))
+        .register(context.metrics());
     // Only its last few made-up areas learn from earlier days.
     CountExecutor withoutDays = new CountExecutor(readers, sums, places, forecasts, List.of());
     warmUp =
@@ -99,9 +104,9 @@ public final class GatewayService implements Service {
             context.loop(),
             readers,
             partners,
-            new CountRoute(follower, withoutDays),
+            new CountRoute(readers, withoutDays),
             counts,
-            new PastSweep(context.loop(), forecasts));
+            new PastSweep(context.loop(), readers, forecasts));
     serviceArea = new ServiceAreaSums(context.loop(), readers, sums);
     warmUp.ended().thenRun(serviceArea::start);
     warmUp.start();
@@ -133,7 +138,7 @@ public final class GatewayService implements Service {
       ready = false;
       problems.add(
           "it is warming up, for at most "
-              + Durations.text(WarmUp.MAX_MILLIS + WarmUp.SWEEP_MILLIS));
+              + Durations.text(WarmUp.MAX_MILLIS + PastSweep.MAX_MILLIS));
     }
     if (context.settings().parameters().clock() == ClockSource.WALL) {
       follower.majority().clockProblem().ifPresent(problems::add);
@@ -161,7 +166,7 @@ public final class GatewayService implements Service {
   public void close() {
     follower.majority().close();
     serviceArea.close();
-    warmUp.end();
+    warmUp.close();
     audit.close();
   }
 

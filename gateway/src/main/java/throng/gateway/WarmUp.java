@@ -1,6 +1,5 @@
 package throng.gateway;
 
-import com.google.common.collect.Streams;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import throng.gateway.partner.Partners;
 import throng.gateway.read.EpochSnapshot;
+import throng.gateway.read.ManifestFollower;
 import throng.gateway.read.SnapshotCache;
 import throng.gateway.read.StorageReaders;
 import throng.gateway.read.StoredRange;
@@ -35,12 +35,6 @@ import throng.net.loop.Loop;
  */
 final class WarmUp {
   static final long MAX_MILLIS = 30_000;
-
-  /** The sweep may take this much longer. */
-  static final long SWEEP_MILLIS = 90_000;
-
-  /** Under a shorter history, no forecast has an earlier day. */
-  private static final long LEAST_PAST_HOURS = 20;
 
   private static final int MAX_QUESTIONS = 5000;
 
@@ -119,21 +113,31 @@ final class WarmUp {
   private void rehearse() {
     untilMillis = loop.elapsedMillis() + (startedEmpty ? UNHURRIED_MILLIS : MAX_MILLIS);
     loop.when(
-        readers.snapshots().find(readers.follower().range().newest()).thenCompose(this::sample),
+        readers
+            .snapshots()
+            .find(readers.follower().range().newest())
+            .thenCompose(epoch -> sample(readers, epoch)),
         this::begin,
         failure -> end());
   }
 
   /** Whether a load balancer should still hold off. */
   boolean delaysReadiness() {
-    return !startedEmpty && !ended.isDone() && loop.elapsedMillis() - SWEEP_MILLIS <= untilMillis;
+    return !startedEmpty
+        && !ended.isDone()
+        && loop.elapsedMillis() - PastSweep.MAX_MILLIS <= untilMillis;
   }
 
   private boolean isOver() {
     return ended.isDone() || loop.elapsedMillis() > untilMillis;
   }
 
-  void end() {
+  void close() {
+    end();
+    sweep.close();
+  }
+
+  private void end() {
     ended.complete(null);
   }
 
@@ -142,7 +146,8 @@ final class WarmUp {
   }
 
   /** A city's every partition, or as many of a country's. */
-  private CompletableFuture<Optional<EpochSnapshot>> sample(Optional<EpochSnapshot> newest) {
+  static CompletableFuture<Optional<EpochSnapshot>> sample(
+      StorageReaders readers, Optional<EpochSnapshot> newest) {
     return newest
         .map(
             epoch ->
@@ -160,15 +165,13 @@ final class WarmUp {
         new WarmUpQuestions(
             newest.map(EpochSnapshot::frame).orElse(readers.follower().frame()),
             newest.map(EpochSnapshot::blocks).orElse(List.of()),
-            countedPlaces().stream().limit(MAX_PLACES).toList());
+            countedPlaces(readers.follower()).stream().limit(MAX_PLACES).toList());
     nextLong(questions, longQuestions(questions).iterator());
   }
 
-  private List<Place> countedPlaces() {
-    long slot = readers.follower().frames().epochs().slot(readers.follower().range().newest());
-    return readers.follower().catalog().places().stream()
-        .filter(place -> place.countedIn(slot))
-        .toList();
+  static List<Place> countedPlaces(ManifestFollower follower) {
+    long slot = follower.frames().epochs().slot(follower.range().newest());
+    return follower.catalog().places().stream().filter(place -> place.countedIn(slot)).toList();
   }
 
   /** A history of a day or less has none. */
@@ -231,39 +234,12 @@ final class WarmUp {
   }
 
   private void sweep() {
-    StoredRange range = readers.follower().range();
-    long hour = readers.follower().frame().epochsPerSpan();
-    if (!delaysReadiness() || range.newest() - range.oldest() < LEAST_PAST_HOURS * hour) {
+    if (delaysReadiness()) {
+      sweep.repeatAfterOutages();
+      loop.when(sweep.run(), done -> end(), failure -> end());
+    } else {
       end();
-      return;
     }
-    loop.when(
-        lastCounted(
-                Math.max(range.oldest(), range.newest() - LONG_HOURS * hour), range.newest() + 1)
-            .thenCompose(this::sample)
-            .thenCompose(
-                found ->
-                    found
-                        .map(epoch -> sweep.run(epoch, countedPlaces(), this::delaysReadiness))
-                        .orElseGet(() -> CompletableFuture.completedFuture(null))),
-        done -> end(),
-        failure -> end());
-  }
-
-  /** The last of the epochs {@code [from, to)} that is no gap, as the newest is after an outage. */
-  private CompletableFuture<Optional<EpochSnapshot>> lastCounted(long from, long to) {
-    if (from >= to) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    long start = Math.max(from, to - readers.follower().frame().epochsPerSpan());
-    return readers
-        .past()
-        .summaries(start, to)
-        .thenCompose(
-            all ->
-                Streams.findLast(all.stream().filter(each -> !each.gap()))
-                    .map(last -> readers.snapshots().find(last.epoch()))
-                    .orElseGet(() -> lastCounted(from, start)));
   }
 
   private long restAfter(long askedAt) {

@@ -3,15 +3,19 @@ package throng.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Preconditions;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import throng.protocol.Slice;
+import throng.protocol.TileProtocol;
 import throng.testkit.SimMachine;
 
 /** A small town on thin links stands for a city on ordinary ones. */
 class FirstForecastTest {
   private static final int DAY = 8640;
+  private static final int HOUR = 360;
   private static final int DAYS = 4;
   private static final int SLOT = 30;
 
@@ -20,7 +24,7 @@ class FirstForecastTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aGatewayThatIsReadyAnswersItsFirstAreaAboutAsSoonAsItsSecond(boolean startsInAGap) {
+  void aGatewayThatIsReadyHasThePastOfItsFirstArea(boolean startsInAGap) {
     publishDays(-12, 0);
     long next = (long) DAYS * DAY + 3;
     if (startsInAGap) {
@@ -32,22 +36,19 @@ class FirstForecastTest {
       cluster.world.runFor(2000);
     }
 
-    assertFirstAreaIsAsQuick();
+    assertFirstAreaIsQuick();
   }
 
   /** As when a whole cluster starts, and storage is up before the proxies. */
   @Test
-  @ExpectedToFail(
-      value = "core-53: after an outage, a gateway is ready before it has read the right hours",
-      withExceptions = AssertionError.class)
-  void soDoesOneThatStartsBeforeTheFirstEpochAfterAnOutageOfHours() {
+  void soHasOneThatStartsBeforeTheFirstEpochAfterAnOutageOfHours() {
     publishDays(-84, -72);
     restartUntilReady();
     station.publish((long) DAYS * DAY + 3, (long) DAYS * DAY + 4);
     cluster.world.runFor(2000);
     cluster.world.runUntil(() -> cluster.gateways.get(0).service().status().ready(), 120_000);
 
-    assertFirstAreaIsAsQuick();
+    assertFirstAreaIsQuick();
   }
 
   private void publishDays(int firstSlot, int lastSlotToday) {
@@ -67,11 +68,19 @@ class FirstForecastTest {
     cluster.world.runUntil(() -> gateway.service().status().ready(), 120_000);
   }
 
-  private void assertFirstAreaIsAsQuick() {
-    long first = millisToForecast(500);
-    long second = millisToForecast(490);
+  /** Fetching its earlier days would take 1.5 s. */
+  private void assertFirstAreaIsQuick() {
+    List<Slice> fetched = new ArrayList<>();
+    cluster.world.tap(
+        delivery ->
+            delivery
+                .request(TileProtocol.WEIGHTS)
+                .ifPresent(call -> fetched.addAll(call.request().slices())));
 
-    assertThat(first).as("the second took %d ms", second).isLessThan(3 * second / 2);
+    assertThat(millisToForecast(500)).isLessThan(600);
+
+    assertThat(fetched)
+        .noneMatch(slice -> slice.span() < (cluster.publisher.newest() - DAY / 2) / HOUR);
   }
 
   private long millisToForecast(int radius) {

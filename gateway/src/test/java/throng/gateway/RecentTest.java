@@ -53,6 +53,29 @@ class RecentTest {
     assertThat(fanOuts).isPositive();
   }
 
+  /** It slides out of the hour before, over a gap, and over epochs that came late. */
+  @Test
+  void soDoesAWindowThatSlides() {
+    String body =
+        "{'area':%s,'from':'-1m','to':'now','step':'10s'}"
+            .formatted(GatewayCluster.polygon(PublishedScan.randomBox(random)));
+    for (long epoch = START + 2; epoch < START + 14; epoch++) {
+      if (epoch == START + 6) {
+        cluster.publisher.publishGap(epoch);
+      } else if (epoch == START + 9) {
+        cluster.gateways.get(0).pause();
+        cluster.publisher.publish(epoch++);
+        cluster.publisher.publish(epoch);
+        cluster.gateways.get(0).resume();
+      } else {
+        cluster.publisher.publish(epoch);
+      }
+      cluster.world.runFor(2000);
+
+      assertThat(cluster.count(0, body).text()).isEqualTo(cluster.count(1, body).text());
+    }
+  }
+
   @Test
   void epochsThatWereMissedAreAskedForAndThenFetched() {
     cluster.gateways.get(0).pause();

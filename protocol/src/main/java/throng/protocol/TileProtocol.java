@@ -3,6 +3,9 @@ package throng.protocol;
 import java.util.List;
 import java.util.Set;
 import throng.index.history.TileWeights;
+import throng.model.Build;
+import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.Role;
 import throng.net.rpc.RpcMethod;
 
@@ -10,8 +13,8 @@ import throng.net.rpc.RpcMethod;
 public final class TileProtocol {
   public static final int MAX_TILES = 256;
 
-  /** Of each slice: one in five minutes. */
-  public static final int MAX_EPOCHS = 12;
+  /** Of each slice, in a call for the most tiles: one in five minutes. */
+  private static final int EPOCHS_OF_MOST_TILES = 12;
 
   /** Some tiles in some slices, which are all of their partition and of one frame. */
   public record Question(List<Integer> tiles, List<Slice> slices) {}
@@ -36,4 +39,16 @@ public final class TileProtocol {
           Set.of(Role.GATEWAY));
 
   private TileProtocol() {}
+
+  /** The most epochs of each slice, in a call for so many tiles. */
+  public static int maxEpochs(int tiles) {
+    return EPOCHS_OF_MOST_TILES * MAX_TILES / Math.max(1, tiles);
+  }
+
+  /** The same, for any server of a cluster. Those of 0.6.0 take no more of few tiles. */
+  public static int maxEpochs(int tiles, Catalog catalog) {
+    return catalog.get(CatalogPart.CLUSTER_VERSION) >= Build.VERSION_7
+        ? maxEpochs(tiles)
+        : EPOCHS_OF_MOST_TILES;
+  }
 }

@@ -14,6 +14,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
+import java.util.function.LongFunction;
 import java.util.function.LongToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Answer;
@@ -276,18 +277,43 @@ public final class ForecastReader {
             Lists.transform(hours, hour -> slots.together(List.of(hour), newest)),
             TIMEOUTS,
             worker)
-        .thenCompose(parts -> worker.compute(new AreaSeries(epochs, parts)::people));
+        .thenCompose(
+            parts ->
+                worker.compute(
+                    () ->
+                        new AreaSeries(epochs, parts, List.of(), slots.estimated)
+                            .today(epochs.slot(newest))));
   }
 
-  /** Reads the earlier days that this hour's forecasts of an area or a place would wait for. */
-  public CompletableFuture<?> readEarlierDays(Area area, @Nullable Place place) {
-    long newest = readers.follower().range().newest();
-    experiences.prepare(
-        Subject.of(area, place, readers.follower().history()),
-        precedents(List.of(), isLarge(area) ? Precedents.FEW_DAYS : Precedents.ALL_DAYS, newest)
-            .get(0),
-        newest);
-    return experiences.idle();
+  /**
+   * Reads the past that an area's or a place's forecasts would wait for: in an epoch's hour, and in
+   * the next if that is near.
+   */
+  public CompletableFuture<?> readPast(Area area, @Nullable Place place, long epoch) {
+    Subject subject = Subject.of(area, place, readers.follower().history());
+    List<Integer> days = isLarge(area) ? Precedents.FEW_DAYS : Precedents.ALL_DAYS;
+    LongFunction<CompletableFuture<?>> read =
+        at ->
+            experiences.prepare(
+                subject,
+                precedents(List.of(), days, at).get(0),
+                readers.follower().range().newest());
+    long next = nextHour(epoch);
+    return CompletableFuture.allOf(
+        read.apply(epoch),
+        epoch < next - (long) LEARNING_AHEAD_SLOTS * epochs.perSlot()
+            ? completedFuture(null)
+            : read.apply(next),
+        todaysMarks(subject, readers.follower().range().newest(), experiences.background));
+  }
+
+  private long nextHour(long epoch) {
+    return epochs.at(Experience.hourOf(epochs, epoch).plus(1, HOURS).toEpochMilli());
+  }
+
+  /** How many earlier epochs of drawn areas it has had estimated in full, which is what is dear. */
+  public long estimated() {
+    return slots.estimated.sum();
   }
 
   /** About how much of the heap the tiles that drawn areas learn from take. */
@@ -300,11 +326,11 @@ public final class ForecastReader {
    * Otherwise a board of many places would wait for all of them at the top of each hour.
    */
   private void learnAhead(Subject subject, QuestionPlan plan, long newest) {
-    long next = epochs.at(Experience.hourOf(epochs, newest).plus(1, HOURS).toEpochMilli());
+    long next = nextHour(newest);
     // Each subject has a moment of its own in the hour's second half, which spreads the work.
     long ahead = 1L + Math.floorMod(subject.id().asInt(), LEARNING_AHEAD_SLOTS * epochs.perSlot());
     if (newest >= next - epochs.perSlot() - ahead) {
-      experiences.prepare(subject, precedents(plan, next).get(0), newest);
+      experiences.prepareIfIdle(subject, precedents(plan, next).get(0), newest);
     }
   }
 

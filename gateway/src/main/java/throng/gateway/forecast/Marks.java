@@ -2,6 +2,7 @@ package throng.gateway.forecast;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import throng.gateway.answer.Lessons;
 import throng.gateway.read.RulesRun;
 import throng.index.area.Area;
@@ -11,12 +12,13 @@ import throng.model.VaguePhones;
 import throng.protocol.EpochSummary;
 
 /**
- * Some five-minute marks, the first epochs of their slots, that were stored under the same rules.
- * It is equal only to itself, and so names them in a cache.
+ * Some five-minute marks, the first epochs of their slots, or else every epoch of an hour. All were
+ * stored under the same rules. It is equal only to itself, and so names them in a cache.
  */
 final class Marks {
   final RulesRun run;
   final long[] epochs;
+  final boolean isEveryEpoch;
 
   /** What each one's counts are scaled up by, for an area like any other. */
   private final double[] scales;
@@ -24,7 +26,8 @@ final class Marks {
   /** Those whose loss differs from one area to another. */
   private final IntList uneven = new IntArrayList();
 
-  Marks(RulesRun run) {
+  Marks(RulesRun run, boolean isEveryEpoch) {
+    this.isEveryEpoch = isEveryEpoch;
     this.run = run;
     epochs = run.present().stream().mapToLong(EpochSummary::epoch).toArray();
     scales = new double[epochs.length];
@@ -50,6 +53,12 @@ final class Marks {
           counts[at] *= scale(area.coverageIn(summary.totals()), summary);
         });
     return counts;
+  }
+
+  /** Whether it has an epoch, and an area may learn from that. */
+  boolean teaches(Area area, long epoch) {
+    int at = Arrays.binarySearch(epochs, epoch);
+    return at >= 0 && Lessons.teaches(area, run.present().get(at));
   }
 
   private static double scale(Coverage coverage, EpochSummary summary) {

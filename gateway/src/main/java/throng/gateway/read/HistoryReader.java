@@ -172,6 +172,10 @@ public final class HistoryReader {
     return then;
   }
 
+  public SlidingCounts sliding() {
+    return recent.sliding;
+  }
+
   /** How many objects this gateway holds in memory. */
   public long heldObjects() {
     return recent.objects();
@@ -229,8 +233,7 @@ public final class HistoryReader {
     /** Takes some epochs of a span. Their counts may be had once the read has ended. */
     Supplier<Counts> add(long span, BitSet epochs) {
       long first = spans.firstEpoch(span) + epochs.nextSetBit(0);
-      long end = spans.firstEpoch(span) + epochs.length();
-      Optional<Supplier<Counts>> here = recent.counter(area, first, end, epochs);
+      Optional<Supplier<Counts>> here = recent.counter(area, first, epochs);
       if (here.isPresent()) {
         return here.get();
       }

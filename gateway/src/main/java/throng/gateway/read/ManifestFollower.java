@@ -93,7 +93,7 @@ public final class ManifestFollower {
   }
 
   /** Tells a listener of each newer manifest. It may skip some. */
-  void onManifest(Consumer<Manifest> listener) {
+  public void onManifest(Consumer<Manifest> listener) {
     listeners.add(listener);
   }
 

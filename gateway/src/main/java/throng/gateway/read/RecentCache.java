@@ -55,6 +55,7 @@ final class RecentCache {
   private final ResidentPartitions residents;
   private final NavigableMap<Long, CachedSpan> spans = new TreeMap<>();
 
+  final SlidingCounts sliding = new SlidingCounts();
   private long questions;
   private long askedAt;
   private boolean backfilling;
@@ -86,14 +87,15 @@ final class RecentCache {
   }
 
   /**
-   * A way to count the epochs {@code [from, to)} of one span on any thread, if they are all here.
+   * A way to count some epochs of one span, from {@code from} on, on any thread, if they are all
+   * here.
    *
    * @param present those of them that are not gaps, counted from the span's first
    */
-  Optional<Supplier<Counts>> counter(Area area, long from, long to, BitSet present) {
+  Optional<Supplier<Counts>> counter(Area area, long from, BitSet present) {
     CachedSpan span = spans.get(spanOf(from));
     Optional<Supplier<Counts>> here =
-        span == null ? Optional.empty() : span.counter(area, from, to, present);
+        span == null ? Optional.empty() : span.counter(area, present, sliding);
     if (from >= oldestWanted()) {
       residents.asked(area.partitions());
       if (here.isEmpty()) {

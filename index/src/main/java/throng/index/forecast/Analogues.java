@@ -11,7 +11,7 @@ final class Analogues {
   static final int SIGNALS = 7;
 
   // It takes the nearest so many, and fewer while there are only a few days.
-  private static final int MOST = 20;
+  private static final int MOST = SmallMedian.MOST;
   private static final int PER_DAY = 3;
 
   /** Being so many slots earlier or later in the day is as unlike as a difference of 1 in roots. */
@@ -134,6 +134,7 @@ final class Analogues {
 
   private final double[] levels;
   private final double[] scratch;
+  private final SmallMedian medians = new SmallMedian();
   private final double mismatch;
 
   Analogues(Others others, Moment moment) {
@@ -157,11 +158,11 @@ final class Analogues {
     for (int i = 0; i < found; i++) {
       levels[i] = at(i, 0);
     }
-    scratch = levels.clone();
+    scratch = new double[found];
     mismatch =
-        Math.abs(moment.level() - Rows.median(scratch, found))
-            + orZero(Math.abs(moment.in15() + Rows.median(scratch, changes(-3))))
-            + orZero(Math.abs(moment.in60() + Rows.median(scratch, changes(-12))));
+        Math.abs(moment.level() - medians.of(levels, found))
+            + orZero(Math.abs(moment.in15() + medians.of(scratch, changes(-3))))
+            + orZero(Math.abs(moment.in60() + medians.of(scratch, changes(-12))));
   }
 
   /** How unlike the moment they are, in roots; NaN if there are none. */
@@ -176,14 +177,14 @@ final class Analogues {
 
   /** If the moment has more people than they had, how far they soon rose beyond it, in roots. */
   double riseLeftIfAhead() {
-    double lead = moment.level() - Rows.median(levels.clone(), found);
-    return lead > 0 ? Math.max(0, orZero(Rows.median(scratch, changes(Vectors.FAR))) - lead) : 0;
+    double lead = moment.level() - medians.of(levels, found);
+    return lead > 0 ? Math.max(0, orZero(medians.of(scratch, changes(Vectors.FAR))) - lead) : 0;
   }
 
   /** For so many slots ahead. */
   Outlook outlook(int slots) {
     int known = changes(slots);
-    double median = Rows.median(scratch, known);
+    double median = medians.of(scratch, known);
     double disagreement = 0;
     double greatest = Double.NEGATIVE_INFINITY;
     double second = Double.NEGATIVE_INFINITY;

@@ -2,6 +2,8 @@ package throng.index.forecast;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 
 /**
  * The straight line from an area's rough counts to its estimates, as in two-phase sampling. The
@@ -48,6 +50,22 @@ public record Calibration(double intercept, double slope, double error) {
       }
     }
     return IntArrays.reverse(positions.toIntArray());
+  }
+
+  /**
+   * The same where the first so many positions are dear to estimate. It takes those only at levels
+   * that none of the others comes near, such as a train's.
+   */
+  public static int[] sample(double[] rough, int dear) {
+    DoubleSummaryStatistics others =
+        Arrays.stream(rough, dear, rough.length).filter(Double::isFinite).summaryStatistics();
+    double least = Rows.square(root(others.getMin()) - Ripple.CHANCE) - NOISE_PHONES;
+    double most = Rows.square(root(others.getMax()) + Ripple.CHANCE) - NOISE_PHONES;
+    double[] wanted = rough.clone();
+    for (int at = 0; at < dear; at++) {
+      wanted[at] = rough[at] > least && rough[at] < most ? Double.NaN : rough[at];
+    }
+    return sample(wanted);
   }
 
   /** Takes the estimate at each of a sample's positions. */

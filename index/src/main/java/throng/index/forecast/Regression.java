@@ -85,9 +85,14 @@ record Regression(double[] weights, double below, double above) {
       double[] signals = example.outlook.signals();
       for (int i = 0; i < signals.length; i++) {
         targets[i] += weight * signals[i] * example.change;
-        for (int j = 0; j < signals.length; j++) {
+        for (int j = 0; j <= i; j++) {
           products[i][j] += weight * signals[i] * signals[j];
         }
+      }
+    }
+    for (int i = 0; i < targets.length; i++) {
+      for (int j = 0; j < i; j++) {
+        products[j][i] = products[i][j];
       }
     }
     // The ridge keeps the matrix from being singular.

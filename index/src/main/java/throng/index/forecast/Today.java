@@ -18,8 +18,8 @@ public final class Today {
   /** It reads the first epoch of so many slots before the newest's, which is five hours. */
   public static final int SLOTS = 60;
 
-  /** Roughness is judged by the last two hours. */
-  private static final int ROUGH_SLOTS = 24;
+  /** Roughness is judged by the last two hours. Of the marks before, only the lowest matters. */
+  public static final int ROUGH_SLOTS = 24;
 
   /** Growth has stopped if so long brought none, where more than chance was due. */
   private static final long STOP_MILLIS = 30_000;

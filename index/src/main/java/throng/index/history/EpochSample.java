@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import throng.index.area.Area;
 import throng.index.area.TileCover;
 import throng.index.counts.Counts;
@@ -13,13 +14,13 @@ import throng.index.geometry.Share;
 import throng.model.Grid;
 
 /**
- * An area in some epochs that lie far apart, and are all in its frame. The tiles' weights are the
- * same for every area, so a gateway can keep them in memory.
+ * An area in some epochs that are all in its frame. The tiles' weights are the same for every area,
+ * so a gateway can keep them in memory.
  *
  * @param tiles all that the area overlaps
  */
-public record EpochSample(Area area, int size, Map<Integer, TileWeights> tiles) {
-  /** Some of a sample's epochs. */
+public record EpochSample(Area area, int size, Map<Integer, ? extends SampledTile> tiles) {
+  /** Some of a sample's epochs, in order. */
   @SuppressWarnings("ArrayRecordComponent") // Nobody compares these.
   public record Subset(EpochSample of, int[] positions) {}
 
@@ -29,10 +30,10 @@ public record EpochSample(Area area, int size, Map<Integer, TileWeights> tiles) 
    */
   public double[] roughly() {
     long[] sums = new long[size];
-    area.cover().forEachWhole(tile -> tile(tile).addTo(sums, root(area), Share.WHOLE));
+    Consumer<TileCover.TermVisitor> whole = terms -> terms.add(root(area), Share.WHOLE, 1, 1);
+    area.cover().forEachWhole(tile -> tile(tile).addTo(sums, whole));
     for (TileCover cut : area.cover().cutTiles()) {
-      TileWeights weights = tile(cut.tile());
-      cut.forEachTerm((node, count, min, max) -> weights.addTo(sums, node, count));
+      tile(cut.tile()).addTo(sums, cut::forEachTerm);
     }
     double[] phones = new double[size];
     double unit = (double) area.frame().k() / Share.WHOLE;
@@ -73,7 +74,7 @@ public record EpochSample(Area area, int size, Map<Integer, TileWeights> tiles) 
     return counts;
   }
 
-  private TileWeights tile(int tile) {
+  private SampledTile tile(int tile) {
     return requireNonNull(tiles.get(tile));
   }
 
@@ -85,7 +86,7 @@ public record EpochSample(Area area, int size, Map<Integer, TileWeights> tiles) 
   /** One tile's weights in several subsets, end to end. */
   private static final class Joined implements SubtreeWeights, TileCover.TermVisitor {
     private final List<Subset> subsets;
-    private final TileWeights[] weights;
+    private final SampledTile[] weights;
     private final Counts counts;
     private final int[] read;
     private final long k;
@@ -94,13 +95,13 @@ public record EpochSample(Area area, int size, Map<Integer, TileWeights> tiles) 
       this.subsets = subsets;
       this.counts = counts;
       this.read = read;
-      weights = subsets.stream().map(each -> each.of.tile(tile)).toArray(TileWeights[]::new);
+      weights = subsets.stream().map(each -> each.of.tile(tile)).toArray(SampledTile[]::new);
       k = subsets.get(0).of.area.frame().k();
     }
 
     @Override
     public boolean has(int node) {
-      for (TileWeights each : weights) {
+      for (SampledTile each : weights) {
         if (each.has(node)) {
           return true;
         }

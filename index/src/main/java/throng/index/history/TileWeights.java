@@ -1,37 +1,34 @@
 package throng.index.history;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import throng.index.area.TileCover;
 import throng.index.counts.OpenGroundRest;
 import throng.index.geometry.ReferenceFrame;
+import throng.index.series.PackedTable;
 import throng.index.series.SeriesTable;
 import throng.index.series.TileRollup;
 import throng.model.Input;
 import throng.model.Motions;
 import throng.model.Output;
 
-/**
- * One tile's {@linkplain TileRollup subtree weights} in a sample of epochs, each of which is known
- * by its position in the sample. Once it is filled, threads may share it.
- *
- * <p>A region that released anything also passed about a leftover up. So each weight but 0 is kept
- * with that added, and an area's people are then roughly a weighted sum of these numbers.
- */
-public final class TileWeights {
+/** A tile in epochs that may lie far apart, as storage sends it. Share it once it is filled. */
+public final class TileWeights extends SampledTile {
   private static final int BYTES_PER_ARRAY = 32;
 
   private final int size;
-
-  /** In groups of k. */
-  private final int leftOver;
 
   /** By node, digit in base 256, and position. Most nodes need one digit, or none. */
   private final byte[] @Nullable [][] digits;
 
   /** All zero, for so many epochs. */
   public TileWeights(ReferenceFrame frame, int size) {
+    super((int) Math.round(OpenGroundRest.leftOver(frame.rules()) / frame.k()));
     this.size = size;
-    leftOver = (int) Math.round(OpenGroundRest.leftOver(frame.rules()) / frame.k());
     digits = new byte[frame.grid().regionsPerTile()][][];
   }
 
@@ -92,6 +89,18 @@ public final class TileWeights {
     return known[digit];
   }
 
+  /** The same in less memory, if its epochs follow each other. */
+  public SampledTile asSeries() {
+    int[] nodes = IntStream.range(0, digits.length).filter(this::has).toArray();
+    return new TileSeries(
+        leftOver,
+        PackedTable.of(
+            nodes,
+            size,
+            (entry, position) -> kept(requireNonNull(digits[nodes[entry]]), position)));
+  }
+
+  @Override
   public int heapBytes() {
     int bytes = Integer.BYTES * digits.length;
     for (byte[][] node : digits) {
@@ -100,12 +109,12 @@ public final class TileWeights {
     return bytes;
   }
 
-  /** False only if the node's weight is 0 in every epoch. */
+  @Override
   boolean has(int node) {
     return digits[node] != null;
   }
 
-  /** Puts a node's weights at some positions into an array, from an index on. */
+  @Override
   void get(int node, int[] positions, int[] into, int from) {
     byte[][] known = digits[node];
     if (known == null) {
@@ -113,17 +122,25 @@ public final class TileWeights {
       return;
     }
     for (int i = 0; i < positions.length; i++) {
-      int kept = 0;
-      for (int digit = 0; digit < known.length; digit++) {
-        kept |= Byte.toUnsignedInt(known[digit][positions[i]]) << (Byte.SIZE * digit);
-      }
-      into[from + i] = Math.max(0, kept - leftOver);
+      into[from + i] = Math.max(0, kept(known, positions[i]) - leftOver);
     }
   }
 
-  /** Adds a node's weight and leftover, times a factor, to each position's sum. */
-  void addTo(long[] sums, int node, long factor) {
-    byte[][] known = digits[node];
+  private static int kept(byte[][] known, int position) {
+    int kept = 0;
+    for (int digit = 0; digit < known.length; digit++) {
+      kept |= Byte.toUnsignedInt(known[digit][position]) << (Byte.SIZE * digit);
+    }
+    return kept;
+  }
+
+  @Override
+  void addTo(long[] sums, Consumer<TileCover.TermVisitor> terms) {
+    terms.accept((node, factor, min, max) -> addTo(sums, node, factor));
+  }
+
+  private void addTo(long[] sums, int node, long factor) {
+    byte[][] known = factor == 0 ? null : digits[node];
     for (int digit = 0; known != null && digit < known.length; digit++) {
       byte[] column = known[digit];
       long worth = factor << (Byte.SIZE * digit);

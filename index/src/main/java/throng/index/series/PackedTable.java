@@ -2,6 +2,7 @@ package throng.index.series;
 
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.function.IntBinaryOperator;
 import throng.model.FormatException;
 import throng.model.Input;
 import throng.model.Output;
@@ -21,24 +22,36 @@ public final class PackedTable extends SeriesTable {
 
   /** Packs a table, so that the new slot {@code i} is the old slot {@code order[i]}. */
   public static PackedTable of(SeriesTable table, int[] order) {
-    int[] starts = new int[table.size() + 1];
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     int[] values = new int[order.length];
-    for (int entry = 0; entry < table.size(); entry++) {
-      expand(table.reader(entry), values);
-      Series sorted = new Series();
+    return of(
+        Arrays.copyOf(table.keys, table.size()),
+        order.length,
+        (entry, slot) -> {
+          if (slot == 0) {
+            expand(table.reader(entry), values);
+          }
+          return values[order[slot]];
+        });
+  }
+
+  /** Packs some rising keys' values, for which it asks entry by entry and slot by slot. */
+  public static PackedTable of(int[] keys, int slots, IntBinaryOperator values) {
+    int[] starts = new int[keys.length + 1];
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    for (int entry = 0; entry < keys.length; entry++) {
+      Series series = new Series();
       int last = 0;
-      for (int slot = 0; slot < order.length; slot++) {
-        int value = values[order[slot]];
+      for (int slot = 0; slot < slots; slot++) {
+        int value = values.applyAsInt(entry, slot);
         if (value != last) {
-          sorted.append(slot, value - last);
+          series.append(slot, value - last);
           last = value;
         }
       }
-      bytes.writeBytes(sorted.toByteArray());
+      bytes.writeBytes(series.toByteArray());
       starts[entry + 1] = bytes.size();
     }
-    return new PackedTable(Arrays.copyOf(table.keys, table.size()), starts, bytes.toByteArray());
+    return new PackedTable(keys, starts, bytes.toByteArray());
   }
 
   private static void expand(Series.Reader series, int[] values) {

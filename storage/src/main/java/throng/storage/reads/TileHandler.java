@@ -33,8 +33,8 @@ public final class TileHandler {
 
   public CompletableFuture<List<SliceResult<byte[]>>> weights(
       ManifestId anchor, TileProtocol.Question question) {
-    if (question.slices().stream()
-        .anyMatch(slice -> slice.epochs().cardinality() > TileProtocol.MAX_EPOCHS)) {
+    int most = TileProtocol.maxEpochs(question.tiles().size());
+    if (question.slices().stream().anyMatch(slice -> slice.epochs().cardinality() > most)) {
       throw StorageErrors.invalid("a slice has too many epochs");
     }
     List<ReadHandler.Part> parts = reads.parts(anchor, question.slices());
