@@ -17,6 +17,9 @@ import throng.gateway.question.Question;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Terms;
 import throng.gateway.read.ManifestFollower;
+import throng.gateway.read.StorageReaders;
+import throng.index.zones.TimeZones;
+import throng.model.CatalogPart;
 import throng.model.Epochs;
 import throng.net.http.Request;
 import throng.net.http.Response;
@@ -27,10 +30,11 @@ final class CountRoute implements RequestPipeline.Handler {
 
   private final ManifestFollower follower;
   private final CountExecutor countExecutor;
-  private final AnswerCache answerCache = new AnswerCache();
+  private final AnswerCache answerCache;
 
-  CountRoute(ManifestFollower follower, CountExecutor countExecutor) {
-    this.follower = follower;
+  CountRoute(StorageReaders readers, CountExecutor countExecutor) {
+    follower = readers.follower();
+    answerCache = new AnswerCache(readers.past().sliding());
 
     this.countExecutor = countExecutor;
   }
@@ -45,7 +49,11 @@ final class CountRoute implements RequestPipeline.Handler {
     boolean csv = AnswerFormat.of(request, FORMATS) == AnswerFormat.CSV;
     AnswerCache.Asking asking =
         new AnswerCache.Asking(
-            follower.history(), caller.key().hash(), csv, ByteBuffer.wrap(request.body()));
+            follower.history(),
+            follower.catalog().get(CatalogPart.ZONE_CHANGES).size(),
+            caller.key().hash(),
+            csv,
+            ByteBuffer.wrap(request.body()));
     AnswerCache.Last last = answerCache.find(asking);
     if (last == null) {
       return caller.read(
@@ -63,7 +71,9 @@ final class CountRoute implements RequestPipeline.Handler {
             plan ->
                 plan.hasTheAnswerOf(last.plan()) && usualFrom(caller, plan) == last.usualFrom()
                     ? caller.spend(Cost.REPEAT, worker -> completedFuture(last.response()))
-                    : count(caller, asking, last.question(), plan));
+                    : caller
+                        .turn()
+                        .thenCompose(now -> count(caller, asking, last.question(), plan)));
   }
 
   private CompletableFuture<Response> count(
@@ -86,7 +96,7 @@ final class CountRoute implements RequestPipeline.Handler {
   }
 
   private Question read(byte[] body, boolean csv) {
-    Question question = Question.read(follower.frame(), body);
+    Question question = Question.read(follower.frame(), TimeZones.of(follower.catalog()), body);
     if (csv && question.terms().stepMillis() == 0) {
       throw Problem.invalid("step", "is needed for CSV, which holds only the series");
     }
