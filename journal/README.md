@@ -69,6 +69,9 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Race the work, and don't judge the node](racing.md)
 - [Checking the race from outside](checking-the-race.md)
 - [Losing a site](sites.md)
+- [No failure feeds itself: the collapse, and every bound](no-failure-feeds-itself.md)
+- [One publisher at a time, and shared writes](slow-disks.md)
+- [Waiting for verdicts over JSON, and a gateway that is full of watches](waiting-over-http.md)
 
 ## Storage and indexes
 
