@@ -451,6 +451,7 @@ final class SenderJudge {
         && replaced()
         && handover != null
         && handover.pauseMillis() == 0
+        && source.count().reporting() > 0
         && !forgotten()
         && !emptied
         && !blind()
@@ -490,6 +491,11 @@ final class SenderJudge {
   /** Whether phones that it serves may never have reached the tables. */
   boolean filling() {
     return fillingSince > 0 && !forgotten() && (!silent() || wentOn);
+  }
+
+  /** Whether it began with new phones, and has just had them for a whole carry. */
+  boolean justFilled() {
+    return last.fillingSince() > 0 && fillingSince == 0;
   }
 
   /** Whether the tables have lost phones of its. */
