@@ -130,6 +130,8 @@ final class ReportAccumulator {
       boolean hasFix = latitude != Rows.NO_POSITION || longitude != Rows.NO_FIX;
       part.sent(arrival(believed), believed, hasFix);
     } else if (isExcluded(latitude, longitude)) {
+      // The service area's total has such phones, though no source's count does.
+      marks.add(phone, PartAccounts.NEVER, latitude, longitude, word, part.part);
       part.leftOut(arrival(believed), believed);
     } else {
       boolean marked = marks.add(phone, PartAccounts.NEVER, latitude, longitude, word, part.part);

@@ -26,8 +26,10 @@ final class LossSum {
    * @param inside the area's share of its ground
    * @param noise the deviation of its phones that the holdback causes
    * @param spread the deviation of the loss within it, as far as the proxies saw
+   * @param tile it is one tile, and not the thin rest of a larger patch
    */
-  private record Piece(double phones, double inside, double loss, double noise, double spread) {
+  private record Piece(
+      double phones, double inside, double loss, double noise, double spread, boolean tile) {
     /** A few phones are always missing, all over. So are the differences of noisy numbers. */
     boolean isUneven() {
       return spread > 0 || (loss > Completeness.MOST_MISSING && loss * phones > CLEAR * noise);
@@ -49,7 +51,7 @@ final class LossSum {
   }
 
   /** Adds ground whose numbers were made from so many held-back ones. */
-  void add(Patch patch, double inside, int terms) {
+  void add(Patch patch, double inside, int terms, boolean tile) {
     double all = (double) patch.present() + (double) patch.missing();
     worst = worst.worse(patch.state());
     phones += inside * all;
@@ -57,7 +59,7 @@ final class LossSum {
     lapsed += inside * (double) patch.lapsed();
     if (all > 0) {
       double spread = (double) patch.spread() / Patch.FULL_SPREAD;
-      pieces.add(new Piece(all, inside, patch.loss(), noise * Math.sqrt(terms), spread));
+      pieces.add(new Piece(all, inside, patch.loss(), noise * Math.sqrt(terms), spread, tile));
     }
   }
 
@@ -104,34 +106,47 @@ final class LossSum {
   }
 
   /**
-   * The area's coverage, wherever the missing phones are in the patches that it cuts. The counted
-   * phones of those may all be outside it, so only whole patches can make up for a loss.
+   * The area's coverage, wherever the phones are in the patches that it cuts, missing or not. The
+   * counted phones of those may all be outside it, so only whole patches can make up for a loss.
    */
   Coverage bounded(Completeness epoch) {
     double inWhole = 0;
     double surely = 0;
     double perhaps = 0;
     double evenly = 0;
+    double counted = 0;
+    double perhapsCounted = 0;
+    double perhapsWithThem = 0;
     for (Piece each : pieces) {
       double lost = each.phones * each.loss;
       if (each.inside == 1) {
         inWhole += each.phones;
         surely += lost;
+        counted += each.phones - lost;
       } else if (each.isUneven()) {
         perhaps += lost;
+        perhapsCounted += each.phones - lost;
+      } else if (each.tile) {
+        perhapsWithThem += lost;
+        perhapsCounted += each.phones - lost;
       } else {
         evenly += each.inside * lost;
+        counted += each.inside * (each.phones - lost);
       }
     }
-    double counted = phones - missing;
-    double least = share(surely + evenly, counted);
-    double most = share(surely + evenly + perhaps, counted);
     boolean tooMany = surely + perhaps > Completeness.MOST_MISSING * (inWhole + perhaps);
     State state = tooMany ? worst().worse(State.SHORT) : worst();
-    // An area that has no counted phones has lost all that it had, however many that is.
-    double loss = counted < 1 ? loss() : (least + most) / 2;
+    // Where next to all are lost, it does not matter which of them the area has.
+    if (counted + perhapsCounted <= Completeness.MOST_MISSING * (surely + evenly + perhaps)) {
+      return epoch.of(state, loss());
+    }
+    double withAll = share(surely + evenly + perhapsWithThem, counted + perhapsCounted);
+    double least = Math.min(withAll, share(surely + evenly, counted));
+    double most = Math.max(withAll, share(surely + evenly + perhaps, counted));
+    // An even share is the best guess, as far as no placing would put it too far off.
+    double loss = Math.max(most - MOST_ERROR, Math.min(least + MOST_ERROR, loss()));
     Coverage coverage = epoch.of(state, loss);
-    return coverage.isIncomplete() && counted >= 1 && most - least > 2 * MOST_ERROR
+    return coverage.isIncomplete() && most - least > 2 * MOST_ERROR
         ? Coverage.incomplete(Double.NaN)
         : coverage;
   }

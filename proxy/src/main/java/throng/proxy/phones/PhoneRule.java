@@ -44,6 +44,9 @@ final class PhoneRule {
 
   private static final long FOLLOWED = Standing.IN_CELL | Standing.UNPLACED | Standing.MISSING;
 
+  private static final long SHED_AND_MISSING =
+      Standing.REMEMBERED | Standing.MISSING | Standing.ONCE_SHED;
+
   private final Grid grid;
   private final PositionRule positions;
   private final Motions motions;
@@ -130,7 +133,8 @@ final class PhoneRule {
     }
 
     boolean remembered = has(standing, Standing.REMEMBERED);
-    entries[at + POSITION] = remembered ? phone.position : NOWHERE;
+    entries[at + POSITION] =
+        remembered || (phone.news & PhoneNews.SUMMED) != 0 ? phone.position : NOWHERE;
     entries[at + MOTION] = pack(phone.sender, phone.velocity);
     entries[at + TIMES] = remembered ? phone.times() : EntryTimes.NONE;
     entries[at + STANDING] = Standing.settledAt(tick, standing);
@@ -148,7 +152,7 @@ final class PhoneRule {
     signs = PhoneBatch.SHED;
     if (phone.missing && !crowded && phone.heardTime >= window.oldest() - MISSING_MILLIS) {
       quietMillis = isWatched() ? 0 : phone.heardTime - window.oldest() + MISSING_MILLIS;
-      return Standing.REMEMBERED | Standing.MISSING | Standing.ONCE_SHED;
+      return SHED_AND_MISSING;
     }
     if (!keepsShed || !phone.stood || phone.heardTime < window.oldest()) {
       return 0;
@@ -225,13 +229,17 @@ final class PhoneRule {
   }
 
   private boolean isWatched() {
-    return phone.heardTime >= window.oldest() - WATCHED_MILLIS;
+    return dueTime() >= -WATCHED_MILLIS;
   }
 
   /** Whether its sender vouches for the time at which it ran out. */
   private boolean isVouchedFor() {
-    return doubts.throughMillis(phone.sender)
-        >= window.middleMillis() + phone.heardTime - window.oldest();
+    return doubts.throughMillis(phone.sender) >= window.middleMillis() + dueTime();
+  }
+
+  /** When it ran out. Under a carry of less than an epoch, no report is due before the next. */
+  private int dueTime() {
+    return phone.heardTime + Math.max(-window.oldest(), window.length());
   }
 
   /** Whether its sender was hardly behind when it was judged, an epoch ago. */
@@ -272,7 +280,8 @@ final class PhoneRule {
     phone.news |= phone.stood && !phone.isMarked() ? PhoneNews.RAN_OUT : 0;
     if (quietMillis < 0) {
       phone.news |= PhoneNews.SUMMED;
-      return where;
+      phone.position = positions.middleOfTile(lastSeenAt());
+      return 0;
     }
     quietMillis = phone.stood || isWatched() ? 0 : quietMillis;
     phone.fixTime = MISSING;
@@ -280,6 +289,10 @@ final class PhoneRule {
     signs = vouched || merelyLags() ? PhoneBatch.AWAITED : PhoneBatch.MISSING;
     if (phone.isMarked()) {
       return Standing.REMEMBERED | Standing.MARKED | where;
+    }
+    if (!window.neverShed(rank)) {
+      // The sealer tells from the others how many of the once shed are out, whatever the cause.
+      return SHED_AND_MISSING;
     }
     boolean lapsed = expectedMillis() > 0 && vouched;
     return Standing.REMEMBERED | Standing.MISSING | (lapsed ? Standing.LAPSED : 0) | where;
@@ -316,12 +329,15 @@ final class PhoneRule {
   }
 
   private long tileKey() {
-    long cell = positions.cellOf(phone.position);
-    return Standing.ofTile(
-        cell < 0
-            ? positions.nearestTile(phone.position)
-            : grid.tileOfCell(
-                positions.cellOf(positions.at(rank, phone.position, phone.velocity, 0))));
+    long at = lastSeenAt();
+    long cell = positions.cellOf(at);
+    return Standing.ofTile(cell < 0 ? positions.nearestTile(at) : grid.tileOfCell(cell));
+  }
+
+  private long lastSeenAt() {
+    return positions.cellOf(phone.position) < 0
+        ? phone.position
+        : positions.at(rank, phone.position, phone.velocity, 0);
   }
 
   private long remember(long position, int as) {

@@ -2,6 +2,7 @@ package throng.proxy.phones;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +33,7 @@ final class ScanSums {
 
   // The rest is the news of one epoch.
   final Map<Long, ScanCounts.Run> runs = new HashMap<>();
-  final TileSum newNameless = new TileSum();
+  final Long2IntOpenHashMap newNameless = new Long2IntOpenHashMap(0);
 
   /** By side, what the phones that report take from the unplaced ones, to leave the carried. */
   final List<TileSum> notCarried = List.of(new TileSum(), new TileSum());

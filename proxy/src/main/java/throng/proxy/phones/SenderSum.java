@@ -1,5 +1,6 @@
 package throng.proxy.phones;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import throng.proxy.wire.CarrySteps;
@@ -32,7 +33,7 @@ final class SenderSum {
   final long[] absentEpochs = new long[CarrySteps.COUNT];
 
   /** Where the phones were that leave their entries for the {@link TableSums}. */
-  final TileSum summed = new TileSum();
+  final Long2IntOpenHashMap summed = new Long2IntOpenHashMap(0);
 
   SenderSum(int sender) {
     this.sender = sender;

@@ -26,7 +26,7 @@ final class Standing {
   static final long UNPLACED = IN_CELL << 1;
   static final long EXCLUDED = UNPLACED << 1;
 
-  /** Some epoch of the last carry shed it. If it is missing, this one does. */
+  /** Some epoch of the last carry shed it. If it is missing, it is in no count. */
   static final long ONCE_SHED = EXCLUDED << 1;
 
   static final long WITHOUT_VELOCITY = ONCE_SHED << 1;

@@ -6,13 +6,13 @@ import static throng.proxy.phones.Halves.pack;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import throng.proxy.wire.TileCounts;
 
 /**
  * What one shard's table has of phones with no entry: those that have been missing for an hour, and
@@ -128,18 +128,15 @@ final class TableSums {
   private static void add(
       Map<Integer, Long2IntMap> byKey,
       int key,
-      TileSum more,
+      Long2IntMap more,
       PositionRule positions,
       Counter counter) {
-    more.settle();
-    TileCounts some = more.counts();
-    if (some.tiles().length > 0) {
+    more.values().removeIf(count -> count == 0);
+    if (!more.isEmpty()) {
       Long2IntOpenHashMap sums =
-          new Long2IntOpenHashMap(byKey.getOrDefault(key, new Long2IntOpenHashMap()));
-      for (int i = 0; i < some.tiles().length; i++) {
-        sums.addTo(positions.middleOf(some.tiles()[i]), some.counts()[i]);
-        counter.add(key, some.tiles()[i], some.counts()[i]);
-      }
+          new Long2IntOpenHashMap(byKey.getOrDefault(key, Long2IntMaps.EMPTY_MAP));
+      more.forEach(sums::addTo);
+      count(key, more, 1, positions, counter);
       byKey.put(key, sums);
     }
   }

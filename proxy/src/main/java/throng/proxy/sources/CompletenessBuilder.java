@@ -93,7 +93,9 @@ final class CompletenessBuilder {
     // The service area's own count has the phones with no position.
     out.remove(Patches.WHOLE);
     Map<PatchId, Double> absent = patches.spread(shortfall.absent, present);
-    absent.forEach((key, phones) -> out.merge(key, phones, Double::sum));
+    // They are weighed against the phones that the tables have, which may be only a share.
+    double share = (double) reached / Completeness.WHOLE;
+    absent.forEach((key, phones) -> out.merge(key, share * phones, Double::sum));
     if (shortfall.hidden > 0) {
       out.merge(Patches.WHOLE, (double) shortfall.hidden, Double::sum);
     }

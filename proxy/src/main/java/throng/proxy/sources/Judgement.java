@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
 import throng.client.wire.FeedProtocol.Progress;
@@ -49,7 +50,14 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
         facts.gap()
             ? Completeness.everywhere(State.UNKNOWN)
             : new Shortfall(facts, patches, grounds, judges).state();
-    boolean somewhere = completeness.listed() > 0;
+    boolean somewhere =
+        Stream.of(completeness.districts(), completeness.squares(), completeness.tiles())
+            .flatMap(List::stream)
+            .anyMatch(
+                each ->
+                    each.loss() > Completeness.MOST_MISSING
+                        || each.spread() > 0
+                        || each.state() != completeness.whole().state());
     Catalog catalog = facts.catalog();
     List<SourceState> states = new ArrayList<>();
     List<String> entering = new ArrayList<>();

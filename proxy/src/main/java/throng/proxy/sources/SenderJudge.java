@@ -26,6 +26,9 @@ final class SenderJudge {
   /** Three epochs of only its own phones take a partition's loyalty past this. */
   private static final int LOYAL = 60;
 
+  /** With its tables lost, nothing but their number tells whether its phones are back. */
+  private static final double MOST_LACKING_BLIND = 0.05;
+
   final Sender last;
   final SenderCount count;
   final Accounts accounts;
@@ -300,6 +303,7 @@ final class SenderJudge {
         Math.max(0, open.replacedMillis() - rhythm.newestMillis() - 2 * facts.epochMillis());
     boolean longCarry = facts.carryMillis() > EpochFacts.WATCH_MILLIS;
     double slack = MOST_MISSING + Fall.drift(longCarry ? took + hold : open.pauseMillis());
+    slack += blind() ? MOST_LACKING_BLIND - MOST_MISSING + Fall.drift(hold) : 0;
     boolean whole = open.whole();
     // A slow handover would excuse any loss. Those heard lately show one as soon as it has begun.
     if (longCarry && !whole) {
@@ -366,8 +370,11 @@ final class SenderJudge {
   boolean isGuessed() {
     boolean leaks = away && handover == null && count.departed() < peak.phones() / 20;
     double unsure = leaks ? passedOn / 2 : away ? 0 : switchedOff - excused;
+    // Long after a hole, a phone that runs out may as well have switched off as lost its report.
+    boolean longAgo = wentOn && throughMillis == Doubts.NEVER && facts.carryMillis() >= EpochFacts.WATCH_MILLIS;
     return fillingSince > 0
-        || rhythm.usualPause() > facts.carryMillis()
+        || longAgo
+        || rhythm.usualPause() > Math.max(facts.carryMillis(), facts.epochMillis())
         || unsure > MOST_MISSING * (double) peak.phones();
   }
 
@@ -422,7 +429,7 @@ final class SenderJudge {
 
   /** Its missing phones less those that would have switched off, which may be another sender's. */
   double unexcused() {
-    return behind() && !mayBeOff() ? (double) count.missing() - excused * facts.admittedShare() : 0;
+    return behind() && !mayBeOff() ? (unvouched() - excused) * facts.admittedShare() : 0;
   }
 
   /** Once it is forgotten, its phones are spoken for by the senders that they may come through. */
@@ -436,13 +443,13 @@ final class SenderJudge {
    */
   double allMissing() {
     double left =
-        ((double) peak.phones() - passedOn) * facts.admittedShare()
-            - (double) (count.phones() + count.marked());
-    return away
-            && count.phones() < count.missing()
-            && (double) count.missing() < (1 - 2 * MOST_MISSING) * left
-        ? left
-        : (double) count.missing();
+        (double) peak.phones()
+            - passedOn
+            - standing()
+            - (double) count.marked() / facts.admittedShare();
+    boolean dropped =
+        away && standing() < unvouched() && unvouched() < (1 - 2 * MOST_MISSING) * left;
+    return (dropped ? left : unvouched()) * facts.admittedShare();
   }
 
   /** Whether it closed for a successor with no pause, so that its phones may have switched off. */
@@ -535,7 +542,11 @@ final class SenderJudge {
   }
 
   private double missing() {
-    return (double) (count.missing() + count.marked()) / facts.admittedShare();
+    return unvouched() + (double) count.marked() / facts.admittedShare();
+  }
+
+  private double unvouched() {
+    return source.unshed(count.missing());
   }
 
   Sender next(boolean watched) {

@@ -207,10 +207,15 @@ final class Shortfall {
         serve(theirs.isEmpty() ? area(source) : theirs, State.FALLEN);
         source.blame(SourceRule.FALLEN, Double.NaN);
       }
-      if (source.lacks()) {
-        serve(
-            ground.isEmpty() ? watch(source) : ground,
-            source.isGuessed() ? State.UNKNOWN : State.SHORT);
+      if (source.lacks() && !ground.isEmpty()) {
+        serve(ground, source.isGuessed() ? State.UNKNOWN : State.SHORT);
+      } else if (source.lacks()) {
+        // They are too few to show anywhere, so no number would have them.
+        boolean unlocated =
+            source.senders.stream()
+                .allMatch(each -> each.last.group() == Group.RUNNING && each.unexcused() == 0);
+        Set<PatchId> own = watch(source);
+        serve(unlocated && source.sizeable() ? area(source) : own, State.UNKNOWN);
       }
     }
   }

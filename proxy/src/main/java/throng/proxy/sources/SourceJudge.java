@@ -327,8 +327,7 @@ final class SourceJudge {
     if (usual == null) {
       return !facts.replay();
     }
-    double had =
-        subject.unshed(count.neverShed()) + (double) count.missing() / facts.admittedShare();
+    double had = subject.unshed(count.neverShed() + count.missing());
     double marked = (double) count.marked() / facts.admittedShare();
     double onTop =
         Math.min(

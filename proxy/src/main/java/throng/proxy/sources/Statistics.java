@@ -65,7 +65,7 @@ final class Statistics {
         new Fall(
             source,
             faulty || facts.shed(),
-            (double) (count.missing() + count.marked()) / facts.admittedShare());
+            source.unshed(count.missing()) + (double) count.marked() / facts.admittedShare());
     usual = ending ? null : fall.usual;
     if (fall.fallen && !ending) {
       fail(SourceRule.FALLEN, Double.NaN);

@@ -13,8 +13,9 @@ import java.util.stream.LongStream;
  * @param lately those of the never shed that were heard in the last {@link #LATELY_MILLIS}
  * @param unplaced those of the counted that have no position
  * @param excluded the never shed on excluded ground, which are in no other count here
- * @param missing those that ran out, in this epoch or earlier, with nobody to vouch for that
- * @param ranOut those of them that the table before counted
+ * @param missing the never shed that ran out, in this epoch or earlier, with nobody to vouch for
+ *     that
+ * @param ranOut those that the table before counted, and that have run out with no mark
  * @param marked those that don't stand, and had a mark in the last carry. They are not missing.
  * @param nowhere those of the marked that are in no tile
  * @param lapsed those that are out, and expected back since they came back from a silence before

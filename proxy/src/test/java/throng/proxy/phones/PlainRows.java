@@ -81,7 +81,7 @@ final class PlainRows {
     long point = PositionRule.pointOf(position, word);
     if (parcel.isNameless(third)) {
       if (point == NOWHERE || positions.cellOf(point) >= 0) {
-        nameless.add(positions.middleOf(positions.nearestTile(point)));
+        nameless.add(positions.middleOfTile(point));
         if (point != NOWHERE) {
           counts.addPlacedNameless();
         }

@@ -127,7 +127,7 @@ final class PlainTable {
   }
 
   private boolean isVouchedFor(PlainPhone phone) {
-    return through(phone.sender) >= phone.heard + middle - oldest;
+    return through(phone.sender) >= phone.heard + Math.max(middle - oldest, window.length());
   }
 
   private void settle(long rank, List<Row> rows) {
@@ -274,10 +274,13 @@ final class PlainTable {
     }
     counts.add(phone.sender, Count.RAN_OUT, stood ? 1 : 0);
     if (tooOld) {
-      sums.add(new Sum(phone.sender, positions.middleOf(tile)));
+      sums.add(new Sum(phone.sender, positions.middleOfTile(lastSeenAt(rank, phone))));
       return false;
     }
     phone.seen = true;
+    if (!window.neverShed(rank)) {
+      return true;
+    }
     counts.miss(phone.sender, tile);
     if (expected && isVouchedFor(phone)) {
       counts.lapse(phone.sender, tile);
@@ -303,11 +306,14 @@ final class PlainTable {
   }
 
   private int tileOf(long rank, PlainPhone phone) {
-    if (positions.cellOf(phone.position) < 0) {
-      return positions.nearestTile(phone.position);
-    }
-    long at = positions.at(rank, phone.position, phone.word, 0);
-    return positions.grid().tileOfCell(positions.cellOf(at));
+    long at = lastSeenAt(rank, phone);
+    long cell = positions.cellOf(at);
+    return cell < 0 ? positions.nearestTile(at) : positions.grid().tileOfCell(cell);
+  }
+
+  private long lastSeenAt(long rank, PlainPhone phone) {
+    boolean inCell = positions.cellOf(phone.position) >= 0;
+    return inCell ? positions.at(rank, phone.position, phone.word, 0) : phone.position;
   }
 
   private void missPlaces(long rank, boolean shed, boolean awaited) {

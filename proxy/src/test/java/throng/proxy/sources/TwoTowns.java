@@ -267,6 +267,16 @@ abstract class TwoTowns {
     assertThat(sinceEverywhere()).allMatch(Reading::numbered);
   }
 
+  /** Nobody knows whether brief phones that had to be evicted only report seldom. */
+  void assertNumberedButAsASurgeIsForgotten() {
+    for (List<Reading> readings : List.of(since(west), since(east), sinceEverywhere())) {
+      assertThat(readings)
+          .filteredOn(each -> !each.numbered())
+          .hasSizeLessThanOrEqualTo(2)
+          .allMatch(each -> each.said().fallen());
+    }
+  }
+
   void assertWholeThroughout() {
     assertThat(sinceEverywhere()).hasSizeGreaterThan(2).allMatch(Reading::whole);
   }
