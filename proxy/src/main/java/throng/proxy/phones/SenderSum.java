@@ -90,7 +90,7 @@ final class SenderSum {
   }
 
   boolean isEmpty() {
-    return !hasStandings() && (departed | seldom | returned) == 0;
+    return !hasStandings() && (ranOut | departed | seldom | returned) == 0;
   }
 
   SenderCount count() {

@@ -119,12 +119,7 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
           subjects.stream()
               .mapToDouble(each -> (double) each.declared().all().sum(Account::nameless))
               .sum();
-      double placed =
-          Math.min(
-              1,
-              (double) facts.counts().placedNameless()
-                  / facts.admittedShare()
-                  / Math.max(1, nameless));
+      double placed = Math.min(1, (double) facts.counts().placedNameless() / Math.max(1, nameless));
       return subjects.stream()
           .map(each -> new SourceJudge(each, senders(each), grounds, placed))
           .toList();

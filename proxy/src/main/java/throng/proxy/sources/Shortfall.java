@@ -134,11 +134,12 @@ final class Shortfall {
     behind.stream()
         .filter(each -> SourceMemory.isDoubted(each.last))
         .collect(Collectors.groupingBy(each -> each.last.group()))
-        .forEach((group, some) -> addAtMost(theirs, ground(source, group).missing(), some));
+        .forEach((group, some) -> addAtMost(theirs, ground(source, group).missing(), some, some));
     addAtMost(
         theirs,
         counts.ranOut(),
-        behind.stream().filter(each -> !SourceMemory.isDoubted(each.last)).toList());
+        source.those(Shortfall::isNewlyBehind),
+        sources.stream().flatMap(each -> each.those(Shortfall::isNewlyBehind).stream()).toList());
     double number = behind.stream().mapToDouble(each -> each.excused).sum() * facts.admittedShare();
     double share =
         behind.stream()
@@ -156,8 +157,16 @@ final class Shortfall {
     beyond.forEach(all::addTo);
   }
 
-  private void addAtMost(PatchSums sums, TileCounts tiles, List<SenderJudge> senders) {
-    double most = (double) SourceJudge.sum(senders, SenderCount::missing);
+  private static boolean isNewlyBehind(SenderJudge sender) {
+    return sender.behind() && !SourceMemory.isDoubted(sender.last);
+  }
+
+  /**
+   * Adds some senders' share of some tiles' phones, which are summed {@code among} more senders.
+   */
+  private void addAtMost(
+      PatchSums sums, TileCounts tiles, List<SenderJudge> senders, List<SenderJudge> among) {
+    double most = (double) SourceJudge.sum(among, SenderCount::missing);
     if (most > 0) {
       double weight = senders.stream().mapToDouble(SenderJudge::allMissing).sum() / most;
       patches.sum(tiles).forEach((key, some) -> sums.addTo(key, weight * Math.min(some, most)));
@@ -166,7 +175,7 @@ final class Shortfall {
 
   /**
    * Rows that name no phone may be of phones that no table has. Each stands for as much of a phone
-   * as a good row does.
+   * as a good row does. No feed sheds them.
    */
   private Set<PatchId> addNameless(PatchSums out) {
     double good =
@@ -184,7 +193,7 @@ final class Shortfall {
         .sum(counts.nameless())
         .forEach(
             (key, rows) -> {
-              double more = Math.max(0, rows * perRow - out.of(key));
+              double more = Math.max(0, rows * perRow * facts.admittedShare() - out.of(key));
               out.addTo(key, more);
               // They may as well be of phones that still stand, so that no coverage can be given.
               if (more > Subject.SLACK * (grounds.present().of(key) + out.of(key))) {
