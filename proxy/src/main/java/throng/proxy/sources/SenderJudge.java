@@ -371,7 +371,8 @@ final class SenderJudge {
     boolean leaks = away && handover == null && count.departed() < peak.phones() / 20;
     double unsure = leaks ? passedOn / 2 : away ? 0 : switchedOff - excused;
     // Long after a hole, a phone that runs out may as well have switched off as lost its report.
-    boolean longAgo = wentOn && throughMillis == Doubts.NEVER && facts.carryMillis() >= EpochFacts.WATCH_MILLIS;
+    boolean longAgo =
+        wentOn && throughMillis == Doubts.NEVER && facts.carryMillis() >= EpochFacts.WATCH_MILLIS;
     return fillingSince > 0
         || longAgo
         || rhythm.usualPause() > Math.max(facts.carryMillis(), facts.epochMillis())

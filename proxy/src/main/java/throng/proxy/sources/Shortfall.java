@@ -158,7 +158,7 @@ final class Shortfall {
   }
 
   private static boolean isNewlyBehind(SenderJudge sender) {
-    return sender.behind() && !SourceMemory.isDoubted(sender.last);
+    return sender.behind() && !sender.mayBeOff() && !SourceMemory.isDoubted(sender.last);
   }
 
   /**
