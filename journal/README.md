@@ -31,6 +31,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Who holds a report until its epoch is sealed](sharding-and-holders.md)
 - [Keeping each phone's last report](phone-tables.md)
 - [Phone tables that are changed in place](tables-in-place.md)
+- [A phone's last sender in the tables](last-sender-in-the-tables.md)
 - [What a report costs its tallier](a-reports-cost.md)
 - [A standby that follows its tallier, which lost](following-standby.md)
 - [Checking the in-place tables and the hourly sums](checking-tables-and-sums.md)
