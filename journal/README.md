@@ -31,6 +31,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Who holds a report until its epoch is sealed](sharding-and-holders.md)
 - [Keeping each phone's last report](phone-tables.md)
 - [Phone tables that are changed in place](tables-in-place.md)
+- [A phone's last sender in the tables](last-sender-in-the-tables.md)
 - [What a report costs its tallier](a-reports-cost.md)
 - [A standby that follows its tallier, which lost](following-standby.md)
 - [Checking the in-place tables and the hourly sums](checking-tables-and-sums.md)
@@ -70,6 +71,9 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Race the work, and don't judge the node](racing.md)
 - [Checking the race from outside](checking-the-race.md)
 - [Losing a site](sites.md)
+- [No failure feeds itself: the collapse, and every bound](no-failure-feeds-itself.md)
+- [One publisher at a time, and shared writes](slow-disks.md)
+- [Waiting for verdicts over JSON, and a gateway that is full of watches](waiting-over-http.md)
 
 ## Storage and indexes
 
@@ -101,6 +105,8 @@ of the time. [The manual](../README.md#docs) has today's.
 - [What a count costs a gateway](count-cost.md)
 - [A city with months of history: making one, and serving it](city-with-history.md)
 - [Learning a drawn area in milliseconds](learning-drawn-areas.md)
+- [A new area's timetable, from shared tiles](timetables-from-tiles.md)
+- [A gateway that is asked more than it can do](gateway-overload.md)
 - [A step's numbers, whatever the window](steps-and-windows.md)
 - [A key's scope, and the audit](key-scopes.md)
 - [An independent try of scopes, exclusions, opt-outs and the audit](privacy-controls-tried.md)
