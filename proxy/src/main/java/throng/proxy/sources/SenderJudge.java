@@ -120,7 +120,7 @@ final class SenderJudge {
     loyalty =
         known <= 0
             ? last.loyalty()
-            : (int) ((2L * last.loyalty() + 100 * (known - count.gained()) / known) / 3);
+            : (int) ((2L * last.loyalty() + 100L * (known - count.gained()) / known) / 3);
     long rows = accounts.rows();
     rhythm = rhythm.after(facts, stretches, rows, source.longestPause(), !shares());
     wentOn = rhythm.newestMillis() > last.rhythm().newestMillis();
