@@ -150,22 +150,34 @@ final class PatchScan {
     return new Loss(loss, false, doubt(peopled, loss));
   }
 
-  /** Those of an uneven patch that it cuts may all be inside it, or all outside. */
+  /**
+   * The phones of a tile or an uneven patch that it cuts may all be inside it, or all outside, and
+   * an uneven one's missing phones apart from its others.
+   */
   private Loss bounded(List<Rest> peopled, List<Rest> met) {
-    double counted = sum(peopled, rest -> rest.share() * rest.present);
     List<Rest> inside = peopled.stream().filter(rest -> rest.share() >= ALL).toList();
-    List<Rest> cut = peopled.stream().filter(r -> r.share() < ALL && isUneven(r)).toList();
-    double perhaps = sum(cut, rest -> rest.missing);
-    double fewest = sum(peopled, rest -> cut.contains(rest) ? 0 : rest.share() * rest.missing);
+    List<Rest> open =
+        peopled.stream()
+            .filter(rest -> rest.share() < ALL)
+            .filter(rest -> isUneven(rest) || tiles.containsValue(rest))
+            .toList();
+    double uneven = sum(open, rest -> isUneven(rest) ? rest.missing : 0);
+    double even = sum(open, rest -> rest.missing) - uneven;
+    double lost = sum(peopled, rest -> open.contains(rest) ? 0 : rest.share() * rest.missing);
+    double fewest = sum(peopled, rest -> open.contains(rest) ? 0 : rest.share() * rest.present);
+    double all = fewest + sum(open, rest -> rest.present);
     boolean mayBeTooHigh =
-        sum(inside, rest -> rest.missing) + perhaps
-            > MOST_MISSING * (sum(inside, Rest::phones) + perhaps);
-    if (counted < 1) {
-      return new Loss(loss(peopled, met), mayBeTooHigh, 0);
+        sum(inside, rest -> rest.missing) + uneven
+            > MOST_MISSING * (sum(inside, Rest::phones) + uneven);
+    double guess = loss(peopled, met);
+    if (all <= MOST_MISSING * (lost + uneven)) {
+      return new Loss(guess, mayBeTooHigh, 0);
     }
-    double least = fewest / Math.max(1, fewest + counted);
-    double most = (fewest + perhaps) / Math.max(1, fewest + perhaps + counted);
-    return new Loss((least + most) / 2, mayBeTooHigh, (most - least) / 2 / MOST_ERROR);
+    double withAll = (lost + even) / Math.max(1, lost + even + all);
+    double least = Math.min(withAll, lost / Math.max(1, lost + fewest));
+    double most = Math.max(withAll, (lost + uneven) / Math.max(1, lost + uneven + fewest));
+    double loss = Math.max(most - MOST_ERROR, Math.min(least + MOST_ERROR, guess));
+    return new Loss(loss, mayBeTooHigh, (most - least) / 2 / MOST_ERROR);
   }
 
   private boolean isUneven(Rest rest) {

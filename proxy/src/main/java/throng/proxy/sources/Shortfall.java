@@ -1,5 +1,7 @@
 package throng.proxy.sources;
 
+import static throng.model.Completeness.MOST_MISSING;
+
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -219,12 +221,18 @@ final class Shortfall {
       if (source.lacks() && !ground.isEmpty()) {
         serve(ground, source.isGuessed() ? State.UNKNOWN : State.SHORT);
       } else if (source.lacks()) {
-        // They are too few to show anywhere, so no number would have them.
+        // They are too few to show anywhere, so a number would be off if they are many.
         boolean unlocated =
             source.senders.stream()
                 .allMatch(each -> each.last.group() == Group.RUNNING && each.unexcused() == 0);
         Set<PatchId> own = watch(source);
-        serve(unlocated && source.sizeable() ? area(source) : own, State.UNKNOWN);
+        SenderCount count = source.subject.count();
+        boolean many =
+            source.subject.over(
+                Counted.FIXLESS, (double) count.marked(), MOST_MISSING, (double) count.phones());
+        serve(
+            many && unlocated && source.sizeable() ? area(source) : own,
+            many || source.isGuessed() ? State.UNKNOWN : State.SHORT);
       }
     }
   }
