@@ -46,6 +46,7 @@ The scenarios of 0.6.0 were the oracle. Each of these made one of them fail.
 | Every sender that closes is waited for | Trying out a file would have needed `source retire` | A trial is forgotten, as in 0.6.0 |
 | A closed run's lacking phones are `false` | Phones that switched off during a deploy read `false` for five minutes | `null`, as in 0.6.0 |
 | A keyless partition shares once it has gained phones | A new topic's first pauses put it in doubt, and it settled late | It shares until three epochs show otherwise |
+| An emptied town counts only after a pause of under five minutes, and growth makes up a source's number | A tester, a model, read that a successor could then lack a town, or 40% of one | A tile that lacks nine tenths always counts, and one that lacks 15% is not made up elsewhere |
 | A mark's phone is missing | Yesterday's file gave a `coverage` of 0.89 for 1 | No number while marked phones are on top of the usual ones |
 
 An area that cuts a tile was to go by its own count. The gateway has no count where it works out `complete`, so only patches that the area holds whole make up for a loss, which is stricter.
@@ -54,7 +55,21 @@ In `PatchCoverTest`'s four shapes of loss, 779 of 1,200 areas got a number under
 
 ## What it gains and costs
 
-RESULTS
+Eleven of the thirteen open cover bugs are fixed by the rule, and cover-54 by marks. `proxy.sources` went from 43 files and 6,074 lines to 30 and about 4,400.
+The estimate had been 3,700 lines deleted for 1,200. The difference is in the table above, shedding and the upgrade, none of which the model had.
+
+`HealthyLivesTest` deploys, restarts and rebalances one or two feeds of 4,000 to 9,000 phones, amid up to 1.9% turnover a minute, under the default holdback and a carry of 30 s to 10 minutes.
+It counts the epochs that lack under 0.3% and are not `true`, in all or in a town. The same file was run on release 0.6.0.
+
+| | Lives | With such epochs | `false` | `null` |
+|---|---|---|---|---|
+| 0.6.0 | 100 | 4 | 12 | 38 |
+| 0.6.0, the first 69 | 69 | 2 | 6 | 38 |
+| This rule, a few changes before its last | 69 | 1 | 2 | 0 |
+
+That life has three crashes under a carry of 10 minutes. Seeds 0 to 11 were used to find faults, so they are no fair test.
+
+The patches' noise is as it was, and `PatchStudy` was not run again. It has no observer for the ground of a silent sender, which has draws of its own, and shows only as a state.
 
 Users lose these:
 

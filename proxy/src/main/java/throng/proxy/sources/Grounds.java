@@ -27,7 +27,7 @@ final class Grounds {
   private final Supplier<PatchSums> present;
   private final Supplier<Long> crowdsGone;
   private final boolean burst;
-  private final boolean emptied;
+  private final double mostLeft;
 
   /** Takes the memory that the scan's terms were made from. */
   Grounds(SourceMemory memory, EpochFacts facts, Patches patches) {
@@ -38,7 +38,7 @@ final class Grounds {
     present = Suppliers.memoize(() -> patches.sum(facts.present()));
     crowdsGone = Suppliers.memoize(() -> Crowd.gone(memory.crowds(), facts.present(), patches));
     burst = findBurst();
-    emptied = findEmptied();
+    mostLeft = findMostLeft();
   }
 
   /** Of the source that is so far down the memory's list. */
@@ -67,9 +67,9 @@ final class Grounds {
     return burst;
   }
 
-  /** Whether the phones of replaced senders are most of some tile's. */
-  boolean emptied() {
-    return emptied;
+  /** The greatest share of any tile's phones that replaced senders have left behind. */
+  double mostLeft() {
+    return mostLeft;
   }
 
   private boolean findBurst() {
@@ -83,7 +83,7 @@ final class Grounds {
             .anyMatch(each -> each.getValue() > MOST_MISSING * present().of(each.getKey()));
   }
 
-  private boolean findEmptied() {
+  private double findMostLeft() {
     TileCounts lost = sum(Ground::missing, Group.REPLACED);
     TileCounts stale = sum(Ground::standing, Group.REPLACED);
     TileCounts silent = sum(Ground::standing, Group.REPLACED, Group.TAKEN, Group.QUIET);
@@ -91,9 +91,13 @@ final class Grounds {
     return patches.hold(Counted.LEFT, Shortfall.ALL_SOURCES, left).shown().keySet().stream()
         .filter(key -> key.level() == PatchLevel.TILE)
         .map(Patches.PatchId::id)
-        .anyMatch(
-            tile ->
-                lost.in(tile) + stale.in(tile) / 10.0 > facts.present().in(tile) - silent.in(tile));
+        .mapToDouble(
+            tile -> {
+              double gone = lost.in(tile) + stale.in(tile) / 10.0;
+              return gone / Math.max(1, gone + facts.present().in(tile) - silent.in(tile));
+            })
+        .max()
+        .orElse(0);
   }
 
   private TileCounts sum(Function<Ground, TileCounts> part, Group... groups) {

@@ -29,6 +29,11 @@ final class SenderJudge {
   /** With its tables lost, nothing but their number tells whether its phones are back. */
   private static final double MOST_LACKING_BLIND = 0.05;
 
+  // Shares of a tile's phones that a replaced sender may have left behind.
+  private static final double DENTED = 0.15;
+  private static final double EMPTIED = 0.5;
+  private static final double DESERTED = 0.9;
+
   final Sender last;
   final SenderCount count;
   final Accounts accounts;
@@ -274,8 +279,10 @@ final class SenderJudge {
     }
     if (handover != null) {
       emptied =
-          blind() ? !name.named() && 2 * grounds.crowdsGone() > peak.phones() : grounds.emptied();
-      handover = handOver(handover, stale + gone);
+          blind()
+              ? !name.named() && 2 * grounds.crowdsGone() > peak.phones()
+              : grounds.mostLeft() > EMPTIED;
+      handover = handOver(handover, stale + gone, blind() ? 0 : grounds.mostLeft());
     }
     away = silent() && !taken && !replaced() && (sourceSilent || rhythm.tells(silence()));
   }
@@ -297,7 +304,8 @@ final class SenderJudge {
     return false;
   }
 
-  private Handover handOver(Handover open, double left) {
+  /** Takes the phones that it has left behind, and their greatest share of a tile. */
+  private Handover handOver(Handover open, double left, double ofATile) {
     long hold = facts.harmless(open.pauseMillis()) ? 0 : facts.carryMillis();
     long took =
         Math.max(0, open.replacedMillis() - rhythm.newestMillis() - 2 * facts.epochMillis());
@@ -317,12 +325,17 @@ final class SenderJudge {
     boolean due =
         open.replacedMillis() > 0
             && end > Math.max(open.replacedMillis() + hold, rhythm.doubtMillis());
+    boolean brief = open.pauseMillis() < EpochFacts.WATCH_MILLIS;
+    // Growth elsewhere does not make up for much of one town, nor a long outage for all of it.
+    double fewer =
+        brief && !longCarry && ofATile > DENTED ? left : lacking() * (double) peak.ofSource();
+    slack = !brief && ofATile > DESERTED ? MOST_MISSING : slack;
     boolean lacks =
-        Math.min(left - switchedOff, lacking() * (double) peak.ofSource())
-                > slack * (double) peak.phones()
+        Math.min(left - switchedOff, fewer) > slack * (double) peak.phones()
             && (!closed
+                || ofATile > DESERTED
                 || end <= open.replacedMillis() + facts.watchMillis() + EpochFacts.WATCH_MILLIS);
-    boolean forgotten = due && !lacks && !(emptied && open.pauseMillis() < EpochFacts.WATCH_MILLIS);
+    boolean forgotten = due && !lacks && !(emptied && brief);
     return new Handover(open.pauseMillis(), open.replacedMillis(), whole, forgotten ? end : 0);
   }
 

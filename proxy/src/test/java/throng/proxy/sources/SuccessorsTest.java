@@ -254,6 +254,43 @@ class SuccessorsTest {
     towns.assertNoShortCountIsWhole();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLongOutageDoesNotExcuseASuccessorThatLacksATown(boolean closes) {
+    towns.west = towns.town(Town.WEST, PHONES, towns.runOf("city"));
+    towns.east = towns.town(Town.EAST, PHONES / 9, towns.west.feed);
+    towns.settle();
+    towns.stop(towns.west, closes);
+    towns.east.feed = null;
+    towns.run(400_000);
+
+    towns.west.feed = towns.runOf("city");
+    towns.run(420_000);
+    towns.assertNoShortCountIsWhole();
+
+    towns.east.feed = towns.west.feed;
+    towns.run(80_000);
+    assertCompleteNow();
+  }
+
+  @Test
+  void norDoesGrowthElsewhereOneThatLacksMuchOfOne() {
+    towns.west = towns.town(Town.WEST, 4 * PHONES, towns.runOf("city"));
+    towns.east = towns.town(Town.EAST, PHONES / 2, towns.west.feed);
+    towns.settle();
+    towns.kill(towns.west);
+    towns.west.feed = towns.runOf("city");
+    towns.east.feed = towns.west.feed;
+    towns.east.dropped = towns.east.phones * 2 / 5;
+
+    for (int epoch = 0; epoch < 15; epoch++) {
+      towns.west.phones += 40;
+      towns.run(10_000);
+    }
+
+    towns.assertNoShortCountIsComplete(towns.east);
+  }
+
   private void deploy(Town town, long overlapMillis) {
     Town copy = towns.town(town.longitude, town.phones, towns.runOf("city"));
     copy.periodMillis = town.periodMillis;
