@@ -80,3 +80,34 @@ Users lose these:
 - A town that switches off twice within a few minutes reads `lapsed`, since a good report now takes a tenth off that mark, and not a quarter. With a quarter, a town that reported at random read `true` with 8% out.
 
 cover-48 is not fixed: phones that opt out just before a pause count as lost in it, for three epochs.
+
+## Where it stands
+
+The rule is on a branch of its own, and is not fit to release. No full run of the tests has been made on its last commit.
+
+**Tests that fail, and have no mark**
+
+| Test | What it shows |
+|---|---|
+| `PromisesIT`, stopped feeds | A count 2.3% short read `true` for one epoch. This is the only short `true` that a checker has seen, and is not traced. |
+| `PromisesIT`, a dead feed, and an overload | Coverages of uneven losses were off by up to 0.13, and an even loss by shedding had none. That was before `LossSum.bounded` bounded a cut tile's counted phones too. `PatchScan` must follow that rule. |
+| `NetworkSourceTest.aLossKeepsItIncompleteOnlyWhilePhonesMayBeOut` | Under an hour's carry, a hole of a minute reads `false` within the next 15 minutes. 0.6.0 was `true` after as long again as the hole. The usual run-outs excuse only five minutes of a doubt that lasts an hour. |
+| `NetworkSourceTest`, the two that stall and catch up | An epoch reads `true` while the feed is still catching up. It is probably the last, which ends within `max-delay`. 0.6.0 said `false` if 1% of an epoch's rows were older. |
+
+`RandomFeedsTest` has not been run through its 200 seeds. One run had 14 failures in about 90 seeds, all of a missing `coverage` or one needless `false`. Their causes were changed afterwards.
+
+**Not shown**
+
+- The cost. It should be at most 15 ns a report. On a slow, busy machine it was 2 to 17 ns with one sender, and 24 to 68 ns with 64 to 1,024 partitions.
+- `PatchStudy`, the 100 healthy lives on the last commit, and a real `upgrade finish` under load.
+- The judge's time and the ledger entry's size with 1,024 partitions, or a country's tiles.
+
+**Still to do**
+
+- An independent check of the changed tests, of P3 and of the losses that nobody can see. These were loosened, each for a loss listed above:
+  numbers in `BadRowsTest`, `OldLossesTest`, `RunsTest` and `RandomFeedsTest`; a declared area in `EvidenceTest`, `BadRowsTest` and `RandomFeedsTest`; one `null` epoch in `ExpectedFeedsTest`;
+  late batches and a longer time on in `SwitchedOffPhonesTest`; 300 idle phones for 100 in `SmallSignsTest`, since 10 are under the holdback; a mirror that keeps nobody out; and `SetIT`'s epoch with no carry.
+  `StaleCensusTest` went with the censuses, and a restart that lacks a third is no longer among `UnseenLossesTest`'s.
+- cover-48, cover-67, and two of test-25's marks: a feed lost in an upgrade from 0.4.0, and the ground beside newly served ground.
+- A deploy during which 3% switch off reads `null` for an epoch, where 0.6.0 read `true`.
+- `SenderJudge` has gathered more thresholds than the model had. It should be split into vouching, filling and the handover, and each clause left out in turn.
