@@ -89,10 +89,17 @@ The rule is on a branch of its own, and is not fit to release. No full run of th
 
 | Test | What it shows |
 |---|---|
-| `PromisesIT`, stopped feeds | A count 2.3% short read `true` for one epoch. This is the only short `true` that a checker has seen, and is not traced. |
-| `PromisesIT`, a dead feed, and an overload | Coverages of uneven losses were off by up to 0.13, and an even loss by shedding had none. That was before `LossSum.bounded` bounded a cut tile's counted phones too. `PatchScan` must follow that rule. |
+| `PromisesIT`, stopped feeds | A count 2.3% short read `true` for one epoch. It is not traced. |
+| `PromisesIT`, a dead feed, and an overload | Coverages of uneven losses were off by up to 0.13, and an even loss by shedding had none. The first is not explained, and bounding a cut tile's counted phones too did not end it. `PatchScan` follows that bound, but has not been run since. |
 | `NetworkSourceTest.aLossKeepsItIncompleteOnlyWhilePhonesMayBeOut` | Under an hour's carry, a hole of a minute reads `false` within the next 15 minutes. 0.6.0 was `true` after as long again as the hole. The usual run-outs excuse only five minutes of a doubt that lasts an hour. |
-| `NetworkSourceTest`, the two that stall and catch up | An epoch reads `true` while the feed is still catching up. It is probably the last, which ends within `max-delay`. 0.6.0 said `false` if 1% of an epoch's rows were older. |
+| `SuccessorsTest.andAsManyMoreAsWereSwitchingOffAnyway` | Under a carry of 10 minutes, a deploy amid a fall of 1.9% a minute reads `null` for minutes. 0.6.0 read `true`. |
+| `FeedEndingsTest.thePhonesOfALiveFeedAreMissingWhetherItIsAbandonedOrClosed` | `coverage` is 0.4975, and the test wants exactly 0.5. The whole area's missing are now rounded to groups of k, as a patch's are. |
+| `PromisesIT`, at night and with other histories | These failed on a starved machine, mostly for freshness. One had a `coverage` of 0.956 for 0.996, and one epoch stored 4 phones too many. |
+
+**Short counts that read `true` on real processes**
+
+- A feed could not fetch a grown opt-out list, the proxies dropped its parcels that had a newly listed phone, and 1,402 of 1,582 phones read `true`. This is not fixed here.
+- A killed run's successor lacked 40% of a town while another town grew. `SuccessorsTest.norDoesGrowthElsewhereOneThatLacksMuchOfOne` passes with the fix, which has not been tried on real processes. Under 15% of a tile, or half under a long carry, still hides so.
 
 `RandomFeedsTest` has not been run through its 200 seeds. One run had 14 failures in about 90 seeds, all of a missing `coverage` or one needless `false`. Their causes were changed afterwards.
 
@@ -109,5 +116,6 @@ The rule is on a branch of its own, and is not fit to release. No full run of th
   late batches and a longer time on in `SwitchedOffPhonesTest`; 300 idle phones for 100 in `SmallSignsTest`, since 10 are under the holdback; a mirror that keeps nobody out; and `SetIT`'s epoch with no carry.
   `StaleCensusTest` went with the censuses, and a restart that lacks a third is no longer among `UnseenLossesTest`'s.
 - cover-48, cover-67, and two of test-25's marks: a feed lost in an upgrade from 0.4.0, and the ground beside newly served ground.
+- `LossShapesTest` allows 0.05 in an area that cuts a tile, where it allowed 0.02. A brief surge that leaves reads `null` for an epoch or two.
 - A deploy during which 3% switch off reads `null` for an epoch, where 0.6.0 read `true`.
 - `SenderJudge` has gathered more thresholds than the model had. It should be split into vouching, filling and the handover, and each clause left out in turn.

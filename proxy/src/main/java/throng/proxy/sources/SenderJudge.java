@@ -259,6 +259,10 @@ final class SenderJudge {
    */
   void settle(List<SenderJudge> peers, Grounds grounds, boolean sourceSilent) {
     if (wentOn && !silent()) {
+      // It was behind for most of the epoch in which it catches up.
+      away =
+          last.group() == Group.QUIET
+              && (double) accounts.sum(Account::delayed) > Subject.SLACK * (double) accounts.rows();
       return;
     }
     double stale = standing();
@@ -329,11 +333,14 @@ final class SenderJudge {
     // Growth elsewhere does not make up for much of one town, nor a long outage for all of it.
     double fewer =
         brief && !longCarry && ofATile > DENTED ? left : lacking() * (double) peak.ofSource();
-    slack = !brief && ofATile > DESERTED ? MOST_MISSING : slack;
+    // Once a town has been waited for, it is until it is nearly all back.
+    boolean waited = due && end > open.replacedMillis() + hold + 2 * facts.epochMillis();
+    boolean deserted = ofATile > (waited && !brief ? DENTED : DESERTED);
+    slack = !brief && deserted ? MOST_MISSING : slack;
     boolean lacks =
         Math.min(left - switchedOff, fewer) > slack * (double) peak.phones()
             && (!closed
-                || ofATile > DESERTED
+                || deserted
                 || end <= open.replacedMillis() + facts.watchMillis() + EpochFacts.WATCH_MILLIS);
     boolean forgotten = due && !lacks && !(emptied && brief);
     return new Handover(open.pauseMillis(), open.replacedMillis(), whole, forgotten ? end : 0);
