@@ -100,6 +100,8 @@ The rule is on a branch of its own, and is not fit to release. No full run of th
 
 - A feed could not fetch a grown opt-out list, the proxies dropped its parcels that had a newly listed phone, and 1,402 of 1,582 phones read `true`. This is not fixed here.
 - A killed run's successor lacked 40% of a town while another town grew. `SuccessorsTest.norDoesGrowthElsewhereOneThatLacksMuchOfOne` passes with the fix, which has not been tried on real processes. Under 15% of a tile, or half under a long carry, still hides so.
+- After 345 s away, a successor lacked a whole town, which read 0. `SuccessorsTest.aLongOutageDoesNotExcuseASuccessorThatLacksATown` passes with the fix, which has not been tried on real processes either.
+- Over JSON, a town whose latitude and longitude were swapped read 0. From CSV it reads `false`. This is not fixed.
 
 `RandomFeedsTest` has not been run through its 200 seeds. One run had 14 failures in about 90 seeds, all of a missing `coverage` or one needless `false`. Their causes were changed afterwards.
 
