@@ -39,6 +39,9 @@ A report is then taken only if its spelling has the same hash as its id's plain 
 `PlainIds` was run against 0.6.0's own jars on random ids in 29 wrappings, under both older keys and in random countries. The first runs found four kinds of difference:
 invisible marks around an id, dashes after a label, exit codes, and an exit code inside another. After those, none of 640,992 ids that it took had another hash. `PhoneHashTest` keeps a sample.
 
+A cluster of 0.6.0 with no country and a list was upgraded node by node, on real processes. Its old feed went on sending `+39…`, beside a new one that sent the same phones as SIP addresses.
+Each of 32 epochs stored the 300 phones that had not opted out, and no listed phone was counted by either feed or as JSON.
+
 **Cost.** Under an older key, a network that sends IMEIs of 14 digits, or Russia's `8` form with no country, must state `text` with a pattern, or rotate its keys.
 
 The kind must be known before `upgrade finish`, or new proxies could not read their list, and would take no JSON meanwhile. No new part may be stored then.
@@ -70,3 +73,24 @@ The library takes 10 to 20 µs for a number here. 0.6.0 asked it about a block's
 
 At first it knew only home numbers and those with a plus, and a roamer's number with no plus took 19 µs.
 
+These are nanoseconds of CPU to parse and hash one id: the median of three alternate runs, and the worst. Each run is the best of three passes over 200,000 random ids, after two to warm up.
+The machine was busy, so only figures in one row compare. Numbers are under `--country IT`.
+
+| Id | 0.6.0 | A key made for the kind | An older key |
+|---|---|---|---|
+| `+393471234567` | 866 (1,002) | 481 (608) | 1,244 (1,443) |
+| `393471234567` | 765 (832) | 380 (430) | 751 (877) |
+| `3471234567` | 1,493 (1,507) | 1,018 (1,023) | 1,614 (1,665) |
+| `+39 347 123 4567` | 1,073 (1,357) | 798 (1,266) | 1,133 (1,500) |
+| `sip:393471234567@…` | 3,531 (4,593) | 2,736 (3,228) | 4,369 (6,728) |
+| `447400123456`, a roamer | 350 (451) | 1,162 (1,762) | 1,231 (1,732) |
+| An IMSI | 391 (398) | 335 (409) | 413 (443) |
+| An IMEI | 463 (670) | 485 (701) | 486 (731) |
+| A UUID | 5,316 (5,482) | 946 (986) | 3,158 (3,321) |
+| `u12345678` | 814 (1,553) | 207 (455) | 290 (500) |
+
+A roamer with no plus is the one that costs clearly more, since it is tested as a home number first. The trial's roamers also share only 1,000 blocks, which flatters 0.6.0.
+A fixed line, and a text that is refused, still go through the library.
+
+An older key pays for both the parser and `PlainIds`. That still goes by blocks, since the earlier hashes did, and remembering a block changes no result.
+With an object for each block it cost two to four times what 0.6.0 did. One `long` for each brought that to the figures above.

@@ -7,9 +7,11 @@ import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import com.google.i18n.phonenumbers.PhoneNumberUtil.ValidationResult;
 import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,20 +39,26 @@ final class PlainDigits {
   private static final int TAIL_DIGITS = 4;
   private static final int LONG_TAIL_DIGITS = 7;
 
-  /** A block is the same whenever it is worked out, so threads may overwrite each other's. */
-  private static final AtomicReferenceArray<@Nullable Block> BLOCKS =
-      new AtomicReferenceArray<>(1 << 19);
+  private static final int SLOTS = (1 << 19) - 1;
 
-  /** {@code name} is what the head becomes; null if the first and last numbers disagree. */
-  private record Block(long head, int tail, String country, @Nullable String name) {}
+  /** A block's head has at most ten digits, and so has what that becomes. */
+  private static final int NAME_BITS = 34;
+
+  /**
+   * By country, what the heads of recent blocks become, under the bits that tell a slot's blocks
+   * apart. That is the same whenever it is worked out, so threads may overwrite each other's.
+   */
+  private static final Map<String, AtomicLongArray> BLOCKS = new ConcurrentHashMap<>();
 
   private final String country;
+  private final AtomicLongArray blocks;
   private final boolean firstRules;
   private final @Nullable String codeOfSecondForms;
   private final @Nullable Pattern exitCode;
 
   PlainDigits(String country, boolean firstRules) {
     this.country = country;
+    blocks = BLOCKS.computeIfAbsent(country, unused -> new AtomicLongArray(SLOTS));
     this.firstRules = firstRules;
     exitCode =
         firstRules || !NUMBERS.getSupportedRegions().contains(country)
@@ -117,19 +125,23 @@ final class PlainDigits {
     int tail = digits.length() > WITH_CODE.upperEndpoint() ? LONG_TAIL_DIGITS : TAIL_DIGITS;
     int split = digits.length() - tail;
     long head = Long.parseLong(digits, 0, split, 10);
-    int slot = (int) (head % (BLOCKS.length() - 1));
-    Block block = BLOCKS.get(slot);
-    if (block == null
-        || block.head != head
-        || block.tail != tail
-        || !block.country.equals(country)) {
-      String first = alone(head + "0".repeat(tail));
-      String name = first.substring(0, Math.max(0, first.length() - tail));
-      boolean even = alone(head + "9".repeat(tail)).equals(name + "9".repeat(tail));
-      block = new Block(head, tail, country, even && !name.isEmpty() ? name : null);
-      BLOCKS.set(slot, block);
+    int slot = (int) (head % SLOTS);
+    long tag = 2 * (head / SLOTS) + (tail == TAIL_DIGITS ? 1 : 2);
+    long block = blocks.get(slot);
+    if (block >>> NAME_BITS != tag) {
+      block = tag << NAME_BITS | nameOfBlock(head, tail);
+      blocks.set(slot, block);
     }
-    return block.name == null ? alone(digits) : block.name + digits.substring(split);
+    long name = block - (tag << NAME_BITS);
+    return name == head ? digits : name == 0 ? alone(digits) : name + digits.substring(split);
+  }
+
+  /** What a block's head becomes; 0 if its first and last numbers disagree. */
+  private long nameOfBlock(long head, int tail) {
+    String first = alone(head + "0".repeat(tail));
+    String name = first.substring(0, Math.max(0, first.length() - tail));
+    boolean even = alone(head + "9".repeat(tail)).equals(name + "9".repeat(tail));
+    return even && !name.isEmpty() ? Long.parseLong(name) : 0;
   }
 
   private String alone(String digits) {
