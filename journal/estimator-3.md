@@ -34,7 +34,7 @@ On real processes, the tester's three towns went from 54 to 91% to 94 to 100%.
 
 ## Quiet ground
 
-The marked test and the old figures rested on a few dozen squares. Some 60,000 showed where ranges miss: on ground with under about 100 phones a km² in a city of 4 million, mostly by reading too high.
+The marked test and the old figures rested on a few dozen squares. Tens of thousands showed where ranges miss: on ground with under about 100 phones a km² in a city of 4 million, mostly by reading too high.
 `RangeTable.stretch` has a factor for each side, by five breadths and five values. Each is what the worse city and size needed for 93% on seeds 1 to 14, rounded, and never under 1.
 
 Narrowing was not tried again. Quiet squares' tops could shrink sixfold on random squares, but [a suburb and a lone crowd can store the same bytes](bug-est-67-other-ranges-that-miss.md#limits).
@@ -70,11 +70,28 @@ Held-out seeds, from 3101. `./study SquareStudy` and `./study MastStudy` print b
 | At 500 m with 100 to 499, the most of any | | 19 to 20% more |
 | Masts, five minutes' carry: the worst of 25 groups holds | 77.9% | 96.3% |
 | Masts 1 km apart: the width of a circle of 3 km | 31% | 61% |
-| Masts 1.5 km apart: that of a circle of 1 km, which is now a bound | 12 times the truth | 57 times |
+| Masts 1.5 km apart: that of a circle of 1 km, which is now a bound | 12 times the truth | 58 times |
+| A crowd on cells of 4.5 km among GPS phones, in the worse town | 85% hold | 100% |
+| On cells of 6 km | 70% | 94% |
+| The width there on cells of 1 km | 90 and 124% | 95 and 127% |
+| A simulated network's match day, where over 99% held already: down, and up | 18 to 21%, 24 to 39% | 25 to 33%, 30 to 50% |
+
+The aim was 93% in every group, and five fall short of it by up to two points. The network pays for the masts' table, since nothing stored says how evenly its masts stand.
 
 ## Time
+
+Estimator 3 takes square roots where estimator 2 took exact powers and `hypot`. These are CPU times in process for a square's 120 epochs, of 400,000 phones with GPS, in three runs on a busy machine.
+The last two rows took turns in one JVM.
+
+| µs | The sums | The answer from them |
+|---|---|---|
+| Release 0.6.0 | 339, 437, 481 | 111, 126, 166 |
+| Estimator 2, in reused columns | 129, 162, 193 | 113, 155, 165 |
+| Estimator 3 | 128, 172, 200 | 86, 119, 120 |
+
+So it takes about a quarter off the answer, and a tenth off the whole. Epochs with coarse positions were not timed.
 
 A study of reads proposed working out an outline's sums once a minute. Replayed on 6,000 minutes, that moved values by 6% of a half-range at the 95th percentile, and ranges' widths by 45%.
 It was not built: a train's crowd comes and goes within a minute, and an epoch's answer would need another epoch, which may be a gap or outside the window.
 
-Before that, the sums were moved into columns that a thread uses again, with each shape's neighbours kept. The study timed 120 epochs at 634 µs, for 1,201. All of 12,000 answers kept their bits.
+The reused columns are a thread's own, and each shape keeps its regions' neighbours. With them, all of 12,000 answers kept their bits.
