@@ -48,6 +48,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Reading a Kafka topic](reading-kafka.md)
 - [No part of an input is passed over](nothing-passed-over.md)
 - [Checking `complete` from the clients' record](checking-complete.md)
+- [The checker judges `complete` by outcomes](checking-outcomes.md)
 - [An independent test of named sources](checking-sources.md)
 - [The last runs of named sources](running-the-sources-checks.md)
 - [What a proxy spends its time on](proxy-cost.md)
@@ -435,6 +436,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [leak-35: `/v1/info` did not note a small k or cell](bug-leak-35-no-note-of-a-small-k.md)
 - [leak-36: a stale phone key makes a second phone](bug-leak-36-a-stale-phone-key-makes-a-second-phone.md)
 - [leak-37: a power cut could take a gateway's whole audit log](bug-leak-37-a-power-cut-takes-the-audit-log.md)
+- [leak-38: a cell's point passes for a GPS fix](bug-leak-38-a-cells-point-passes-for-gps.md)
 
 ### Estimates, forecasts and the map
 
