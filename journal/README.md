@@ -48,7 +48,6 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Reading a Kafka topic](reading-kafka.md)
 - [No part of an input is passed over](nothing-passed-over.md)
 - [Checking `complete` from the clients' record](checking-complete.md)
-- [The checker judges `complete` by outcomes](checking-outcomes.md)
 - [An independent test of named sources](checking-sources.md)
 - [The last runs of named sources](running-the-sources-checks.md)
 - [What a proxy spends its time on](proxy-cost.md)

@@ -15,7 +15,7 @@ import plan
 from plan import ROOT, Lane
 
 # A lane runs one job for so many cores.
-CORES_A_JOB = {Lane.CLUSTER: 3, Lane.TIMED: 6, Lane.PATIENT: 2}
+CORES_A_JOB = {Lane.CLUSTER: 4, Lane.TIMED: 6, Lane.PATIENT: 2}
 FAILURE_LINES = 40
 STARTED = time.monotonic()
 

@@ -15,6 +15,9 @@ CLUSTER_NAMES = ("IT*", "*IT", "*ITCase")
 # Each method of these starts its own cluster, and together they would outlast all other tests.
 BY_METHOD = {"throng.cli.PromisesIT"}
 
+# These hold real processes to 15 s, so they start last, when only other clusters are left.
+LAST = ("PromisesIT*",)
+
 # Their tests run in virtual time or only compute, so a busy machine can't change a result.
 PATIENT_MODULES = {"model", "testkit", "cloak", "index", "proxy", "city", "rivals"}
 
@@ -116,7 +119,7 @@ def is_named(suite, patterns):
 
 
 def into_jobs(suites):
-    """The longest comes first."""
+    """In the order in which they start."""
     jobs = []
     for suite in sorted(suites, key=lambda suite: -suite.seconds):
         for index, job in enumerate(jobs):
@@ -127,4 +130,4 @@ def into_jobs(suites):
                 break
         else:
             jobs.append(Job((suite,)))
-    return sorted(jobs, key=lambda job: -job.seconds)
+    return sorted(jobs, key=lambda job: (matches(job.name, LAST), -job.seconds))
