@@ -67,6 +67,9 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Race the work, and don't judge the node](racing.md)
 - [Checking the race from outside](checking-the-race.md)
 - [Losing a site](sites.md)
+- [No failure feeds itself: the collapse, and every bound](no-failure-feeds-itself.md)
+- [One publisher at a time, and shared writes](slow-disks.md)
+- [Waiting for verdicts over JSON, and a gateway that is full of watches](waiting-over-http.md)
 
 ## Storage and indexes
 
@@ -206,6 +209,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-57: the start gate assumes that no candidate is paused for long](bug-core-57-a-paused-candidate-passes-the-gate.md)
 - [core-58: a short pause of one proxy stopped all sealing](bug-core-58-a-short-pause-stops-sealing.md)
 - [core-59: an older report counts once the newer one is forgotten](bug-core-59-an-older-report-after-lost-tables.md)
+- [core-60: late rows all over a country stop the cluster](bug-core-60-late-rows-stop-the-cluster.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
 

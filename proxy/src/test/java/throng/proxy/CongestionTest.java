@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -12,6 +13,7 @@ import throng.client.wire.FeedProtocol;
 import throng.client.wire.FeedProtocol.Ask;
 import throng.client.wire.Rows;
 import throng.client.wire.Shards;
+import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.model.Role;
 import throng.net.rpc.Network;
@@ -113,6 +115,34 @@ class CongestionTest {
     }
 
     assertThat(passedOn[0]).isBetween(4, 44);
+  }
+
+  @Test
+  @ExpectedToFail("core-60: a feed lists the tiles of its late rows for every unpublished epoch")
+  void aFeedsProgressStaysSmallWhileItsRowsAreLateAndNothingIsPublished() {
+    ProxyCluster cluster = ProxyCluster.lifeSize(1, new Bounds(10, 45, 11, 46), Long.MAX_VALUE);
+    World world = cluster.world;
+    Feed feed = cluster.feed("a");
+    cluster.archive.refuseNotices(true);
+    int[] largest = new int[1];
+    world.tap(
+        call -> {
+          if (call.method().equals(FeedProtocol.PROGRESS)) {
+            largest[0] = Math.max(largest[0], call.bytes().length);
+          }
+        });
+
+    for (int epoch = 0; epoch < 2; epoch++) {
+      for (int phone = 0; phone < 900; phone++) {
+        int row = phone / 30;
+        double lat = 45.01 + row * 0.03;
+        double lon = 10.01 + phone % 30 * 0.03;
+        cluster.send(feed, new Report("p" + phone, world.nowMillis() - 300_000, lat, lon, 0, 0));
+      }
+      world.runFor(10_000);
+    }
+
+    assertThat(largest[0]).isBetween(1, 4096);
   }
 
   private static long rows(Batch batch) {
