@@ -41,6 +41,11 @@ The runs are of `throng bench --rough --history 14d --places 300 --board`, on 32
 |---|---|---|---|
 | Tiles' hours, and the quicker estimator | 1.99 ms | 88 ms | 1.40 |
 | A board that lets the loop read; sliding windows; a larger cache of answers | 1.85, 1.68 ms | 20, 19 ms | 1.35, 1.36 |
+| Fewer of today's marks; a sorting network for medians; workers that wake last idle first; a young generation of a quarter of the heap. Also estimator 3. | 1.69, 1.78, 1.59 ms | 19, 16, 16 ms | 1.36, 1.38, 1.37 |
+
+**The target of 1.2 cores is missed.** The profile had promised about 8% from the last row, and more from warm workers. None showed, and the gateway's memory rose from 1.1 GB to 1.3.
+That row also has other work on the release, and ran on another machine, so a gain may hide a loss. It was not profiled.
+Before it, a new area's learning was 29% of the samples: the fit 10, full estimates 10 and rough sums 5. Counting the last hour was 17%, and predictions 14%.
 
 The smaller changes were not run apart in that benchmark. These are their own figures, from a trial on four busy cores or from the profiles of those runs:
 
@@ -53,7 +58,7 @@ The smaller changes were not run apart in that benchmark. These are their own fi
 | The cache of repeated answers has an eighth of the heap, not a 16th | Reading questions fell from 5.2% of the gateway's samples to 1.9% |
 
 **The tail was the board's.** Netty runs queued tasks until there are none, for up to a second, before it reads its sockets. A batch queued each next item as a task, so no question was read until the whole board was done.
-Each item now starts from a timer. A board takes longer for that, since it shares the loop.
+Each item now starts from a timer. A board takes longer for that, since it shares the loop: 240 to 310 ms, for 180.
 
 **Storage's bursts are repair.** One run of 0.6.0 had shown storage at 6.66 cores for 30 s. Sampled every 10 s, the 40 servers took about 0.3 cores, and 210 CPU-seconds once, 20 to 40 s after the benchmark killed one of them.
 That fits `MaintenanceScheduler.layoutChanged`, by which each server checks all 336 hours when one is absent. No profile of it was taken. It is left as it is.
