@@ -36,9 +36,11 @@ So that row is still not traced.
 The sweep read the hours around the newest stored epoch. A gateway that started before the proxies had published again read the wrong ones: its first area took 1.7 s, and the next 0.6 s.
 
 **Fix.** Under the wall clock it sweeps for the hour that storage's clocks show. Under either clock it sweeps again when epochs go on after more than an hour.
-It also reads the next hour's past if that is under 25 minutes away, and today's marks. A start just before the hour may have been the untraced row, but that was not shown.
+For tiles it also reads the next hour's past if that is under 25 minutes away, and today's marks. A start just before the hour may have been the untraced row, but that was not shown.
 
 **What lost.** Turning unready for the second sweep. Every gateway would do so at once, and hold back every answer about the past.
+
+Reading those two for every place as well ran a gateway with 10,000 places out of its 96 MB, in `ManyPlacesIT`. The cache of subjects' hours now also goes by the heap's size.
 
 **Test.** `FirstForecastTest.soHasOneThatStartsBeforeTheFirstEpochAfterAnOutageOfHours`. It was not run on real processes.
 The class used to allow the first area 1.5 times the second's time. The second now takes a tenth of what it did, so it allows the first 0.6 s, and no call for an earlier day's tiles.

@@ -70,3 +70,7 @@ That fits `MaintenanceScheduler.layoutChanged`, by which each server checks all 
 - The trial of the sliding window trusted every epoch between its first and last. Where only some had been asked for, others could still be missing, so it now remembers which were whole.
 - A profile on three cores, beside 45 servers and the phones, measured only their contention.
 
+## The real series
+
+They have not been scored since this change. `SeriesStudy` treats a series as a named place, whose arithmetic changed only by rounding: medians are taken to a float's precision.
+No study scores what changed for drawn areas. `TimetableTest` shows that their trains are still foreseen.

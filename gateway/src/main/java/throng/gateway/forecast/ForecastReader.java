@@ -286,8 +286,8 @@ public final class ForecastReader {
   }
 
   /**
-   * Reads the past that an area's or a place's forecasts would wait for: in an epoch's hour, and in
-   * the next if that is near.
+   * Reads the earlier days that forecasts in an epoch's hour would wait for. Of tiles, which all
+   * areas share, it also reads today's marks, and the next hour's days if that is near.
    */
   public CompletableFuture<?> readPast(Area area, @Nullable Place place, long epoch) {
     Subject subject = Subject.of(area, place, readers.follower().history());
@@ -298,6 +298,9 @@ public final class ForecastReader {
                 subject,
                 precedents(List.of(), days, at).get(0),
                 readers.follower().range().newest());
+    if (place != null) {
+      return read.apply(epoch);
+    }
     long next = nextHour(epoch);
     return CompletableFuture.allOf(
         read.apply(epoch),
