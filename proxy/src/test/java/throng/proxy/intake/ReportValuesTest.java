@@ -2,6 +2,7 @@ package throng.proxy.intake;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -121,7 +122,7 @@ class ReportValuesTest {
                 .formatted(rest))
             .rows();
     assertThat(rows.get(0).report().phone()).isEqualTo("15550100.0");
-    assertThat(rows.get(1).problem()).contains("too long to be exact");
+    assertRefusedPhone(rows.get(1), "too long to be exact");
   }
 
   @Test
@@ -142,10 +143,10 @@ class ReportValuesTest {
         .containsExactly(
             new Report("7", 1799169303500L, 45, 10, 10, 90, 8),
             new Report("a", 1799169303100L, 45, 10, 1000, Double.NaN),
-            null,
+            new Report("null", 1799169303000L, 45, 10, Double.NaN, Double.NaN),
             null);
     assertThat(body.rows().get(1).problem()).contains("impossible");
-    assertThat(body.rows().get(2).problem()).contains("placeholder");
+    assertRefusedPhone(body.rows().get(2), "placeholder");
   }
 
   @ParameterizedTest
@@ -170,5 +171,11 @@ class ReportValuesTest {
 
   private static JsonReportParser.Body read(String json) {
     return JsonReportParser.read(json.replace('\'', '"').getBytes(UTF_8));
+  }
+
+  /** The feed that takes a body's reports reads their phones, by the cluster's kind of id. */
+  private static void assertRefusedPhone(JsonReportParser.Row row, String cause) {
+    Feed feed = new ProxyCluster(1, 3, 10_000, ClockSource.WALL).feed("a");
+    assertThatThrownBy(() -> feed.parsePhone(row.report().phone())).hasMessageContaining(cause);
   }
 }
