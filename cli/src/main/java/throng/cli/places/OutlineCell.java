@@ -1,7 +1,10 @@
 package throng.cli.places;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Preconditions;
+import com.google.common.io.CharStreams;
 import java.io.IOException;
+import java.io.StringReader;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -28,6 +31,17 @@ final class OutlineCell {
       Pattern.compile(
           "(?is).*<(\\w+:)?(Polygon|coordinates|posList)\\b.*|\\{.*[\"'](rings|coordinates)[\"'].*");
 
+  /** A polygon's WKB after a database's own header, or in Base64. */
+  private static final Pattern WRAPPED_WKB =
+      Pattern.compile(
+          "(?i:(?:\\\\x|0x)?[0-9a-f]*(?:010[36]000000|00000003e[be])[0-9a-f]{100,})"
+              + "|AQ[MY]AA[A-Za-z0-9+/]{90,}=*");
+
+  private static final Pattern DEGREES = Pattern.compile("\\d\\.\\d{3}");
+
+  /** The numbers of a triangle, in any notation. */
+  private static final int FEWEST_DEGREES = 6;
+
   private OutlineCell() {}
 
   /**
@@ -40,7 +54,11 @@ final class OutlineCell {
     try {
       if (text.matches()) {
         int srid = text.group(1) == null ? 0 : Integer.parseInt(text.group(1));
-        return inDegrees(new WKTReader().read(text.group(2)), srid);
+        StringReader wkt = new StringReader(text.group(2));
+        Geometry shape = new WKTReader().read(wkt);
+        Preconditions.checkArgument(
+            !DEGREES.matcher(CharStreams.toString(wkt)).find(), "it has a second geometry");
+        return inDegrees(shape, srid);
       } else if (binary.matches()) {
         Geometry shape = new WKBReader().read(HexFormat.of().parseHex(binary.group(1)));
         return inDegrees(shape, shape.getSRID());
@@ -50,7 +68,9 @@ final class OutlineCell {
     } catch (ParseException | IOException e) {
       throw new IllegalArgumentException("it is cut short, or is not WKT, WKB or GeoJSON", e);
     }
-    if (OTHER.matcher(cell).matches()) {
+    if (OTHER.matcher(cell).matches()
+        || WRAPPED_WKB.matcher(cell).matches()
+        || DEGREES.matcher(cell).results().count() >= FEWEST_DEGREES) {
       throw new IllegalArgumentException("it is not WKT, WKB or GeoJSON");
     }
     return Optional.empty();
@@ -60,7 +80,9 @@ final class OutlineCell {
     if (srid != 0 && srid != WGS_84) {
       throw new IllegalArgumentException("its SRID is " + srid + ", not " + WGS_84);
     }
-    if (shape.getDimension() == 1 || shape.getGeometryType().equals("GeometryCollection")) {
+    if (shape.getDimension() == 1
+        || (shape.getDimension() == 0 && shape.getNumPoints() > 1)
+        || shape.getGeometryType().equals("GeometryCollection")) {
       throw new IllegalArgumentException("it is a " + shape.getGeometryType() + ", not a polygon");
     }
     return Optional.of(

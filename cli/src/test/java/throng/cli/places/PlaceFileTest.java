@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -361,6 +362,33 @@ class PlaceFileTest {
     }
     Files.writeString(file, "name,lat,lon,geom\nPoint (North) 2,45,10,POINT (10 45)\n");
     assertThat(squareMetres(read(file).values().iterator().next())).isBetween(19_000.0, 21_000.0);
+  }
+
+  @Test
+  void anOutlineThatIsNotReadIsNeverTakenForItsPoint() throws Exception {
+    String wkt =
+        "POLYGON ((9.995 44.996, 10.005 44.996, 10.005 45.004, 9.995 45.004, 9.995 44.996))";
+    byte[] wkb = new WKBWriter(2, ByteOrderValues.LITTLE_ENDIAN).write(shape(wkt));
+    Path file = folder.resolve("park.csv");
+    for (String cell :
+        List.of(
+            "MULTIPOINT ((10 45), (10.04 45))",
+            wkt + " " + wkt.replace("10.005", "10.05"),
+            "<http://www.opengis.net/def/crs/OGC/1.3/CRS84> " + wkt,
+            "[[9.995,44.996],[10.005,44.996],[10.005,45.004]]",
+            "0xE6100000" + WKBWriter.toHex(wkb),
+            Base64.getEncoder().encodeToString(wkb))) {
+      Files.writeString(file, "name,lat,lon,any\nPark,45,10,\"" + cell + "\"\n");
+      assertThatIllegalArgumentException()
+          .as(cell)
+          .isThrownBy(() -> read(file))
+          .withMessageContaining("line 2: any holds an outline, but");
+    }
+    for (String cell :
+        List.of("MULTIPOINT ((10 45))", "45.00012, 10.00034", "Open 9.30 to 17.00")) {
+      Files.writeString(file, "name,lat,lon,any\nPark,45,10,\"" + cell + "\"\n");
+      assertThat(read(file)).as(cell).hasSize(1);
+    }
   }
 
   private Map<String, PlaceDefinition> read(Path file, String... options) throws IOException {
