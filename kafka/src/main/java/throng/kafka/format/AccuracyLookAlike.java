@@ -2,6 +2,7 @@ package throng.kafka.format;
 
 import com.google.common.base.CharMatcher;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import throng.client.input.ColumnAdvice;
 import throng.client.input.ReportField;
@@ -19,6 +20,9 @@ record AccuracyLookAlike(String problem, double unit) {
   private static final CharMatcher PLAIN =
       CharMatcher.forPredicate(Character::isLetter).or(CharMatcher.anyOf("_ ()"));
 
+  private static final Set<String> MEASURES =
+      Set.of("value", "m", "meters", "metres", "horizontal", "major");
+
   /** Takes a member's own name, since those around it may be phones'. */
   static @Nullable AccuracyLookAlike named(String name, Choices choices) {
     List<String> words = ReportField.words(name);
@@ -32,6 +36,15 @@ record AccuracyLookAlike(String problem, double unit) {
     return new AccuracyLookAlike(
         ColumnAdvice.doubt(new ReportLayout.Doubt(ReportField.ACCURACY, cause, true)),
         ReportField.ACCURACY.unit(words).orElse(1.0));
+  }
+
+  /**
+   * The factor for a member that holds the size of the one around it, as in {@code
+   * uncertainty.meters}; 0 for any other, as in {@code error.code}.
+   */
+  static double measure(String name) {
+    List<String> words = ReportField.words(name);
+    return words.contains("km") ? 1000 : words.stream().anyMatch(MEASURES::contains) ? 1 : 0;
   }
 
   boolean isCoarse(double value) {

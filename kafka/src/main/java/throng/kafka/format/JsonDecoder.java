@@ -78,6 +78,9 @@ final class JsonDecoder implements Decoder {
     @Nullable Qualifier qualifier;
     @Nullable AccuracyLookAlike lookAlike;
 
+    /** See {@link AccuracyLookAlike#measure}. */
+    double measure;
+
     /** If it is an array: what is wrong with a second item. */
     @Nullable String ofSeveralItems;
 
@@ -165,18 +168,27 @@ final class JsonDecoder implements Decoder {
 
   /** Reads through a value that holds no field, at any depth. */
   private void seekAccuracy(JsonParser json, Member member) throws IOException {
-    check(json, member.lookAlike);
+    check(json, member.lookAlike, 1);
     for (int open = json.currentToken().isStructStart() ? 1 : 0; open > 0; ) {
       JsonToken token = json.nextToken();
       open += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
-      if (token.isScalarValue() && json.currentName() != null) {
-        check(json, member(unread, json.currentName()).lookAlike);
+      if (token.isScalarValue()) {
+        String name = json.currentName();
+        Member inner = name == null ? null : member(unread, name);
+        if (inner != null) {
+          check(json, inner.lookAlike, 1);
+        }
+        String outer = json.getParsingContext().getParent().getCurrentName();
+        if (outer != null && (inner == null || inner.measure > 0)) {
+          check(json, member(unread, outer).lookAlike, inner == null ? 1 : inner.measure);
+        }
       }
     }
   }
 
-  private void check(JsonParser json, @Nullable AccuracyLookAlike lookAlike) throws IOException {
-    if (lookAlike != null && lookAlike.isCoarse(json.getValueAsDouble())) {
+  private void check(JsonParser json, @Nullable AccuracyLookAlike lookAlike, double factor)
+      throws IOException {
+    if (lookAlike != null && lookAlike.isCoarse(json.getValueAsDouble() * factor)) {
       coarse = lookAlike;
     }
   }
@@ -213,6 +225,7 @@ final class JsonDecoder implements Decoder {
     if (member == null) {
       member = parent.entered ? newMember(Mapping.path(parent.path, name)) : new Member("", false);
       member.lookAlike = AccuracyLookAlike.named(name, choices);
+      member.measure = AccuracyLookAlike.measure(name);
       parent.members.put(name, member);
       known++;
     }

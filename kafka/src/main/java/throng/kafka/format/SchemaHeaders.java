@@ -22,7 +22,8 @@ final class SchemaHeaders {
   /** Apicurio's, Cloudera's, CloudEvents', and those that producers make up. */
   private static final Pattern NAMES_A_SCHEMA =
       Pattern.compile(
-          "(?i)(?!.*key).*(schema.?(id|version)|dataschema|apicurio.value.(global|content)Id).*");
+          "(?i)(?!.*key).*(schema.?(id|version|fingerprint|hash)|dataschema"
+              + "|apicurio.value.(globalId|contentId|contentHash)).*");
 
   /** Azure's and Spring's serializers add the id, or the version, to the type. */
   private static final Pattern CONTENT_TYPE = Pattern.compile("(?i)content.?type");

@@ -349,6 +349,8 @@ class RecordParserTest {
     "apicurio.value.globalId, 0000000000000108, 264",
     "value.schema.version.id, 0300000008, 12884901896",
     "Schema-Version, 5632, v2",
+    "schema-fingerprint, 6162, ab",
+    "apicurio.value.contentHash, 6162, ab",
     "content-type, 6176726f2f62696e6172792b3861, avro_binary_8a"
   })
   void anIdInAHeaderPicksTheSchema(String name, String hex, String id) throws IOException {
@@ -458,7 +460,12 @@ class RecordParserTest {
         "'range':2500",
         "'radius_km':'2.5'",
         "'cell':{'15550100':[{'uncertainty':900}]}",
-        "'gps':{'accuracy':101}"
+        "'gps':{'accuracy':101}",
+        "'uncertainty':{'meters':2500}",
+        "'uncertaintyEllipse':{'semiMajor':2500}",
+        "'gps':{'accuracy':{'value':2500}}",
+        "'radius':{'km':2.5}",
+        "'range':[2500]"
       })
   void aCoarseAccuracyThatIsNotReadIsRefusedByName(String member) throws IOException {
     byte[] value = json("{" + member + "," + PLAIN + "}");
@@ -474,6 +481,14 @@ class RecordParserTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> parser(Kind.AVRO, AVRO.replace("note", "range"), NESTED))
         .withMessageContaining("'range' may be the accuracy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"'error':{'status':503}", "'radius':{'value':20}", "'cell':{'value':2500}"})
+  void otherNestedNumbersAreNoAccuracy(String member) throws IOException {
+    assertThat(read(parser(Kind.JSON, null, ""), json("{" + member + "," + PLAIN + "}")))
+        .isEqualTo(BARE);
   }
 
   private RecordParser parser(Kind kind, String schema, String columns) throws IOException {
