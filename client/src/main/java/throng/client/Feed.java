@@ -239,7 +239,8 @@ public final class Feed implements AutoCloseable {
 
   /** Never sends a {@link #phone} that passes a test, beside those that have opted out already. */
   public synchronized void optOut(LongPredicate phones) {
-    filter.optedOut = filter.optedOut.or(phones);
+    // The cluster's list comes last, since a feed's own list counts the phones that it matches.
+    filter.optedOut = phones.or(filter.optedOut);
   }
 
   public boolean hasOptedOut(long phone) {

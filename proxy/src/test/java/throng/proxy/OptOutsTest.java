@@ -149,6 +149,18 @@ class OptOutsTest {
   }
 
   @Test
+  void aFeedsOwnListHearsOfAPhoneThatTheClusterListsToo(@TempDir Path folder) throws IOException {
+    useEverywhere(Files.writeString(folder.resolve("opt-outs.txt"), "p1\n# end\n"));
+    Feed feed = cluster.feed("a");
+    cluster.world.await(feed.connected());
+    List<Long> asked = new ArrayList<>();
+    feed.optOut(phone -> asked.add(phone));
+
+    assertThat(feed.hasOptedOut(feed.phone("p1"))).isTrue();
+    assertThat(asked).containsExactly(feed.phone("p1"));
+  }
+
+  @Test
   void aFeedThatKnowsNothingOfTheListHasNoListedPhoneCounted(@TempDir Path folder)
       throws IOException {
     useEverywhere(Files.writeString(folder.resolve("opt-outs.txt"), "p1\n# end\n"));
