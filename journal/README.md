@@ -142,6 +142,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Checking every answer of a benchmark](checking-every-answer.md)
 - [The tests that changed for 0.6.0](review-of-tests-changed-for-0.6.0.md)
 - [The limits that were proposed for 0.6.0](review-of-limits-for-0.6.0.md)
+- [A review of ids, inputs and the partner's fields](review-of-ids-and-inputs.md)
 - [Real input, from end to end](real-input-from-end-to-end.md)
 
 ## Bugs
@@ -269,6 +270,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [feed-53: a spell of wrong clocks read complete](bug-feed-53-a-spell-of-wrong-clocks-reads-complete.md)
 - [feed-54: a large joined file lost a town, and read complete](bug-feed-54-a-joined-file-loses-a-town.md)
 - [feed-55: a sound file that was out of order had false holes](bug-feed-55-false-holes-in-a-shuffled-file.md)
+- [feed-56: a feed that can't fetch a longer opt-out list loses other phones](bug-feed-56-a-feed-that-cannot-fetch-the-list.md)
 
 ### The operator's tools
 
@@ -440,6 +442,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [leak-36: a stale phone key makes a second phone](bug-leak-36-a-stale-phone-key-makes-a-second-phone.md)
 - [leak-37: a power cut could take a gateway's whole audit log](bug-leak-37-a-power-cut-takes-the-audit-log.md)
 - [leak-38: a cell's point passes for a GPS fix](bug-leak-38-a-cells-point-passes-for-gps.md)
+- [leak-39: a number with two valid readings can be two phones](bug-leak-39-two-valid-readings-of-a-number.md)
 
 ### Estimates, forecasts and the map
 

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.IdKind;
 import throng.net.tls.PhoneKey;
 
@@ -118,6 +119,26 @@ class PhoneHashTest {
         .isThrownBy(() -> hash.of(text))
         .withMessageContaining(cause);
     assertThatExceptionOfType(InvalidIdException.class).isThrownBy(() -> hash.listed(text));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "leak-39: a roamer's number with no plus is read as an old Brazilian one",
+      withExceptions = AssertionError.class)
+  void aRoamerInBrazilIsOnePhoneWithOrWithoutItsPlus() {
+    PhoneHash hash = madeFor("number BR");
+
+    assertThat(hash.of("4791234567")).isEqualTo(hash.listed("+4791234567"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "leak-39: the library has two valid forms of a Gabonese number",
+      withExceptions = AssertionError.class)
+  void aGaboneseNumberIsOnePhoneInItsNationalForm() {
+    PhoneHash hash = madeFor("number GA");
+
+    assertThat(hash.of("06 19 76 24")).isEqualTo(hash.listed("+2416197624"));
   }
 
   @Test

@@ -44,7 +44,7 @@ import throng.testkit.SimMachine;
  * trail.
  */
 @ParameterizedClass(name = "version {0}")
-@ValueSource(ints = {5, Build.VERSION_7})
+@ValueSource(ints = {5, 6, Build.VERSION_7})
 class PrivacyRecordsTest {
   private static final long LATER = EPOCH + 120;
   private static final IdKind IDS = IdKind.parse("text");
