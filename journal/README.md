@@ -147,6 +147,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Checking every answer of a benchmark](checking-every-answer.md)
 - [The tests that changed for 0.6.0](review-of-tests-changed-for-0.6.0.md)
 - [The limits that were proposed for 0.6.0](review-of-limits-for-0.6.0.md)
+- [A review of ids, inputs and the partner's fields](review-of-ids-and-inputs.md)
 - [Real input, from end to end](real-input-from-end-to-end.md)
 
 ## Bugs
@@ -214,6 +215,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-57: the start gate assumes that no candidate is paused for long](bug-core-57-a-paused-candidate-passes-the-gate.md)
 - [core-58: a short pause of one proxy stopped all sealing](bug-core-58-a-short-pause-stops-sealing.md)
 - [core-59: an older report counts once the newer one is forgotten](bug-core-59-an-older-report-after-lost-tables.md)
+- [core-60: late rows all over a country stop the cluster](bug-core-60-late-rows-stop-the-cluster.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
 
@@ -273,6 +275,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [feed-53: a spell of wrong clocks read complete](bug-feed-53-a-spell-of-wrong-clocks-reads-complete.md)
 - [feed-54: a large joined file lost a town, and read complete](bug-feed-54-a-joined-file-loses-a-town.md)
 - [feed-55: a sound file that was out of order had false holes](bug-feed-55-false-holes-in-a-shuffled-file.md)
+- [feed-56: a feed that can't fetch a longer opt-out list loses other phones](bug-feed-56-a-feed-that-cannot-fetch-the-list.md)
 
 ### The operator's tools
 
@@ -445,6 +448,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [leak-36: a stale phone key makes a second phone](bug-leak-36-a-stale-phone-key-makes-a-second-phone.md)
 - [leak-37: a power cut could take a gateway's whole audit log](bug-leak-37-a-power-cut-takes-the-audit-log.md)
 - [leak-38: a cell's point passes for a GPS fix](bug-leak-38-a-cells-point-passes-for-gps.md)
+- [leak-39: a number with two valid readings can be two phones](bug-leak-39-two-valid-readings-of-a-number.md)
 
 ### Estimates, forecasts and the map
 
