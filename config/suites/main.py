@@ -15,7 +15,7 @@ import plan
 from plan import ROOT, Lane
 
 # A lane runs one job for so many cores.
-CORES_A_JOB = {Lane.CLUSTER: 4, Lane.TIMED: 6, Lane.PATIENT: 2}
+CORES_A_JOB = {Lane.CLUSTER: 5, Lane.TIMED: 4, Lane.PATIENT: 1.5}
 FAILURE_LINES = 40
 STARTED = time.monotonic()
 
@@ -31,11 +31,17 @@ def main():
 
     version = ElementTree.parse(ROOT / "pom.xml").find("{*}version").text
     properties = [f"throng.archive={ROOT}/cli/target/throng-{version}.tar.gz", *options.properties]
-    lanes = {lane: ThreadPoolExecutor(max(1, cores // CORES_A_JOB[lane])) for lane in Lane}
+    lanes = {lane: ThreadPoolExecutor(max(1, int(cores / CORES_A_JOB[lane]))) for lane in Lane}
     whole = not options.names and not options.quick
     running = {lanes[Lane.PATIENT].submit(lint): "lint"} if whole else {}
-    for job in plan.into_jobs(suites):
-        running[lanes[job.lane].submit(junit.run, job, properties)] = f"{job.module} {job.name}"
+    timed = []
+    for job in sorted(plan.into_jobs(suites), key=lambda job: job.lane == Lane.CLUSTER):
+        # Clusters that start and stop would starve the tests that have real time-outs.
+        after = tuple(timed) if job.lane == Lane.CLUSTER else ()
+        future = lanes[job.lane].submit(run_after, after, job, properties)
+        running[future] = f"{job.module} {job.name}"
+        if job.lane == Lane.TIMED:
+            timed.append(future)
     try:
         results = [tell(running[each], each.result()) for each in as_completed(running)]
     finally:
@@ -47,6 +53,12 @@ def main():
         times = sum((result.times for result in results), Counter())
         plan.write_times(times if whole else {**plan.read_times(), **times})
     return conclude(results)
+
+
+def run_after(others, job, properties):
+    for other in others:
+        other.result()
+    return junit.run(job, properties)
 
 
 def parse_options():

@@ -19,7 +19,7 @@ BY_METHOD = {"throng.cli.PromisesIT"}
 LAST = ("PromisesIT*",)
 
 # Their tests run in virtual time or only compute, so a busy machine can't change a result.
-PATIENT_MODULES = {"model", "testkit", "cloak", "index", "proxy", "city", "rivals"}
+PATIENT_MODULES = {"model", "testkit", "cloak", "index", "proxy", "gateway", "city", "rivals"}
 
 # Short classes share a JVM, up to so many seconds.
 BATCH_SECONDS = 40
