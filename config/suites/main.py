@@ -34,14 +34,14 @@ def main():
     lanes = {lane: ThreadPoolExecutor(max(1, int(cores / CORES_A_JOB[lane]))) for lane in Lane}
     whole = not options.names and not options.quick
     running = {lanes[Lane.PATIENT].submit(lint): "lint"} if whole else {}
-    timed = []
+    others = []
     for job in sorted(plan.into_jobs(suites), key=lambda job: job.lane == Lane.CLUSTER):
-        # Clusters that start and stop would starve the tests that have real time-outs.
-        after = tuple(timed) if job.lane == Lane.CLUSTER else ()
+        # Clusters miss their deadlines on a full machine, whatever its priorities, so they wait.
+        after = tuple(others) if job.lane == Lane.CLUSTER else ()
         future = lanes[job.lane].submit(run_after, after, job, properties)
         running[future] = f"{job.module} {job.name}"
-        if job.lane == Lane.TIMED:
-            timed.append(future)
+        if job.lane != Lane.CLUSTER:
+            others.append(future)
     try:
         results = [tell(running[each], each.result()) for each in as_completed(running)]
     finally:

@@ -15,7 +15,7 @@ CLUSTER_NAMES = ("IT*", "*IT", "*ITCase")
 # Each method of these starts its own cluster, and together they would outlast all other tests.
 BY_METHOD = {"throng.cli.PromisesIT"}
 
-# These hold real processes to 15 s, so they start last, when only other clusters are left.
+# These hold real processes to 15 s, so they start last, when the heavier clusters are over.
 LAST = ("PromisesIT*",)
 
 # Their tests run in virtual time or only compute, so a busy machine can't change a result.
