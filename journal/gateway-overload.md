@@ -24,7 +24,7 @@ Keys already take turns at the threads, and a body is read only in its key's tur
 The rest gets 503 with `Retry-After: 1`. Heavy questions, and repeated ones whose epochs have moved on, have queues of the same kind. The clock leaves out stalls, so a pause refuses nothing.
 
 **The first rule was too quick.** It went to a fifth of a second after one. In the benchmark's first seconds, while a thousand regular areas are new at once, it refused 527 and 580 counts in two runs, though no count took a second.
-The present rule still refused 707, 190 and 0 there, in three runs, and none after the warm-up. In the first two, the first board took 4 to 5 s, and in the third 0.7. That was not traced.
+The present rule still refused 707, 190 and 0 there, in three runs, and none after the warm-up. In the first two, the first board took 4 to 5 s, and in the third 0.7. Three later runs had 0, 0 and 1,347 failures there, with first boards of 4.3, 4.0 and 6.7 s. None of that was traced.
 
 ## Measured
 

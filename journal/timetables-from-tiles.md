@@ -42,8 +42,10 @@ The runs are of `throng bench --rough --history 14d --places 300 --board`, on 32
 | Tiles' hours, and the quicker estimator | 1.99 ms | 88 ms | 1.40 |
 | A board that lets the loop read; sliding windows; a larger cache of answers | 1.85, 1.68 ms | 20, 19 ms | 1.35, 1.36 |
 | Fewer of today's marks; a sorting network for medians; workers that wake last idle first; a young generation of a quarter of the heap. Also estimator 3. | 1.69, 1.78, 1.59 ms | 19, 16, 16 ms | 1.36, 1.38, 1.37 |
+| The same code for reads, at `5a38a14` on another machine | 1.61, 1.34, 1.33 ms | 17, 14, 14 ms | 1.36, 1.22, 1.23 |
+| Release 0.6.0, once, between the last two of those | 17,629 ms | 27,558 ms | 4.21 |
 
-**The target of 1.2 cores is missed.** The profile had promised about 8% from the last row, and more from warm workers. None showed, and the gateway's memory rose from 1.1 GB to 1.3.
+**The target of 1.2 cores is missed.** The profile had promised about 8% from the third row, and more from warm workers. None showed in that row, and runs of one commit differ by 11%, and the gateway's memory rose from 1.1 GB to 1.3.
 That row also has other work on the release, and ran on another machine, so a gain may hide a loss. It was not profiled.
 Before it, a new area's learning was 29% of the samples: the fit 10, full estimates 10 and rough sums 5. Counting the last hour was 17%, and predictions 14%.
 
@@ -72,5 +74,5 @@ That fits `MaintenanceScheduler.layoutChanged`, by which each server checks all 
 
 ## The real series
 
-They have not been scored since this change. `SeriesStudy` treats a series as a named place, whose arithmetic changed only by rounding: medians are taken to a float's precision.
+`./study SeriesStudy` on all six series prints the same tables as in 0.6.0, to the last digit. It treats a series as a named place, whose arithmetic changed only by rounding.
 No study scores what changed for drawn areas. `TimetableTest` shows that their trains are still foreseen.
