@@ -123,6 +123,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [A simulator with no state, and a benchmark that can't flatter](simulator.md)
 - [How peak load grows with machines](scaling.md)
 - [Fault testing](fault-testing.md)
+- [Running the tests side by side](tests-side-by-side.md)
 - [How `chaos` checks the promises](how-chaos-checks.md)
 - [Checking the limits, strict CSV and the changed fault tests](checking-the-limits.md)
 - [A review of the ledger's changes, changed tests, new limits and stored facts](review-of-ledger-tests-and-limits.md)
@@ -271,6 +272,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [feed-54: a large joined file lost a town, and read complete](bug-feed-54-a-joined-file-loses-a-town.md)
 - [feed-55: a sound file that was out of order had false holes](bug-feed-55-false-holes-in-a-shuffled-file.md)
 - [feed-56: a feed that can't fetch a longer opt-out list loses other phones](bug-feed-56-a-feed-that-cannot-fetch-the-list.md)
+- [feed-57: a feed that has stalled can take an old time](bug-feed-57-a-stalled-feed-takes-an-old-time.md)
 
 ### The operator's tools
 
