@@ -15,7 +15,7 @@ import plan
 from plan import ROOT, Lane
 
 # A lane runs one job for so many cores.
-CORES_A_JOB = {Lane.CLUSTER: 5, Lane.TIMED: 4, Lane.PATIENT: 1.5}
+CORES_A_JOB = {Lane.TIMED: 8, Lane.PATIENT: 1.5, Lane.CLUSTER: 5}
 FAILURE_LINES = 40
 STARTED = time.monotonic()
 
@@ -31,34 +31,27 @@ def main():
 
     version = ElementTree.parse(ROOT / "pom.xml").find("{*}version").text
     properties = [f"throng.archive={ROOT}/cli/target/throng-{version}.tar.gz", *options.properties]
-    lanes = {lane: ThreadPoolExecutor(max(1, int(cores / CORES_A_JOB[lane]))) for lane in Lane}
     whole = not options.names and not options.quick
-    running = {lanes[Lane.PATIENT].submit(lint): "lint"} if whole else {}
-    others = []
-    for job in sorted(plan.into_jobs(suites), key=lambda job: job.lane == Lane.CLUSTER):
-        # Clusters miss their deadlines on a full machine, whatever its priorities, so they wait.
-        after = tuple(others) if job.lane == Lane.CLUSTER else ()
-        future = lanes[job.lane].submit(run_after, after, job, properties)
-        running[future] = f"{job.module} {job.name}"
-        if job.lane != Lane.CLUSTER:
-            others.append(future)
-    try:
-        results = [tell(running[each], each.result()) for each in as_completed(running)]
-    finally:
-        for lane in lanes.values():
-            lane.shutdown(wait=False, cancel_futures=True)
-        junit.end_all()
+    jobs = plan.into_jobs(suites)
+    results = []
+    # Real time-outs are missed on a full machine, whatever its priorities, so lanes take turns.
+    for lane, cores_a_job in CORES_A_JOB.items():
+        pool = ThreadPoolExecutor(max(1, int(cores / cores_a_job)))
+        running = {pool.submit(lint): "lint"} if whole and lane == Lane.PATIENT else {}
+        for job in jobs:
+            if job.lane == lane:
+                running[pool.submit(junit.run, job, properties)] = f"{job.module} {job.name}"
+        try:
+            results += [tell(running[each], each.result()) for each in as_completed(running)]
+        except BaseException:
+            pool.shutdown(wait=False, cancel_futures=True)
+            junit.end_all()
+            raise
 
     if options.record:
         times = sum((result.times for result in results), Counter())
         plan.write_times(times if whole else {**plan.read_times(), **times})
     return conclude(results)
-
-
-def run_after(others, job, properties):
-    for other in others:
-        other.result()
-    return junit.run(job, properties)
 
 
 def parse_options():
