@@ -143,6 +143,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Checking every answer of a benchmark](checking-every-answer.md)
 - [The tests that changed for 0.6.0](review-of-tests-changed-for-0.6.0.md)
 - [The limits that were proposed for 0.6.0](review-of-limits-for-0.6.0.md)
+- [A review of stalls, ranges and forecasts](review-of-stalls-ranges-and-forecasts.md)
 - [A review of ids, inputs and the partner's fields](review-of-ids-and-inputs.md)
 - [Real input, from end to end](real-input-from-end-to-end.md)
 
