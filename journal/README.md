@@ -517,6 +517,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [api-6: a watch of all places misses alarms around a redraw, for an `--area` key](bug-api-6-a-redrawn-place-ends-for-an-area-key.md)
 - [api-7: one place that leaves a key's area puts the whole board out of date](bug-api-7-one-place-puts-the-board-out-of-date.md)
 - [api-8: a place's name passed to another place](bug-api-8-a-name-passes-to-another-place.md)
+- [api-9: counts fail as a gateway warms up](bug-api-9-counts-fail-as-a-gateway-warms-up.md)
 
 ### Tests and the release
 
@@ -547,3 +548,4 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [test-26: the checker lacks rules and loads](bug-test-26-missing-rules-and-loads.md)
 - [test-27: tests that can fail with no bug](bug-test-27-tests-that-fail-with-no-bug.md)
 - [test-28: the manual contradicts itself](bug-test-28-the-manual-contradicts-itself.md)
+- [test-29: three tests demand too little](bug-test-29-three-tests-that-demand-too-little.md)

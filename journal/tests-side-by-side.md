@@ -14,14 +14,15 @@ The quick tier goes by recorded times, not by tags, so it needs no upkeep. It ra
 
 ## In what order
 
-The first guess was that the machine was idle enough to run everything at once, in about 15 minutes, if the tests in virtual time had the lowest priority. That was wrong three times.
+The first guess was that the machine was idle enough to run everything at once, in about 15 minutes, if the tests in virtual time had the lowest priority. That was wrong four times.
 
 | Schedule | Result |
 |---|---|
 | Ten clusters, beside all else | Load 140 to 220. `PromisesIT`'s night was counted in 18 to 22 s. In the second such run, with other work on the machine, only 9 of 80 low-priority jobs had ended after 13 minutes. |
 | Eight clusters, beside all else | Two of the ledger's tests ran out of time. Each node has a scheduler's session of its own, so 100 nodes outweigh any one JVM. |
 | Six clusters, after the tests with time-outs, and beside those in virtual time | 20 min 53 s. Two cluster tests failed while the host took 48% of the CPU. A priority does nothing for a core that is not running. |
-| **Six clusters, after everything else** | Chosen. RESULT |
+| Six clusters after everything else, and eight jobs with time-outs beside those in virtual time | Five of the ledger's classes failed, most for want of a leader. The same start had passed once. |
+| **One lane at a time: four jobs with time-outs, then those in virtual time, then six clusters** | Chosen. No test with a real time-out shares the machine with a lane that fills it. |
 
 So the tests are bound by CPU, not by order. `FaultSimulationTest` alone takes over 50 core-minutes, and the scenarios of `complete` about 45.
 What is left to gain is there, and in the start of each JVM: a cluster test starts dozens.
