@@ -128,6 +128,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [A simulator with no state, and a benchmark that can't flatter](simulator.md)
 - [How peak load grows with machines](scaling.md)
 - [Fault testing](fault-testing.md)
+- [Running the tests side by side](tests-side-by-side.md)
 - [How `chaos` checks the promises](how-chaos-checks.md)
 - [Checking the limits, strict CSV and the changed fault tests](checking-the-limits.md)
 - [A review of the ledger's changes, changed tests, new limits and stored facts](review-of-ledger-tests-and-limits.md)
@@ -147,6 +148,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Checking every answer of a benchmark](checking-every-answer.md)
 - [The tests that changed for 0.6.0](review-of-tests-changed-for-0.6.0.md)
 - [The limits that were proposed for 0.6.0](review-of-limits-for-0.6.0.md)
+- [A review of stalls, ranges and forecasts](review-of-stalls-ranges-and-forecasts.md)
 - [A review of ids, inputs and the partner's fields](review-of-ids-and-inputs.md)
 - [Real input, from end to end](real-input-from-end-to-end.md)
 
@@ -276,6 +278,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [feed-54: a large joined file lost a town, and read complete](bug-feed-54-a-joined-file-loses-a-town.md)
 - [feed-55: a sound file that was out of order had false holes](bug-feed-55-false-holes-in-a-shuffled-file.md)
 - [feed-56: a feed that can't fetch a longer opt-out list loses other phones](bug-feed-56-a-feed-that-cannot-fetch-the-list.md)
+- [feed-57: a feed that has stalled can take an old time](bug-feed-57-a-stalled-feed-takes-an-old-time.md)
 
 ### The operator's tools
 
@@ -521,6 +524,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [api-6: a watch of all places misses alarms around a redraw, for an `--area` key](bug-api-6-a-redrawn-place-ends-for-an-area-key.md)
 - [api-7: one place that leaves a key's area puts the whole board out of date](bug-api-7-one-place-puts-the-board-out-of-date.md)
 - [api-8: a place's name passed to another place](bug-api-8-a-name-passes-to-another-place.md)
+- [api-9: counts fail as a gateway warms up](bug-api-9-counts-fail-as-a-gateway-warms-up.md)
 
 ### Tests and the release
 
@@ -551,3 +555,4 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [test-26: the checker lacks rules and loads](bug-test-26-missing-rules-and-loads.md)
 - [test-27: tests that can fail with no bug](bug-test-27-tests-that-fail-with-no-bug.md)
 - [test-28: the manual contradicts itself](bug-test-28-the-manual-contradicts-itself.md)
+- [test-29: three tests demand too little](bug-test-29-three-tests-that-demand-too-little.md)

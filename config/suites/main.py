@@ -15,7 +15,7 @@ import plan
 from plan import ROOT, Lane
 
 # A lane runs one job for so many cores.
-CORES_A_JOB = {Lane.CLUSTER: 4, Lane.TIMED: 6, Lane.PATIENT: 2}
+CORES_A_JOB = {Lane.TIMED: 8, Lane.PATIENT: 1.5, Lane.CLUSTER: 5}
 FAILURE_LINES = 40
 STARTED = time.monotonic()
 
@@ -31,17 +31,22 @@ def main():
 
     version = ElementTree.parse(ROOT / "pom.xml").find("{*}version").text
     properties = [f"throng.archive={ROOT}/cli/target/throng-{version}.tar.gz", *options.properties]
-    lanes = {lane: ThreadPoolExecutor(max(1, cores // CORES_A_JOB[lane])) for lane in Lane}
     whole = not options.names and not options.quick
-    running = {lanes[Lane.PATIENT].submit(lint): "lint"} if whole else {}
-    for job in plan.into_jobs(suites):
-        running[lanes[job.lane].submit(junit.run, job, properties)] = f"{job.module} {job.name}"
-    try:
-        results = [tell(running[each], each.result()) for each in as_completed(running)]
-    finally:
-        for lane in lanes.values():
-            lane.shutdown(wait=False, cancel_futures=True)
-        junit.end_all()
+    jobs = plan.into_jobs(suites)
+    results = []
+    # Real time-outs are missed on a full machine, whatever its priorities, so lanes take turns.
+    for lane, cores_a_job in CORES_A_JOB.items():
+        pool = ThreadPoolExecutor(max(1, int(cores / cores_a_job)))
+        running = {pool.submit(lint): "lint"} if whole and lane == Lane.PATIENT else {}
+        for job in jobs:
+            if job.lane == lane:
+                running[pool.submit(junit.run, job, properties)] = f"{job.module} {job.name}"
+        try:
+            results += [tell(running[each], each.result()) for each in as_completed(running)]
+        except BaseException:
+            pool.shutdown(wait=False, cancel_futures=True)
+            junit.end_all()
+            raise
 
     if options.record:
         times = sum((result.times for result in results), Counter())

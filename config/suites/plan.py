@@ -15,11 +15,11 @@ CLUSTER_NAMES = ("IT*", "*IT", "*ITCase")
 # Each method of these starts its own cluster, and together they would outlast all other tests.
 BY_METHOD = {"throng.cli.PromisesIT"}
 
-# These hold real processes to 15 s, so they start last, when only other clusters are left.
+# These hold real processes to 15 s, so they start last, when the heavier clusters are over.
 LAST = ("PromisesIT*",)
 
 # Their tests run in virtual time or only compute, so a busy machine can't change a result.
-PATIENT_MODULES = {"model", "testkit", "cloak", "index", "proxy", "city", "rivals"}
+PATIENT_MODULES = {"model", "testkit", "cloak", "index", "proxy", "gateway", "city", "rivals"}
 
 # Short classes share a JVM, up to so many seconds.
 BATCH_SECONDS = 40
