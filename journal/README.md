@@ -31,6 +31,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Who holds a report until its epoch is sealed](sharding-and-holders.md)
 - [Keeping each phone's last report](phone-tables.md)
 - [Phone tables that are changed in place](tables-in-place.md)
+- [A phone's last sender in the tables](last-sender-in-the-tables.md)
 - [What a report costs its tallier](a-reports-cost.md)
 - [A standby that follows its tallier, which lost](following-standby.md)
 - [Checking the in-place tables and the hourly sums](checking-tables-and-sums.md)
@@ -44,10 +45,14 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Cloaking on the sealer, or shuffled across proxies](cloaking-on-the-sealer.md)
 - [How an epoch knew what it lacked, up to 0.4.0](coverage.md)
 - [Named sources, and when one is complete](named-sources.md)
+- [Charging each phone to its last sender](last-sender.md)
 - [What a feed declares, and how](declarations.md)
+- [What a feed says of its rows: senders, marks and stretches](senders-and-marks.md)
 - [Reading a Kafka topic](reading-kafka.md)
 - [No part of an input is passed over](nothing-passed-over.md)
 - [Checking `complete` from the clients' record](checking-complete.md)
+- [The checker judges `complete` by outcomes](checking-outcomes.md)
+- [A review of the last sender's rule: where it promises less, which tests are looser, and what read `true` while short](review-of-the-last-senders-rule.md)
 - [An independent test of named sources](checking-sources.md)
 - [The last runs of named sources](running-the-sources-checks.md)
 - [What a proxy spends its time on](proxy-cost.md)
@@ -406,6 +411,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-64: a dead feed of idle phones passes for replaced](bug-cover-64-a-dead-feed-of-idle-phones.md)
 - [cover-65: one source's fault makes far, healthy towns incomplete](bug-cover-65-a-hamlet-makes-a-source-serve-everywhere.md)
 - [cover-66: an added part that waits for its rows reads incomplete](bug-cover-66-an-added-part-that-waits-for-rows.md)
+- [cover-67: a whole town reads `false` for a few epochs](bug-cover-67-a-whole-town-reads-false.md)
 
 ### Leaks and ways in
 
@@ -506,6 +512,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-70: on a network's events, a crowd between two wide cells is out of range](bug-est-70-a-crowd-between-two-wide-cells.md)
 - [est-71: a watch says `below` while a known train is overdue](bug-est-71-a-late-train-reads-below.md)
 - [est-72: each repeat of `usual` was charged in full](bug-est-72-usual-was-charged-again.md)
+- [est-73: a stopped sender's phones were both present and missing](bug-est-73-present-and-missing.md)
 
 ### Alerts and the board
 

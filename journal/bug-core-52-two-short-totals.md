@@ -73,3 +73,10 @@ So that checker is unchanged, and there is no test.
 
 Five more runs had a follower on 10 kB/s for 50 or 60 s. In two of them, 30% of the reports were 24 to 36 s old and 15% were poor. Again no report was `unavailable`, so the suspected cause was never reached.
 No total was short, but for a run's first epoch, whose 2 phones were under k. **It stays open, with no test.**
+
+## The verdict, in 0.7.0
+
+Each of these doubts came from one verdict with two meanings: `inaccurate` was said of a poor fix that kept its phone in the total, and of one that had no effect.
+The second kind is now `late`, `future`, `overloaded` or `unavailable`, which undoes half of [feed-18](bug-feed-18-outside-gets-late.md)'s fix. `LabelsTest.aPoorFixThatTakesNoEffectSaysWhy` and `FeedEndingsTest` show it.
+
+**Cost.** A program that counts `late` verdicts now counts late poor fixes too.

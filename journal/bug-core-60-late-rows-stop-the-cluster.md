@@ -1,6 +1,6 @@
 # core-60: late rows all over a country stop the cluster
 
-**Found by** a run on separate machines, and [shown again on one](no-failure-feeds-itself.md#the-collapse-on-one-machine). **It is open.**
+**Found by** a run on separate machines, and [shown again on one](no-failure-feeds-itself.md#the-collapse-on-one-machine). Accounts of a fixed size end it.
 
 **How it shows.** `checker/record/collapse.py` has half the rows of 30 feeds come late for a minute. Release 0.6.0 stopped publishing, and did not resume.
 

@@ -26,6 +26,8 @@ They are now shared out among the peopled tiles even where noise could explain t
 
 **Cost.** Tables hold up to a quarter more phones. `Eviction` keeps those that are expected back first, and then the newest; one in 16 of the rest stays as the sample.
 That takes one more pass over each table's times. Where phones switch off so fast that a town's are evicted before their next report, only its sampled sixteenth is seen.
-**That is open,** and no limit, since the input differs: `ThinLossesTest.aTownOfSeldomPhonesShowsAmongPhonesThatComeAndGo` is expected to fail. No further fix was tried.
+**That is open,** and no limit, since the input differs: `ThinLossesTest.aTownOfSeldomPhonesShowsAmongPhonesThatComeAndGo` was expected to fail. No further fix was tried.
 
 **Tests.** `BadRowsTest.norIfTheyAreOneSmallTown` and `thatTownIsRememberedWhileHalfOfItsSourceSwitchesOff`; `SwitchedOffPhonesTest.evenIfATownThatWasOffBeforeSwitchesOffAgain`.
+
+**Fixed in 0.7.0** by [charging each phone to its last sender](last-sender.md), which has the cost. The tables evict phones that lived for over a carry first, and `complete` is `null` if briefer ones must go.

@@ -21,6 +21,8 @@ The worst case was not in that list: two sources' crowds in one tile, of which o
 A source's shares keep the same number for how it is mixed with the others, for outages that the tables no longer follow. The gateway's rule for `null` takes it in. Movers are left out, since a crowd that walks on would leave its missing behind.
 
 **Cost.** More `null`: about three in four of the areas that cut the sloping crowd. A loss that differs within 400 m, only among movers, or through poor fixes is still taken to be even in its tile.
-**That is open,** and no limit, since the input differs: `LossShapesTest.twoCrowdsThatAreCloseTogetherDoNotShareTheirLoss` is expected to fail. No further fix was tried.
+**That is open,** and no limit, since the input differs: `LossShapesTest.twoCrowdsThatAreCloseTogetherDoNotShareTheirLoss` was expected to fail. No further fix was tried.
 
 **Tests.** `LossShapesTest`, through real proxies with the default holdback. Without the fix, five of its six slopes and both divided tiles fail.
+
+**Fixed in 0.7.0** by [charging each phone to its last sender](last-sender.md), which has the cost. An area that cuts a tile may have any of its missing phones, and gets no `coverage` if that matters. The cost is that a small area in an even loss has none either.

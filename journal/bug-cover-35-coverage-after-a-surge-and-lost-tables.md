@@ -30,3 +30,5 @@ The three numbers that were too high are not explained.
 **Run again** with the fixes, on three cores. The command above passed, but ended before its kill.
 With `--duration 115s`, two proxies were killed 17 epochs after the overload. None of 56 coverages of uneven losses was far off, and the worst was off by 0.006. That run skipped its clock jumps.
 The tester's script of a surge and two killed proxies still showed it once, on busy cores: one epoch just after the surge had a `coverage` of 0.19 for 1.0. That is not traced, and no test is marked.
+
+**Fixed in 0.7.0** by [charging each phone to its last sender](last-sender.md), which has the cost. Baselines are gone. There is no `coverage` while a source that lacks phones has 15% more than usual, or after tables are lost.

@@ -23,4 +23,6 @@ An epoch's returns now count for nothing if the feed's refused phones fell by ov
 `ThinLossesTest.idlePhonesThatAreNoLongerLateLeaveNothingBehind` failed before, and `butPhonesThatAreAlwaysLateHideNoCarryThatIsTooShort` holds the other half.
 
 **Still open** for JSON clients, and for a feed that is restarted as its rows are mended. No run then has the last epoch's number, and keeping it in the ledger would be a new stored fact.
-`ThinLossesTest.evenIfTheirFeedIsRestarted` is expected to fail.
+`ThinLossesTest.evenIfTheirFeedIsRestarted` was expected to fail.
+
+**Fixed in 0.7.0** by [charging each phone to its last sender](last-sender.md), which has the cost. A late row leaves a mark in the tables, so a phone that stops being late is no new one, whichever run sends it.

@@ -32,3 +32,5 @@ An independent reviewer, a model, agreed that a next run that lacks phones, the 
 - Seeds 37 and 58: a named part is killed just after it took half a second's rows, and restarts at once. Its town reads `true` at 0.975.
 - Seed 4: a feed with no part starts on new ground a second before an epoch ends. The whole area reads `true` at 0.626.
 - Seed 4 again: such a feed closes, and returns 30 s later. For one epoch its town reads `null` at 0.899, where `false` and a number are due.
+
+**Fixed in 0.7.0** by [charging each phone to its last sender](last-sender.md), which has the cost. A dead sender's phones are missing by name, so growth makes up for none. A sender's first rows, and rows that it never declared, are seen in the tally.

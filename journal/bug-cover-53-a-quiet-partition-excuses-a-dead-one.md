@@ -24,8 +24,10 @@ Twice its own longest wait lost on other seeds: 147 healthy epochs read `false`,
 **What lost before.** The median partition's wait made a healthy topic of 24 partitions read `false`.
 Twenty times the partition's own longest wait would be passed by chance about once in 50,000 waits, which is daily on such a topic. That figure is calculated.
 
-**Still open.** Phones that run out before twice that wait has passed are not missed yet. `ThinLossesTest.andAsSoonAsItsPhonesRunOut` is expected to fail.
+**Still open.** Phones that run out before twice that wait has passed are not missed yet. `ThinLossesTest.andAsSoonAsItsPhonesRunOut` was expected to fail.
 A shorter limit makes healthy topics read `false`, and those of three partitions already can while a crowd switches off.
 
 **Tests.** `OldLossesTest.aKeylessPartitionThatDiesBesideAQuietOneIsMissed`, `PartitionsTest.asIsOneThatHadThemInBatches` and `ThinLossesTest.aKeylessPartitionWithUnevenWaitsIsMissed`.
 `PartitionsTest.recordsWithNoKeyMayFillOnePartitionAtATime` holds the other half. All four failed before.
+
+**Fixed in 0.7.0** by [charging each phone to its last sender](last-sender.md), which has the cost. A keyless partition whose phones are its own vouches only up to its own rows. One that shares them goes by its source's.

@@ -1,6 +1,6 @@
 # cover-55: a second deploy that lacks phones read complete
 
-**Found by** the record checker, in the first run of its `deploy` load. **Open.**
+**Found by** the record checker, in the first run of its `deploy` load.
 
 ```sh
 checker/record/record.py deploy:csv@1.3+15/40 deploy:csv:8@7.6+15/40
@@ -17,4 +17,6 @@ A run whose first row came after the old one's last could also lack 15% ([cover-
 **The needless `false`** of the other run, 35 s after a healthy deploy, repeated on a real cluster. The live run was briefly overdue, so none counted as running, and the old one was `silent`.
 The balance now holds meanwhile. That has no test of its own.
 
-**Still open.** Only some of the new run's rows are held up before the feed, just as the old run stops. `SuccessorsTest.norIfOnlySomeOfItsRowsAre` is expected to fail.
+**Still open.** Only some of the new run's rows are held up before the feed, just as the old run stops. `SuccessorsTest.norIfOnlySomeOfItsRowsAre` was expected to fail.
+
+**Fixed in 0.7.0** by [charging each phone to its last sender](last-sender.md), which has the cost. The old run's phones that never come through the new one stay missing, however its rows are held up.

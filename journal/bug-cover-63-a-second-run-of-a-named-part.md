@@ -1,6 +1,6 @@
 # cover-63: one of two runs of a named part is killed, and is not missed
 
-**Found by** a model tester, on a real cluster. **Open.**
+**Found by** a model tester, on a real cluster.
 
 **How it shows.** A second run of `--part 1/2` takes over a town, while the first goes on with the part's other phones. It is killed 40 s later. The town reads 0 of 8,500, and `complete: true`, for good.
 It is under 15% of its source, so no fall shows.
@@ -14,4 +14,6 @@ It is under 15% of its source, so no fall shows.
 
 Give each process that has phones of its own a part of its own.
 
-**Test.** `ThinLossesTest.aSecondRunOfANamedPartIsMissed` is expected to fail.
+**Test.** `ThinLossesTest.aSecondRunOfANamedPartIsMissed` was expected to fail.
+
+**Fixed in 0.7.0** by [charging each phone to its last sender](last-sender.md), which has the cost. Each run is a sender of its own, so the killed one's phones are missing until they report.

@@ -17,3 +17,5 @@ The town read `complete: true` down to 59%, and then `null`.
 **What remains.** The mean takes about 30 s to show the lack. An idle feed that dies within five minutes of another's start can still pass for replaced, as [the promises](../docs/promises.md#losses-that-nobody-can-see) say of a newer run with 95% of the reports.
 
 **Tests.** `SuccessorsTest.soIsAFeedOfIdlePhonesBesideABusyOne` failed before. `unlessItIsDeployedOrTheBusyOneTakesItsPhones` holds the other half.
+
+**Fixed in 0.7.0** by [charging each phone to its last sender](last-sender.md), which has the cost. A sender vouches only up to its newest row, so its idle phones are missing from the epoch in which they run out.

@@ -1,6 +1,6 @@
 # est-67: some kinds of range hold under nine times in ten
 
-**Partly open.** Found by a model that read the documents' own figures, by a model tester, and by the study for [est-63](bug-est-63-a-walking-crowd-spills.md).
+**Fixed,** but for its [limits](#limits). Found by a model that read the documents' own figures, by a model tester, and by the study for [est-63](bug-est-63-a-walking-crowd-spills.md).
 
 ## Along lines, around riders, and visits: fixed
 
@@ -81,6 +81,15 @@ While a place first fills, its range for an hour ahead is up to twice as wide.
 
 Its squares held 81 to 91%, and now hold 91% or more. [Estimator 3](estimator-3.md#quiet-ground) has the table and its cost. `QuietSquaresTest` tests it.
 
+## Phones with no position: fixed
+
+The range stopped at twice an area's share of them, though all may be in one station. Holding them all would add about 4,000 to every range in a city of 4 million.
+
+The proxies know each one's last tile, and already stated them as missing there, held back. A tile with over twice its share now says that they may all be in one place.
+An area that cuts it then has no `coverage`, and its range no top, unless it is large enough for them not to matter. Storage learns no new kind of number.
+
+**Test.** `PlaceOfLossTest.aSmallAreaMayLackThemAllThoughTheyAreUnderTwoPercentOfTheirTile`. It replaced one whose manifest named no tile.
+
 ## Limits
 
 - **Quiet 1 km squares are wide.** Their median width was 8 to 42% over estimator 1's, and for a few minutes' visits mostly 20 to 50%.
@@ -89,8 +98,4 @@ Its squares held 81 to 91%, and now hold 91% or more. [Estimator 3](estimator-3.
 - **A crowd that has yet to come.** A blank place that fills holds 74%, an undeclared match 82%, and the arenas' first days 87%.
   `UnforeseenCrowdTest` has twins whose input is the same until the crowd comes, so a range that held it would have to at every calm place. The first forecast after that holds it.
 - One named place of 58 held under 70% on seed 1301. On seed 2401 none of 63 did, and one of 104 for stayers. All together hold 99%, so that is within the one in ten. It was not traced.
-
-## Still open
-
-**Phones with no position.** The range stops at twice an area's share of them, or of their tile's once they are over 2% of their source. Holding them all would add about 4,000 to every range in a city of 4 million.
-`UnplacedPhonesTest` is marked as expected to fail.
+- **Phones that never had a position.** Their rows are the same wherever they are. The range allows for twice an area's share, and `max` holds them all.

@@ -28,6 +28,17 @@ A fetch that ends with a lowered batch no longer takes the member back.
 **A reset is no damage.** With `auto.offset.reset=latest`, a position that retention had passed looked like a false offset, and a model tester's partition was not read for a carry.
 What such a reset passes over is now only declared. `aResetBeyondTheLogsStartIsDeclaredAndStallsNothing` failed first.
 
-**Still open.** On a compacted or transactional topic, or if the broker won't say, Kafka's consumer gives the same records for such damage as for a sound log.
-The batches' own headers would show the overlap, but only a second, hand-made fetcher could read them, at every transaction's end. That was not built.
-`aLoweredOffsetIsDeclaredOnACompactedTopicToo` is expected to fail.
+## Any topic, in 0.7.0
+
+On a compacted or transactional topic, or if the broker would not say, such damage was still lost without a word. Kafka's consumer gives the same records for it as for a sound log.
+The batches' own headers would show the overlap, but only a second, hand-made fetcher could read them.
+
+**Fix.** The broker is asked nothing. Every gap of two or more offsets before a live record is named, and the partition stops vouching for its phones, as after a pause.
+A pause makes no phone missing by itself, so an aborted transaction costs nothing while phones keep reporting. `Gaps` and `BrokerWitness` are gone, and so is the need for `DescribeConfigs`.
+
+The first plan took every such gap for a pause. But producers that commit together leave their markers side by side, so a healthy topic might never vouch. Gaps now count once they are over 1% of an epoch's records, as dropped rows do.
+
+**Tests.** `aLoweredOffsetIsDeclaredOnACompactedTopicToo` was marked, and passes. `theMarkersOfCommittedTransactionsAreNoGaps` guards the ordinary use.
+
+**Cost.** A false offset that hides exactly one record is no longer named, on any topic. A sound topic with aborted transactions gets 20 notes, and then one every ten minutes.
+Gaps are no longer among the records that `feed` says it skipped.

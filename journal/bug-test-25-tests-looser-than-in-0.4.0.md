@@ -17,6 +17,8 @@ No fix of W16 was tried. For W10, the shedder was told only of the phones that s
 By reckoning, full tables would take 88% or more of the memory that the manual gives to reports, in place of 70%, beside the half that is kept for rows. A proxy that runs out of memory exits, which is worse than shedding.
 A fix has to evict the remembered phones first, by a rule that every holder applies alike.
 
+**W10 is fixed in 0.7.0,** by [crowding](last-sender-in-the-tables.md). Tables that are over four fifths full remember fewer phones, and answers are `null` while brief ones must go.
+
 ## Restored, or as strict
 
 | | Test | Now |

@@ -10,7 +10,7 @@ a withheld row in CSV, visitors that fall, an area's id, the cold start, and the
 A later reviewer, a model, found about 20 more. No promise was weakened for them: each known issue now names the promise that it breaks.
 The licence for upgrades to change closed answers is gone, and `limits.md` no longer understates how many true rows can be taken for wrong clocks.
 
-**Still open.** P3 promises a `coverage` whenever a source that was complete fails. The product gives `null` in [five kinds of case](../docs/coverage.md#when-coverage-is-unknown), and the checker excuses them. No fix was tried.
+**Still open.** P3 promises a `coverage` whenever a source that was complete fails. The product gives `null` in [five kinds of case](../docs/coverage.md), and the checker excuses them. No fix was tried.
 The record's check shows one: `record.py deploy:csv:5 wait+110` broke its rule C19 in one run of three, with no `coverage` for a true 0.95. Release 0.5.0 gave a number.
 
 ## The 50 weaker promises
@@ -29,3 +29,5 @@ A developer, a model, went through them for 0.6.0, mostly by reading.
 | Details that the manual had dropped | Three are back, of unwritable output, `up`'s options and the page's key. A drain that would stop the cluster is still refused. The others were not checked. |
 
 **Test.** None.
+
+**Fixed in 0.7.0.** P3 promises a number for whole tiles, unless phones are unknown, and [the manual](../docs/coverage.md#when-phones-are-unknown) lists when they are.

@@ -26,9 +26,9 @@ So the inferred cause is right, with three additions.
 - **It outlasts the lateness.** Accounts are kept until their epoch is published, and none was.
 - **Each attempt multiplies it.** All 15 proxies hold the same accounts, and each sent them to every sealer. A silent proxy brought a new attempt at once, and in the end every proxy was a sealer.
 
-The same run was then made on eight cores, with all the changes below. **The first of them is only on the branch `complete`**, so [core-60](bug-core-60-late-rows-stop-the-cluster.md) is open. Each column is one run.
+The same run was then made with all the changes below, on eight cores. Each column is one run.
 
-| From the first late row on | 0.6.0 | With the branch |
+| From the first late row on | 0.6.0 | Now |
 |---|---|---|
 | The newest count's age | 45 s after a minute, and then no answer | At most 10 s, as with no fault |
 | The busiest loop's share of a core | 48 to 63%, once it was behind | 15 to 26% |
@@ -41,7 +41,7 @@ Neither was on time throughout its warm-up, on cores that were shared with other
 
 | Change | Its own gain |
 |---|---|
-| On the branch: accounts have no lists of tiles, and an inventory has those of one epoch | Not run apart, but it alone ends the growth that the first table shows |
+| Accounts have no lists of tiles, and an inventory has those of one epoch | Not run apart, but it alone ends the growth that the first table shows |
 | A CBOR message of over 64 kB is encoded and decoded on a *coder* thread | A loop encodes 64 kB of it at most, and decodes none (`LargeMessagesTest`) |
 | The sealer pauses between tries, for an eighth of the time that it has waited, up to 1 s | Little in a short wait: one of 3 s had 31 roll calls, and `CongestionTest` allows 30. After 8 s there is one a second. |
 | The leader takes no offer while its own release is on the way into the log | With commits of 1.9 s, three epochs appended 8 releases, and now 3 |
@@ -77,7 +77,7 @@ They take the largest figure of any proxy, so a deposed leader's work excuses it
 
 ## Every bound
 
-*n* is the number of proxies. Bold ones are new, or missing.
+*n* is the number of proxies. Bold ones are new.
 
 ### Messages
 
@@ -85,8 +85,8 @@ They take the largest figure of any proxy, so a deposed leader's work excuses it
 |---|---|
 | Any call or reply | 4 MiB from a feed, 64 MiB between proxies, and otherwise 16 MiB. **Over 64 kB, CBOR leaves the loop.** |
 | Heartbeat | One under way to each proxy, five times a second. It lists the shares of at most 128 epochs. |
-| A feed's progress | **Grows with lateness (core-60):** an account for each part and unpublished epoch, each with up to 8,192 tiles |
-| Freeze, and its inventory | The last decision; 128 shards; **and all those accounts (core-60)**, of at most 10,000 feeds |
+| A feed's progress | **An account has a fixed size.** There is one for each part and unpublished epoch, of at most 128. |
+| Freeze, and its inventory | The last decision; 128 shards, and **the accounts of the epoch being sealed**, of at most 10,000 feeds |
 | Tally, mirror | 128 shards. The tally's counts go by the map, and not by time. |
 | Cloak, and its tallies | About 2.5 million phones a task |
 | Parcels | 32,768 rows a batch; 4 MiB a page of a pull |
@@ -116,7 +116,7 @@ They take the largest figure of any proxy, so a deposed leader's work excuses it
 
 | Retry | Its bound |
 |---|---|
-| A feed's progress | **Each second, however many are unanswered (core-60)** |
+| A feed's progress | **One renewal under way to each proxy** |
 | A feed's parcel | Within its batches, until its epoch closes |
 | A feed's question for verdicts | One for each shard and epoch, for 22 s. **One that nobody can answer makes 20 calls a second at most.** |
 | Sealing | One attempt at a time for each sealer, **with pauses of up to 1 s** |
@@ -151,7 +151,7 @@ They take the largest figure of any proxy, so a deposed leader's work excuses it
 
 ## What is left
 
-- A sealer's loop still sums up its blocks; the branch moves that off it. It also encodes a release for the ledger, and decodes the last decision at each freeze. Both go by the map, and not by lateness.
+- A proxy's loop still encodes a release for the ledger, and decodes the last decision at each freeze. Both go by the map, and not by lateness.
 - Every proxy sends the sealer the same accounts, so its work goes by *n* times the feeds.
 - A pause of the leader's whole process still brings an election, and nodes use the serial collector. That may have caused some of the ten elections; no profile was taken there.
 - None of this has been run on separate machines.

@@ -188,7 +188,7 @@ class RealBrokerIT {
   }
 
   @Test
-  void aSlightlyFalseOffsetIsDeclaredAndATransactionsGapIsNot() throws Exception {
+  void aSlightlyFalseOffsetIsNamedAndATransactionsGapIsNoLoss() throws Exception {
     broker.createTopic("gaps", PARTITIONS);
     produce("gaps", Format.Kind.JSON, PHONES, 0);
     try (KafkaProducer<byte[], byte[]> producer = inATransaction("gaps")) {
@@ -199,11 +199,11 @@ class RealBrokerIT {
     flip("gaps", 0, Long.BYTES - 1, 4);
 
     Reader reader = new Reader("gaps", "");
-    await(() -> reader.read.get() + reader.feed.skipped() >= 2 * PHONES);
+    await(() -> reader.read.get() >= 2 * PHONES - 4);
     reader.stop();
 
     assertThat(reader.read).hasValue(2 * PHONES - 4);
-    assertThat(reader.feed.skipped()).isEqualTo(4);
+    assertThat(reader.feed.skipped()).isZero();
     assertThat(reader.notes).anyMatch(note -> note.startsWith("partition 0, offsets 0 to 3 "));
   }
 

@@ -61,7 +61,7 @@ class SetIT {
     assertThat(throng.ok("dump", "--epochs", "--dir", DIR, from(HOUR - 1), to(HOUR + 1)).out())
         .contains(
             Crowd.epoch(HOUR - 1) + ",3,9.62,44.73,10.38,45.27,20,0,30,false,0,1,1,1,,false",
-            Crowd.epoch(HOUR) + ",3,9,44,12,46,25,0,0,false,30,2,1,1,,false");
+            Crowd.epoch(HOUR) + ",3,9,44,12,46,25,0,0,false,30,2,1,1,1,true");
 
     Path ground =
         Files.writeString(home.resolve("ground.csv"), "name,lon,lat\nFar,11.2004,45.1004\n");

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import throng.cli.Installed.Result;
 
 /** What the operator sees of sources, and does to them. A replay makes every epoch exact. */
@@ -54,15 +57,20 @@ class SourcesIT {
         .contains("Ended its source, rare");
   }
 
-  @Test
-  void aSpellOfWrongClocksInARecordingIsNotComplete() throws Exception {
+  /** By twenty years, and by four minutes, so that the wrong times lie inside the recording. */
+  @ParameterizedTest
+  @CsvSource({"-63072000, false", "-63072000, true", "-24, false", "-24, true"})
+  void aSpellOfWrongClocksInARecordingIsNotComplete(int skew, boolean byPhone) throws Exception {
     throng = new Installed(home);
     throng.ok("up", "--dir", DIR, "--clock", "feed");
     int phones = 3000;
     List<String> rows = new ArrayList<>(Crowd.rows(phones, 0, 80));
     // A tenth of the phones for a minute are under 1% of the rows.
     for (int row = 30 * phones; row < 36 * phones; row += 10) {
-      rows.set(row, rows.get(row).replace(",2027-", ",2007-"));
+      rows.set(row, Crowd.row("p" + row % phones, Crowd.epoch(row / phones + skew)));
+    }
+    if (byPhone) {
+      Collections.sort(rows);
     }
     assertThat(feed(rows, "west").code()).isZero();
 

@@ -269,7 +269,7 @@ public final class Feed implements AutoCloseable {
    * @throws CancellationException if the thread is interrupted while it waits
    */
   public void send(long tag, Report report) {
-    awaitRoom();
+    session.awaitRoom();
     offer(tag, report);
   }
 
@@ -303,7 +303,7 @@ public final class Feed implements AutoCloseable {
       double speed,
       double heading,
       double accuracy) {
-    awaitRoom();
+    session.awaitRoom();
     return filter.add(tag, phone, timeMillis, lat, lon, speed, heading, accuracy);
   }
 
@@ -344,8 +344,19 @@ public final class Feed implements AutoCloseable {
    * Rows#remainder}.
    */
   public void sendWithoutPosition(long tag, long phone, long timeMillis, int rough, int remainder) {
-    awaitRoom();
+    session.awaitRoom();
     filter.addRough(tag, phone, timeMillis, rough, remainder);
+  }
+
+  /**
+   * Says that a phone is on, though no report of it can be sent. For a carry it is then missing
+   * where it was, unless a report of it stands. It has no verdict, and never waits.
+   *
+   * @param timeMillis from when, if that is in the open epoch or the next; otherwise from now
+   * @param lat with {@code lon}, NaN if it is not known
+   */
+  public void mark(long phone, long timeMillis, double lat, double lon, double accuracy) {
+    filter.mark(phone, timeMillis, lat, lon, accuracy);
   }
 
   /** Declares a report that the caller received but could not read, and so can't send. */
@@ -360,10 +371,7 @@ public final class Feed implements AutoCloseable {
 
   /** Declares reports that the caller passed over, such as a backlog that is too old to count. */
   public void noteSkipped(long reports) {
-    Preconditions.checkArgument(reports >= 0, "the number of skipped reports is negative");
-    if (reports > 0) {
-      session.accumulator.addSkipped(reports);
-    }
+    filter.noteSkipped(reports);
   }
 
   public FeedParts parts() {
@@ -372,7 +380,7 @@ public final class Feed implements AutoCloseable {
 
   /** Whether {@link #send} would not wait. */
   public boolean hasRoom() {
-    return !session.accumulator.full() && !session.refusals.full();
+    return session.hasRoom();
   }
 
   /** Sends a report without waiting. The caller obeys back-pressure by asking {@link #hasRoom}. */
@@ -436,15 +444,5 @@ public final class Feed implements AutoCloseable {
       }
     }
     listener.check();
-  }
-
-  private void awaitRoom() {
-    try {
-      session.accumulator.awaitRoom();
-      session.refusals.awaitRoom();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new CancellationException("interrupted while waiting to send");
-    }
   }
 }

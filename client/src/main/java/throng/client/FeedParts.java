@@ -1,5 +1,6 @@
 package throng.client;
 
+import com.google.common.base.Preconditions;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
@@ -47,6 +48,14 @@ public final class FeedParts {
     session.accumulator.changeParts(held -> held.of(part).noteUsed());
   }
 
+  /**
+   * Says that so many records of a held part may have been lost before the feed could read them.
+   */
+  public void noteGap(int part, long records) {
+    Preconditions.checkArgument(records >= 0, "the number of records is negative");
+    session.accumulator.addGap(part, records);
+  }
+
   /** Says which part the next reports and notes belong to. It must follow each {@link #hold}. */
   public void turnTo(int part) {
     session.accumulator.changeParts(held -> held.turnTo(part));
@@ -71,9 +80,5 @@ public final class FeedParts {
   /** The time of the oldest report that could still count; empty while no proxy answers. */
   public OptionalLong oldestUsefulMillis() {
     return session.oldestUseful;
-  }
-
-  void share(RefusedPhones refused) {
-    session.accumulator.changeParts(held -> held.refusedPhones = refused);
   }
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -64,7 +65,7 @@ final class FeedSession {
   private final Sender sender;
   private final VerdictFetcher fetcher;
   private final ProgressReporter progressReporter;
-  private final SentCounts sentCounts = new SentCounts();
+  private final SentCounts sentCounts;
   private final boolean feedClock;
   private final boolean shared;
   private final CompletableFuture<Void> finished = new CompletableFuture<>();
@@ -118,6 +119,7 @@ final class FeedSession {
     shared = run.part() == FeedSource.NO_PART;
     parameters = settings.parameters();
     epochs = parameters.epochs();
+    sentCounts = new SentCounts(epochs);
     feedClock = parameters.clock() == ClockSource.FEED;
     proxies =
         new ProxyMetadata(
@@ -129,9 +131,10 @@ final class FeedSession {
             network,
             this::flush,
             this::restarted);
-    HeldParts parts =
-        new HeldParts(run.origin(), run.part(), parameters, proxies.rules(), proxies.exclusions);
-    accumulator = new ReportAccumulator(loop, parameters, parts, this::early, this::flush);
+    HeldParts parts = new HeldParts(run.origin(), run.part(), epochs);
+    accumulator =
+        new ReportAccumulator(
+            loop, parameters, parts, proxies.exclusions, this::early, this::flush);
     refusals = new Refusals(loop, listener);
     tracker = new VerdictTracker(loop, accumulator, proxies, listener);
     sender = new Sender(feed, loop, proxies, accumulator, tracker, sentCounts, this::review);
@@ -154,6 +157,20 @@ final class FeedSession {
       String why = proxies.optOuts.loaded().isDone() ? "" : proxies.optOuts.problem();
       throw new IOException(
           why.isEmpty() ? "the proxies don't answer (" + proxies.lastFailure() + ")" : why, e);
+    }
+  }
+
+  boolean hasRoom() {
+    return !accumulator.full() && !refusals.full();
+  }
+
+  void awaitRoom() {
+    try {
+      accumulator.awaitRoom();
+      refusals.awaitRoom();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("interrupted while waiting to send");
     }
   }
 
@@ -258,12 +275,15 @@ final class FeedSession {
     firstOpen = first;
     OpenEpochs open =
         new OpenEpochs(
-            now, closed, first, closing, proxies.rules().carryMillis(), proxies.admitted());
+            now,
+            closed,
+            first,
+            closing,
+            proxies.rules().carryMillis(),
+            proxies.admitted(),
+            proxies.takeLabels());
     accumulator.follow(
-        open,
-        new ArrivalClock(now, proxies::nowMillis),
-        proxies.rules(),
-        proxies.source().maxDelayMillis());
+        open, new ArrivalClock(now, proxies::nowMillis), proxies.source().maxDelayMillis());
     oldestUseful =
         now == View.NO_TIME
                 || !proxies.optOuts.loaded().isDone()

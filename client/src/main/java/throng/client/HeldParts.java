@@ -11,37 +11,25 @@ import throng.client.wire.Account;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.Origin;
 import throng.model.Epochs;
-import throng.model.Parameters;
-import throng.model.Rules;
 import throng.model.Source;
 
 /** The accounts of the parts that a feed holds, or held lately. Its caller holds a lock. */
 final class HeldParts {
-  private static final int MAX_REFUSED_PHONES = 1 << 16;
-
-  private final Parameters parameters;
-  private final ExclusionFollower exclusions;
+  private final Epochs epochs;
   private final Map<Integer, PartAccounts> held = new TreeMap<>();
 
   /** They are declared until their epochs are published. */
   private final Map<Integer, PartAccounts> released = new TreeMap<>();
 
-  /** Of all parts together, since a phone's next report may come in another. */
-  RefusedPhones refusedPhones = new RefusedPhones(MAX_REFUSED_PHONES);
-
   private Origin origin;
   private @Nullable PartAccounts current;
-  private Rules rules;
   private long maxDelayMillis = Source.DEFAULT_MAX_DELAY_MILLIS;
 
-  HeldParts(
-      Origin origin, int part, Parameters parameters, Rules rules, ExclusionFollower exclusions) {
-    this.exclusions = exclusions;
+  HeldParts(Origin origin, int part, Epochs epochs) {
     this.origin = origin;
-    this.parameters = parameters;
-    this.rules = rules;
+    this.epochs = epochs;
     if (part != FeedSource.NO_PART) {
-      current = new PartAccounts(part, parameters, rules, exclusions);
+      current = new PartAccounts(part, epochs);
       current.describe(origin.parts() > 0 && !origin.request(), false);
       held.put(part, current);
     }
@@ -63,12 +51,12 @@ final class HeldParts {
     for (int part : parts) {
       PartAccounts accounts = released.remove(part);
       if (accounts == null) {
-        accounts = new PartAccounts(part, parameters, rules, exclusions);
+        accounts = new PartAccounts(part, epochs);
       }
       if (!before.contains(part)) {
         accounts.restart();
       }
-      accounts.follow(rules, maxDelayMillis);
+      accounts.follow(maxDelayMillis);
       held.put(part, accounts);
     }
     released.keySet().removeIf(part -> part >= count);
@@ -101,30 +89,20 @@ final class HeldParts {
     return origin;
   }
 
-  void follow(Rules now, long maxDelay) {
-    rules = now;
+  void follow(long maxDelay) {
     maxDelayMillis = maxDelay;
-    held.values().forEach(accounts -> accounts.follow(now, maxDelay));
+    held.values().forEach(accounts -> accounts.follow(maxDelay));
   }
 
   void hold(long epoch) {
     held.values().forEach(accounts -> accounts.hold(epoch));
   }
 
-  /** Holds the epoch of the present, and brings its refused phones up to date. */
-  void holdPresent(long epoch) {
-    hold(epoch);
-    if (epoch != Epochs.NONE && !held.isEmpty()) {
-      long oldest = parameters.epochs().endMillis(epoch) - rules.carryMillis();
-      held.values().iterator().next().declare(epoch, refusedPhones.since(oldest));
-    }
-  }
-
   /** As {@link PartAccounts#between}. Each part keeps as many epochs as one call can carry. */
   List<Account> between(long from, long until) {
     int most =
         Math.min(
-            Progress.MAX_EPOCHS,
+            Progress.keptEpochs(epochs),
             Progress.MAX_ACCOUNTS / Math.max(1, held.size() + released.size()));
     released.values().removeIf(accounts -> accounts.between(from, Long.MAX_VALUE, most).isEmpty());
     List<Account> all = new ArrayList<>();

@@ -13,6 +13,7 @@ import throng.model.Epochs;
  * @param first the oldest that a report sent now will reach in time; late reports go there
  * @param closing the newest that closes too soon to send a report twice, one way after the other
  * @param admitted by epoch, the share of phones that is taken, where that is not all
+ * @param marks whether they take marks and nameless rows
  */
 record OpenEpochs(
     long nowMillis,
@@ -20,10 +21,11 @@ record OpenEpochs(
     long first,
     long closing,
     long carryMillis,
-    Map<Long, Integer> admitted) {
+    Map<Long, Integer> admitted,
+    boolean marks) {
   /** Until the proxies answer, every report is meant for its own epoch. */
   static final OpenEpochs UNKNOWN =
-      new OpenEpochs(View.NO_TIME, Epochs.NONE, Epochs.NONE, Epochs.NONE, 0, Map.of());
+      new OpenEpochs(View.NO_TIME, Epochs.NONE, Epochs.NONE, Epochs.NONE, 0, Map.of(), false);
 
   int admitted(long epoch) {
     return admitted.getOrDefault(epoch, Shedding.ALL);

@@ -1,22 +1,12 @@
 package throng.client;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
+import com.google.common.math.LongMath;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
 import throng.client.wire.Account.Span;
-import throng.client.wire.Account.Tile;
-import throng.client.wire.Rows;
-import throng.model.Box;
 import throng.model.Epochs;
-import throng.model.Grid;
-import throng.model.Parameters;
-import throng.model.Rules;
 import throng.model.Source;
 
 /**
@@ -29,15 +19,10 @@ final class PartAccounts {
   /** Rows come out of order, so among a run's first the newest time jumps with no hole. */
   private static final int FIRST_ROWS = 50;
 
-  /** So many of the oldest of those may be stragglers, with no hole after them. */
-  private static final int STRAGGLERS = 4;
+  /** A part may lack one row in so many, as it may drop them. */
+  private static final int GAP_ONE_IN = 100;
 
-  /** In place of a tile, for all excluded ground. */
-  private static final long EXCLUDED = Long.MIN_VALUE;
-
-  private final int part;
-  private final Parameters parameters;
-  private final ExclusionFollower exclusions;
+  final int part;
   private final Epochs epochs;
   private final TreeMap<Long, Entry> entries = new TreeMap<>();
 
@@ -50,10 +35,8 @@ final class PartAccounts {
   private long lastFrom = Long.MAX_VALUE;
   private long lastUntil = NEVER;
   private long newestTime = NEVER;
+  private long newestGoodTime = NEVER;
   private long timedRows;
-
-  /** The times of the first rows of a part that was taken over, in order; null for any other. */
-  private @Nullable List<Long> firstTimes;
 
   /** The part was taken over, and has had no fresh row since. */
   private boolean catchingUp;
@@ -62,35 +45,6 @@ final class PartAccounts {
   private boolean scattered;
   private boolean used;
   private long maxDelayMillis = Source.DEFAULT_MAX_DELAY_MILLIS;
-  private Rules rules;
-  private @Nullable Grid grid;
-
-  static final class TileRows {
-    final int latitude;
-    final int longitude;
-    long refused;
-    long backlog;
-
-    TileRows(Grid grid, int tile) {
-      Box box = grid.servedTileBox(tile);
-      latitude = Rows.units(grid.latitude(box.south() / 2.0 + box.north() / 2.0));
-      longitude = Rows.units(grid.longitude(box.west() / 2.0 + box.east() / 2.0));
-    }
-
-    TileRows(int latitude, int longitude) {
-      this.latitude = latitude;
-      this.longitude = longitude;
-    }
-
-    void add(boolean ofBacklog) {
-      backlog += ofBacklog ? 1 : 0;
-      refused += ofBacklog ? 0 : 1;
-    }
-
-    Tile tile() {
-      return new Tile(latitude, longitude, refused, backlog);
-    }
-  }
 
   private static final class Range {
     long first = Long.MAX_VALUE;
@@ -109,9 +63,7 @@ final class PartAccounts {
   private static final class Entry {
     final Range arrivals = new Range();
     final Range times = new Range();
-
-    /** By {@link Grid#globalTile}, since the service area may widen while the entry is open. */
-    final Map<Long, TileRows> tiles = new HashMap<>();
+    final Stretches stretches = new Stretches();
 
     long received;
     long refused;
@@ -123,7 +75,8 @@ final class PartAccounts {
     boolean awaited;
     boolean scattered;
     boolean used;
-    List<Account.Crowd> refusedPhones = List.of();
+    long nameless;
+    long unread;
 
     /** Null while it is out of date. The feed compares finished accounts many times a second. */
     @Nullable Account made;
@@ -138,42 +91,36 @@ final class PartAccounts {
                 refused,
                 skipped,
                 delayed,
-                arrivals.span(),
-                silenceMillis,
-                times.span(),
-                holeMillis,
-                tiles.values().stream().map(TileRows::tile).toList(),
+                nameless,
                 leftOut,
+                arrivals.span(),
+                stretches.list(),
+                unread > (received + leftOut) / GAP_ONE_IN,
                 awaited,
                 scattered,
-                refusedPhones,
-                used);
+                used,
+                times.span(),
+                holeMillis,
+                silenceMillis);
       }
       return made;
     }
   }
 
-  PartAccounts(int part, Parameters parameters, Rules rules, ExclusionFollower exclusions) {
-    this.exclusions = exclusions;
+  PartAccounts(int part, Epochs epochs) {
     this.part = part;
-    this.parameters = parameters;
-    this.rules = rules;
-    epochs = parameters.epochs();
+    this.epochs = epochs;
   }
 
-  void follow(Rules now, long maxDelay) {
-    if (!now.equals(rules)) {
-      rules = now;
-      grid = null;
-    }
+  void follow(long maxDelay) {
     maxDelayMillis = maxDelay;
   }
 
   /** Forgets the rows' times, since another feed has read the part meanwhile. */
   void restart() {
     newestTime = NEVER;
+    newestGoodTime = NEVER;
     timedRows = 0;
-    firstTimes = new ArrayList<>();
     catchingUp = true;
   }
 
@@ -182,13 +129,6 @@ final class PartAccounts {
     if (epoch != Epochs.NONE) {
       entryAt(epochs.startMillis(epoch));
     }
-  }
-
-  /** Sets {@link Account#refusedPhones}. */
-  void declare(long epoch, List<Account.Crowd> refusedPhones) {
-    Entry entry = entryAt(epochs.startMillis(epoch));
-    entry.refusedPhones = refusedPhones;
-    entry.made = null;
   }
 
   /** Sets {@link Account#awaited} and {@link Account#scattered}, from the newest epoch on. */
@@ -216,9 +156,15 @@ final class PartAccounts {
     return entry;
   }
 
-  /** Enters a good row, even if it is shed: bad ones are entered whichever phones they are of. */
-  void sent(long arrivalMillis, long timeMillis) {
+  /**
+   * Enters a row that came in time, even if it is shed: bad ones are entered whichever phones they
+   * are of. One with no fix vouches for nothing.
+   */
+  void sent(long arrivalMillis, long timeMillis, boolean hasFix) {
     Entry entry = arrived(arrivalMillis, timeMillis);
+    if (hasFix) {
+      vouch(entry, arrivalMillis, timeMillis);
+    }
     entry.received++;
     entry.delayed += arrivalMillis != NEVER && arrivalMillis - timeMillis > maxDelayMillis ? 1 : 0;
     // A new reader starts at the last commit. If it is back in the present by the epoch's end, its
@@ -226,47 +172,42 @@ final class PartAccounts {
     if (catchingUp && arrivalMillis != NEVER && arrivalMillis - timeMillis <= maxDelayMillis / 2) {
       catchingUp = false;
       entry.delayed = 0;
-      entry.tiles.values().forEach(tile -> tile.backlog = 0);
     }
   }
 
   /** A row that is outside or excluded is no loss of the part's, but shows that it is alive. */
   void leftOut(long arrivalMillis, long timeMillis) {
-    arrived(arrivalMillis, timeMillis).leftOut++;
+    Entry entry = arrived(arrivalMillis, timeMillis);
+    entry.leftOut++;
+    vouch(entry, arrivalMillis, timeMillis);
   }
 
   /**
-   * Enters a row that was not sent.
+   * Enters a row that was not sent as a report.
    *
    * @param lateMillis its time if it was refused as late, and otherwise {@link #NEVER}
-   * @param latitude with {@code longitude}, as in {@link Rows}
-   * @return its tile, if it has one that is not excluded
    */
-  @Nullable TileRows refused(long arrivalMillis, long lateMillis, int latitude, int longitude) {
+  void refused(long arrivalMillis, long lateMillis, boolean marked) {
     Entry entry = arrived(arrivalMillis, lateMillis);
     boolean backlog = lateMillis != NEVER && newestTime - lateMillis <= maxDelayMillis;
-    if (latitude != Rows.NO_POSITION && exclusions.excludes(latitude, longitude)) {
-      entry
-          .tiles
-          .computeIfAbsent(EXCLUDED, unused -> new TileRows(Rows.NO_POSITION, 0))
-          .add(backlog);
-      return null;
-    }
     entry.received++;
     entry.delayed += backlog ? 1 : 0;
     entry.refused += backlog ? 0 : 1;
-    if (latitude != Rows.NO_POSITION) {
-      return place(entry, backlog, latitude, longitude);
-    } else if (longitude != Rows.NOT_EVEN_ROUGHLY && longitude != Rows.NO_FIX) {
-      return place(entry, backlog, Rows.roughLatitude(longitude), Rows.roughLongitude(longitude));
-    }
-    return null;
+    entry.nameless += marked ? 0 : 1;
   }
 
-  void skipped(long arrivalMillis, long rows) {
+  /** A log's reader skips a stretch of it, which is a gap. Any other feed may skip any rows. */
+  void skipped(long arrivalMillis, long rows, boolean ofLog) {
     Entry entry = arrived(arrivalMillis, NEVER);
     entry.received += rows;
     entry.skipped += rows;
+    entry.nameless += ofLog ? 0 : rows;
+    entry.unread = LongMath.saturatedAdd(entry.unread, ofLog ? rows : 0);
+  }
+
+  void gap(long arrivalMillis, long records) {
+    Entry entry = arrived(arrivalMillis, NEVER);
+    entry.unread = LongMath.saturatedAdd(entry.unread, records);
   }
 
   /** The accounts of the epochs from one and before another. Earlier ones are forgotten. */
@@ -294,10 +235,6 @@ final class PartAccounts {
       long time = arrivalMillis == NEVER ? timeMillis : Math.min(timeMillis, arrivalMillis);
       if (++timedRows > FIRST_ROWS) {
         entry.holeMillis = Math.max(entry.holeMillis, jump(newestTime, time));
-      } else if (firstTimes != null) {
-        firstTimes.add(time);
-        Collections.sort(firstTimes);
-        entry.holeMillis = longestGap(firstTimes, Math.min(time, entry.times.first));
       }
       entry.times.add(time);
       newestTime = Math.max(newestTime, time);
@@ -306,13 +243,13 @@ final class PartAccounts {
     return entry;
   }
 
-  /** Of those that end at some time or later. */
-  private static long longestGap(List<Long> times, long fromMillis) {
-    return IntStream.range(STRAGGLERS + 1, times.size())
-        .filter(at -> times.get(at) >= fromMillis)
-        .mapToLong(at -> times.get(at) - times.get(at - 1))
-        .max()
-        .orElse(0);
+  /** A row that comes while the feed does not know the time may be from next year. */
+  private void vouch(Entry entry, long arrivalMillis, long timeMillis) {
+    long time = Math.min(timeMillis, arrivalMillis);
+    if (time > newestGoodTime) {
+      newestGoodTime = time;
+      entry.stretches.add(time);
+    }
   }
 
   private static long jump(long from, long to) {
@@ -337,22 +274,5 @@ final class PartAccounts {
     untimed = null;
     entry.arrivals.add(millis);
     return entry;
-  }
-
-  private @Nullable TileRows place(Entry entry, boolean backlog, int latitude, int longitude) {
-    if (grid == null) {
-      grid = parameters.grid(rules);
-    }
-    int tile = grid.nearestTileTo(longitude, latitude);
-    TileRows rows = entry.tiles.get(grid.globalTile(tile));
-    if (rows == null) {
-      if (entry.tiles.size() >= Account.MAX_TILES - 1) {
-        return null;
-      }
-      rows = new TileRows(grid, tile);
-      entry.tiles.put(grid.globalTile(tile), rows);
-    }
-    rows.add(backlog);
-    return rows;
   }
 }

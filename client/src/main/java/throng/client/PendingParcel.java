@@ -1,6 +1,9 @@
 package throng.client;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import throng.client.wire.Label;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
 
@@ -10,6 +13,7 @@ import throng.client.wire.Rows;
 final class PendingParcel {
   final long epoch;
   final int shard;
+  final Label label;
   final long sentMillis;
 
   /** Set when the parcel leaves the accumulator. */
@@ -51,21 +55,25 @@ final class PendingParcel {
   private long[] tags;
   private int size;
 
-  PendingParcel(long epoch, int shard, long sentMillis, int capacity) {
+  /** Every copy must have the same bytes, even if the cluster is upgraded between two sends. */
+  private @Nullable Parcel made;
+
+  PendingParcel(long epoch, int shard, Label label, long sentMillis, int capacity) {
     this.epoch = epoch;
     this.shard = shard;
+    this.label = label;
     this.sentMillis = sentMillis;
     rows = new Rows(new byte[capacity * Rows.BYTES]);
     tags = new long[capacity];
   }
 
-  void add(long tag, long phone, int latitude, int longitude, int speed, int heading, int time) {
+  void add(long tag, long phone, int latitude, int longitude, int word, int stamp) {
     if (size == tags.length) {
       resize(Math.min(Parcel.MAX_ROWS, 2 * size));
     }
-    rows.set(size, phone, latitude, longitude, speed, heading, time);
+    rows.set(size, phone, latitude, longitude, word >>> Short.SIZE, (char) word, stamp);
     tags[size++] = tag;
-    oldestTime = Math.min(oldestTime, time);
+    oldestTime = Math.min(oldestTime, Rows.timeOf(stamp));
   }
 
   int size() {
@@ -80,11 +88,52 @@ final class PendingParcel {
     return rows;
   }
 
-  Parcel parcel(long feed) {
-    if (size != tags.length) {
-      resize(size);
+  boolean hasReports() {
+    return label.kind().isReports();
+  }
+
+  /** From its epoch's start. */
+  int time(int row) {
+    return Rows.timeOf(rows.time(row));
+  }
+
+  /** Its speed in the high half, and its heading in the low. */
+  int word(int row) {
+    return rows.speed(row) << Short.SIZE | rows.heading(row);
+  }
+
+  int part(int row) {
+    return Rows.partOf(rows.time(row));
+  }
+
+  Parcel parcel(long feed, boolean labelled) {
+    if (made == null) {
+      if (size != tags.length) {
+        resize(size);
+      }
+      made =
+          labelled
+              ? new Parcel(feed, sequence, shard, label, rows.bytes())
+              : new Parcel(feed, sequence, shard, withoutParts());
     }
-    return new Parcel(feed, sequence, shard, rows.bytes());
+    return made;
+  }
+
+  /** Lets go of its rows, though its epoch's other parcels may wait for long. */
+  void release() {
+    made = null;
+    resize(0);
+  }
+
+  private byte[] withoutParts() {
+    if (IntStream.range(0, size).allMatch(row -> part(row) == 0)) {
+      return rows.bytes();
+    }
+    Rows plain = new Rows(rows.bytes().clone());
+    for (int row = 0; row < size; row++) {
+      plain.setTime(row, time(row));
+    }
+    return plain.bytes();
   }
 
   private void resize(int capacity) {

@@ -1,5 +1,7 @@
 package throng.client;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +20,9 @@ import throng.net.loop.Loop;
 final class ProgressReporter {
   private static final long RENEW_MILLIS = 1000;
 
+  /** A proxy that has not answered so many calls hears of a change once it does. */
+  private static final int MAX_CALLS = 3;
+
   private final Loop loop;
   private final ProxyMetadata proxies;
   private final Set<String> informed = new HashSet<>();
@@ -25,7 +30,12 @@ final class ProgressReporter {
   private final Declarations declarations;
   private Progress progress;
   private long toldAt = Long.MIN_VALUE / 2;
-  private int calls;
+
+  /** By proxy, the calls that it has not answered. */
+  private final Multiset<String> calls = HashMultiset.create();
+
+  /** The proxies that were too busy for the last change. */
+  private final Set<String> owed = new HashSet<>();
 
   /** The revision of the last change that could not wait. */
   private long changedIn;
@@ -55,7 +65,7 @@ final class ProgressReporter {
   /** Whether the end has been told to every proxy that answers. */
   boolean finished() {
     return progress.done()
-        && (calls == 0 || proxies.all().stream().allMatch(this::informedOrSilent));
+        && (calls.isEmpty() || proxies.all().stream().allMatch(this::informedOrSilent));
   }
 
   /**
@@ -96,14 +106,33 @@ final class ProgressReporter {
       informed.clear();
       changedIn = progress.revision();
     }
-    Progress next = progress;
     toldAt = loop.elapsedMillis();
     for (Node proxy : proxies.all()) {
-      calls++;
-      loop.when(
-          proxies.call(proxy, FeedProtocol.PROGRESS, next),
-          empty -> heard(proxy, next),
-          failure -> calls--);
+      if (calls.count(proxy.name()) < (changed ? MAX_CALLS : 1)) {
+        call(proxy);
+      } else if (changed) {
+        owed.add(proxy.name());
+      }
+    }
+  }
+
+  private void call(Node proxy) {
+    Progress told = progress;
+    calls.add(proxy.name());
+    owed.remove(proxy.name());
+    loop.when(
+        proxies.call(proxy, FeedProtocol.PROGRESS, told),
+        empty -> {
+          ended(proxy);
+          heard(proxy, told);
+        },
+        failure -> ended(proxy));
+  }
+
+  private void ended(Node proxy) {
+    calls.remove(proxy.name());
+    if (owed.contains(proxy.name())) {
+      call(proxy);
     }
   }
 
@@ -116,7 +145,6 @@ final class ProgressReporter {
   }
 
   private void heard(Node proxy, Progress told) {
-    calls--;
     if (told.revision() >= changedIn) {
       informed.add(proxy.name());
     }

@@ -19,6 +19,7 @@ import throng.client.wire.FeedProtocol.View;
 import throng.client.wire.FeedProtocol.Watch;
 import throng.client.wire.Shards;
 import throng.model.Bounds;
+import throng.model.Build;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Node;
@@ -78,6 +79,7 @@ final class ProxyMetadata {
   private boolean closed;
   private boolean waiting;
   private boolean waited;
+  private int clusterVersion;
   private Map<Long, Integer> admitted = Map.of();
   private volatile Rules rules;
   private volatile SourceStatus source;
@@ -150,6 +152,11 @@ final class ProxyMetadata {
   /** The newest version of the catalog that two proxies have agreed on. */
   long catalogVersion() {
     return membership.version();
+  }
+
+  /** Whether every proxy reads a parcel's label. */
+  boolean takeLabels() {
+    return clusterVersion >= Build.VERSION_7;
   }
 
   long published() {
@@ -341,6 +348,7 @@ final class ProxyMetadata {
       onRestart.accept(proxy.name());
     }
     link.boot = view.boot();
+    clusterVersion = Math.max(clusterVersion, view.version());
     optOuts.hear(proxy, view);
     if (view.nowMillis() != View.NO_TIME) {
       // An answer that was held up makes the time look earlier than it is, so the latest wins.

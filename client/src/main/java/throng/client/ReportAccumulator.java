@@ -1,24 +1,19 @@
 package throng.client;
 
-import java.util.ArrayList;
+import com.google.common.base.Preconditions;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import throng.client.OpenParcels.Lane;
 import throng.client.wire.FeedProtocol.View;
-import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
-import throng.client.wire.Shards;
-import throng.client.wire.Shedding;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Parameters;
-import throng.model.Rules;
 import throng.net.loop.Loop;
 
 /**
@@ -48,16 +43,13 @@ final class ReportAccumulator {
   private final LongPredicate early;
   private final Runnable flush;
   private final HeldParts parts;
+  private final ExclusionFollower exclusions;
+  private final OpenParcels parcels;
+  private final Marks marks;
 
-  private final Map<Long, PendingParcel[]> filling = new HashMap<>();
   private final TreeMap<Long, Integer> unansweredParcels = new TreeMap<>();
-  private List<PendingParcel> parcels = new ArrayList<>();
-  private long lastEpoch = Epochs.NONE;
-  private PendingParcel[] lastFilling = new PendingParcel[0];
-  private int lastAdmitted;
   private OpenEpochs open = OpenEpochs.UNKNOWN;
   private ArrivalClock clock = new ArrivalClock(View.NO_TIME, () -> View.NO_TIME);
-  private int capacity = 16;
   private long moved;
   private int buffered;
   private long unreceipted;
@@ -81,31 +73,39 @@ final class ReportAccumulator {
 
   /** {@code early} says whether an epoch is too far off for its reports to wait for it. */
   ReportAccumulator(
-      Loop loop, Parameters parameters, HeldParts parts, LongPredicate early, Runnable flush) {
+      Loop loop,
+      Parameters parameters,
+      HeldParts parts,
+      ExclusionFollower exclusions,
+      LongPredicate early,
+      Runnable flush) {
+    this.exclusions = exclusions;
     this.early = early;
     this.loop = loop;
     this.parts = parts;
     this.flush = flush;
     epochs = parameters.epochs();
     feedClock = parameters.clock() == ClockSource.FEED;
+    parcels = new OpenParcels(loop::wallMillis, () -> parts.origin().series(), this::opened);
+    marks = new Marks(epochs, parcels, this::epochOfMarks, this::added);
   }
 
-  synchronized void follow(
-      OpenEpochs now, ArrivalClock arrivals, Rules rules, long maxDelayMillis) {
+  synchronized void follow(OpenEpochs now, ArrivalClock arrivals, long maxDelayMillis) {
     open = now;
     clock = arrivals;
-    lastEpoch = Epochs.NONE;
-    parts.follow(rules, maxDelayMillis);
+    parcels.follow(now);
+    parts.follow(maxDelayMillis);
+    marks.follow();
     if (!ended && !feedClock && now.nowMillis() != View.NO_TIME) {
       // Rows that come now may still go into the epoch that has just ended.
       parts.hold(now.first());
-      parts.holdPresent(epochs.at(now.nowMillis()));
+      parts.hold(epochs.at(now.nowMillis()));
     }
   }
 
   /**
    * Adds a row to its own epoch or, if it is late or early for that, to the open one. Returns null,
-   * or why it is refused.
+   * or why it is refused. One that is late or future leaves a mark.
    *
    * @param future its epoch is too far ahead for the wall clock
    * @param inside it is in the service area
@@ -116,34 +116,67 @@ final class ReportAccumulator {
       long timeMillis,
       int latitude,
       int longitude,
-      int speed,
-      int heading,
+      int word,
       boolean future,
       boolean inside) {
-    if (ended) {
-      throw new IllegalStateException("the feed is closed");
-    }
+    Preconditions.checkState(!ended, "the feed is closed");
     Verdict refusal =
-        future ? Verdict.FUTURE : pack(tag, phone, timeMillis, latitude, longitude, speed, heading);
+        future ? Verdict.FUTURE : pack(tag, phone, timeMillis, latitude, longitude, word);
     long believed = refusal == Verdict.FUTURE ? PartAccounts.NEVER : timeMillis;
-    parts.refusedPhones.forget(phone);
+    PartAccounts part = parts.current();
     if (!inside) {
-      parts.current().leftOut(arrival(believed), believed);
+      part.leftOut(arrival(believed), believed);
     } else if (refusal == null || refusal == Verdict.OVERLOADED) {
-      parts.current().sent(arrival(believed), believed);
+      boolean hasFix = latitude != Rows.NO_POSITION || longitude != Rows.NO_FIX;
+      part.sent(arrival(believed), believed, hasFix);
+    } else if (isExcluded(latitude, longitude)) {
+      // The service area's total has such phones, though no source's count does.
+      marks.add(phone, PartAccounts.NEVER, latitude, longitude, word, part.part);
+      part.leftOut(arrival(believed), believed);
     } else {
-      PartAccounts.TileRows tile =
-          parts.current().refused(arrival(believed), believed, latitude, longitude);
-      if (tile != null) {
-        parts.refusedPhones.refused(phone, arrival(believed), tile.latitude, tile.longitude);
-      }
+      boolean marked = marks.add(phone, PartAccounts.NEVER, latitude, longitude, word, part.part);
+      part.refused(arrival(believed), believed, marked);
     }
     return refusal;
   }
 
-  /** Enters a row that can't be sent. Its position is as in {@link Rows}. */
-  synchronized void addUnusable(int latitude, int longitude) {
-    parts.current().refused(arrival(PartAccounts.NEVER), PartAccounts.NEVER, latitude, longitude);
+  /** See {@link Feed#mark}. Its position and its word of velocity are as in {@link Rows}. */
+  synchronized void addMark(long phone, long timeMillis, int latitude, int longitude, int word) {
+    Preconditions.checkState(!ended, "the feed is closed");
+    if (!marks.add(phone, timeMillis, latitude, longitude, word, parts.current().part)) {
+      parts.current().refused(arrival(PartAccounts.NEVER), PartAccounts.NEVER, false);
+    }
+  }
+
+  /** Enters a row that names no phone, or can't be trusted to. */
+  synchronized void addNameless(int latitude, int longitude) {
+    PartAccounts part = parts.current();
+    if (isExcluded(latitude, longitude)) {
+      part.leftOut(arrival(PartAccounts.NEVER), PartAccounts.NEVER);
+      return;
+    }
+    part.refused(arrival(PartAccounts.NEVER), PartAccounts.NEVER, false);
+    if (latitude != Rows.NO_POSITION && !ended) {
+      marks.addNameless(latitude, longitude, part.part);
+    }
+  }
+
+  private boolean isExcluded(int latitude, int longitude) {
+    return latitude != Rows.NO_POSITION && exclusions.excludes(latitude, longitude);
+  }
+
+  private long epochOfMarks() {
+    return open.marks() && (!feedClock || position != Epochs.NONE) ? firstOpen() : Epochs.NONE;
+  }
+
+  /**
+   * Marks the phones of a parcel that missed its epoch, but for some rows. That is needless if the
+   * parcel was due, since the proxies then know that it was lost.
+   */
+  synchronized void markUnheard(PendingParcel missed, BitSet except) {
+    if (!missed.due && missed.hasReports() && !(feedClock && ended)) {
+      marks.addAll(missed, except);
+    }
   }
 
   /** Enters a row that is no loss. In a replay, a time far ahead must not open an account. */
@@ -154,7 +187,11 @@ final class ReportAccumulator {
   }
 
   synchronized void addSkipped(long rows) {
-    parts.current().skipped(arrival(PartAccounts.NEVER), rows);
+    parts.current().skipped(arrival(PartAccounts.NEVER), rows, parts.origin().log() != 0);
+  }
+
+  synchronized void addGap(int part, long records) {
+    parts.of(part).gap(arrival(PartAccounts.NEVER), records);
   }
 
   synchronized void changeParts(Consumer<HeldParts> change) {
@@ -176,7 +213,7 @@ final class ReportAccumulator {
   }
 
   private @Nullable Verdict pack(
-      long tag, long phone, long timeMillis, int latitude, int longitude, int speed, int heading) {
+      long tag, long phone, long timeMillis, int latitude, int longitude, int word) {
     long own = epochs.at(timeMillis);
     long first = firstOpen();
     long epoch = epochFor(own, timeMillis, first);
@@ -189,18 +226,13 @@ final class ReportAccumulator {
         return Verdict.FUTURE;
       }
     }
-    if (!admits(phone, epoch)) {
+    if (!parcels.admits(phone, epoch)) {
       return Verdict.OVERLOADED;
     }
-    parcelOf(phone, isLastChance(timeMillis, epoch))
-        .add(
-            tag,
-            phone,
-            latitude,
-            longitude,
-            speed,
-            heading,
-            (int) (timeMillis - epochs.startMillis(epoch)));
+    int stamp = Rows.stamp((int) (timeMillis - epochs.startMillis(epoch)), parts.current().part);
+    parcels
+        .of(phone, epoch, isLastChance(timeMillis, epoch) ? Lane.URGENT : Lane.USUAL)
+        .add(tag, phone, latitude, longitude, word, stamp);
     moved += epoch > own ? 1 : 0;
     newest.addRow(epoch);
     added();
@@ -212,39 +244,33 @@ final class ReportAccumulator {
 
   /**
    * Adds the rows of a parcel that missed its epoch to the open one, if they are recent enough.
-   * Under the feed clock, a feed that has ended opens no further epoch.
+   * Under the feed clock, a feed that has ended opens no further epoch. Marks get one more try.
    */
   synchronized SecondTry addAgain(PendingParcel missed) {
     long epoch = epochAfter(missed);
     SecondTry result = new SecondTry(epoch, new BitSet(), new BitSet());
-    if (feedClock && ended) {
+    if ((feedClock && ended) || (missed.again && !missed.hasReports())) {
       return result;
     }
     Rows rows = missed.rows();
     PendingParcel parcel = null;
     for (int row = 0; row < missed.size(); row++) {
-      long timeMillis = epochs.startMillis(missed.epoch) + rows.time(row);
+      long timeMillis = epochs.startMillis(missed.epoch) + missed.time(row);
       if (!carried(timeMillis, epoch)) {
         continue;
       }
-      if (!admits(rows.phone(row), epoch)) {
+      if (!parcels.admits(rows.phone(row), epoch)) {
         result.shed.set(row);
       } else {
-        // A parcel of their own, so that they keep the time at which they were first sent.
-        if (parcel == null) {
-          parcel = new PendingParcel(epoch, missed.shard, missed.sentMillis, missed.size());
-          parcel.again = true;
-          enter(parcel);
-        }
+        parcel = parcel == null ? parcels.again(missed, epoch) : parcel;
         parcel.add(
             missed.tag(row),
             rows.phone(row),
             rows.latitude(row),
             rows.longitude(row),
-            rows.speed(row),
-            rows.heading(row),
-            (int) (timeMillis - epochs.startMillis(epoch)));
-        moved += rows.time(row) < 0 ? 0 : 1;
+            missed.word(row),
+            Rows.stamp((int) (timeMillis - epochs.startMillis(epoch)), missed.part(row)));
+        moved += missed.time(row) < 0 || !missed.hasReports() ? 0 : 1;
         added();
         result.taken.set(row);
       }
@@ -257,7 +283,7 @@ final class ReportAccumulator {
    * again}.
    */
   synchronized boolean tooOld(PendingParcel missed, int row) {
-    return !carried(epochs.startMillis(missed.epoch) + missed.rows().time(row), epochAfter(missed));
+    return !carried(epochs.startMillis(missed.epoch) + missed.time(row), epochAfter(missed));
   }
 
   synchronized boolean hasLastChanceRow(PendingParcel parcel) {
@@ -283,6 +309,7 @@ final class ReportAccumulator {
     if (own > first
         && first != Epochs.NONE
         && carried(epochs.startMillis(own), own)
+        && timeMillis - epochs.startMillis(own - 1) <= Rows.NEWEST_TIME
         && early.test(own)) {
       return own - 1;
     }
@@ -297,33 +324,11 @@ final class ReportAccumulator {
     return timeMillis >= open.oldestMillis(epochs, epoch);
   }
 
-  /** Turns to an epoch, and says whether it takes a phone. */
-  private boolean admits(long phone, long epoch) {
-    if (epoch != lastEpoch) {
-      lastFilling = filling.computeIfAbsent(epoch, unused -> new PendingParcel[2 * Shards.COUNT]);
-      lastAdmitted = open.admitted(epoch);
-      lastEpoch = epoch;
-    }
-    return lastAdmitted == Shedding.ALL || Shedding.admits(phone, lastAdmitted);
-  }
-
-  /** One with room, of the epoch that was last turned to. Urgent rows have their own. */
-  private PendingParcel parcelOf(long phone, boolean urgent) {
-    int shard = Shards.of(phone);
-    int slot = urgent ? Shards.COUNT + shard : shard;
-    PendingParcel parcel = lastFilling[slot];
-    if (parcel == null || parcel.size() == Parcel.MAX_ROWS) {
-      parcel = new PendingParcel(lastEpoch, shard, loop.wallMillis(), capacity);
-      lastFilling[slot] = parcel;
-      enter(parcel);
-    }
-    return parcel;
-  }
-
-  private void enter(PendingParcel parcel) {
-    parcels.add(parcel);
+  private void opened(PendingParcel parcel) {
     unansweredParcels.merge(parcel.epoch, 1, Integer::sum);
-    newest.open(parcel.epoch);
+    if (parcel.hasReports()) {
+      newest.open(parcel.epoch);
+    }
   }
 
   private void added() {
@@ -340,7 +345,7 @@ final class ReportAccumulator {
   synchronized void advanceTo(long epoch) {
     if (epoch > position && !abandoned) {
       if (feedClock) {
-        parts.holdPresent(position);
+        parts.hold(position);
       }
       position = epoch;
       loop.execute(flush);
@@ -374,16 +379,11 @@ final class ReportAccumulator {
 
   /** Whether a row that has not been taken is of an earlier epoch. */
   synchronized boolean holdsRowsBefore(long epoch) {
-    return filling.keySet().stream().anyMatch(each -> each < epoch);
+    return parcels.hasEpochBefore(epoch);
   }
 
   synchronized Contents take() {
-    Contents contents = new Contents(parcels, moved, position, ended);
-    // The next parcels will be about as large as these, so most never have to grow.
-    capacity = Math.min(Parcel.MAX_ROWS, 16 + buffered / Shards.COUNT * 5 / 4);
-    parcels = new ArrayList<>();
-    filling.clear();
-    lastEpoch = Epochs.NONE;
+    Contents contents = new Contents(parcels.take(buffered), moved, position, ended);
     buffered = 0;
     moved = 0;
     return contents;

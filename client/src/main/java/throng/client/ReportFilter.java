@@ -2,6 +2,7 @@ package throng.client;
 
 import static throng.client.Feed.NO_PHONE;
 
+import com.google.common.base.Preconditions;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.CoarseFix;
@@ -36,12 +37,19 @@ final class ReportFilter {
   }
 
   void noteInvalid() {
-    session.accumulator.addUnusable(Rows.NO_POSITION, Rows.NOT_EVEN_ROUGHLY);
+    session.accumulator.addNameless(Rows.NO_POSITION, Rows.NOT_EVEN_ROUGHLY);
   }
 
   void noteInvalid(double lat, double lon) {
     if (serves(lat, lon, Epochs.NONE)) {
-      session.accumulator.addUnusable(Rows.units(lat), Rows.units(lon));
+      session.accumulator.addNameless(Rows.units(lat), Rows.units(lon));
+    }
+  }
+
+  void noteSkipped(long reports) {
+    Preconditions.checkArgument(reports >= 0, "the number of skipped reports is negative");
+    if (reports > 0) {
+      session.accumulator.addSkipped(reports);
     }
   }
 
@@ -122,8 +130,7 @@ final class ReportFilter {
             timeMillis,
             Rows.units(lat),
             Rows.units(lon),
-            word >>> Short.SIZE,
-            (char) word,
+            word,
             session.future(epoch),
             inside);
     if (refusal != null) {
@@ -136,6 +143,28 @@ final class ReportFilter {
     return inside && refusal != Verdict.OVERLOADED ? refusal : null;
   }
 
+  void mark(long phone, long timeMillis, double lat, double lon, double accuracy) {
+    if (optedOut.test(phone)) {
+      return;
+    }
+    if (phone == NO_PHONE) {
+      noteInvalid(lat, lon);
+      return;
+    }
+    boolean onEarth = Math.abs(lat) <= 90 && Math.abs(lon) <= 180;
+    PositionUse use = onEarth ? useOf(lat, lon, accuracy, Epochs.NONE) : PositionUse.NO_FIX;
+    ReportAccumulator rows = session.accumulator;
+    if (use == PositionUse.NO_FIX) {
+      rows.addMark(phone, timeMillis, Rows.NO_POSITION, Rows.NO_FIX, 0);
+    } else if (use == PositionUse.WITHHELD) {
+      int remainder = Rows.remainder(lat, lon);
+      rows.addMark(phone, timeMillis, Rows.NO_POSITION, Rows.rough(lat, lon), remainder);
+    } else if (serves(lat, lon, Epochs.NONE)) {
+      int word = accuracy > minCell ? CoarseFix.word(accuracy) : Rows.NO_VELOCITY;
+      rows.addMark(phone, timeMillis, Rows.units(lat), Rows.units(lon), word);
+    }
+  }
+
   private void addWithoutPosition(long tag, long phone, long timeMillis, int rough, int remainder) {
     long epoch = epochs.at(timeMillis);
     Verdict refusal =
@@ -145,12 +174,11 @@ final class ReportFilter {
             timeMillis,
             Rows.NO_POSITION,
             rough,
-            remainder >>> Short.SIZE,
-            (char) remainder,
+            remainder,
             session.future(epoch),
             true);
     if (refusal != null) {
-      refuse(tag, session.accumulator.epochOf(refusal, epoch, timeMillis), Verdict.INACCURATE);
+      refuse(tag, session.accumulator.epochOf(refusal, epoch, timeMillis), refusal);
     }
   }
 

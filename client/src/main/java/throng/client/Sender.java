@@ -205,7 +205,9 @@ final class Sender {
 
   private void launch(Flight flight) {
     Batch batch =
-        new Batch(flight.epoch, flight.parcels.stream().map(each -> each.parcel(feed)).toList());
+        new Batch(
+            flight.epoch,
+            flight.parcels.stream().map(each -> each.parcel(feed, proxies.takeLabels())).toList());
     loop.when(
         proxies.call(flight.proxy, FeedProtocol.SUBMIT, batch),
         receipt -> land(flight, receipt, receipt == Receipt.HELD || receipt == Receipt.RETRY),
@@ -233,6 +235,11 @@ final class Sender {
         stopSeeking(parcel);
       } else if (!flight.overtaken) {
         enqueue(parcel);
+      }
+      if (receipt == Receipt.HELD && !parcel.hasReports()) {
+        // It has no verdicts to wait for. Should it be lost yet, the feed's due rows say so.
+        tracker.answer(parcel, row -> null);
+        parcel.release();
       }
     }
     if (receipt == Receipt.RETRY || receipt == Receipt.OVERLOADED) {

@@ -8,10 +8,18 @@ import throng.model.Epochs;
 
 /** How many of this feed's rows each recent epoch should tally. Only the feed can know that. */
 final class SentCounts {
+  /** Rows may be due in so many epochs that have no account yet. */
+  private static final int EPOCHS_AHEAD = 2;
+
+  private final int maxEpochs;
   private final TreeMap<Long, Due> counts = new TreeMap<>();
 
   /** Under the wall clock, the current epoch. */
   private long open = Epochs.NONE;
+
+  SentCounts(Epochs epochs) {
+    maxEpochs = Progress.keptEpochs(epochs) + EPOCHS_AHEAD;
+  }
 
   long open() {
     return open;
@@ -42,7 +50,7 @@ final class SentCounts {
 
   /** The counts of the epochs from one and before another. Earlier ones are forgotten. */
   List<Due> between(long from, long until) {
-    while (!counts.isEmpty() && (counts.firstKey() < from || counts.size() > Progress.MAX_EPOCHS)) {
+    while (!counts.isEmpty() && (counts.firstKey() < from || counts.size() > maxEpochs)) {
       counts.pollFirstEntry();
     }
     return List.copyOf(counts.headMap(until).values());

@@ -1,6 +1,7 @@
 package throng.client;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -103,7 +104,7 @@ final class VerdictTracker {
       return;
     }
     long now = loop.wallMillis();
-    for (int row = 0; row < parcel.size(); row++) {
+    for (int row = 0; parcel.hasReports() && row < parcel.size(); row++) {
       Verdict verdict = verdictOfRow.apply(row);
       if (verdict != null) {
         listener.onVerdict(
@@ -126,10 +127,12 @@ final class VerdictTracker {
       return;
     }
     if (parcel.ifMissing != Verdict.LATE && parcel.ifMissing != Verdict.UNAVAILABLE) {
+      accumulator.markUnheard(parcel, new BitSet());
       answer(parcel, row -> missed(parcel, row));
       return;
     }
     ReportAccumulator.SecondTry again = accumulator.addAgain(parcel);
+    accumulator.markUnheard(parcel, again.taken());
     answer(
         parcel,
         row -> {
@@ -152,11 +155,11 @@ final class VerdictTracker {
     return untimely ? ownReason(parcel, row, parcel.ifMissing) : parcel.ifMissing;
   }
 
-  /** Why a row has no use as a position, if it has none. */
+  /** A row that took no effect is {@code outside} if it could have had none in the area. */
   Verdict ownReason(PendingParcel parcel, int row, Verdict otherwise) {
     Rows rows = parcel.rows();
     if (rows.latitude(row) == Rows.NO_POSITION) {
-      return Verdict.INACCURATE;
+      return otherwise;
     }
     boolean inside =
         PositionUse.holds(

@@ -20,6 +20,9 @@ final class FeedSink implements Sink {
   private static final int MAX_NOTES_AT_ONCE = 20;
   static final double LATER_NOTES_A_SECOND = 0.1;
 
+  /** A sound topic with transactions may have gaps all day. */
+  private static final double LATER_GAPS_A_SECOND = 1.0 / 600;
+
   private final Feed feed;
   private final FeedParts parts;
   private final RecordParser parser;
@@ -27,7 +30,9 @@ final class FeedSink implements Sink {
   private final KafkaFeed.Listener listener;
   private final Consumer<String> notes;
   private final RateLimiter laterNotes = RateLimiter.create(LATER_NOTES_A_SECOND);
+  private final RateLimiter laterGaps = RateLimiter.create(LATER_GAPS_A_SECOND);
   private long flawed;
+  private long gaps;
 
   FeedSink(Feed feed, RecordParser parser, KafkaFeed.Listener listener, Consumer<String> notes) {
     this.feed = feed;
@@ -114,6 +119,20 @@ final class FeedSink implements Sink {
   @Override
   public void skipped(long records) {
     feed.noteSkipped(records);
+  }
+
+  @Override
+  public void gap(int partition, long from, long to) {
+    parts.noteGap(partition, to - from);
+    if (++gaps <= MAX_NOTES_AT_ONCE || laterGaps.tryAcquire()) {
+      notes.accept(
+          "partition %d, offsets %d to %d gave no records; if no transaction, compaction or retention explains that, check the broker's disk%s"
+              .formatted(
+                  partition,
+                  from,
+                  to - 1,
+                  gaps > MAX_NOTES_AT_ONCE ? " (" + gaps + " gaps so far)" : ""));
+    }
   }
 
   @Override

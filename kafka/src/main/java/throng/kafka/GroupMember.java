@@ -45,8 +45,10 @@ final class GroupMember implements ConsumerRebalanceListener {
   /** Kafka's shortest session. After so long a stall, other members may have read ahead. */
   private static final long STALL_MILLIS = 6000;
 
+  /** Each transaction ends with so many offsets that hold no record. */
+  private static final int COMMIT_MARKER = 1;
+
   private final Consumer<byte[], byte[]> consumer;
-  private final Gaps gaps;
   private final String topic;
   private final Sink sink;
   private final Checkpoints checkpoints;
@@ -101,14 +103,12 @@ final class GroupMember implements ConsumerRebalanceListener {
   GroupMember(
       Consumer<byte[], byte[]> consumer,
       LogProbe probe,
-      Gaps gaps,
       String topic,
       Sink sink,
       Checkpoints checkpoints,
       Supplier<TopicWatch.Ends> ends,
       LongSupplier clock) {
     this.consumer = consumer;
-    this.gaps = gaps;
     this.topic = topic;
     this.sink = sink;
     this.checkpoints = checkpoints;
@@ -281,6 +281,9 @@ final class GroupMember implements ConsumerRebalanceListener {
       partition.position = record.offset() + 1;
       if (record.value() == null && record.key() != null) {
         // A tombstone deletes its key from a compacted topic, and was never a report.
+        if (record.timestamp() >= oldestMillis) {
+          declareGap(partition, expected, record.offset());
+        }
         continue;
       }
       keyed = record.key() != null;
@@ -289,9 +292,7 @@ final class GroupMember implements ConsumerRebalanceListener {
       time = time == Sink.NO_TIME ? record.timestamp() : time;
       if (time >= oldestMillis) {
         partition.backlog.useful();
-        if (record.offset() > expected) {
-          gaps.add(partition, expected, record.offset());
-        }
+        declareGap(partition, expected, record.offset());
       } else {
         partition.backlog.useless(time, record.timestamp());
       }
@@ -331,7 +332,6 @@ final class GroupMember implements ConsumerRebalanceListener {
       quarantine.checkForStuck();
     }
     quarantine.search();
-    gaps.judge(now, this::declareLost);
     committer.commit(now, member, held.keySet());
     long lagRecords = 0;
     long lagMillis = 0;
@@ -368,24 +368,20 @@ final class GroupMember implements ConsumerRebalanceListener {
   private void skipTo(Partition partition, long offset) {
     consumer.seek(partition.id, offset);
     partition.bookmark = "";
-    declareSkipped(partition, offset - partition.position);
+    sink.turnTo(partition.id.partition());
+    sink.skipped(offset - partition.position);
+    skipped += offset - partition.position;
     advance(partition, offset);
   }
 
-  /** A partition that has changed hands meanwhile is read again, from before its gap. */
-  private void declareLost(Gaps.Gap gap) {
-    if (held.containsValue(gap.partition())) {
-      if (gap.damaged()) {
-        sink.damaged(gap.partition().id.partition(), gap.from(), gap.to());
-      }
-      declareSkipped(gap.partition(), gap.to() - gap.from());
+  /**
+   * Kafka's consumer drops the records that a batch's false offset hides, and leaves a gap of as
+   * many offsets. Nothing tells that from an aborted transaction, or from compaction.
+   */
+  private void declareGap(Partition partition, long from, long to) {
+    if (to - from > COMMIT_MARKER) {
+      sink.gap(partition.id.partition(), from, to);
     }
-  }
-
-  private void declareSkipped(Partition partition, long records) {
-    sink.turnTo(partition.id.partition());
-    sink.skipped(records);
-    skipped += records;
   }
 
   @Override

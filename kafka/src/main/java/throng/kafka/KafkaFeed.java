@@ -119,7 +119,6 @@ public final class KafkaFeed implements AutoCloseable {
           new GroupMember(
               consumer,
               new LogProbe(probing),
-              new Gaps(new BrokerWitness(admin, settings.topic())),
               settings.topic(),
               new FeedSink(feed, parser, counting, notes),
               checkpoints,

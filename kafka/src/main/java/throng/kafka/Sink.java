@@ -44,6 +44,9 @@ interface Sink {
 
   void skipped(long records);
 
+  /** Says that the offsets from one to before another gave no record, though live ones follow. */
+  void gap(int partition, long from, long to);
+
   /** Explains why the records from one offset to before another are {@link #skipped}. */
   void damaged(int partition, long from, long to);
 }

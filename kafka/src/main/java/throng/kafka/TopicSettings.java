@@ -200,7 +200,7 @@ public final class TopicSettings {
 
   Admin openAdmin() throws IOException {
     Map<String, Object> all = withoutGroup();
-    all.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (name, id) -> id + "-gaps");
+    all.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (name, id) -> id + "-admin");
     // Unlike a consumer, it refuses a value that is under the timeout of a request.
     all.remove(ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG);
     return start(() -> Admin.create(all));

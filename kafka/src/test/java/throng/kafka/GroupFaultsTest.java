@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -38,7 +37,6 @@ class GroupFaultsTest {
       new GroupMember(
           consumer,
           new LogProbe(new MockConsumer<>("earliest")),
-          new Gaps(partitions -> new CompletableFuture<>()),
           "t",
           takingAll(),
           checkpoints,

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
@@ -77,6 +76,7 @@ abstract class MemberOnATopic {
   final Map<Integer, Boolean> behinds = new HashMap<>();
   final Set<Integer> used = new HashSet<>();
   final long[] skipped = new long[2];
+  final long[] inGaps = new long[2];
   final List<Sent> sent = new ArrayList<>();
   final Map<Integer, Long> committed = new HashMap<>();
   final Checkpoints checkpoints = new Checkpoints();
@@ -85,7 +85,6 @@ abstract class MemberOnATopic {
       new GroupMember(
           topic,
           new LogProbe(new Topic()),
-          new Gaps(this::gaplessFrom),
           "t",
           new Recorder(),
           checkpoints,
@@ -109,12 +108,6 @@ abstract class MemberOnATopic {
 
   TopicWatch.Ends ends() {
     return new TopicWatch.Ends(allAt(stable()), allAt(now / 10), now, remade);
-  }
-
-  private CompletableFuture<Map<TopicPartition, Long>> gaplessFrom(Set<TopicPartition> asked) {
-    boolean compacts = LongStream.range(0, stable()).anyMatch(compacted);
-    return CompletableFuture.completedFuture(
-        compacts ? Map.of() : Maps.toMap(asked, id -> logStart));
   }
 
   long stable() {
@@ -335,6 +328,11 @@ abstract class MemberOnATopic {
     @Override
     public void damaged(int partition, long from, long to) {
       damage.add(partition + ": " + from + " to " + to);
+    }
+
+    @Override
+    public void gap(int partition, long from, long to) {
+      inGaps[partition] += to - from;
     }
 
     @Override

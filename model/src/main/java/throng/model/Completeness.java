@@ -16,6 +16,8 @@ import java.util.List;
  * @param whole the service area, with id 0. Its numbers include phones that have no position.
  * @param districts by their numbers
  * @param squares by their south-west tiles
+ * @param bounded an area that cuts a patch goes by the worst and best places for its missing
+ *     phones. Otherwise, as before cluster version 7, it takes its share of them.
  */
 public record Completeness(
     int admitted,
@@ -23,7 +25,8 @@ public record Completeness(
     Patch whole,
     List<Patch> districts,
     List<Patch> squares,
-    List<Patch> tiles) {
+    List<Patch> tiles,
+    boolean bounded) {
   public static final int WHOLE = 10_000;
   public static final int MAX_SQUARES = 4096;
   public static final int MAX_TILES = 2048;
@@ -78,7 +81,9 @@ public record Completeness(
    * include its children's.
    *
    * @param lapsed about how many more are between two reports that are over a carry apart
-   * @param spread of a tile: the deviation of the loss from place to place within it, in hundredths
+   * @param spread of a tile: the deviation of the loss from place to place within it, in
+   *     hundredths. Where areas are {@link #bounded}, it is full if the loss may be all in one
+   *     place, and else 0.
    * @param state that of its <em>rest</em>: the ground that is in no listed child
    */
   public record Patch(int id, long present, long missing, long lapsed, int spread, State state) {
@@ -129,10 +134,26 @@ public record Completeness(
     }
   }
 
+  /** One whose areas are not {@link #bounded}. */
+  public Completeness(
+      int admitted,
+      int reached,
+      Patch whole,
+      List<Patch> districts,
+      List<Patch> squares,
+      List<Patch> tiles) {
+    this(admitted, reached, whole, districts, squares, tiles, false);
+  }
+
   /** An epoch that shed nothing and lists no patch. */
   public static Completeness everywhere(State state) {
+    return unlisted(WHOLE, WHOLE, state);
+  }
+
+  /** An epoch that lists no patch. */
+  public static Completeness unlisted(int admitted, int reached, State state) {
     return new Completeness(
-        WHOLE, WHOLE, new Patch(0, 0, 0, state), List.of(), List.of(), List.of());
+        admitted, reached, new Patch(0, 0, 0, state), List.of(), List.of(), List.of());
   }
 
   /** The most squares and tiles that an epoch lists. */
@@ -214,14 +235,15 @@ public record Completeness(
     }
   }
 
-  static Completeness read(Input in) {
+  static Completeness read(Input in, boolean bounded) {
     return new Completeness(
         WHOLE - in.upTo(WHOLE),
         WHOLE - in.upTo(WHOLE),
         Patch.read(in, 0),
         readPatches(in),
         readPatches(in),
-        readPatches(in));
+        readPatches(in),
+        bounded);
   }
 
   private static List<Patch> readPatches(Input in) {

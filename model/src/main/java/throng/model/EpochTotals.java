@@ -45,7 +45,12 @@ public sealed interface EpochTotals {
 
   /** Where its count is whole; nothing for a gap, and before version 5. */
   default Optional<Completeness> completeness() {
-    return parts().get(ManifestPart.COMPLETENESS);
+    return completenessIn(parts());
+  }
+
+  private static Optional<Completeness> completenessIn(ManifestParts parts) {
+    Optional<Completeness> stated = parts.get(ManifestPart.COMPLETENESS);
+    return stated.isPresent() ? stated : parts.get(ManifestPart.BOUNDED_COMPLETENESS);
   }
 
   /** The coverage of the whole service area. */
@@ -131,15 +136,18 @@ public sealed interface EpochTotals {
           secretVersion,
           restWeight,
           releasingTiles,
-          ManifestParts.NONE.with(ManifestPart.COMPLETENESS, completeness));
+          ManifestParts.NONE.with(
+              completeness.bounded()
+                  ? ManifestPart.BOUNDED_COMPLETENESS
+                  : ManifestPart.COMPLETENESS,
+              completeness));
     }
 
     /** From version 5, all that is left of the earlier kind of coverage is the admitted share. */
     public static V2 of(
         Rules rules, int secretVersion, int restWeight, int releasingTiles, ManifestParts parts) {
       EpochCoverage admitted =
-          parts
-              .get(ManifestPart.COMPLETENESS)
+          completenessIn(parts)
               .map(stated -> new EpochCoverage(stated.admitted(), EpochCoverage.WHOLE, List.of()))
               .orElse(EpochCoverage.UNKNOWN);
       return new V2(rules, secretVersion, restWeight, releasingTiles, admitted, parts);

@@ -25,7 +25,20 @@ public record ManifestPart<T>(
   /** Where the epoch's count is whole. A gap has none. */
   public static final ManifestPart<Completeness> COMPLETENESS =
       new ManifestPart<>(
-          3, "completeness", Completeness.class, Completeness::write, Completeness::read);
+          3,
+          "completeness",
+          Completeness.class,
+          Completeness::write,
+          in -> Completeness.read(in, false));
+
+  /** In place of that, from cluster version 7, if its areas are {@link Completeness#bounded}. */
+  public static final ManifestPart<Completeness> BOUNDED_COMPLETENESS =
+      new ManifestPart<>(
+          14,
+          "bounded completeness",
+          Completeness.class,
+          Completeness::write,
+          in -> Completeness.read(in, true));
 
   /** The phones with no position or no velocity, unless both are too few. */
   public static final ManifestPart<VaguePhones> VAGUE_PHONES =
@@ -69,6 +82,7 @@ public record ManifestPart<T>(
           EXPIRY_LAG,
           ESTIMATOR,
           COMPLETENESS,
+          BOUNDED_COMPLETENESS,
           VAGUE_PHONES,
           IN_BLANK_TILES,
           NO_VELOCITY_PATCHES,

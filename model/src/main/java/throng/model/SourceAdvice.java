@@ -82,6 +82,8 @@ public final class SourceAdvice {
       case SETTLING -> "it has been sound for less than a carry";
       case FALLEN ->
           "many of its phones have gone at once, and about " + source.phones() + " are left";
+      case FLEETING -> "so many of its phones report only briefly that the proxies forget them";
+      case OUTDATED -> "a feed of release 0.6.0 or earlier sends some of its rows";
       case UNDECLARED -> "it does not say how many reports it received";
     };
   }
@@ -106,7 +108,9 @@ public final class SourceAdvice {
               + " max-delay=TIME'.";
       case NOT_STANDING ->
           "That passes once every phone has reported. If it lasts, run 'throng set carry=TIME'.";
-      case CARRY_TOO_SHORT, LAPSED -> "Raise carry, up to 1h, with 'throng set carry=TIME'.";
+      case OUTDATED -> "Upgrade its feeds.";
+      case CARRY_TOO_SHORT, LAPSED, FLEETING ->
+          "Raise carry, up to 1h, with 'throng set carry=TIME'.";
       case UNPLACED -> "Send finer fixes, or raise its feed's --max-error.";
       case NO_FIX -> "Raise carry, or leave out the phones that never have a fix.";
       case MIN_PHONES -> "Look for a loss upstream, or run " + set + " min-phones=N'.";

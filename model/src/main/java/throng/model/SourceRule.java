@@ -35,16 +35,20 @@ public enum SourceRule {
   /** It does not say how many rows it received, so nobody knows whether it is complete. */
   UNDECLARED,
   /** Many of its phones have gone at once. Nobody knows whether they have switched off. */
-  FALLEN;
+  FALLEN,
+  /** So many phones report only briefly that the proxies can't tell which come back. */
+  FLEETING,
+  /** Some of its feeds are of a release that does not say which sender a row is from. */
+  OUTDATED;
 
   /** Whether it leaves {@code complete} unknown, and not false. */
   public boolean onlyDoubts() {
-    return this == UNDECLARED || this == FALLEN;
+    return compareTo(UNDECLARED) >= 0;
   }
 
   /** The oldest cluster version whose nodes and feeds can read it. */
   public int since() {
-    return this == FALLEN ? 6 : 5;
+    return compareTo(FALLEN) > 0 ? Build.VERSION_7 : this == FALLEN ? 6 : 5;
   }
 
   /** As the operator reads it, in {@code status} and metrics. */

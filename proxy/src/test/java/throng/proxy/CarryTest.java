@@ -183,7 +183,8 @@ class CarryTest {
     long start = World.START_MILLIS / 10_000;
     for (int epoch : List.of(0, 2, 5, 9)) {
       feed.advanceTo(start + epoch);
-      cluster.sendCrowd(feed, 100, (start + epoch) * 10_000);
+      // After the last hole, most phones have yet to report again.
+      cluster.sendCrowd(feed, epoch == 9 ? 40 : 100, (start + epoch) * 10_000);
       cluster.world.runFor(1000);
     }
     cluster.finish(feed);

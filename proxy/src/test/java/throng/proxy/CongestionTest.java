@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -118,7 +117,6 @@ class CongestionTest {
   }
 
   @Test
-  @ExpectedToFail("core-60: a feed lists the tiles of its late rows for every unpublished epoch")
   void aFeedsProgressStaysSmallWhileItsRowsAreLateAndNothingIsPublished() {
     ProxyCluster cluster = ProxyCluster.lifeSize(1, new Bounds(10, 45, 11, 46), Long.MAX_VALUE);
     World world = cluster.world;

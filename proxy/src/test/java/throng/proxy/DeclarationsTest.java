@@ -25,18 +25,19 @@ import throng.client.wire.Account.Span;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.FeedProtocol.Watch;
+import throng.client.wire.Label.Kind;
 import throng.client.wire.Origin;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
 import throng.model.ClockSource;
 import throng.model.Epochs;
-import throng.model.Grid;
 import throng.model.Role;
 import throng.model.SourceNames;
 import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.rpc.Network;
 import throng.net.tls.Identity;
+import throng.testkit.SimMachine;
 import throng.testkit.World;
 
 /** What the proxies hear from a feed, beside its rows. */
@@ -86,7 +87,9 @@ class DeclarationsTest {
     assertThat(heard.rowKeySet()).hasSize(3);
     for (Progress progress : heard.values()) {
       assertThat(progress.origin()).isEqualTo(new Origin("west", "edge", 2, false, true));
-      assertThat(progress.rowsOf(EPOCH)).as("with those outside and with no fix").isEqualTo(13);
+      assertThat(progress.rowsOf(EPOCH))
+          .as("with those outside, fixless, marked and nameless")
+          .isEqualTo(16);
       Account account = progress.accountsOf(EPOCH).get(0);
       assertThat(List.of(account.received(), account.refused(), account.skipped()))
           .containsExactly(116L, 4L, 100L);
@@ -94,11 +97,15 @@ class DeclarationsTest {
       assertThat(account.delayed()).isEqualTo(1);
       assertThat(account.times()).isEqualTo(new Span(START - 60_000, START));
       assertThat(account.arrivals().first()).isBetween(START + 800, START + 1000);
-      assertThat(account.tiles()).singleElement().matches(tile -> tile.refused() == 3);
-      Account.Tile tile = account.tiles().get(0);
-      assertThat(tile(tile.latitude(), tile.longitude()))
-          .isEqualTo(tile(Rows.units(LAT), Rows.units(LON)));
+      assertThat(account.nameless()).isEqualTo(102);
+      assertThat(account.stretches()).containsExactly(new Span(START, START));
     }
+    assertThat(rowsOf(Kind.MARKS)).isEqualTo(2);
+    assertThat(rowsOf(Kind.NAMELESS)).isEqualTo(1);
+    assertThat(parcels)
+        .filteredOn(each -> !each.label().kind().isReports())
+        .map(each -> new Rows(each.rows()))
+        .allMatch(rows -> rows.latitude(0) == Rows.units(LAT) && Rows.partOf(rows.time(0)) == 1);
     assertThat(parcels).allMatch(each -> Parcel.source(each.feed()) == SourceNames.number("west"));
   }
 
@@ -139,7 +146,40 @@ class DeclarationsTest {
     Account open = account("proxy-0");
     assertThat(List.of(open.received(), open.refused(), open.delayed(), open.holeMillis()))
         .containsExactly(101L, 0L, 76L, 1000L);
-    assertThat(open.tiles()).singleElement().matches(tile -> tile.backlog() == 75);
+    assertThat(rowsOf(Kind.MARKS)).isEqualTo(75);
+    assertThat(open.stretches()).hasSize(Account.MAX_STRETCHES);
+  }
+
+  @Test
+  void aRowFromNextYearThatComesBeforeTheFeedKnowsTheTimeVouchesForNothing() {
+    start(ClockSource.WALL);
+    runTo(START + 500);
+    cluster.proxies.forEach(SimMachine::pause);
+    Feed feed = cluster.feed("edge");
+    cluster.send(feed, report("wrong", START + 400 * 86_400_000L, LAT, LON));
+    cluster.proxies.forEach(SimMachine::resume);
+    runTo(START + 3000);
+    cluster.sendCrowd(feed, 10, START + 2000);
+    runTo(START + 10_500);
+
+    assertThat(account("proxy-0").stretches())
+        .containsExactly(new Span(START + 2000, START + 2000));
+    assertThat(rowsOf(Kind.MARKS)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,false", "3,true"})
+  void aLogsGapsCountOnceTheyAreOverAHundredthOfItsRows(int records, boolean gap) {
+    start(ClockSource.WALL);
+    Feed feed = cluster.feed("edge", FeedSource.named("topic").shared());
+    runTo(START + 1000);
+    feed.parts().hold(Set.of(0), 1);
+    feed.parts().turnTo(0);
+    feed.parts().noteGap(0, records);
+    cluster.sendCrowd(feed, 200, START);
+    runTo(START + 10_500);
+
+    assertThat(account("proxy-0").gap()).isEqualTo(gap);
   }
 
   @Test
@@ -151,8 +191,8 @@ class DeclarationsTest {
     assertThat(account("proxy-0"))
         .isEqualTo(
             new Account(
-                EPOCH, 0, 0, 0, 0, 0, null, 0, null, 0, List.of(), 0, false, false, List.of(),
-                false));
+                EPOCH, 0, 0, 0, 0, 0, 0, 0, null, List.of(), false, false, false, false, null, 0,
+                0));
     assertThat(heard.values()).allMatch(each -> each.origin().source().equals("edge"));
   }
 
@@ -185,8 +225,24 @@ class DeclarationsTest {
     assertThat(account("proxy-0"))
         .isEqualTo(
             new Account(
-                EPOCH, 0, 201, 1, 0, 0, times, 7000, times, 7000, List.of(), 0, false, false,
-                List.of(), false));
+                EPOCH,
+                0,
+                201,
+                1,
+                0,
+                0,
+                1,
+                0,
+                times,
+                List.of(
+                    new Span(times.first(), times.first()), new Span(times.last(), times.last())),
+                false,
+                false,
+                false,
+                false,
+                times,
+                7000,
+                7000));
   }
 
   @Test
@@ -269,9 +325,11 @@ class DeclarationsTest {
         .collect(MoreCollectors.onlyElement());
   }
 
-  private int tile(int latitude, int longitude) {
-    Grid grid = cluster.parameters.grid(world.catalog().rulesAt(cluster.parameters, EPOCH));
-    return grid.tileOfCell(grid.cellAt(longitude, latitude));
+  private int rowsOf(Kind kind) {
+    return parcels.stream()
+        .filter(each -> each.label().kind() == kind)
+        .mapToInt(each -> new Rows(each.rows()).size())
+        .sum();
   }
 
   /** Sends one good report and one that can't be read. */

@@ -103,7 +103,7 @@ class FeedEndingsTest {
     cluster.finish(feed);
 
     assertThat(outside.verdict).isEqualTo(Verdict.OUTSIDE);
-    assertThat(poor.verdict).isEqualTo(Verdict.INACCURATE);
+    assertThat(poor.verdict).isEqualTo(Verdict.UNAVAILABLE);
   }
 
   @Test

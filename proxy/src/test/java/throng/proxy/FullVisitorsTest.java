@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -38,9 +37,6 @@ class FullVisitorsTest {
 
   /** Even one proxy alone has room for these 600 reports and 1,500 phones. */
   @Test
-  @ExpectedToFail(
-      value = "test-25: phones that come and go are shed within the stated capacity",
-      withExceptions = AssertionError.class)
   void nobodyIsShedWithinTheStatedCapacity() {
     assertThat(run(ProxyCluster.withMemory(1, 200_000))).isNotEmpty();
   }

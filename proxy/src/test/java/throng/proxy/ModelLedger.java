@@ -11,12 +11,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import throng.ledger.Ledger;
 import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.SourceRule;
 import throng.proxy.decisions.LedgerEntry;
 import throng.proxy.decisions.LedgerEntry.Release;
+import throng.proxy.sources.SourceMemory;
 import throng.proxy.sources.SourceState;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
@@ -92,7 +94,7 @@ public final class ModelLedger {
           && release.decision().manifest().previous() == decided
           && release.decision().epoch() < before) {
         decided = release.decision().epoch();
-        for (SourceState source : release.decision().memory().sources()) {
+        for (SourceState source : release.decision().memory().states()) {
           source.failures().forEach(failure -> rules.add(failure.rule()));
         }
       }
@@ -108,13 +110,18 @@ public final class ModelLedger {
 
   /** Makes the newest decision as one of release 0.4.0 is read. Every proxy must be down. */
   public void dropNewestMemory() {
+    replaceNewestMemory(null);
+  }
+
+  /** Every proxy must be down. */
+  public void replaceNewestMemory(@Nullable SourceMemory memory) {
     snapshots.clear();
     long newest = Epochs.NONE;
     for (int i = log.size() - 1; i >= 0; i--) {
       if (LedgerEntry.decode(log.get(i)) instanceof Release release
           && release.decision().epoch() >= newest) {
         newest = release.decision().epoch();
-        log.set(i, new Release(release.decision().withoutMemory(), release.blocks()).encode());
+        log.set(i, new Release(release.decision().withMemory(memory), release.blocks()).encode());
       }
     }
   }

@@ -11,7 +11,6 @@ import java.util.function.ObjLongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.ClockSource;
 import throng.model.Manifest;
 import throng.net.http.Request;
@@ -97,7 +96,6 @@ class RefusedJsonTest {
   }
 
   @Test
-  @ExpectedToFail("cover-54: a request that was read and refused is not matched with its copy")
   void butNotAfterOneThatWasRead() {
     List<Manifest> last =
         refuseOne(
@@ -110,6 +108,24 @@ class RefusedJsonTest {
             });
 
     assertThat(last).noneMatch(each -> each.totals().overall().isIncomplete());
+  }
+
+  /** The idle phones run out two epochs later, if no copy comes. */
+  @Test
+  void theReportsOfARequestThatWasReadAndNotSentAgainAreMissing() {
+    List<Manifest> last =
+        refuseOne(
+            false,
+            0,
+            (json, now) -> {
+              String rest = new String(idle(now).body(), StandardCharsets.UTF_8).substring(1);
+              assertThat(json.handle(LateReportsTest.request("x", "{\"unknown\": 1, " + rest)))
+                  .isNotNull();
+            });
+
+    assertThat(last)
+        .allMatch(each -> each.totals().overall().isIncomplete())
+        .allMatch(each -> Math.abs(each.coverage() - 0.9) < 0.02);
   }
 
   private static Request idle(long now) {

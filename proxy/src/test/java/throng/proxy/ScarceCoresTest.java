@@ -26,7 +26,7 @@ import throng.proxy.catalog.Geography;
 import throng.proxy.decisions.Decision;
 import throng.proxy.phones.EpochScanner;
 import throng.proxy.wire.ProxyProtocol;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.SenderCount;
 import throng.testkit.SimCore;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
@@ -226,7 +226,7 @@ class ScarceCoresTest {
     return result instanceof EpochScanner.Output scan
         ? (scan.shards().stream().mapToLong(EpochScanner.Scanned::phones).sum()
                 + extraForNewPhones
-                    * scan.sources().stream().mapToLong(SourceCount::newcomers).sum())
+                    * scan.counts().senders().stream().mapToLong(SenderCount::newcomers).sum())
             * 2000
             / BEST
         : 0;

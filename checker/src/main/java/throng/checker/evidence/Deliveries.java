@@ -38,20 +38,11 @@ public final class Deliveries {
     /** Too late or too early to be sent. */
     public int refused;
 
-    /** Those of them that were not just late. */
-    public int invalid;
-
     /** Those that may have been older on arrival than their source's {@code max-delay}. */
     public int old;
 
-    /** Those that surely were. */
-    public int surelyOld;
-
     /** Those that a fault kept out of every epoch, or may have. */
     public int lost;
-
-    /** Those that it surely did, with no overload. */
-    public int surelyLost;
 
     /** Those that a fault kept for a later epoch. */
     public int postponed;
@@ -74,7 +65,7 @@ public final class Deliveries {
    *
    * @param toMillis {@link Long#MAX_VALUE} after the last arrival
    */
-  public record Pause(long fromMillis, long toMillis, long leastJump, long mostJump) {}
+  public record Pause(long fromMillis, long toMillis, long jump) {}
 
   private Deliveries(Epochs epochs, long maxDelayMillis) {
     this.epochs = epochs;
@@ -109,14 +100,11 @@ public final class Deliveries {
     Counts arrived = counts.computeIfAbsent(epochs.at(sent), epoch -> new Counts());
     arrived.received++;
     arrived.old += sent - time > maxDelayMillis - CLOCK_DOUBT_MILLIS ? 1 : 0;
-    arrived.surelyOld += sent - time > maxDelayMillis + CLOCK_DOUBT_MILLIS ? 1 : 0;
     if (sheet.noFix(phone)) {
       arrived.noFix.set(phone);
       return;
     }
     Verdict verdict = sheet.verdict(phone);
-    arrived.invalid += verdict == Verdict.FUTURE || verdict == Verdict.INVALID ? 1 : 0;
-    arrived.surelyLost += verdict == Verdict.UNAVAILABLE ? 1 : 0;
     switch (verdict == null ? Verdict.UNKNOWN : verdict) {
       case LATE, FUTURE, INVALID -> arrived.refused++;
       case UNKNOWN, UNAVAILABLE, OVERLOADED -> arrived.lost++;
@@ -158,12 +146,12 @@ public final class Deliveries {
       long to = (slot.getKey() + 1) * SLOT_MILLIS;
       LongSummaryStatistics times = slot.getValue();
       if (to - newest > millis) {
-        pauses.add(new Pause(from, to, times.getMin() - newest, times.getMax() - newest));
+        pauses.add(new Pause(from, to, times.getMax() - newest));
       }
       from = to - SLOT_MILLIS;
       newest = Math.max(newest, times.getMax());
     }
-    pauses.add(new Pause(from, Long.MAX_VALUE, 0, 0));
+    pauses.add(new Pause(from, Long.MAX_VALUE, 0));
     return pauses;
   }
 }

@@ -1,7 +1,6 @@
 package throng.checker.promise;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -9,14 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
 
-/**
- * The times for which a source's phones were out between two of their reports, with no fault. They
- * are what the rules {@code carry-too-short} and {@code lapsed} go by.
- */
+/** The times for which a source's phones were out between two of their reports, with no fault. */
 final class Absences {
-  static final List<Duration> WINDOWS =
-      List.of(Duration.ofMinutes(2), Duration.ofMinutes(10), Duration.ofHours(1));
-
   /** A phone that returns is expected again for so many times its silence. */
   private static final int EXPECTED_SILENCES = 4;
 
@@ -90,14 +83,5 @@ final class Absences {
 
   private boolean isSilent(int phone, long epoch) {
     return silent.containsKey(epoch) && silent.get(epoch).get(phone);
-  }
-
-  /** The mean phones out in some epochs, of those that were back by the last of them. */
-  double meanOut(long from, long to) {
-    return all.stream()
-            .filter(each -> each.back > from && each.back <= to)
-            .mapToDouble(each -> (double) (each.back - Math.max(from, each.from)))
-            .sum()
-        / (double) (to - from + 1);
   }
 }

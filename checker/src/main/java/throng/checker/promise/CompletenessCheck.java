@@ -29,8 +29,9 @@ import throng.model.Source;
 
 /**
  * Checks {@code complete} and {@code coverage} (P3), as the scan finds them in some areas, since
- * the answers are held to that. The flag must follow its rule, and never be true of a short count.
- * The number must be near the share of the area's phones that were counted.
+ * the answers are held to that. It judges outcomes: the flag must be false of a short count or a
+ * broken limit, and true of healthy input. The number must be near the share of the area's phones
+ * that were counted.
  */
 public final class CompletenessCheck {
   private static final double MOST_KEPT_OUT = 0.02;
@@ -47,7 +48,7 @@ public final class CompletenessCheck {
   private final NavigableMap<Long, EpochPhones> phones;
   private final FaultTimes times;
   private final Findings findings;
-  private final Map<String, SourceModel> sources = new TreeMap<>();
+  private final Map<String, SourceHealth> sources = new TreeMap<>();
   private final Map<String, Source> listed;
 
   /** The sources of the catalog that the run does not feed. */
@@ -112,7 +113,7 @@ public final class CompletenessCheck {
               behaved.addAll(own);
               sources.put(
                   name,
-                  new SourceModel(
+                  new SourceHealth(
                       parameters,
                       limits(name),
                       usedBefore && listed.containsKey(name),
@@ -138,9 +139,7 @@ public final class CompletenessCheck {
   private boolean onlyAFeedFailed(long epoch) {
     return times.all().size() == 1
         && times.carryAtRisk().isEmpty()
-        && sources.values().stream()
-            .flatMap(source -> source.surelyFails(epoch).stream())
-            .anyMatch(Set.of("lost", "silent", "break")::contains);
+        && sources.values().stream().anyMatch(source -> source.wasInterrupted(epoch));
   }
 
   public void check(List<Area> areas) {
@@ -166,7 +165,7 @@ public final class CompletenessCheck {
     private int uneven;
 
     /** The sources that had many phones here, in the first epoch and in every later one. */
-    private final Map<String, SourceModel> serving = new TreeMap<>(sources);
+    private final Map<String, SourceHealth> serving = new TreeMap<>(sources);
 
     /** Whether the proxies know what the sources are like when they are complete. */
     private boolean wasComplete;
@@ -195,7 +194,7 @@ public final class CompletenessCheck {
     private void check(long epoch, ScanCoverage said, AreaPhones truth) {
       serving.values().removeIf(source -> phonesHere(source, truth) < SURELY_SERVED);
       lapses.step(epoch, truth);
-      checkRule(epoch, said, truth);
+      checkFlag(epoch, said, truth);
       if (truth.count() >= ScanCoverage.FEWEST_PHONES) {
         if (truth.leastLoss() > MOST_KEPT_OUT) {
           findings.count("short_counts_checked", 1);
@@ -213,18 +212,18 @@ public final class CompletenessCheck {
       wasComplete |= said.isComplete();
     }
 
-    private int phonesHere(SourceModel source, AreaPhones truth) {
+    private int phonesHere(SourceHealth source, AreaPhones truth) {
       BitSet here = source.firstPhones();
       here.and(truth.phones());
       return here.cardinality();
     }
 
-    private void checkRule(long epoch, ScanCoverage said, AreaPhones truth) {
+    private void checkFlag(long epoch, ScanCoverage said, AreaPhones truth) {
       Optional<String> failure = failure(epoch);
       if (failure.isPresent()) {
         findings.count("complete_checked_false", 1);
         if (!said.isShort()) {
-          flaw("complete is not false, against the rule", epoch, failure.get());
+          flaw("complete is not false", epoch, failure.get());
         }
       } else if (area.ground == Ground.UNDECLARED) {
         if (said.isComplete()) {
@@ -252,7 +251,7 @@ public final class CompletenessCheck {
       if (area.ground == Ground.CLEAN_WHOLE && unplaced.surelyOver(epoch, MOST_KEPT_OUT)) {
         return Optional.of("phones have no position");
       }
-      if (lapses.surelyTooMany() && !disturbances.excuses(epoch)) {
+      if (lapses.surelyTooMany(area.ground == Ground.CLEAN_WHOLE) && !disturbances.excuses(epoch)) {
         findings.count("lapses_checked", 1);
         return Optional.of("phones have lapsed");
       }
@@ -261,7 +260,7 @@ public final class CompletenessCheck {
           : serving.entrySet().stream()
               .flatMap(
                   source ->
-                      source.getValue().surelyFails(epoch).stream()
+                      source.getValue().surelyAmiss(epoch).stream()
                           .map(why -> source.getKey() + ": " + why))
               .findFirst();
     }
@@ -283,9 +282,7 @@ public final class CompletenessCheck {
       }
       return sources.isEmpty()
           ? Optional.of("no_source")
-          : sources.values().stream()
-              .flatMap(each -> each.perhapsFails(epoch).stream())
-              .findFirst();
+          : sources.values().stream().flatMap(each -> each.trouble(epoch).stream()).findFirst();
     }
 
     private void checkCoverage(long epoch, ScanCoverage said, AreaPhones truth) {

@@ -61,7 +61,7 @@ final class Disturbances {
     Parameters parameters = history.parameters();
     return !Parameters.isLongCarry(parameters.carryMillis())
         || history.shedShare(epoch) * (double) parameters.epochMillis()
-            > SourceModel.MOST_LOST * (double) parameters.carryMillis();
+            > SourceHealth.MOST_AMISS * (double) parameters.carryMillis();
   }
 
   boolean excuses(long epoch) {

@@ -36,6 +36,7 @@ public final class ManifestPartCheck {
           ManifestPart.ESTIMATOR,
           ManifestPart.EXPIRY_LAG,
           ManifestPart.COMPLETENESS,
+          ManifestPart.BOUNDED_COMPLETENESS,
           ManifestPart.VAGUE_PHONES,
           ManifestPart.IN_BLANK_TILES,
           ManifestPart.NO_VELOCITY_PATCHES,

@@ -12,12 +12,16 @@ import throng.model.Completeness.Patch;
 import throng.model.Completeness.State;
 import throng.model.Grid;
 
-/** An area's {@code complete} and {@code coverage} in one epoch of version 5, tile by tile. */
+/** An area's {@code complete} and {@code coverage} in one epoch since version 5, tile by tile. */
 final class PatchScan {
   private static final double MOST_MISSING = 0.02;
   private static final double MOST_LAPSED = 0.04;
   private static final double MOST_IF_SHORT = 0.9999;
   private static final double MOST_DOUBT = 0.025;
+  private static final double MOST_ERROR = 0.05;
+
+  /** Shares of tiles that add up to a whole patch may be short of it by rounding. */
+  private static final double ALL = 1 - 1e-9;
 
   /** Three deviations of the default holdback. */
   private static final double NOISE = 45;
@@ -30,6 +34,9 @@ final class PatchScan {
   private final Map<Integer, Rest> squares = new HashMap<>();
   private final Map<Integer, Rest> tiles = new HashMap<>();
   private final List<Rest> rests = new ArrayList<>();
+
+  /** An area's share of missing phones, and its {@link ScanCoverage#doubt}. */
+  private record Loss(double share, boolean mayBeTooHigh, double doubt) {}
 
   /** A patch less its listed children. */
   private static final class Rest {
@@ -118,21 +125,63 @@ final class PatchScan {
       worst = holdsServiceArea ? State.SHORT : State.UNKNOWN;
     }
     List<Rest> peopled = rests.stream().filter(rest -> rest.met && rest.phones() > 0).toList();
-    double loss = asWhole ? loss(whole.patch) : loss(peopled, met);
     double kept = (double) stored.admitted() * stored.reached() / Math.pow(Completeness.WHOLE, 2);
     double lapsed = asWhole ? whole.patch.lapsed() : inArea(rest -> rest.lapsed);
     double others = asWhole ? whole.patch.present() + whole.patch.missing() : inArea(Rest::phones);
     if (worst == State.UNKNOWN || lapsed > MOST_LAPSED * (lapsed + others)) {
       return new ScanCoverage(false, Double.NaN, 0);
     }
-    if (worst == State.SHORT || kept < 1 || loss > MOST_MISSING) {
-      return new ScanCoverage(
-          false, Math.min(MOST_IF_SHORT, kept * (1 - loss)), asWhole ? 0 : doubt(peopled, loss));
+    Loss loss =
+        asWhole
+            ? new Loss(loss(whole.patch), false, 0)
+            : stored.bounded() ? bounded(peopled, met) : shared(peopled, met);
+    if (worst == State.SHORT || kept < 1 || loss.share > MOST_MISSING || loss.mayBeTooHigh) {
+      return new ScanCoverage(false, Math.min(MOST_IF_SHORT, kept * (1 - loss.share)), loss.doubt);
     }
     if (worst == State.FALLEN) {
       return ScanCoverage.FALLEN;
     }
     return new ScanCoverage(worst == State.UNDECLARED ? null : true, 1, 0);
+  }
+
+  /** Before version 7, an area takes its share of each patch's missing phones. */
+  private Loss shared(List<Rest> peopled, List<Rest> met) {
+    double loss = loss(peopled, met);
+    return new Loss(loss, false, doubt(peopled, loss));
+  }
+
+  /**
+   * The phones of a tile or an uneven patch that it cuts may all be inside it, or all outside, and
+   * an uneven one's missing phones apart from its others.
+   */
+  private Loss bounded(List<Rest> peopled, List<Rest> met) {
+    List<Rest> inside = peopled.stream().filter(rest -> rest.share() >= ALL).toList();
+    List<Rest> open =
+        peopled.stream()
+            .filter(rest -> rest.share() < ALL)
+            .filter(rest -> isUneven(rest) || tiles.containsValue(rest))
+            .toList();
+    double uneven = sum(open, rest -> isUneven(rest) ? rest.missing : 0);
+    double even = sum(open, rest -> rest.missing) - uneven;
+    double lost = sum(peopled, rest -> open.contains(rest) ? 0 : rest.share() * rest.missing);
+    double fewest = sum(peopled, rest -> open.contains(rest) ? 0 : rest.share() * rest.present);
+    double all = fewest + sum(open, rest -> rest.present);
+    boolean mayBeTooHigh =
+        sum(inside, rest -> rest.missing) + uneven
+            > MOST_MISSING * (sum(inside, Rest::phones) + uneven);
+    double guess = loss(peopled, met);
+    if (all <= MOST_MISSING * (lost + uneven)) {
+      return new Loss(guess, mayBeTooHigh, 0);
+    }
+    double withAll = (lost + even) / Math.max(1, lost + even + all);
+    double least = Math.min(withAll, lost / Math.max(1, lost + fewest));
+    double most = Math.max(withAll, (lost + uneven) / Math.max(1, lost + uneven + fewest));
+    double loss = Math.max(most - MOST_ERROR, Math.min(least + MOST_ERROR, guess));
+    return new Loss(loss, mayBeTooHigh, (most - least) / 2 / MOST_ERROR);
+  }
+
+  private boolean isUneven(Rest rest) {
+    return rest.patch.spread() > 0 || rest.loss() > Math.max(MOST_MISSING, noise(rest));
   }
 
   private double inArea(ToDoubleFunction<Rest> phones) {

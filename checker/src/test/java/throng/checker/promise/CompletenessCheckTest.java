@@ -92,16 +92,16 @@ class CompletenessCheckTest {
   }
 
   @Test
-  void aHoleHoldsForExactlyACarryAfterItsPhonesAreBack() {
+  void aHoleIsFalseWhileItIsShortAndTrueACarryLater() {
     loseUpstream(50_000, 95_000);
     Map<Long, Completeness> right =
         Map.of(7L, lost(0.5), 8L, lost(1), 9L, lost(0.5), 10L, lost(0), 11L, lost(0));
 
     assertThat(findings(right)).isEmpty();
-    assertThat(findings(epoch -> epoch == 11 ? COMPLETE : right.get(epoch)))
+    assertThat(findings(epoch -> epoch == 9 ? COMPLETE : right.get(epoch)))
         .singleElement()
         .asString()
-        .contains("against the rule");
+        .contains("a short count passes");
     assertThat(findings(epoch -> epoch == 12 ? lost(0) : right.get(epoch)))
         .singleElement()
         .asString()
@@ -194,10 +194,10 @@ class CompletenessCheckTest {
   }
 
   @Test
-  void refusedRowsCountForACarry() {
+  void refusedRowsExcuseAFalseForACarry() {
     sendATwentieth(Fate.INVALID);
 
-    assertFalseJustIn(5, 10, 7, "feed: refused");
+    assertExcusedJustIn(5, 10);
   }
 
   @Test
@@ -206,27 +206,36 @@ class CompletenessCheckTest {
     assertThat(findings(Map.of())).isEmpty();
 
     catalog = List.of(FEED.withMaxDelay(2_000));
-    assertFalseJustIn(5, 8, 6, "feed: delayed");
+    assertExcusedJustIn(5, 10);
   }
 
   @Test
-  void tooFewPhonesHoldForACarry() {
+  void aSourceIsFalseOnceItIsSilentForItsMaxDelay() {
+    loseUpstream(51_000, 65_000);
+    catalog = List.of(FEED.withMaxDelay(2_000));
+
+    assertThat(findings(Map.of())).singleElement().asString().contains("[5 (feed: max-delay)]");
+  }
+
+  @Test
+  void aSourceIsFalseWhileItHasTooFewPhones() {
     // The last 600 phones come in epochs 7 to 9.
     send(
         (phone, millis) ->
             phone >= 9_400 + 200 * Math.max(0, millis / 10_000 - 6) ? Fate.OFF : Fate.COUNTED);
     catalog = List.of(FEED.withMinPhones(9_900));
 
-    assertFalseJustIn(3, 10, 10, "feed: min_phones");
+    assertExcusedJustIn(3, 10);
+    assertThat(findings(Map.of())).singleElement().asString().contains("7 (feed: min-phones)");
   }
 
   @Test
-  void aCarryThatIsTooShortShowsOnceItsPhonesAreBack() {
+  void phonesThatAreBackAfterOneLongSilenceExcuseAFalseOnlyAsTheyCome() {
     send(
         (phone, millis) ->
             phone % 4 == 0 && millis >= 10_000 && millis < 110_000 ? Fate.OFF : Fate.COUNTED);
 
-    assertFalseJustIn(11, epochs - 1, 13, "feed: carry_too_short");
+    assertExcusedJustIn(11, 11);
   }
 
   @Test
@@ -241,7 +250,8 @@ class CompletenessCheckTest {
   void lostRowsCountOnceTheirPhonesRunOut() {
     loseToAFault(20);
 
-    assertThat(findings(Map.of())).anyMatch(each -> each.contains("7 (feed: lost)"));
+    assertThat(findings(Map.of()))
+        .anyMatch(each -> each.contains("[7 (0.1000 out), 8 (0.2000 out)"));
   }
 
   @Test
@@ -249,7 +259,8 @@ class CompletenessCheckTest {
     send((phone, millis) -> phone % 10 == 0 && millis >= 50_000 ? Fate.NO_FIX : Fate.COUNTED);
 
     assertThat(findings(epoch -> epoch > 7 ? lost(0.1) : epoch == 7 ? lost(0.05) : null)).isEmpty();
-    assertThat(findings(Map.of())).anyMatch(each -> each.contains("(feed: no_fix)"));
+    assertThat(findings(Map.of()))
+        .anyMatch(each -> each.contains("[7 (0.0500 out), 8 (0.1000 out)"));
     assertThat(findings(epoch -> epoch >= 6 ? lost(0.1) : null))
         .anyMatch(each -> each.contains("needlessly"));
   }
@@ -301,16 +312,11 @@ class CompletenessCheckTest {
         .contains("needlessly", "[39 (false)]");
   }
 
-  /** A {@code true} in the sure epoch is wrong, and so is a {@code false} just before or after. */
-  private void assertFalseJustIn(long from, long to, long sure, String why) {
+  /** A {@code false} is right in those epochs, and needless in the next. */
+  private void assertExcusedJustIn(long from, long to) {
     LongFunction<Completeness> right = epoch -> epoch >= from && epoch <= to ? UNKNOWN : null;
     assertThat(findings(right)).isEmpty();
-    assertThat(findings(epoch -> epoch == sure ? COMPLETE : right.apply(epoch)))
-        .singleElement()
-        .asString()
-        .contains(why);
-    long beside = to + 1 < epochs ? to + 1 : from - 1;
-    assertThat(findings(epoch -> epoch == beside ? UNKNOWN : right.apply(epoch)))
+    assertThat(findings(epoch -> epoch == to + 1 ? UNKNOWN : right.apply(epoch)))
         .singleElement()
         .asString()
         .contains("needlessly");

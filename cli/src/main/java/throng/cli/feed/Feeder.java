@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -122,12 +123,14 @@ final class Feeder {
       if (file == null) {
         // A stream of a stated length is not known to be whole at a pause.
         Runnable onPause = options.rows == null ? replay::pause : () -> {};
-        read(input, new Numbering(feed, target, Span.EMPTY, replay::add), onPause);
+        Consumer<Row> next = target.silences::read;
+        read(input, new Numbering(feed, target, Span.EMPTY, next.andThen(replay::add)), onPause);
         replay.settleStream();
         spreadStrays(replay.span(), survey, target);
       } else {
         OrderCheck order = new OrderCheck(epochs, Replay.WINDOW_ROWS);
-        long rows = survey(feed, survey, order);
+        long rows =
+            input.survey(feed, List.of(survey::add, order::add, target.silences::read), notes);
         replay.settle();
         if (order.fails(replay, clock)) {
           throw new IllegalArgumentException(
@@ -137,6 +140,13 @@ final class Feeder {
         }
         spreadStrays(replay.span(), survey, target);
         Span span = replay.span();
+        if (survey.rowsOutside(span) > 0) {
+          target.silences.startOver(span);
+          try (InputStream again = Inputs.open(file)) {
+            new RowReader(again, options).survey(feed, List.of(target.silences::read), notes);
+          }
+          target.silences.allowForStrays();
+        }
         // A thin ending's rows wait, since their verdicts depend on each other.
         Span kept = survey.endsThinly(span) ? new Span(span.first(), Long.MAX_VALUE) : span;
         Numbering numbering = new Numbering(feed, target, kept, replay::add);
@@ -148,9 +158,16 @@ final class Feeder {
         }
       }
       replay.finish();
+      target.endEpoch();
     } catch (IOException | IllegalArgumentException | TimeInDoubt e) {
       replay.abandon();
       throw e;
+    }
+    if (target.silences.silent() >= feed.rules().k()) {
+      notes.accept(
+          ("%s phones were silent for longer than the carry between two of their rows, and count as"
+                  + " missing meanwhile. Their clocks may be wrong, or the carry too short")
+              .formatted(target.silences.silent()));
     }
     if (target.strays > 0) {
       Span span = replay.span();
@@ -163,27 +180,6 @@ final class Feeder {
 
   private static void spreadStrays(Span span, Survey survey, Sending target) {
     target.strayRows.spread(survey.rowsOutside(span), span);
-  }
-
-  /** Reads the whole file and sends nothing, so that any fault in it closes no epoch. */
-  private long survey(Feed feed, Survey survey, OrderCheck order)
-      throws IOException, InterruptedException {
-    Consumer<String> progress = ProgressThrottle.throttled(notes);
-    return input.read(
-        feed::parsePhone,
-        (rows, paused) -> {
-          for (Parsed row : rows) {
-            if (row instanceof RowParser.Valid valid
-                && options.wants(valid.report().timeMillis())) {
-              Row sendable = Row.of(0, valid, feed);
-              if (sendable != null) {
-                survey.add(sendable);
-                order.add(sendable);
-              }
-            }
-          }
-          progress.accept("checking the file before any row is sent");
-        });
   }
 
   private long read(RowReader reader, Numbering numbering, Runnable onPause)
@@ -323,6 +319,7 @@ final class Feeder {
     final Losses losses;
     final UnsentRows unsent;
     final StrayRows strayRows;
+    final Silences silences;
     final boolean replay;
     Supplier<Span> span = () -> Span.EMPTY;
 
@@ -330,6 +327,7 @@ final class Feeder {
     long strays;
 
     private final Feed feed;
+    private long open = Epochs.NONE;
 
     Sending(Feed feed) {
       this.feed = feed;
@@ -338,10 +336,22 @@ final class Feeder {
       losses = new Losses(replay ? 1 : feed.rules().k());
       unsent = new UnsentRows(replay, feed.parameters().epochMillis(), feed::noteInvalid);
       strayRows = new StrayRows(feed.parameters().epochMillis());
+      silences = new Silences(feed.parameters().epochs(), Silences.MAX_PHONES, feed::mark);
+    }
+
+    /** Says that the open epoch's rows have been sent. */
+    void endEpoch() {
+      if (open != Epochs.NONE) {
+        silences.end(open, feed.rules().carryMillis());
+      }
     }
 
     @Override
     public void advanceTo(long epoch) {
+      if (epoch > open) {
+        endEpoch();
+        open = epoch;
+      }
       feed.advanceTo(epoch);
       unsent.reach(epoch);
       for (StrayRows.Position missing : strayRows.missingFrom(epoch, span.get())) {
@@ -355,6 +365,7 @@ final class Feeder {
 
     @Override
     public void send(Row row) {
+      silences.sent(row);
       if (row.hasPosition()) {
         Verdict untimely =
             feed.sendIfTimely(

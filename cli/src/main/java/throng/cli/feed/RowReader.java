@@ -15,11 +15,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import throng.cli.feed.ReportCsv.Fields;
+import throng.client.Feed;
 import throng.client.input.RowParser;
 import throng.client.input.RowParser.Parsed;
 import throng.cluster.ErrorMessages;
+import throng.cluster.admin.ProgressThrottle;
 
 /**
  * One reading of a CSV. One thread splits it, a few parse its rows, and the caller gets them in
@@ -83,6 +86,26 @@ final class RowReader {
         waited.reset();
       }
     }
+  }
+
+  /** Reads a whole file and sends nothing, so that any fault in it closes no epoch. */
+  long survey(Feed feed, List<Consumer<Row>> readers, Consumer<String> notes)
+      throws IOException, InterruptedException {
+    Consumer<String> progress = ProgressThrottle.throttled(notes);
+    return read(
+        feed::parsePhone,
+        (rows, paused) -> {
+          for (Parsed row : rows) {
+            if (row instanceof RowParser.Valid valid
+                && options.wants(valid.report().timeMillis())) {
+              Row sendable = Row.of(0, valid, feed);
+              if (sendable != null) {
+                readers.forEach(reader -> reader.accept(sendable));
+              }
+            }
+          }
+          progress.accept("checking the file before any row is sent");
+        });
   }
 
   private void split() throws IOException {

@@ -9,7 +9,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.cli.feed.StrayRows.Position;
 
 class StrayRowsTest {
@@ -70,19 +69,6 @@ class StrayRowsTest {
       assertThat(wrong).isPositive();
       assertThat(missing(START + n, new Span(START, START + n))).isEqualTo(wrong);
     }
-  }
-
-  @Test
-  @ExpectedToFail("feed-53: a spell of wrong times that lie inside the recording is not missed")
-  void aSpellOfClocksThatAreMinutesSlowIsMissingToo() {
-    for (int n = 0; n < EPOCHS; n++) {
-      for (int phone = 0; phone < PHONES; phone++) {
-        read(START + n - (n == 40 && phone % 10 == 5 ? 30 : 0));
-      }
-    }
-    missing(START + 39, WHOLE);
-
-    assertThat(missing(START + 40, WHOLE)).isEqualTo(PHONES / 10);
   }
 
   @Test

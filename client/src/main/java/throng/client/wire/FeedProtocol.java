@@ -70,6 +70,7 @@ public final class FeedProtocol {
    *     other sources, before it sheds. Proxies of 0.5.0 don't say.
    * @param ids the cluster's kind of id. Proxies of 0.6.0 don't say.
    * @param optOuts the version of this proxy's opt-out list, as {@link OptOutProtocol} has it
+   * @param version the cluster's. Proxies of 0.6.0 give 0.
    */
   public record View(
       long boot,
@@ -84,12 +85,15 @@ public final class FeedProtocol {
       long excluded,
       @Nullable Long room,
       @Nullable IdKind ids,
-      long optOuts) {
+      long optOuts,
+      int version) {
     public static final long NO_TIME = Long.MIN_VALUE;
 
     /** A view that leaves the rules as a feed has them. */
     public View(long boot, long nowMillis, long published, long catalog, List<Node> proxies) {
-      this(boot, nowMillis, published, catalog, proxies, null, null, null, null, 0, null, null, 0);
+      this(
+          boot, nowMillis, published, catalog, proxies, null, null, null, null, 0, null, null, 0,
+          0);
     }
   }
 
@@ -115,8 +119,8 @@ public final class FeedProtocol {
    * @param revision rises with each change, since calls can overtake each other
    * @param epoch the run has passed all earlier epochs; under the feed clock, with every receipt
    * @param done it will send nothing more. That does not end its source.
-   * @param due for each epoch from the newest published. One that it has not passed is as of the
-   *     last second.
+   * @param due for each epoch from the newest published, up to about {@link #keptEpochs}. One that
+   *     it has not passed is as of the last second.
    * @param accounts for the same epochs, and each part that it held in them
    */
   public record Progress(
@@ -130,6 +134,12 @@ public final class FeedProtocol {
     public static final int MAX_EPOCHS = 128;
     public static final int MAX_ACCOUNTS = 8 * Origin.MAX_PARTS;
 
+    /** Proxies give up on an epoch sooner, so older accounts are of no use. */
+    private static final long KEPT_MILLIS = 120_000;
+
+    /** A replay may be so far ahead of what is published, however long its epochs. */
+    private static final int LEAST_EPOCHS = 12;
+
     public Progress {
       Preconditions.checkArgument(
           feed == origin.feed((int) feed), "a feed's id starts with its source's number");
@@ -140,6 +150,11 @@ public final class FeedProtocol {
           "an account is of a part that the source does not have");
       due = List.copyOf(due);
       accounts = List.copyOf(accounts);
+    }
+
+    /** How many epochs a run accounts for while none is published. */
+    public static int keptEpochs(Epochs epochs) {
+      return (int) Math.max(LEAST_EPOCHS, KEPT_MILLIS / epochs.lengthMillis());
     }
 
     /** Of a run that has not yet passed an epoch. */

@@ -1,6 +1,7 @@
 package throng.client.wire;
 
 import com.google.common.base.Preconditions;
+import com.google.common.hash.Hashing;
 import throng.model.SourceNames;
 
 /**
@@ -36,6 +37,31 @@ public record Origin(
 
   public Origin withLog(int other) {
     return new Origin(source, certificate, parts, request, declared, other);
+  }
+
+  /**
+   * The id of the <em>sender</em> that a run's rows of a part are from, which each phone's entry
+   * keeps. A log's partition and a JSON part are the same sender in every run. Any other run is a
+   * sender of its own. The ids of a log's partitions are consecutive.
+   */
+  public int sender(long feed, int part) {
+    return firstSender(feed, series()) + part;
+  }
+
+  /**
+   * What the runs that are the same senders have in common: their log, -1 for JSON requests, or -2
+   * for those that name a part. It is 0 for a run that is a sender of its own.
+   */
+  public int series() {
+    if (request) {
+      return parts == 0 ? -1 : -2;
+    }
+    return log;
+  }
+
+  static int firstSender(long feed, int series) {
+    long whose = series != 0 ? series : (int) feed + (1L << 40);
+    return Hashing.murmur3_32_fixed(Parcel.source(feed)).hashLong(whose).asInt();
   }
 
   /** The id of a run, which its parcels and calls carry. */

@@ -5,6 +5,7 @@ import static throng.client.wire.LittleEndian.INT;
 import static throng.client.wire.LittleEndian.LONG;
 
 import throng.model.Grid;
+import throng.model.Parameters;
 
 /**
  * Reports as a feed sends them, read in place. All fields are little-endian.
@@ -17,6 +18,8 @@ import throng.model.Grid;
  * 18  heading    2 bytes  1/100 degree clockwise from north, unsigned; or {@link #NO_VELOCITY}
  * 20  time       4 bytes  ms from the start of the batch's epoch; negative for a late report
  * </pre>
+ *
+ * <p>In a parcel with a {@link Label}, the time has its row's part added: see {@link #stamp}.
  *
  * <p>A coarse fix has its accuracy in place of speed and heading; see {@link CoarseFix}.
  */
@@ -43,6 +46,15 @@ public final class Rows {
   /** The heading of a report whose velocity is unknown. Its speed is 0, so it counts as still. */
   public static final int NO_VELOCITY = 0xffff;
 
+  /** The bits of a {@link #stamp} below its part. */
+  private static final int TIME_BITS = 22;
+
+  /** The oldest time that a {@link #stamp} holds: the longest carry ago. */
+  private static final int OLDEST_TIME = (int) -Parameters.MAX_CARRY_MILLIS;
+
+  /** The newest. It is nearly two of the longest epochs. */
+  public static final int NEWEST_TIME = OLDEST_TIME + (1 << TIME_BITS) - 1;
+
   /** A rough latitude and longitude each take 16 bits, in steps of so many to a degree. */
   private static final int LATITUDE_STEPS = 360;
 
@@ -52,6 +64,19 @@ public final class Rows {
 
   public Rows(byte[] bytes) {
     this.bytes = bytes;
+  }
+
+  /** A time from {@link #OLDEST_TIME} to {@link #NEWEST_TIME}, and a part, in one word. */
+  public static int stamp(int time, int part) {
+    return time + (part << TIME_BITS);
+  }
+
+  public static int partOf(int stamp) {
+    return (stamp - OLDEST_TIME) >>> TIME_BITS;
+  }
+
+  public static int timeOf(int stamp) {
+    return stamp - (partOf(stamp) << TIME_BITS);
   }
 
   /** Rounds down, so that a position stays in its cell, but not past a decimal's own error. */
@@ -128,6 +153,11 @@ public final class Rows {
     return (char) CHAR.get(bytes, row * BYTES + HEADING);
   }
 
+  public void setTime(int row, int time) {
+    INT.set(bytes, row * BYTES + TIME, time);
+  }
+
+  /** Or its {@link #stamp}. */
   public int time(int row) {
     return (int) INT.get(bytes, row * BYTES + TIME);
   }

@@ -27,6 +27,7 @@ public final class StoredHour {
   private static final List<ManifestPart<?>> MAY_DIFFER =
       List.of(
           ManifestPart.COMPLETENESS,
+          ManifestPart.BOUNDED_COMPLETENESS,
           ManifestPart.VAGUE_PHONES,
           ManifestPart.NO_VELOCITY_PATCHES,
           ManifestPart.IN_BLANK_TILES,

@@ -51,6 +51,9 @@ public final class PatchCover {
         epoch.whole(),
         List.of(epoch.districts(), epoch.squares(), epoch.tiles()),
         sum);
+    if (epoch.bounded()) {
+      return sum.bounded(epoch);
+    }
     Coverage coverage = epoch.of(sum.worst(), sum.loss());
     return coverage.isIncomplete() && sum.isInDoubt() ? Coverage.incomplete(Double.NaN) : coverage;
   }
@@ -58,7 +61,7 @@ public final class PatchCover {
   /** Adds a listed patch that the area overlaps, given the lists of the levels under it. */
   private void add(Ground ground, Patch patch, List<List<Patch>> under, LossSum sum) {
     if (under.isEmpty()) {
-      sum.add(patch, ground.share, 1);
+      sum.add(patch, ground.share, 1, true);
       return;
     }
     long present = patch.present();
@@ -99,7 +102,7 @@ public final class PatchCover {
               Math.max(0, lapsed),
               0,
               patch.state());
-      sum.add(rest, restInside / restSize, 1 + listed);
+      sum.add(rest, restInside / restSize, 1 + listed, false);
     }
   }
 

@@ -9,11 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.model.Bounds;
 import throng.model.Box;
 import throng.model.Completeness;
@@ -96,6 +99,98 @@ class PatchCoverTest {
       }
       assertThat(coverage(GRID.servedTileBox(each), epoch)).as("tile " + each).isEqualTo(expected);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"even", "an edge", "stripes", "a few blocks"})
+  void aBoundedAreaIsNeverCompleteWhileShortAndItsCoverageIsNear(String shape) {
+    int edge = GRID.extent().east() / 2;
+    List<Phone> phones =
+        phones(
+            phone ->
+                switch (shape) {
+                  case "even" -> random.nextDouble() < 0.06;
+                  case "an edge" -> phone.x + phone.y / 3 < edge;
+                  case "stripes" -> phone.x / 20_000 % 8 == 0;
+                  default -> phone.x / 40_000 % 5 == 0 && phone.y / 40_000 % 5 == 0;
+                });
+    Completeness spread = listed(phones);
+    Completeness epoch =
+        bounded(spread.whole(), spread.districts(), spread.squares(), spread.tiles());
+    int numbers = 0;
+    int wrong = 0;
+
+    for (Box area : areas(phones)) {
+      Coverage coverage = coverage(area, epoch);
+      double truth = truth(phones, area);
+      assertThat(truth >= 0.98 || coverage.isIncomplete()).as("%s", area).isTrue();
+      numbers += coverage.share() < 1 ? 1 : 0;
+      wrong += Math.abs(coverage.share() - truth) > 0.05 ? 1 : 0;
+    }
+
+    assertThat(numbers).isGreaterThan(AREAS / 10);
+    assertThat(wrong).isLessThanOrEqualTo(numbers / 20);
+  }
+
+  /** A crowd of 100,000 is in the tile beside one that lacks 500. */
+  @Test
+  void onlyWholePatchesMakeUpForALossInACutOne() {
+    Box lossy = GRID.tileBox(GRID.nearestTile(1_000_000, 1_000_000));
+    Box full = GRID.tileBox(GRID.nearestTile(lossy.east(), lossy.south()));
+    Completeness epoch =
+        withTiles(
+            lossy,
+            new Patch(0, 8000, 500, State.COMPLETE),
+            full,
+            new Patch(0, 100_000, 0, State.COMPLETE));
+    int middle = (lossy.west() + lossy.east()) / 2;
+
+    assertThat(coverage(new Box(middle, full.south(), full.east(), full.north()), epoch).complete())
+        .isTrue();
+    assertThat(
+            coverage(new Box(middle, full.south(), full.east() - 100, full.north()), epoch)
+                .complete())
+        .isFalse();
+    assertThat(coverage(new Box(full.west(), full.south(), full.west() + 100, full.north()), epoch))
+        .isEqualTo(Coverage.COMPLETE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, Patch.FULL_SPREAD})
+  void aHundredthOfATileMattersInItsCornerOnlyIfItMayBeCrowded(int spread) {
+    Box lossy = GRID.tileBox(GRID.nearestTile(1_000_000, 1_000_000));
+    Box full = GRID.tileBox(GRID.nearestTile(lossy.east(), lossy.south()));
+    Completeness epoch =
+        withTiles(
+            lossy,
+            new Patch(0, 50_000, 500, 0, spread, State.COMPLETE),
+            full,
+            new Patch(0, 1000, 0, State.COMPLETE));
+    Box corner =
+        new Box(lossy.west(), lossy.south(), lossy.west() + 10_000, lossy.south() + 10_000);
+
+    assertThat(coverage(lossy, epoch)).isEqualTo(Coverage.COMPLETE);
+    assertThat(coverage(corner, epoch).complete()).isEqualTo(spread == 0);
+  }
+
+  private static Completeness withTiles(Box one, Patch ofOne, Box other, Patch ofOther) {
+    int first = GRID.nearestTile(one.west(), one.south());
+    int second = GRID.nearestTile(other.west(), other.south());
+    assertThat(GRID.quarterPatch(second)).isEqualTo(GRID.quarterPatch(first));
+    IntFunction<Patch> both =
+        id -> new Patch(id, ofOne.present() + ofOther.present(), ofOne.missing(), State.COMPLETE);
+    return bounded(
+        both.apply(0),
+        List.of(both.apply(GRID.district(first))),
+        List.of(both.apply(Grid.tileOfPatch(GRID.quarterPatch(first)))),
+        List.of(
+            new Patch(first, ofOne.present(), ofOne.missing(), 0, ofOne.spread(), State.COMPLETE),
+            new Patch(second, ofOther.present(), 0, State.COMPLETE)));
+  }
+
+  private static Completeness bounded(
+      Patch whole, List<Patch> districts, List<Patch> squares, List<Patch> tiles) {
+    return new Completeness(WHOLE, WHOLE, whole, districts, squares, tiles, true);
   }
 
   private static Coverage coverage(Box area, Completeness epoch) {

@@ -1,5 +1,6 @@
 package throng.proxy.decisions;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.List;
 import java.util.Set;
@@ -10,6 +11,7 @@ import throng.client.wire.Shedding;
 import throng.model.EpochTotals;
 import throng.model.Manifest;
 import throng.proxy.sources.SourceMemory;
+import throng.proxy.wire.Doubts;
 
 /**
  * The ledger's word on one epoch: what storage is told, and what a holder needs to come to the same
@@ -21,6 +23,8 @@ import throng.proxy.sources.SourceMemory;
  * @param denseTiles the tiles with k or more phones, rising
  * @param forgotVisitors whether named places count their visitors afresh from this epoch
  * @param keptShed whether the tables kept the phones that were shed
+ * @param doubts those of its scan's terms; null if there were none
+ * @param crowding null unless some proxy is short of room in its tables
  * @param memory null but in the newest decision, and if an earlier release made that
  */
 public record Decision(
@@ -32,7 +36,9 @@ public record Decision(
     ImmutableIntArray denseTiles,
     boolean forgotVisitors,
     boolean keptShed,
-    @Nullable SourceMemory memory) {
+    @Nullable SourceMemory memory,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Doubts doubts,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Crowding crowding) {
   /** The digest of no parcels, and the name of no table. */
   public static final long NONE = 0;
 
@@ -48,6 +54,12 @@ public record Decision(
   public record Shard(long parcels, long base, long table, int phones, List<String> holders) {
     public static final Shard EMPTY = new Shard(NONE, NONE, NONE, 0, List.of());
   }
+
+  /**
+   * The {@link throng.proxy.wire.ProxyProtocol.Terms#crowding} of its own scan, and of the next.
+   * That is settled an epoch ahead, so that early scans know it.
+   */
+  public record Crowding(int ofEpoch, int ofNext) {}
 
   /** A gap, which leaves the tables as they are. */
   public static Decision gap(Manifest manifest, LedgerState before, SourceMemory memory) {
@@ -65,7 +77,9 @@ public record Decision(
         ImmutableIntArray.of(),
         false,
         false,
-        memory);
+        memory,
+        null,
+        null);
   }
 
   /** Without its memory, which only the next epoch's sealer needs. */
@@ -84,7 +98,9 @@ public record Decision(
         denseTiles,
         forgotVisitors,
         keptShed,
-        memory);
+        memory,
+        doubts,
+        crowding);
   }
 
   Decision withClosed(Set<Integer> sources) {
@@ -96,7 +112,7 @@ public record Decision(
     return memory == null ? Set.of() : memory.open();
   }
 
-  private Decision withMemory(@Nullable SourceMemory other) {
+  public Decision withMemory(@Nullable SourceMemory other) {
     return new Decision(
         manifest,
         shards,
@@ -106,7 +122,9 @@ public record Decision(
         denseTiles,
         forgotVisitors,
         keptShed,
-        other);
+        other,
+        doubts,
+        crowding);
   }
 
   /** The share of phones that the epoch took, of {@link Shedding#ALL}. */

@@ -3,51 +3,30 @@ package throng.proxy.holding;
 import com.google.common.collect.Sets;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BinaryOperator;
-import throng.client.wire.Account;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.Parcel;
-import throng.model.EpochTotals;
-import throng.model.Epochs;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.clock.FeedLeases;
 import throng.proxy.decisions.Decision;
-import throng.proxy.sources.EpochFacts;
 import throng.proxy.wire.SourceNews;
-import throng.proxy.wire.SourceNews.PartId;
-import throng.proxy.wire.SourceNews.Refusals;
 
 /** Keeps what feeds declare to this proxy, for whichever proxy seals the epoch. */
 public final class SourceTracker {
   private static final Comparator<Progress> AGE = Comparator.comparingLong(Progress::revision);
 
-  /**
-   * A long carry's epochs are summed in so many buckets, since every freeze adds up all that is
-   * kept.
-   */
-  private static final int BUCKETS = 16;
-
-  private final Epochs epochs;
   private final ClusterClock clock;
   private final Map<Long, Progress> feeds = new HashMap<>();
 
   /** The last epoch in which each source was turned away. */
   private final Map<Integer, Long> turnedAway = new HashMap<>();
 
-  /**
-   * By the last epoch of each bucket, for the last carry. They say where single rows were, so they
-   * can't be kept in the ledger.
-   */
-  private final NavigableMap<Long, Map<PartId, Refusals>> refusals = new TreeMap<>();
-
-  public SourceTracker(Epochs epochs, ClusterClock clock) {
-    this.epochs = epochs;
+  public SourceTracker(ClusterClock clock) {
     this.clock = clock;
   }
 
@@ -80,19 +59,43 @@ public final class SourceTracker {
     return Sets.filter(sources, source -> done.getOrDefault(source, false));
   }
 
-  SourceNews news() {
-    Map<PartId, Refusals> sums = new LinkedHashMap<>();
-    refusals
-        .values()
-        .forEach(some -> some.forEach((part, rows) -> sums.merge(part, rows, Refusals::plus)));
+  /** What the sealer of an epoch needs. It does not grow while that epoch waits to be sealed. */
+  SourceNews news(long epoch) {
     return new SourceNews(
-        List.copyOf(feeds.values()), List.copyOf(sums.values()), List.copyOf(turnedAway.keySet()));
+        feeds.values().stream()
+            .filter(run -> !isLaterRequest(run, epoch))
+            .map(run -> through(run, epoch))
+            .toList(),
+        List.copyOf(turnedAway.keySet()));
+  }
+
+  private static boolean isLaterRequest(Progress run, long epoch) {
+    return run.origin().request()
+        && run.accounts().stream().allMatch(each -> each.epoch() > epoch)
+        && run.due().stream().allMatch(each -> each.epoch() > epoch);
+  }
+
+  private static Progress through(Progress run, long epoch) {
+    return new Progress(
+        run.feed(),
+        run.revision(),
+        run.epoch(),
+        run.done(),
+        run.origin(),
+        through(run.due(), each -> each.epoch() > epoch, each -> each.rows() > 0),
+        through(run.accounts(), each -> each.epoch() > epoch, each -> each.arrivals() != null));
+  }
+
+  /** Of the later ones it keeps one with rows, which shows that the run did not end here. */
+  private static <T> List<T> through(List<T> all, Predicate<T> later, Predicate<T> hasRows) {
+    return Stream.concat(
+            all.stream().filter(later.negate()), all.stream().filter(later.and(hasRows)).limit(1))
+        .toList();
   }
 
   /** Forgets each run that has nothing to say of a later epoch. One that lives will say more. */
   void onDecided(Decision decision) {
     long epoch = decision.epoch();
-    keepRefusals(decision);
     feeds.values().removeIf(run -> spent(run, decision));
     turnedAway.values().removeIf(last -> last <= epoch);
   }
@@ -111,27 +114,5 @@ public final class SourceTracker {
 
   private static boolean hasRowsAfter(Progress run, long epoch) {
     return run.due().stream().anyMatch(each -> each.epoch() > epoch && each.rows() > 0);
-  }
-
-  private void keepRefusals(Decision decision) {
-    if (!(decision.manifest().totals() instanceof EpochTotals.V2 totals)) {
-      return;
-    }
-    int carry = EpochFacts.carryEpochs(totals.rules(), epochs);
-    int length = Math.max(1, carry / BUCKETS);
-    for (Progress run : feeds.values()) {
-      for (Account account : run.accounts()) {
-        if (account.epoch() > decision.manifest().previous()
-            && account.epoch() <= decision.epoch()) {
-          Refusals rows = Refusals.of(run, account).withoutBacklog();
-          refusals
-              .computeIfAbsent(
-                  account.epoch() + Math.floorMod(-account.epoch(), length),
-                  unused -> new HashMap<>())
-              .merge(rows.part(), rows, Refusals::plus);
-        }
-      }
-    }
-    refusals.headMap(decision.epoch() + 1 - carry, true).clear();
   }
 }

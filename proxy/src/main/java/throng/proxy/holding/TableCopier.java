@@ -44,6 +44,13 @@ record TableCopier(
    */
   record Copy(@Nullable PhoneTable table, List<String> unanswered) {}
 
+  /** Those of a table that have come. */
+  private static final class Pieces {
+    final List<ByteBuffer> chunks = new ArrayList<>();
+    final Visits.Copy visits = new Visits.Copy();
+    final List<long[]> sums = new ArrayList<>();
+  }
+
   /** Asks each source in turn, until one has the table or it is no longer {@code wanted}. */
   CompletableFuture<Copy> copy(TableRequest request, List<String> sources, BooleanSupplier wanted) {
     CompletableFuture<Copy> result = completedFuture(new Copy(null, List.of()));
@@ -61,7 +68,7 @@ record TableCopier(
   private CompletableFuture<Copy> copy(
       TableRequest request, String source, Copy sofar, BooleanSupplier wanted) {
     BufferPool.Arena arena = pool.arena();
-    return copyParts(source, request, new ArrayList<>(), new Visits.Copy(), arena, wanted)
+    return copyParts(source, request, new Pieces(), arena, wanted)
         .handle(
             (table, failure) -> {
               List<String> unanswered = new ArrayList<>(sofar.unanswered);
@@ -79,8 +86,7 @@ record TableCopier(
   private CompletableFuture<Optional<PhoneTable>> copyParts(
       String source,
       TableRequest request,
-      List<ByteBuffer> chunks,
-      Visits.Copy visits,
+      Pieces sofar,
       BufferPool.Arena arena,
       BooleanSupplier wanted) {
     if (!wanted.getAsBoolean()) {
@@ -95,18 +101,29 @@ record TableCopier(
                 return completedFuture(Optional.empty());
               }
               part.chunks()
-                  .forEach(bytes -> chunks.add(arena.allocate(bytes.length).put(0, bytes)));
-              part.visits().forEach(visits::add);
+                  .forEach(bytes -> sofar.chunks.add(arena.allocate(bytes.length).put(0, bytes)));
+              part.visits().forEach(sofar.visits::add);
+              sofar.sums.addAll(part.sums());
               if (part.last()) {
                 Optional.ofNullable(part.kept()).ifPresent(onKept);
                 TableImage image =
-                    new TableImage(part.epoch(), part.tick(), chunks, visits.finish(), arena);
+                    new TableImage(
+                        part.epoch(),
+                        part.tick(),
+                        sofar.chunks,
+                        sofar.visits.finish(),
+                        sofar.sums,
+                        arena);
                 return loop.offload(() -> Optional.of(image.toTable(pool)));
               }
-              int piece = request.firstPiece() + part.chunks().size() + part.visits().size();
+              int piece =
+                  request.firstPiece()
+                      + part.chunks().size()
+                      + part.visits().size()
+                      + part.sums().size();
               TableRequest next =
                   new TableRequest(request.epoch(), request.shard(), request.table(), piece);
-              return copyParts(source, next, chunks, visits, arena, wanted);
+              return copyParts(source, next, sofar, arena, wanted);
             });
   }
 
@@ -114,17 +131,32 @@ record TableCopier(
   static TablePart part(TableImage table, int first, PastShares past) {
     List<byte[]> chunks = new ArrayList<>();
     List<byte[]> visits = new ArrayList<>();
-    int pieces = table.chunks().size() + table.visits().parts();
+    List<long[]> sums = new ArrayList<>();
+    int firstOfVisits = table.chunks().size();
+    int firstOfSums = firstOfVisits + table.visits().parts();
+    int pieces = firstOfSums + table.sums().size();
     int piece = first;
     for (long bytes = 0; piece < pieces && bytes < BYTES_A_CALL; piece++) {
-      boolean chunk = piece < table.chunks().size();
-      byte[] copy =
-          chunk ? table.copyOfChunk(piece) : table.visits().part(piece - table.chunks().size());
-      (chunk ? chunks : visits).add(copy);
-      bytes += copy.length;
+      if (piece >= firstOfSums) {
+        long[] some = table.sums().get(piece - firstOfSums);
+        sums.add(some);
+        bytes += (long) some.length * Long.BYTES;
+      } else {
+        boolean chunk = piece < firstOfVisits;
+        byte[] copy = chunk ? table.copyOfChunk(piece) : table.visits().part(piece - firstOfVisits);
+        (chunk ? chunks : visits).add(copy);
+        bytes += copy.length;
+      }
     }
     boolean last = piece == pieces;
     return new TablePart(
-        true, table.epoch(), table.tick(), chunks, visits, last, last ? past.byEpoch() : null);
+        true,
+        table.epoch(),
+        table.tick(),
+        chunks,
+        visits,
+        sums,
+        last,
+        last ? past.byEpoch() : null);
   }
 }

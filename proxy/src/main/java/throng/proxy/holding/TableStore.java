@@ -2,10 +2,10 @@ package throng.proxy.holding;
 
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shards;
 import throng.proxy.decisions.Decision;
+import throng.proxy.phones.TableSize;
 
 /** The newest phone table that this proxy has of each shard. */
 final class TableStore {
@@ -35,15 +35,16 @@ final class TableStore {
   }
 
   /** The phones in all tables, unless some are still being made. */
-  OptionalLong phones() {
-    long phones = 0;
+  Optional<TableSize> size() {
+    TableSize size = TableSize.NONE;
     for (TableRef ref : tables) {
       if (ref != null && !ref.table.isDone()) {
-        return OptionalLong.empty();
+        return Optional.empty();
+      } else if (ref != null && !ref.table.isCompletedExceptionally()) {
+        size = size.plus(ref.table.join().sizes());
       }
-      phones += ref == null || ref.table.isCompletedExceptionally() ? 0 : ref.table.join().size();
     }
-    return OptionalLong.of(phones);
+    return Optional.of(size);
   }
 
   long[] visitorBytes() {

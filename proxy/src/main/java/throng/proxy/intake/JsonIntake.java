@@ -1,8 +1,5 @@
 package throng.proxy.intake;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -23,16 +20,17 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
 import throng.client.FeedSource;
-import throng.client.RefusedPhones;
 import throng.client.Report;
 import throng.client.Verdict;
+import throng.client.VerdictListener;
 import throng.client.ids.InvalidIdException;
+import throng.model.Build;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Role;
-import throng.model.Source;
 import throng.net.http.Admission;
 import throng.net.http.Request;
 import throng.net.http.Response;
@@ -62,9 +60,6 @@ public final class JsonIntake implements Admission {
 
   private static final int MAX_REQUESTS_PER_FEED = 256;
 
-  /** Of each source, at about 100 bytes each. */
-  private static final int MAX_REFUSED_PHONES = 8192;
-
   /** What a request's feed holds whatever it sends, with a parcel for each shard. */
   private static final int FEED_BYTES = 64 << 10;
 
@@ -85,15 +80,9 @@ public final class JsonIntake implements Admission {
   private final Supplier<Catalog> catalog;
   private final CallAdmission admission;
   private final RefusedRequests refused;
+  private final RefusedReports marks;
   private final Epochs epochs;
   private final Multiset<String> requests = HashMultiset.create();
-
-  /** By source, since a request's feed ends before its phones run out. */
-  private final LoadingCache<String, RefusedPhones> refusedPhones =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumSize(Source.MAX_SOURCES)
-          .build(CacheLoader.from(() -> new RefusedPhones(MAX_REFUSED_PHONES)));
 
   /** A body's tree takes up to twenty times its text, so each is read after the one before. */
   private CompletableFuture<?> lastRead = CompletableFuture.completedFuture(null);
@@ -122,6 +111,7 @@ public final class JsonIntake implements Admission {
     this.peers = peers;
     this.catalog = catalog;
     refused = new RefusedRequests(turnedAway);
+    marks = new RefusedReports(context.loop());
     this.clock = clock;
     numbers = new RequestNumbers(context.self().name());
     this.phoneKey = phoneKey.clone();
@@ -202,23 +192,9 @@ public final class JsonIntake implements Admission {
       return problem(body.status(), body.problem());
     }
     refused.heard(certificate(request), body.declaration().source());
-    // The reports go on under this proxy's own certificate, so nobody else will check the feed's.
-    Optional<String> closed = admission.closedToFeeds();
-    if (closed.isPresent()) {
-      return CompletableFuture.completedFuture(later(503, closed.get()));
-    }
-    if (admission.isRevoked(certificate(request))) {
-      return problem(403, "this feed's certificate is revoked");
-    }
-    if (!peers.passesReportsOn()) {
-      return CompletableFuture.completedFuture(later(503, TOO_SLOW));
-    }
-    if (clock.nowMillis() == ClusterClock.NO_TIME) {
-      return CompletableFuture.completedFuture(later(503, NO_TIME));
-    }
-    if (optOuts.isUnreadable()) {
-      return CompletableFuture.completedFuture(
-          later(503, "this proxy can't read its opt-out list; 'throng status' says why"));
+    Optional<Response> refusal = refusalOfAll(request);
+    if (refusal.isPresent()) {
+      return CompletableFuture.completedFuture(refusal.get());
     }
     long details = body.rows().stream().mapToLong(row -> 2L * row.problem().length()).sum();
     return request.memory().resize(bytesForReports(body.rows().size()) + details)
@@ -227,13 +203,86 @@ public final class JsonIntake implements Admission {
             later(429, "this proxy has no memory for the verdicts of so many reports"));
   }
 
+  /** Why this proxy can pass on nothing that a client sends. */
+  private Optional<Response> refusalOfAll(Request request) {
+    // The reports go on under this proxy's own certificate, so nobody else will check the feed's.
+    Optional<String> closed = admission.closedToFeeds();
+    if (closed.isPresent()) {
+      return Optional.of(later(503, closed.get()));
+    }
+    if (admission.isRevoked(certificate(request))) {
+      return Optional.of(Response.problem(403, "this feed's certificate is revoked"));
+    }
+    if (!peers.passesReportsOn()) {
+      return Optional.of(later(503, TOO_SLOW));
+    }
+    if (clock.nowMillis() == ClusterClock.NO_TIME) {
+      return Optional.of(later(503, NO_TIME));
+    }
+    if (optOuts.isUnreadable()) {
+      return Optional.of(
+          later(503, "this proxy can't read its opt-out list; 'throng status' says why"));
+    }
+    return Optional.empty();
+  }
+
   private Response charged(Request request, Body body, Response response) {
-    if (body.status() != 200 && body.declaration().source().name() == null) {
-      refused.chargeUnread(certificate(request));
-    } else if (response.status() != 200 && !admission.isRevoked(certificate(request))) {
-      refused.charge(certificate(request), body.declaration().source());
+    if (response.status() == 200) {
+      return response;
+    }
+    // After a 503, marks would fare no better than the reports did.
+    if (response.status() != 503
+        && marks.canMark(body)
+        && catalog.get().get(CatalogPart.CLUSTER_VERSION) >= Build.VERSION_7
+        && refusalOfAll(request).isEmpty()) {
+      marks.mark(
+          body,
+          () -> feed(request, body, true, (row, epoch, verdict, sent, answered) -> {}),
+          this::readyForMarks,
+          () -> charge(request, body));
+    } else {
+      charge(request, body);
     }
     return response;
+  }
+
+  private void charge(Request request, Body body) {
+    if (body.status() != 200 && body.declaration().source().name() == null) {
+      refused.chargeUnread(certificate(request));
+    } else if (!admission.isRevoked(certificate(request))) {
+      refused.charge(certificate(request), body.declaration().source());
+    }
+  }
+
+  private CompletableFuture<Boolean> readyForMarks(Feed feed) {
+    return connecting(feed)
+        .thenCompose(
+            over ->
+                knowsTime(feed) ? optOuts.applyTo(feed) : CompletableFuture.completedFuture(false));
+  }
+
+  private Feed feed(Request request, Body body, boolean declared, VerdictListener verdicts) {
+    FeedSource source = body.declaration().source();
+    return Feed.forRequest(
+        nextRun(),
+        source.originOfRequest(certificate(request), declared),
+        source.index(),
+        context.settings(),
+        phoneKey,
+        context.loop(),
+        context.network(),
+        verdicts);
+  }
+
+  /** Once a feed knows the time, it refuses a stray one itself, at no cost to any proxy. */
+  private CompletableFuture<Void> connecting(Feed feed) {
+    CompletableFuture<Void> waited = feed.connected();
+    context.loop().timeout(TRY_MILLIS, () -> waited.complete(null));
+    return waited;
+  }
+
+  private static boolean knowsTime(Feed feed) {
+    return feed.connected().isDone() && feed.clockEpoch() != Epochs.NONE;
   }
 
   private static Response later(int status, String detail) {
@@ -242,30 +291,22 @@ public final class JsonIntake implements Admission {
 
   private CompletableFuture<Response> send(Request request, Body body) {
     List<Row> rows = body.rows();
-    FeedSource source = body.declaration().source();
     Long received = body.declaration().received();
     Answer pending = new Answer(null, Verdict.UNKNOWN.kind(), "", "");
     List<Answer> answers = new ArrayList<>(Collections.nCopies(rows.size(), pending));
     // Nearly all reports get the same few answers.
     Map<Answer, Answer> distinct = new HashMap<>();
     Feed feed =
-        Feed.forRequest(
-            nextRun(),
-            source.originOfRequest(certificate(request), received != null),
-            source.index(),
-            context.settings(),
-            phoneKey,
-            context.loop(),
-            context.network(),
+        feed(
+            request,
+            body,
+            received != null,
             (row, epoch, verdict, sent, answered) ->
                 answers.set(
                     (int) row,
                     distinct.computeIfAbsent(
                         answer(epoch, verdict, answers.get((int) row).detail()), same -> same)));
-    refusedPhones.getUnchecked(source.origin(certificate(request)).source()).lendTo(feed);
-    // Once the feed knows the time, it refuses a stray one itself, at no cost to any proxy.
-    CompletableFuture<Void> waited = feed.connected();
-    context.loop().timeout(TRY_MILLIS, () -> waited.complete(null));
+    CompletableFuture<Void> waited = connecting(feed);
     return new LinkTrial(context.loop(), peers)
         .carries(rows.size(), TRY_MILLIS)
         .thenCombine(waited, (carried, over) -> carried)
@@ -274,7 +315,7 @@ public final class JsonIntake implements Admission {
               if (!carried) {
                 return feed.finish().thenApply(done -> later(503, TOO_SLOW));
               }
-              if (!feed.connected().isDone() || feed.clockEpoch() == Epochs.NONE) {
+              if (!knowsTime(feed)) {
                 return feed.finish().thenApply(done -> later(503, NO_TIME));
               }
               return optOuts

@@ -35,7 +35,10 @@ final class JsonReportParser {
   /** Placing a set of names costs far more than reading a report. */
   private static final int MAX_LAYOUTS = 256;
 
-  /** The rows of a body, if its {@code status} is 200; otherwise {@code problem} says why not. */
+  /**
+   * Unless its {@code status} is 200, {@code problem} says why a body is refused. It then has rows
+   * only if its reports and its declaration could all be read.
+   */
   record Body(int status, String problem, List<Row> rows, Declaration declaration) {}
 
   /**
@@ -82,7 +85,7 @@ final class JsonReportParser {
       return refusal(String.valueOf(e.getMessage()));
     }
     Body read = read(body, source);
-    return read.status == 200
+    return read.status == 200 || !read.rows.isEmpty()
         ? read
         : new Body(read.status, read.problem, List.of(), new Declaration(source, null));
   }
@@ -92,18 +95,20 @@ final class JsonReportParser {
     if (!reports.isArray()) {
       return refusal("the body must be JSON with a `reports` array");
     }
+    Body read;
+    try {
+      Declaration declaration = declaration(body, source, reports.size());
+      read = reports.size() > MAX_REPORTS ? TOO_LARGE : rows(reports, declaration);
+    } catch (IllegalArgumentException e) {
+      read = refusal(String.valueOf(e.getMessage()));
+    }
     for (String name : names(body)) {
       if (!BODY_MEMBERS.contains(name)) {
-        return refusal("the body has an unknown member, " + ReportLayout.quoted(name));
+        String problem = "the body has an unknown member, " + ReportLayout.quoted(name);
+        return new Body(400, problem, read.rows, read.declaration);
       }
     }
-    Declaration declaration;
-    try {
-      declaration = declaration(body, source, reports.size());
-    } catch (IllegalArgumentException e) {
-      return refusal(String.valueOf(e.getMessage()));
-    }
-    return reports.size() > MAX_REPORTS ? TOO_LARGE : rows(reports, declaration);
+    return read;
   }
 
   private static Declaration declaration(JsonNode body, FeedSource whole, int reports) {

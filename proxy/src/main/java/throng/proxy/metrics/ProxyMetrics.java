@@ -50,8 +50,14 @@ public final class ProxyMetrics {
   }
 
   public void received(Batch batch, Receipt receipt) {
-    long bytes = batch.parcels().stream().mapToLong(parcel -> parcel.rows().length).sum();
-    received.labelValues(receipt.name().toLowerCase(Locale.ROOT)).inc(bytes / Rows.BYTES);
+    long bytes =
+        batch.parcels().stream()
+            .filter(parcel -> parcel.label().kind().isReports())
+            .mapToLong(parcel -> parcel.rows().length)
+            .sum();
+    if (bytes > 0) {
+      received.labelValues(receipt.name().toLowerCase(Locale.ROOT)).inc(bytes / Rows.BYTES);
+    }
   }
 
   public void late(Lateness lateness) {

@@ -1,9 +1,9 @@
 package throng.proxy.phones;
 
 import static throng.proxy.phones.EntryTimes.GONE;
+import static throng.proxy.phones.EntryTimes.MISSING;
 import static throng.proxy.phones.EntryTimes.NO_FIX;
 import static throng.proxy.phones.EntryTimes.SAMPLED;
-import static throng.proxy.phones.EntryTimes.SILENT;
 import static throng.proxy.phones.Halves.high;
 import static throng.proxy.phones.Halves.pack;
 import static throng.proxy.phones.PhoneEntries.MOTION;
@@ -14,6 +14,7 @@ import static throng.proxy.phones.PhoneEntries.WORDS;
 import static throng.proxy.phones.PhoneTable.MISSING_MILLIS;
 import static throng.proxy.phones.PositionRule.LEFT;
 import static throng.proxy.phones.PositionRule.NOWHERE;
+import static throng.proxy.phones.Standing.has;
 
 import throng.client.Verdict;
 import throng.client.wire.Rows;
@@ -21,6 +22,8 @@ import throng.cloak.Doubt;
 import throng.model.Grid;
 import throng.model.Motions;
 import throng.proxy.places.WatchedPhone;
+import throng.proxy.wire.Doubts;
+import throng.proxy.wire.SenderCount;
 
 /**
  * Settles phones for one epoch. After its new rows, a phone is in a cell, or counted with no
@@ -28,18 +31,30 @@ import throng.proxy.places.WatchedPhone;
  * says for how long it holds if no other row comes, and the phone is not looked at until then.
  */
 final class PhoneRule {
-  /** One phone in so many escapes {@link Eviction}. */
-  static final int SAMPLE = 16;
+  /**
+   * For so long after it runs out, a missing phone is settled in every epoch. A sender that merely
+   * lags vouches for it by then, so {@link DuePhones} need not look for such.
+   */
+  static final int WATCHED_MILLIS = 30_000;
+
+  /** A healthy sender may always be so far behind. Places still bridge its phones' silences. */
+  static final int LAG_MILLIS = 10_000;
 
   private static final long STANDS = Standing.REMEMBERED | Standing.STANDS;
+
+  private static final long FOLLOWED = Standing.IN_CELL | Standing.UNPLACED | Standing.MISSING;
+
+  private static final long SHED_AND_MISSING =
+      Standing.REMEMBERED | Standing.MISSING | Standing.ONCE_SHED;
 
   private final Grid grid;
   private final PositionRule positions;
   private final Motions motions;
   private final ScanWindow window;
   private final RowRule rowRule;
-  private final int[] failing;
+  private final Doubts doubts;
   private final boolean keepsShed;
+  private final boolean crowded;
   private final TableAge tableAge;
   private final boolean forgetsAll;
   private final Eviction eviction;
@@ -58,9 +73,10 @@ final class PhoneRule {
     positions = context.positions();
     motions = context.geography().motions();
     window = context.window();
-    failing = context.terms().failing();
-    rowRule = new RowRule(window, positions, failing);
+    doubts = context.terms().doubts();
+    rowRule = new RowRule(window, positions);
     keepsShed = context.terms().keepsShed();
+    crowded = context.terms().crowding() > 0;
     forgetsAll = window.forgetsAfter(tableAge.millis());
   }
 
@@ -92,10 +108,16 @@ final class PhoneRule {
     rank = WatchedPhone.phone(entries[at]);
     quietMillis = Integer.MAX_VALUE;
     signs = 0;
-    batch.baseSources[i] = high(entries[at + MOTION]);
+    batch.baseSenders[i] = high(entries[at + MOTION]);
     phone.clear();
     if (entries[at + TIMES] != EntryTimes.NONE && !forgetsAll) {
       phone.load(entries, at, tableAge.now(entries[at + TIMES], entries[at + STANDING]));
+      phone.missing = phone.fixTime == MISSING && !isVouchedFor();
+    } else if (batch.firstRows[i] == batch.endRows[i] && has(entries[at + STANDING], FOLLOWED)) {
+      // Its times would overflow, and all that matters is that they are too old.
+      int fixTime = has(entries[at + STANDING], Standing.MISSING) ? MISSING : NO_FIX;
+      phone.load(entries, at, EntryTimes.of(fixTime, window.oldest() - MISSING_MILLIS - 1L));
+      phone.missing = fixTime == MISSING && !isVouchedFor();
     }
     rowRule.takeAll(phone, batch.rows, batch.firstRows[i], batch.endRows[i]);
 
@@ -110,9 +132,10 @@ final class PhoneRule {
       standing = runOut(tableAge.before(entries[at + TIMES], entries[at + STANDING]));
     }
 
-    boolean remembered = standing != 0;
-    entries[at + POSITION] = remembered ? phone.position : NOWHERE;
-    entries[at + MOTION] = pack(phone.source, phone.velocity);
+    boolean remembered = has(standing, Standing.REMEMBERED);
+    entries[at + POSITION] =
+        remembered || (phone.news & PhoneNews.SUMMED) != 0 ? phone.position : NOWHERE;
+    entries[at + MOTION] = pack(phone.sender, phone.velocity);
     entries[at + TIMES] = remembered ? phone.times() : EntryTimes.NONE;
     entries[at + STANDING] = Standing.settledAt(tick, standing);
     batch.news[i] = phone.news;
@@ -121,9 +144,16 @@ final class PhoneRule {
     batch.seenAt[i] = seenAt;
   }
 
-  /** A shed phone may be kept for as long as its report stands. It is in no count meanwhile. */
+  /**
+   * A shed phone may be kept for as long as its report stands, and a missing one is while there is
+   * room. They are in no count meanwhile.
+   */
   private long shed() {
     signs = PhoneBatch.SHED;
+    if (phone.missing && !crowded && phone.heardTime >= window.oldest() - MISSING_MILLIS) {
+      quietMillis = isWatched() ? 0 : phone.heardTime - window.oldest() + MISSING_MILLIS;
+      return SHED_AND_MISSING;
+    }
     if (!keepsShed || !phone.stood || phone.heardTime < window.oldest()) {
       return 0;
     }
@@ -183,14 +213,14 @@ final class PhoneRule {
     return STANDS | Standing.EXCLUDED | side();
   }
 
-  /** Adds a phone to the epoch's total, and to its source's. */
+  /** Adds a phone to the epoch's total, and to its sender's. */
   private long count() {
-    if (phone.reported()) {
-      phone.news |= PhoneNews.REPORTING;
-      if (!phone.stood) {
-        phone.news |= PhoneNews.newcomer(window.epochsSince(phone.firstTime));
-      }
+    phone.news |= phone.reported() ? PhoneNews.REPORTING : 0;
+    int lately = (int) -Math.max(SenderCount.LATELY_MILLIS, window.end());
+    if (phone.heardTime < lately) {
+      return STANDS | side() | Standing.STALE;
     }
+    quietMillis = Math.min(quietMillis, phone.heardTime - lately);
     return STANDS | side();
   }
 
@@ -198,59 +228,121 @@ final class PhoneRule {
     return window.neverShed(rank) ? 0 : Standing.ONCE_SHED;
   }
 
-  /**
-   * Takes a phone to be silent for one epoch, and then for as long as its source is failing, since
-   * only the sealer knows whether it is, and only after the scan. Its stay at a place is kept open
-   * meanwhile.
-   */
-  private long runOut(long timesBefore) {
-    if (phone.position == LEFT || phone.heardTime < window.oldest() - MISSING_MILLIS) {
-      return 0;
-    }
-    boolean expected = phone.expectedSeconds > 0;
-    quietMillis = phone.heardTime - window.oldest() + MISSING_MILLIS;
-    if (expected) {
-      quietMillis = Math.min(quietMillis, 1000 * (phone.expectedSeconds - 1));
-    }
-    if (positions.cellOf(phone.position) == PositionRule.EXCLUDED) {
-      // If it were forgotten, its next report with no fix would count against its source.
-      return phone.fixless ? remember(PositionRule.HIDDEN, GONE) : 0;
-    }
-    boolean silent = phone.stood || phone.isAwaited(failing);
-    boolean evicted =
-        !silent && !phone.fixless && (phone.fixTime == SAMPLED || eviction.evicts(timesBefore));
-    // Shedding goes by a rank's high bits, so the two choices are independent.
-    if (evicted && rank % SAMPLE != 0) {
-      return 0;
-    }
-    long gone = Standing.GONE | (evicted ? Standing.SAMPLED : 0);
-    if (expected) {
-      gone |= phone.fixless ? Standing.FIXLESS : Standing.LAPSED;
-    }
-    return gone
-        | (silent
-            ? miss()
-            : remember(expected ? phone.position : NOWHERE, evicted ? SAMPLED : GONE));
+  private boolean isWatched() {
+    return dueTime() >= -WATCHED_MILLIS;
   }
 
-  /** A silent phone is missed where its last fix put it. */
-  private long miss() {
-    phone.news |= phone.stood ? PhoneNews.RAN_OUT : 0;
-    phone.fixTime = SILENT;
-    quietMillis = phone.isAwaited(failing) ? quietMillis : 0;
-    signs = PhoneBatch.AWAITED;
-    long key = Standing.KEY;
-    long stated = positions.cellOf(phone.position);
-    if (stated >= 0) {
-      long cell = positions.cellOf(positions.at(rank, phone.position, phone.velocity, 0));
-      key = positions.key(motions, rank, stated, cell, phone.velocity, 0);
+  /** Whether its sender vouches for the time at which it ran out. */
+  private boolean isVouchedFor() {
+    return doubts.throughMillis(phone.sender) >= window.middleMillis() + dueTime();
+  }
+
+  /** When it ran out. Under a carry of less than an epoch, no report is due before the next. */
+  private int dueTime() {
+    return phone.heardTime + Math.max(-window.oldest(), window.length());
+  }
+
+  /** Whether its sender was hardly behind when it was judged, an epoch ago. */
+  private boolean merelyLags() {
+    return doubts.throughMillis(phone.sender)
+        >= window.middleMillis() - window.length() - LAG_MILLIS;
+  }
+
+  /**
+   * Takes a phone to be missing for one epoch, since the sealer judges its sender only after the
+   * scan, and then until that sender vouches. Its stay at a place is kept open meanwhile.
+   */
+  private long runOut(long timesBefore) {
+    if (phone.position == LEFT || phone.heardTime == Integer.MIN_VALUE) {
+      return 0;
     }
-    return Standing.REMEMBERED | Standing.ABSENT | key;
+    quietMillis =
+        phone.isMarked()
+            ? 1000 * (phone.markedSeconds - 1)
+            : phone.heardTime - window.oldest() + MISSING_MILLIS;
+    if (positions.cellOf(phone.position) == PositionRule.EXCLUDED) {
+      // If it were forgotten, its next mark with no position would count against its sender.
+      return phone.isMarked()
+          ? remember(PositionRule.HIDDEN, GONE) | Standing.MARKED | Standing.HIDDEN
+          : 0;
+    }
+    if (phone.stood || phone.missing) {
+      return miss();
+    } else if (phone.isMarked()) {
+      return remember(phone.position, GONE) | Standing.MARKED | tileKey();
+    }
+    return quietMillis < 0 ? 0 : switchOff(timesBefore);
+  }
+
+  /** A phone is missed where its last fix put it. */
+  private long miss() {
+    long where = tileKey();
+    phone.news |= phone.stood && !phone.isMarked() ? PhoneNews.RAN_OUT : 0;
+    if (quietMillis < 0) {
+      phone.news |= PhoneNews.SUMMED;
+      phone.position = positions.middleOfTile(lastSeenAt());
+      return 0;
+    }
+    quietMillis = phone.stood || isWatched() ? 0 : quietMillis;
+    phone.fixTime = MISSING;
+    boolean vouched = isVouchedFor();
+    signs = vouched || merelyLags() ? PhoneBatch.AWAITED : PhoneBatch.MISSING;
+    if (phone.isMarked()) {
+      return Standing.REMEMBERED | Standing.MARKED | where;
+    }
+    if (!window.neverShed(rank)) {
+      // The sealer tells from the others how many of the once shed are out, whatever the cause.
+      return SHED_AND_MISSING;
+    }
+    boolean lapsed = expectedMillis() > 0 && vouched;
+    return Standing.REMEMBERED | Standing.MISSING | (lapsed ? Standing.LAPSED : 0) | where;
+  }
+
+  /** A phone that is off is remembered while there is room, to see whether it comes back. */
+  private long switchOff(long timesBefore) {
+    int expectedMillis = expectedMillis();
+    boolean sampled = phone.fixTime == SAMPLED;
+    if (!sampled && eviction.evicts(timesBefore)) {
+      sampled = true;
+      phone.news |= expectedMillis > 0 || phone.youngSeconds > 0 ? PhoneNews.FORGOTTEN : 0;
+    }
+    if (sampled && !eviction.spares(rank)) {
+      return 0;
+    }
+    long standing = sampled ? Standing.SAMPLED : 0;
+    if (expectedMillis <= 0) {
+      phone.expectedSeconds = 0;
+      return standing | remember(NOWHERE, sampled ? SAMPLED : GONE);
+    }
+    quietMillis = Math.min(quietMillis, expectedMillis - 1);
+    return standing
+        | remember(phone.position, sampled ? SAMPLED : GONE)
+        | Standing.LAPSED
+        | tileKey();
+  }
+
+  /** For how much longer it is expected back. */
+  private int expectedMillis() {
+    return phone.expectedSeconds > 0
+        ? phone.heardTime - window.oldest() + 1000 * phone.expectedSeconds
+        : 0;
+  }
+
+  private long tileKey() {
+    long at = lastSeenAt();
+    long cell = positions.cellOf(at);
+    return Standing.ofTile(cell < 0 ? positions.nearestTile(at) : grid.tileOfCell(cell));
+  }
+
+  private long lastSeenAt() {
+    return positions.cellOf(phone.position) < 0
+        ? phone.position
+        : positions.at(rank, phone.position, phone.velocity, 0);
   }
 
   private long remember(long position, int as) {
+    phone.velocity = high(position) == Rows.NO_POSITION ? 0 : phone.velocity;
     phone.position = position;
-    phone.velocity = 0;
     phone.fixTime = as;
     return Standing.REMEMBERED;
   }

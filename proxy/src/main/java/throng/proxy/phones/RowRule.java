@@ -2,13 +2,13 @@ package throng.proxy.phones;
 
 import static throng.proxy.phones.EntryTimes.GONE;
 import static throng.proxy.phones.EntryTimes.SAMPLED;
-import static throng.proxy.phones.EntryTimes.SILENT;
 import static throng.proxy.phones.Halves.high;
 import static throng.proxy.phones.Halves.pack;
 import static throng.proxy.phones.PhoneBatch.ROW_MOTION;
 import static throng.proxy.phones.PhoneBatch.ROW_POSITION;
 import static throng.proxy.phones.PhoneBatch.ROW_TIME;
 import static throng.proxy.phones.PhoneBatch.ROW_WORDS;
+import static throng.proxy.phones.PositionRule.NOWHERE;
 import static throng.proxy.phones.PositionRule.poorFix;
 
 import throng.client.Verdict;
@@ -26,77 +26,95 @@ final class RowRule {
   private static final int EXPECTED_SILENCES = 4;
 
   /** Each epoch in which it reports in good time leaves this share of that. */
-  private static final double STILL_EXPECTED = 0.75;
+  private static final double STILL_EXPECTED = 0.9;
 
   private final ScanWindow window;
   private final PositionRule positions;
-  private final int[] failing;
 
-  RowRule(ScanWindow window, PositionRule positions, int[] failing) {
+  RowRule(ScanWindow window, PositionRule positions) {
     this.window = window;
     this.positions = positions;
-    this.failing = failing;
   }
 
   /** Takes some rows of a {@link PhoneBatch}, and gives all but the winner their outcomes. */
   void takeAll(ScannedPhone phone, long[] reports, int first, int end) {
-    int from = phone.source;
-    boolean followed = phone.stood || phone.fixTime == SILENT;
+    int heardBefore = phone.heardTime;
     int stoodFrom = phone.standsFrom;
     for (int at = first; at < end; at += ROW_WORDS) {
-      if (reports[at + ROW_POSITION] == WITHOUT_FIX) {
-        takeWithoutFix(phone, reports, at);
+      if (PhoneBatch.isRefused(reports, at) || reports[at + ROW_POSITION] == WITHOUT_FIX) {
+        takeMark(phone, reports, at);
         continue;
       }
       if (!phone.reported()) {
-        noteReturn(phone);
+        noteReturn(phone, high(reports[at + ROW_TIME]));
       }
       take(phone, stoodFrom, reports, at);
     }
     if (phone.coarseTime > phone.fixTime) {
       takeCoarse(phone, Math.max(stoodFrom, phone.fixTime) >= window.oldest());
     }
-    if (followed && phone.source != from) {
-      phone.news |= PhoneNews.MOVED;
+    if (phone.reported() && heardBefore == Integer.MIN_VALUE) {
+      phone.youngSeconds = window.youthSeconds();
+      heardBefore = phone.firstTime;
+    }
+    if (phone.youngSeconds > 0) {
+      phone.youngSeconds -= (int) window.secondsBetween(heardBefore, phone.heardTime);
     }
   }
 
-  /** Such a row is no report, since its phone may be anywhere. It only shows that it is on. */
-  private void takeWithoutFix(ScannedPhone phone, long[] reports, int at) {
+  /** A mark is no report, since its phone may be anywhere by now. It only shows that it is on. */
+  private void takeMark(ScannedPhone phone, long[] reports, int at) {
     int time = high(reports[at + ROW_TIME]);
-    PhoneBatch.refuse(reports, at, Verdict.INACCURATE);
-    if (time <= phone.heardTime) {
+    if (!PhoneBatch.isRefused(reports, at)) {
+      PhoneBatch.refuse(reports, at, Verdict.INACCURATE);
+    }
+    int word = (int) reports[at + ROW_MOTION];
+    long point = PositionRule.pointOf(reports[at + ROW_POSITION], word);
+    if (time <= phone.heardTime
+        || (point != NOWHERE && positions.cellOf(point) == PositionRule.OUTSIDE)) {
       return;
     }
-    int seconds = (time - window.oldest()) / 1000 + 1;
-    phone.expectedSeconds = Math.max(phone.fixless ? phone.expectedSeconds : 0, seconds);
-    phone.fixless = true;
+    phone.markedSeconds = Math.max(phone.markedSeconds, (time - window.oldest()) / 1000 + 1);
     phone.heardTime = Math.max(phone.heardTime, window.oldest() - 1);
-    if (!phone.stood && !phone.reported() && phone.fixTime != SILENT) {
+    if (phone.stood || phone.reported()) {
+      return;
+    }
+    if (point != NOWHERE) {
+      phone.position = point;
+      boolean coarse = point == reports[at + ROW_POSITION] && CoarseFix.is(word);
+      phone.velocity = coarse ? word & ~Renewal.EXTENDED : 0;
+    }
+    if (!phone.missing) {
       phone.fixTime = GONE;
-      phone.source = high(reports[at + ROW_MOTION]);
+      phone.sender = high(reports[at + ROW_MOTION]);
     }
   }
 
-  /** An absence is put down to the source that the phone left, whichever it comes back through. */
-  private void noteReturn(ScannedPhone phone) {
-    if (phone.fixless) {
-      return;
-    }
-    if (phone.stood) {
-      phone.news |= window.seldom(phone.heardTime) ? PhoneNews.SELDOM : 0;
-      phone.expectedSeconds = (int) (STILL_EXPECTED * phone.expectedSeconds);
-    } else if (phone.heardTime != Integer.MIN_VALUE) {
+  /**
+   * An absence is put down to the sender that the phone left, whichever it comes back through. One
+   * that was missing or marked says nothing of how often it reports.
+   */
+  private void noteReturn(ScannedPhone phone, int time) {
+    int carrySeconds = -window.oldest() / 1000;
+    if (phone.stood || phone.missing) {
+      phone.news |= phone.stood && window.seldom(phone.heardTime) ? PhoneNews.SELDOM : 0;
+      phone.expectedSeconds =
+          (int) (STILL_EXPECTED * (phone.expectedSeconds + carrySeconds)) - carrySeconds;
+    } else if (phone.isMarked()) {
+      phone.news |= PhoneNews.WAS_MARKED;
+    } else if (phone.heardTime == Integer.MIN_VALUE) {
+      phone.news |= PhoneNews.NEWCOMER;
+    } else {
       phone.news |=
-          PhoneNews.returned(
-              phone.fixTime == SAMPLED ? PhoneRule.SAMPLE : 1,
-              CarrySteps.covering(-phone.heardTime - window.length()),
-              window.epochsOut(phone.heardTime));
-      // Its source's outage says nothing of how often a phone reports.
-      if (phone.expectedSeconds > 0 || !phone.isAwaited(failing)) {
-        phone.expectedSeconds =
-            Math.max(phone.expectedSeconds, EXPECTED_SILENCES * -phone.heardTime / 1000);
-      }
+          PhoneNews.NEWCOMER
+              | PhoneNews.returned(
+                  phone.fixTime == SAMPLED ? Eviction.SAMPLE : 1,
+                  CarrySteps.covering(-phone.heardTime - window.length()),
+                  window.epochsOut(phone.heardTime));
+      phone.expectedSeconds =
+          Math.max(
+              phone.expectedSeconds,
+              EXPECTED_SILENCES * (time - phone.heardTime) / 1000 - carrySeconds);
     }
   }
 
@@ -106,9 +124,8 @@ final class RowRule {
     phone.firstTime = Math.min(phone.firstTime, time);
     if (newest) {
       phone.heardTime = time;
-      phone.expectedSeconds = phone.fixless ? 0 : phone.expectedSeconds;
-      phone.fixless = false;
-      phone.source = high(reports[at + ROW_MOTION]);
+      phone.markedSeconds = 0;
+      phone.sender = high(reports[at + ROW_MOTION]);
     }
     if (high(reports[at + ROW_POSITION]) == Rows.NO_POSITION) {
       PhoneBatch.refuse(reports, at, Verdict.INACCURATE);

@@ -1,27 +1,26 @@
 package throng.proxy.phones;
 
 import static throng.proxy.phones.EntryTimes.NO_FIX;
-import static throng.proxy.phones.EntryTimes.SILENT;
 import static throng.proxy.phones.Halves.high;
 import static throng.proxy.phones.PhoneEntries.MOTION;
 import static throng.proxy.phones.PhoneEntries.POSITION;
 import static throng.proxy.phones.PositionRule.NOWHERE;
 
-import java.util.Arrays;
-
 /** The phone that a {@link PhoneRule} has come to. */
 final class ScannedPhone {
   long position;
   int velocity;
-  int source;
+  int sender;
   int fixTime;
   int heardTime;
 
-  /** For so long, it is taken to be between two reports if it runs out, and not switched off. */
+  // What its {@link EntryTimes} note.
+  int markedSeconds;
   int expectedSeconds;
+  int youngSeconds;
 
-  /** Its newest row had no fix. It is then expected for as long as that row would have stood. */
-  boolean fixless;
+  /** It had run out in the table before, and its sender does not vouch for that. */
+  boolean missing;
 
   /** Whether the table before had a standing report of it. */
   boolean stood;
@@ -49,11 +48,13 @@ final class ScannedPhone {
   void clear() {
     position = NOWHERE;
     velocity = 0;
-    source = 0;
+    sender = 0;
     fixTime = NO_FIX;
     heardTime = Integer.MIN_VALUE;
+    markedSeconds = 0;
     expectedSeconds = 0;
-    fixless = false;
+    youngSeconds = 0;
+    missing = false;
     stood = false;
     firstTime = Integer.MAX_VALUE;
     rough = NOWHERE;
@@ -66,23 +67,24 @@ final class ScannedPhone {
   /** Takes an entry, and its times as of this epoch. */
   void load(long[] table, int at, long times) {
     position = table[at + POSITION];
-    source = high(table[at + MOTION]);
+    sender = high(table[at + MOTION]);
     velocity = (int) table[at + MOTION];
     fixTime = EntryTimes.fixTime(times);
     stood = EntryTimes.stands(fixTime);
     heardTime = EntryTimes.heardTime(times);
     standsFrom = Renewal.standsFrom(velocity, fixTime, heardTime);
     expectedSeconds = EntryTimes.expectedSeconds(times);
-    fixless = EntryTimes.fixless(times);
-  }
-
-  /** Whether it has run out while its source is one of some that are failing. */
-  boolean isAwaited(int[] failing) {
-    return fixTime == SILENT && Arrays.binarySearch(failing, source) >= 0;
+    markedSeconds = EntryTimes.markedSeconds(times);
+    youngSeconds = EntryTimes.youngSeconds(times);
   }
 
   long times() {
-    return EntryTimes.of(fixTime, heardTime, fixless, expectedSeconds);
+    return EntryTimes.of(fixTime, heardTime)
+        | EntryTimes.note(markedSeconds, expectedSeconds, youngSeconds);
+  }
+
+  boolean isMarked() {
+    return markedSeconds > 0;
   }
 
   boolean reported() {

@@ -1,6 +1,7 @@
 package throng.proxy.phones;
 
 import throng.model.VaguePhones;
+import throng.proxy.wire.TileCounts;
 
 /**
  * All that a phone adds to an epoch's counts while it has no new row, in a long. Counts are kept
@@ -25,26 +26,27 @@ final class Standing {
   static final long UNPLACED = IN_CELL << 1;
   static final long EXCLUDED = UNPLACED << 1;
 
-  /** Some epoch of the last carry shed it. */
+  /** Some epoch of the last carry shed it. If it is missing, it is in no count. */
   static final long ONCE_SHED = EXCLUDED << 1;
 
-  // These are in the counts of SourceCount that have the same names.
   static final long WITHOUT_VELOCITY = ONCE_SHED << 1;
-  static final long GONE = WITHOUT_VELOCITY << 1;
-  static final long LAPSED = GONE << 1;
-  static final long FIXLESS = LAPSED << 1;
 
-  /** Its key is where it was, or {@link #KEY} if that is in no cell. */
-  static final long ABSENT = FIXLESS << 1;
+  /** It is counted, and was not heard {@linkplain throng.proxy.wire.SenderCount#lately lately}. */
+  static final long STALE = WITHOUT_VELOCITY << 1;
 
-  /** It is gone, and stands for those that were evicted. */
-  static final long SAMPLED = ABSENT << 1;
+  // These have run out, and are in the counts of the same names. Their key is their {@link #tile}.
+  static final long LAPSED = STALE << 1;
+  static final long MARKED = LAPSED << 1;
+  static final long MISSING = MARKED << 1;
+
+  /** It is off, and stands for those that were evicted. */
+  static final long SAMPLED = MISSING << 1;
 
   static final int FLAG_BITS = 12;
   static final long FLAGS = ((1L << FLAG_BITS) - 1) << KEY_BITS;
 
-  /** Those that are counted by the tile of the entry's position. */
-  static final long BY_POSITION = UNPLACED | LAPSED | FIXLESS | ABSENT;
+  /** The key of a marked phone on excluded ground. */
+  static final long HIDDEN = KEY;
 
   private static final int TICK_SHIFT = KEY_BITS + FLAG_BITS;
 
@@ -55,6 +57,20 @@ final class Standing {
 
   static boolean has(long standing, long anyOf) {
     return (standing & anyOf) != 0;
+  }
+
+  /** The key of a phone that has run out in some tile, or in none. */
+  static long ofTile(int tile) {
+    return (long) tile - TileCounts.NO_TILE;
+  }
+
+  static int tile(long standing) {
+    return (int) (standing & KEY) + TileCounts.NO_TILE;
+  }
+
+  /** Whether it is remembered only in case it comes back. */
+  static boolean isOff(long standing) {
+    return (standing & (REMEMBERED | STANDS | MARKED | MISSING)) == REMEMBERED;
   }
 
   static long settledAt(int tick, long standing) {
@@ -89,6 +105,11 @@ final class Standing {
 
     int of(long flag) {
       return byFlag[Long.numberOfTrailingZeros(flag) - KEY_BITS];
+    }
+
+    /** How many {@linkplain #isOff are off}. */
+    int off() {
+      return of(REMEMBERED) - of(STANDS) - of(MARKED) - of(MISSING);
     }
 
     VaguePhones vague() {

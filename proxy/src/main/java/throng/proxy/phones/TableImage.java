@@ -17,10 +17,16 @@ import throng.proxy.places.WatchedPhone;
  * A copy of a {@link PhoneTable} that never changes, as it goes from one proxy to another.
  *
  * @param chunks the entries, in little-endian longs
+ * @param sums the pieces of its {@link TableSums}
  * @param arena holds the chunks
  */
 public record TableImage(
-    long epoch, int tick, List<ByteBuffer> chunks, Visits visits, BufferPool.Arena arena) {
+    long epoch,
+    int tick,
+    List<ByteBuffer> chunks,
+    Visits visits,
+    List<long[]> sums,
+    BufferPool.Arena arena) {
   public static final int PHONE_BYTES = WORDS * Long.BYTES;
 
   private static final int CHUNK_PHONES = BufferPool.SLAB_BYTES / PHONE_BYTES;
@@ -50,7 +56,8 @@ public record TableImage(
         chunk.put(slot % CHUNK_PHONES * WORDS, words, 0, WORDS);
       }
     }
-    return new TableImage(state.epoch(), state.tick(), chunks, state.visits(), arena);
+    return new TableImage(
+        state.epoch(), state.tick(), chunks, state.visits(), state.sums().pieces(), arena);
   }
 
   public byte[] copyOfChunk(int index) {
@@ -78,7 +85,8 @@ public record TableImage(
       }
     }
     free();
-    return PhoneTable.of(pool, entries, new PhoneTable.State(epoch, tick, totals, visits));
+    return PhoneTable.of(
+        pool, entries, new PhoneTable.State(epoch, tick, totals, TableSums.of(sums), visits));
   }
 
   /** Gives its memory back. Nothing may read it afterwards. */

@@ -21,17 +21,18 @@ final class TileSum {
   void add(TileSum other) {
     parts.addAll(other.parts);
     if (!other.changes.isEmpty()) {
-      parts.add(TileCounts.of(other.changes));
+      parts.add(TileCounts.of(other.changes).withoutZeros());
     }
   }
 
   /** Adds it all up, so that no later reader has to. */
   void settle() {
-    if (!changes.isEmpty()) {
+    boolean hadChanges = !changes.isEmpty();
+    if (hadChanges) {
       parts.add(TileCounts.of(changes));
       changes = new Int2IntOpenHashMap(0);
     }
-    if (!parts.isEmpty()) {
+    if (parts.size() > 1 || hadChanges) {
       TileCounts all = TileCounts.sum(parts).withoutZeros();
       parts.clear();
       parts.add(all);

@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,7 +15,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import throng.cloak.CellTally;
 import throng.cloak.CloakedPartition;
-import throng.cloak.Doubt;
 import throng.cloak.DoubtedRegion;
 import throng.cloak.Holdback;
 import throng.cloak.PartitionCloak;
@@ -41,6 +41,7 @@ import throng.proxy.wire.ProxyProtocol.RelayedTallies;
 import throng.proxy.wire.ProxyProtocol.Tallies;
 import throng.proxy.wire.ProxyProtocol.TallyRequest;
 import throng.proxy.wire.ProxyProtocol.Terms;
+import throng.proxy.wire.TileCounts;
 
 /** Cloaks some partitions of an epoch for its sealer, from the tallies that the holders keep. */
 public final class Cloaker {
@@ -144,7 +145,7 @@ public final class Cloaker {
     List<CloakedBlock> blocks = new ArrayList<>();
     List<DoubtedRegion> doubted = new ArrayList<>();
     List<ThinTiles> thin = new ArrayList<>();
-    PlotCounts.Builder present = new PlotCounts.Builder();
+    Int2IntOpenHashMap present = new Int2IntOpenHashMap();
     for (int partition : task.partitions()) {
       if (Partitions.holdsPlaces(partition)) {
         List<PlaceTally> places = tallies.get(partition).stream().map(PlaceTally::decode).toList();
@@ -170,7 +171,7 @@ public final class Cloaker {
               task.terms().epoch(),
               partition,
               cells,
-              (cell, motion, users) -> present.add(grid, cell, Doubt.isStill(motion), users));
+              (cell, motion, users) -> present.addTo(grid.tileOfCell(cell), users));
       doubted.addAll(cloaked.doubted());
       thin.addAll(cloaked.thin());
       if (task.takeBack()) {
@@ -187,6 +188,7 @@ public final class Cloaker {
               cloaked.inBlankTiles(),
               cloaked.denseTiles().toArray()));
     }
-    return new Cloaked(blocks, present.build(), doubted, ThinTiles.merged(thin));
+    return new Cloaked(
+        blocks, PlotCounts.of(TileCounts.of(present)), doubted, ThinTiles.merged(thin));
   }
 }

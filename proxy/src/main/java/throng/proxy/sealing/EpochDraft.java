@@ -1,8 +1,10 @@
 package throng.proxy.sealing;
 
+import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shedding;
 import throng.cloak.Holdback;
 import throng.model.Catalog;
@@ -19,6 +21,7 @@ import throng.model.Placement;
 import throng.model.RestoreNotes;
 import throng.model.Rules;
 import throng.proxy.decisions.Decision;
+import throng.proxy.decisions.Decision.Crowding;
 import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.decisions.LedgerState;
 import throng.proxy.sources.EpochFacts;
@@ -29,7 +32,9 @@ import throng.proxy.sources.SourceMemory;
 import throng.proxy.sources.SourceNoise;
 import throng.proxy.wire.ProxyProtocol.Inventory;
 import throng.proxy.wire.ProxyProtocol.Terms;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.ScanCounts;
+import throng.proxy.wire.SenderCount;
+import throng.proxy.wire.TileCounts;
 
 /**
  * What is settled about an epoch before anything is tallied: its rules, its share of the phones and
@@ -43,14 +48,23 @@ record EpochDraft(
     LedgerState before,
     boolean forgetsVisitors,
     boolean keepsShed,
+    int nextCrowding,
     long leastMark) {
   EpochDraft(long epoch, int admitted, Parameters parameters, Catalog catalog, LedgerState before) {
-    this(epoch, admitted, parameters, catalog, before, false, false, Epochs.NONE);
+    this(epoch, admitted, parameters, catalog, before, false, false, 0, Epochs.NONE);
   }
 
   EpochDraft expiringBefore(long mark) {
     return new EpochDraft(
-        epoch, admitted, parameters, catalog, before, forgetsVisitors, keepsShed, mark);
+        epoch,
+        admitted,
+        parameters,
+        catalog,
+        before,
+        forgetsVisitors,
+        keepsShed,
+        nextCrowding,
+        mark);
   }
 
   /**
@@ -66,7 +80,9 @@ record EpochDraft(
         admitted < Shedding.ALL
             && Parameters.isLongCarry(rules().carryMillis())
             && inventories.stream().noneMatch(Inventory::tablesFull);
-    return new EpochDraft(epoch, admitted, parameters, catalog, before, forgets, keeps, leastMark);
+    int crowding = inventories.stream().mapToInt(Inventory::crowding).max().orElse(0);
+    return new EpochDraft(
+        epoch, admitted, parameters, catalog, before, forgets, keeps, crowding, leastMark);
   }
 
   /** An hour has one set of rules, even if a change for it is decided only after it has begun. */
@@ -90,8 +106,14 @@ record EpochDraft(
         forgetsVisitors,
         keepsShed,
         leastAdmitted(),
-        leastAdmitted() == admitted
-            && before.sources().wantsCensus(epoch, parameters.epochMillis()));
+        before.sources().doubts(),
+        before.lastDecision().map(Decision::crowding).map(Crowding::ofNext).orElse(0));
+  }
+
+  /** What its decision says of the tables' room. */
+  @Nullable Crowding crowding() {
+    int crowding = terms().crowding();
+    return crowding == 0 && nextCrowding == 0 ? null : new Crowding(crowding, nextCrowding);
   }
 
   /** Whether all that was reported in the last epoch with reports still stands in some epoch. */
@@ -111,9 +133,13 @@ record EpochDraft(
 
   /** Holds the sources to their rule. */
   Judgement judge(
-      Collection<Inventory> inventories, List<SourceCount> counts, Tally tally, Holdback holdback) {
-    Terms terms = terms();
-    Rules rules = terms.rules();
+      Collection<Inventory> inventories,
+      ScanCounts counts,
+      TileCounts present,
+      long stored,
+      Tally tally,
+      Holdback holdback) {
+    Rules rules = rules();
     EpochFacts facts =
         new EpochFacts(
             epoch,
@@ -122,19 +148,22 @@ record EpochDraft(
             rules,
             catalog,
             admitted,
-            terms.leastAdmitted(),
+            leastAdmitted(),
             keepsShed,
             inventories.stream().map(Inventory::sources).toList(),
             counts,
-            terms.census(),
+            Maps.uniqueIndex(counts.senders(), SenderCount::sender),
+            present,
+            stored,
             tally);
     SourceNoise noise = new SourceNoise(holdback, rules.k(), epoch);
-    return new Judgement(before.sources(), facts, new Patches(parameters.grid(rules), noise));
+    return Judgement.of(before.sources(), facts, new Patches(parameters.grid(rules), noise));
   }
 
   Release gap(Collection<Inventory> inventories) {
     // A gap counts no phones, and tells storage nothing of its sources.
-    SourceMemory memory = judge(inventories, List.of(), Tally.GAP, Holdback.NONE).memory();
+    SourceMemory memory =
+        judge(inventories, ScanCounts.NONE, TileCounts.NONE, 0, Tally.GAP, Holdback.NONE).memory();
     Manifest manifest = manifest(Map.of(), EpochTotals.V2.ofGap(rules()));
     return new Release(Decision.gap(manifest, before, memory), List.of());
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,6 @@ import throng.cloak.Holdback;
 import throng.cloak.RestObject;
 import throng.cloak.ThinTiles;
 import throng.cloak.VagueCloak;
-import throng.model.Completeness;
 import throng.model.Digest;
 import throng.model.EpochTotals;
 import throng.model.Manifest;
@@ -29,14 +29,16 @@ import throng.proxy.catalog.Geography;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.peers.PeerClient;
-import throng.proxy.sources.Shortfall;
+import throng.proxy.sources.EpochFacts.Tally;
+import throng.proxy.sources.Judgement;
 import throng.proxy.sources.SourceMemory;
-import throng.proxy.wire.PlotCounts;
+import throng.proxy.wire.Doubts;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.CloakTask;
 import throng.proxy.wire.ProxyProtocol.Cloaked;
 import throng.proxy.wire.ProxyProtocol.CloakedBlock;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.ProxyProtocol.Inventory;
+import throng.proxy.wire.ScanCounts;
 import throng.proxy.wire.TileCounts;
 
 /**
@@ -49,7 +51,8 @@ final class ReleaseBuilder {
   private final EpochDraft draft;
   private final Geography geography;
   private final TalliedEpoch tallied;
-  private final CompletableFuture<Shortfall> shortfall;
+  private final Collection<Inventory> inventories;
+  private final Tally tally;
   private final Holdback holdback;
 
   ReleaseBuilder(
@@ -58,14 +61,16 @@ final class ReleaseBuilder {
       EpochDraft draft,
       Geography geography,
       TalliedEpoch tallied,
-      CompletableFuture<Shortfall> shortfall,
+      Collection<Inventory> inventories,
+      Tally tally,
       Holdback holdback) {
     this.loop = loop;
     this.peers = peers;
     this.draft = draft;
     this.geography = geography;
     this.tallied = tallied;
-    this.shortfall = shortfall;
+    this.inventories = inventories;
+    this.tally = tally;
     this.holdback = holdback;
   }
 
@@ -116,27 +121,8 @@ final class ReleaseBuilder {
           cloak(proxy, List.of(heaviest), true)
               .thenAccept(again -> blocks.put(heaviest, again.blocks().get(0)));
     }
-    return takenBack
-        .thenCompose(done -> shortfall)
-        .thenCompose(
-            found ->
-                state(found, cloaked, stored(blocks, rest.weight()))
-                    .thenApply(
-                        stated ->
-                            release(
-                                blocks,
-                                cloaked,
-                                rest.weight(),
-                                stated.completeness(),
-                                stated.memory())));
-  }
-
-  private CompletableFuture<Shortfall.Statement> state(
-      Shortfall found, List<Cloaked> cloaked, long stored) {
-    List<PlotCounts> present = cloaked.stream().map(Cloaked::present).toList();
-    return found.uniform()
-        ? completedFuture(found.state(present, stored))
-        : loop.offload(() -> found.state(present, stored));
+    return takenBack.thenCompose(
+        done -> loop.offload(() -> release(blocks, cloaked, rest.weight())));
   }
 
   /** Not the phones that were tallied, since fewer than k in all are not stored. */
@@ -144,11 +130,12 @@ final class ReleaseBuilder {
     return restWeight + blocks.values().stream().mapToLong(CloakedBlock::weight).sum();
   }
 
-  private EpochTotals.V2 withVaguePhones(EpochTotals.V2 totals, List<Cloaked> cloaked) {
+  private EpochTotals.V2 withVaguePhones(
+      EpochTotals.V2 totals, ScanCounts counts, TileCounts present) {
     return VagueCloak.statePatches(
         VagueCloak.state(totals, tallied.vague(), holdback, draft.epoch()),
-        TileCounts.byTile(tallied.sources().stream().map(SourceCount::withoutVelocity).toList()),
-        tile -> cloaked.stream().mapToInt(some -> some.present().byTile().in(tile)).sum(),
+        TileCounts.byTile(List.of(counts.withoutVelocity())),
+        present::in,
         geography.grid(),
         holdback,
         draft.epoch());
@@ -165,19 +152,27 @@ final class ReleaseBuilder {
         ThinTiles.heldBack(thin, totals, geography.grid(), holdback, draft.epoch()));
   }
 
+  /** Its work grows with the map. */
   private Release release(
-      SortedMap<Integer, CloakedBlock> blocks,
-      List<Cloaked> cloaked,
-      int restWeight,
-      Completeness completeness,
-      SourceMemory memory) {
+      SortedMap<Integer, CloakedBlock> blocks, List<Cloaked> cloaked, int restWeight) {
+    ScanCounts counts = ScanCounts.sum(tallied.counts());
+    TileCounts present =
+        TileCounts.sum(cloaked.stream().map(some -> some.present().byTile()).toList());
+    Judgement judged =
+        draft.judge(inventories, counts, present, stored(blocks, restWeight), tally, holdback);
+    SourceMemory memory = judged.memory();
+    Doubts doubts = draft.terms().doubts();
     Map<Integer, Digest> digests = new TreeMap<>();
     blocks.forEach((partition, block) -> digests.put(partition, Digest.of(block.bytes())));
     int releasingTiles = blocks.values().stream().mapToInt(CloakedBlock::releasingTiles).sum();
     EpochTotals.V2 totals =
         EpochTotals.V2.of(
-            draft.rules(), HoldbackSecret.VERSION, restWeight, releasingTiles, completeness);
-    totals = withDoubt(withVaguePhones(totals, cloaked), cloaked);
+            draft.rules(),
+            HoldbackSecret.VERSION,
+            restWeight,
+            releasingTiles,
+            judged.completeness());
+    totals = withDoubt(withVaguePhones(totals, counts, present), cloaked);
     if (draft.excludesGround()) {
       int inBlankTiles = blocks.values().stream().mapToInt(CloakedBlock::inBlankTiles).sum();
       totals = VagueCloak.stateBlankTiles(totals, inBlankTiles, holdback, draft.epoch());
@@ -198,7 +193,9 @@ final class ReleaseBuilder {
             dense,
             draft.forgetsVisitors(),
             draft.keepsShed(),
-            memory);
+            memory,
+            doubts.equals(Doubts.NONE) ? null : doubts,
+            draft.crowding());
     return new Release(decision, blocks.values().stream().map(CloakedBlock::bytes).toList());
   }
 }

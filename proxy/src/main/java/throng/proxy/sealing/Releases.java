@@ -10,7 +10,6 @@ import throng.proxy.catalog.GeographyCache;
 import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.sources.EpochFacts.Tally;
-import throng.proxy.sources.Shortfall;
 import throng.proxy.wire.ProxyProtocol.Inventory;
 
 /**
@@ -49,14 +48,12 @@ final class Releases {
     Tally tally =
         tallied.lostTables() ? Tally.TABLE_LOST : reach < 1 ? Tally.IN_DOUBT : Tally.WHOLE;
     Holdback holdback = secret.holdback(draft.rules());
-    CompletableFuture<Shortfall> shortfall =
-        loop.offload(
-            () -> new Shortfall(draft.judge(inventories, tallied.sources(), tally, holdback)));
     return geographies
         .get(draft.rules(), draft.catalog().version())
         .thenCompose(
             geography ->
-                new ReleaseBuilder(loop, peers, draft, geography, tallied, shortfall, holdback)
+                new ReleaseBuilder(
+                        loop, peers, draft, geography, tallied, inventories, tally, holdback)
                     .build(cloakers));
   }
 }

@@ -1,5 +1,7 @@
 package throng.proxy.sealing;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +14,7 @@ import throng.proxy.sealing.TallyPlan.Task;
 import throng.proxy.wire.ProxyProtocol.Duty;
 import throng.proxy.wire.ProxyProtocol.ShardTally;
 import throng.proxy.wire.ProxyProtocol.Tallied;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.ScanCounts;
 
 /**
  * The holders' replies to one attempt, put together.
@@ -22,19 +24,19 @@ import throng.proxy.wire.SourceCount;
 record TalliedEpoch(
     List<Decision.Shard> shards,
     Map<String, List<Long>> tallies,
-    List<SourceCount> sources,
+    List<ScanCounts> counts,
     VaguePhones vague) {
   /** Each shard names only its tallier as a holder. */
   static TalliedEpoch of(List<Task> tasks, List<Tallied> replies) {
     Decision.Shard[] shards = new Decision.Shard[Shards.COUNT];
     Map<String, List<Long>> tallies = new TreeMap<>();
-    List<SourceCount> sources = new ArrayList<>();
+    List<ScanCounts> counts = new ArrayList<>();
     VaguePhones vague = VaguePhones.NONE;
     for (int i = 0; i < tasks.size(); i++) {
       Task task = tasks.get(i);
       Tallied reply = replies.get(i);
       tallies.computeIfAbsent(task.proxy(), unused -> new ArrayList<>()).add(reply.name());
-      sources.addAll(reply.sources());
+      counts.add(requireNonNullElse(reply.counts(), ScanCounts.NONE));
       for (int j = 0; j < task.duties().size(); j++) {
         Duty duty = task.duties().get(j);
         ShardTally made = reply.shards().get(j);
@@ -48,7 +50,7 @@ record TalliedEpoch(
                 List.of(task.proxy()));
       }
     }
-    return new TalliedEpoch(List.copyOf(Arrays.asList(shards)), tallies, sources, vague);
+    return new TalliedEpoch(List.copyOf(Arrays.asList(shards)), tallies, counts, vague);
   }
 
   long phones() {

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import throng.model.Parameters;
 import throng.proxy.wire.CarrySteps;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.SenderCount;
 
 /**
  * For how long a source's phones were out between two of their reports, over the last hour. An
@@ -48,7 +48,7 @@ public record Absences(long carryMillis, List<Minute> minutes, List<Double> bySt
         carry == carryMillis ? byStep : NONE.byStep);
   }
 
-  Absences plus(EpochFacts facts, SourceCount count) {
+  Absences plus(EpochFacts facts, SenderCount count) {
     List<Minute> all = new ArrayList<>(minutes);
     boolean begun = !all.isEmpty() && all.get(all.size() - 1).number == minute(facts);
     Minute last = begun ? all.remove(all.size() - 1) : new Minute(minute(facts), 0, 0, 0, 0);
@@ -62,7 +62,7 @@ public record Absences(long carryMillis, List<Minute> minutes, List<Double> bySt
     double left = 1 - (double) facts.epochMillis() / (MINUTES * MINUTE_MILLIS);
     List<Double> steps =
         IntStream.range(0, CarrySteps.COUNT)
-            .mapToObj(step -> left * byStep.get(step) + count.absentByStep()[step])
+            .mapToObj(step -> left * byStep.get(step) + count.absentEpochs(step))
             .toList();
     return new Absences(carryMillis, all, steps);
   }

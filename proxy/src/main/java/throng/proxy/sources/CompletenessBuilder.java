@@ -2,7 +2,6 @@ package throng.proxy.sources;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
@@ -10,7 +9,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import throng.model.Completeness;
 import throng.model.Completeness.Patch;
@@ -19,7 +17,6 @@ import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.Shortfall.Served;
 import throng.proxy.sources.SourceNoise.Counted;
-import throng.proxy.wire.PlotCounts;
 
 /** Sums a {@link Shortfall} over its sources, and lists the patches that it touches. */
 final class CompletenessBuilder {
@@ -27,53 +24,34 @@ final class CompletenessBuilder {
   private final Patches patches;
   private final Completeness plain;
 
-  /** Summed only if some tile has a loss. */
-  private final Supplier<PlotCounts> counted;
-
-  private final PlotCounts found;
   private final Map<PatchId, Double> present;
 
   /** In place of {@link Completeness#reached}, where one share would not hold everywhere. */
   private final Map<PatchId, Double> unreached;
 
   private final int reached;
-  private final double admitted;
-  private final List<Loss> losses;
+
   private final Map<PatchId, Double> lapsed = new HashMap<>();
   private final Map<PatchId, Double> missing = new HashMap<>();
   private final Map<PatchId, Double> hidden = new HashMap<>();
   private final Map<PatchId, State> states = new HashMap<>();
 
   /** {@code plain} is what holds everywhere. */
-  CompletenessBuilder(
-      Shortfall shortfall,
-      Patches patches,
-      Completeness plain,
-      List<PlotCounts> counted,
-      PatchSums byPatch,
-      long stored) {
+  CompletenessBuilder(Shortfall shortfall, Completeness plain) {
     this.shortfall = shortfall;
-    this.patches = patches;
     this.plain = plain;
-    this.counted = Suppliers.memoize(() -> PlotCounts.sum(counted));
-    present = patches.hold(Counted.PRESENT, Shortfall.ALL_SOURCES, byPatch).shown();
-    present.put(Patches.WHOLE, (double) stored);
+    patches = shortfall.patches;
+    present =
+        patches.hold(Counted.PRESENT, Shortfall.ALL_SOURCES, shortfall.grounds.present()).shown();
+    present.put(Patches.WHOLE, (double) shortfall.facts.stored());
     unreached = shortfall.refill.ifUneven(present);
     reached = unreached.isEmpty() ? plain.reached() : Completeness.WHOLE;
-    admitted = (double) plain.admitted() * reached / Completeness.WHOLE / Completeness.WHOLE;
-    losses = shortfall.losses.stream().map(loss -> loss.placed(patches, this::unshed)).toList();
-    found = PlotCounts.sum(losses.stream().map(Loss::plots).toList());
   }
 
   Completeness build(Layer lapses) {
     lapsed.putAll(patches.spreadAll(lapses, present));
     unreached.forEach(this::add);
-    addLosses();
-    if (shortfall.facts.keepsTrends()) {
-      hidden.putAll(patches.hiddenBeside(missing, present));
-      hidden.keySet().removeAll(shortfall.unplaced.shown().keySet());
-    }
-    addRefusedAndUnplaced();
+    addMissing();
     Set<PatchId> touched = new HashSet<>(Sets.union(missing.keySet(), lapsed.keySet()));
     shortfall.served.stream()
         .filter(each -> each.state().compareTo(plain.whole().state()) > 0)
@@ -98,46 +76,36 @@ final class CompletenessBuilder {
         patch(Patches.WHOLE),
         list(PatchLevel.DISTRICT),
         list(PatchLevel.SQUARE),
-        list(PatchLevel.TILE));
+        list(PatchLevel.TILE),
+        true);
   }
 
-  private void addLosses() {
-    if (shortfall.unlocated > 0) {
-      add(Patches.WHOLE, admitted * shortfall.unlocated);
-    }
-    MissingPhones.of(losses, patches, present, this::unshed)
-        .forEach((key, phones) -> add(key, admitted * phones));
-  }
-
-  /** The sources' phones in a patch, as if none were shed. */
-  private double unshed(PatchId key) {
-    // The stored total also has the phones on excluded ground, which no baseline has.
-    if (key.equals(Patches.WHOLE)) {
-      return shortfall.phones;
-    }
-    return (present.getOrDefault(key, 0.0)
-            + shortfall.unplaced.of(key)
-            + unreached.getOrDefault(key, 0.0))
-        / Math.max(admitted, 1.0 / Completeness.WHOLE);
-  }
-
-  private void addRefusedAndUnplaced() {
+  private void addMissing() {
     Map<PatchId, Double> out = new HashMap<>(patches.spread(shortfall.unplaced, present));
     double placed = Math.max(1, present.getOrDefault(Patches.WHOLE, 0.0) - shortfall.nowhere);
     if (shortfall.nowhere > 0) {
       present.forEach(
           (key, phones) -> out.merge(key, phones * shortfall.nowhere / placed, Double::sum));
       if (placed <= patches.noise().floor()) {
-        shortfall.served.add(new Served(Set.of(Patches.WHOLE), State.UNKNOWN));
+        shortfall.serve(Set.of(Patches.WHOLE), State.UNKNOWN);
       }
     }
     // The service area's own count has the phones with no position.
     out.remove(Patches.WHOLE);
-    patches
-        .spread(shortfall.refused, present)
-        .forEach((key, phones) -> out.merge(key, phones, Double::sum));
-    if (matters(out) || !missing.isEmpty()) {
+    Map<PatchId, Double> absent = patches.spread(shortfall.absent, present);
+    // They are weighed against the phones that the tables have, which may be only a share.
+    double share = (double) reached / Completeness.WHOLE;
+    absent.forEach((key, phones) -> out.merge(key, share * phones, Double::sum));
+    if (shortfall.hidden > 0) {
+      out.merge(Patches.WHOLE, (double) shortfall.hidden, Double::sum);
+    }
+    if (matters(out)
+        || !missing.isEmpty()
+        || out.keySet().stream().anyMatch(this::mayBeCrowded)
+        || shortfall.served.stream().anyMatch(each -> each.state() == State.SHORT)) {
       out.forEach(this::add);
+      hidden.putAll(patches.hiddenBeside(absent, present));
+      hidden.keySet().removeAll(shortfall.unplaced.shown().keySet());
     }
   }
 
@@ -227,7 +195,7 @@ final class CompletenessBuilder {
             : 0,
         patches.noise().stated(missing.getOrDefault(key, 0.0)),
         patches.noise().stated(lapsed.getOrDefault(key, 0.0)),
-        (int) Math.round(Patch.FULL_SPREAD * Math.min(1, spread(key))),
+        mayBeCrowded(key) ? Patch.FULL_SPREAD : 0,
         requireNonNull(states.get(key)));
   }
 
@@ -235,19 +203,14 @@ final class CompletenessBuilder {
     return !missing.isEmpty() || !lapsed.isEmpty();
   }
 
-  /** How much a tile's loss differs within it. Several causes add up, at worst. */
-  private double spread(PatchId key) {
-    if (key.level() != PatchLevel.TILE
-        || !present.containsKey(key)
-        || missing.getOrDefault(key, 0.0) < patches.noise().floor()) {
-      return 0;
-    }
-    double[] here = patches.plots(Counted.PRESENT, Shortfall.ALL_SOURCES, counted.get(), key);
-    double[] absent = patches.plots(Counted.ABSENT, Shortfall.ALL_SOURCES, found, key);
-    return Spread.of(absent, here, patches.noise())
-        + (unreached.isEmpty() ? 0 : shortfall.refill.spread(key, here))
-        + losses.stream()
-            .mapToDouble(loss -> loss.share() * loss.spreads().getOrDefault(key, 0.0))
-            .sum();
+  /** Whether a tile's missing phones may all be in one small area, however few they are in it. */
+  private boolean mayBeCrowded(PatchId key) {
+    double evenly =
+        shortfall.unplaced.of(Patches.WHOLE)
+            * present.getOrDefault(key, 0.0)
+            / Math.max(1, present.getOrDefault(Patches.WHOLE, 0.0));
+    return key.level() == PatchLevel.TILE
+        && ((shortfall.senderLacks && shortfall.absent.of(key) > 0)
+            || shortfall.unplaced.of(key) > 2 * evenly);
   }
 }

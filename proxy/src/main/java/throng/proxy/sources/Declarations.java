@@ -1,95 +1,95 @@
 package throng.proxy.sources;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import throng.client.wire.Account;
+import throng.client.wire.Account.Span;
 import throng.client.wire.FeedProtocol.Due;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.client.wire.Origin;
-import throng.model.SourceNames;
-import throng.proxy.wire.SourceCount;
-import throng.proxy.wire.SourceNews;
-import throng.proxy.wire.SourceNews.PartId;
-import throng.proxy.wire.SourceNews.Refusals;
+import throng.model.SourceStatus.Failure;
+import throng.proxy.sources.Sender.Name;
+import throng.proxy.wire.ScanCounts.Run;
 
 /** What one source's runs have declared since the last decision, to whichever proxy. */
 final class Declarations {
-  private static final int LOGS_SINCE = 6;
-
   private final EpochFacts facts;
-  private final int source;
-  private final List<Progress> runs;
-  private final Map<PartId, List<Declared>> entries = new LinkedHashMap<>();
-  private final Map<PartId, Boolean> over = new HashMap<>();
-
-  private final Set<PartId> namedParts = new HashSet<>();
+  private final ListMultimap<Integer, Declared> bySender = ArrayListMultimap.create();
+  private final Map<Integer, Boolean> closed = new HashMap<>();
+  private final Map<Long, Lost> lostByRun = new HashMap<>();
 
   /** An account, and the run that gave it. */
   record Declared(Progress run, Account account) {
-    static long sum(List<Declared> entries, ToLongFunction<Account> number) {
-      return entries.stream()
+    Name name() {
+      Origin origin = run.origin();
+      int part = origin.parts() > 0 ? account.part() : Failure.WHOLE;
+      return new Name(origin.log(), part, origin.request(), account.scattered());
+    }
+  }
+
+  /** A run's rows that were due in the undecided epochs, and those that were not tallied. */
+  record Lost(long rows, long due) {}
+
+  /** Some accounts together. */
+  record Accounts(List<Declared> all) {
+    long sum(ToLongFunction<Account> number) {
+      return all.stream()
           .map(Declared::account)
           .mapToLong(number)
           .reduce(0, LongMath::saturatedAdd);
     }
 
-    PartId part() {
-      return PartId.of(run, account);
+    /** Their rows of any kind. */
+    long rows() {
+      return LongMath.saturatedAdd(sum(Account::received), sum(Account::leftOut));
+    }
+
+    boolean any(Predicate<Account> test) {
+      return all.stream().map(Declared::account).anyMatch(test);
+    }
+
+    /** When their rows of any kind came. */
+    Stream<Span> arrivals() {
+      return all.stream().flatMap(each -> Stream.ofNullable(each.account.arrivals()));
+    }
+
+    /** Whether some of their rows were sent with no word on how many there should be. */
+    boolean undeclared() {
+      return all.stream().anyMatch(each -> !each.run.origin().declared());
     }
   }
 
-  Declarations(EpochFacts facts, String name, List<Progress> runs) {
+  Declarations(EpochFacts facts, List<Progress> runs) {
     this.facts = facts;
-    this.runs = runs;
-    source = SourceNames.number(name);
     for (Progress run : runs) {
-      boolean done = over(run);
+      boolean over = isOver(run);
       for (Account account : run.accounts()) {
-        over.merge(PartId.of(run, account), done, Boolean::logicalAnd);
+        int sender = run.origin().sender(run.feed(), account.part());
+        closed.merge(sender, over, Boolean::logicalAnd);
         if (undecided(account.epoch())) {
-          entries
-              .computeIfAbsent(PartId.of(run, account), unused -> new ArrayList<>())
-              .add(new Declared(run, account));
+          bySender.put(sender, new Declared(run, account));
         }
       }
+      long due =
+          run.due().stream()
+              .filter(each -> undecided(each.epoch()))
+              .mapToLong(Due::rows)
+              .reduce(0, LongMath::saturatedAdd);
+      lostByRun.put(run.feed(), new Lost(Math.max(0, due - tallied(run).rows()), due));
     }
-    all().stream()
-        .map(each -> each.run().origin())
-        .distinct()
-        .forEach(
-            origin ->
-                IntStream.range(0, origin.parts())
-                    .mapToObj(index -> PartId.of(source, origin, index))
-                    .filter(part -> !heldByAnotherRelease(part, origin))
-                    .forEach(namedParts::add));
-  }
-
-  /** A feed of release 0.5.0 names no log, so a group of two releases has two names for a part. */
-  private boolean heldByAnotherRelease(PartId part, Origin origin) {
-    return !entries.containsKey(part)
-        && runs.stream()
-            .map(Progress::origin)
-            .filter(other -> other.parts() == origin.parts())
-            .filter(other -> (other.log() == 0) != (origin.log() == 0))
-            .anyMatch(other -> entries.containsKey(PartId.of(source, other, (int) part.id())));
-  }
-
-  /** The parts that the source has, by the word of the runs that have declared anything. */
-  Set<PartId> namedParts() {
-    return namedParts;
   }
 
   /** The newest word of each run whose certificate holds, by its source's name. */
@@ -101,119 +101,82 @@ final class Declarations {
     SortedMap<String, List<Progress>> bySource = new TreeMap<>();
     for (Progress run : newest.values()) {
       if (!facts.catalog().revoked().contains(run.origin().certificate())) {
-        bySource
-            .computeIfAbsent(run.origin().source(), unused -> new ArrayList<>())
-            .add(facts.inVersion(LOGS_SINCE) ? run : withoutLog(run));
+        bySource.computeIfAbsent(run.origin().source(), unused -> new ArrayList<>()).add(run);
       }
     }
     return bySource;
   }
 
-  private static Progress withoutLog(Progress run) {
-    return new Progress(
-        run.feed(),
-        run.revision(),
-        run.epoch(),
-        run.done(),
-        run.origin().withLog(0),
-        run.due(),
-        run.accounts());
+  Set<Integer> senders() {
+    return bySender.keySet();
   }
 
-  List<Declared> of(PartId part) {
-    return entries.getOrDefault(part, List.of());
+  Accounts of(int sender) {
+    return new Accounts(bySender.get(sender));
   }
 
-  List<Declared> all() {
-    return entries.values().stream().flatMap(List::stream).toList();
+  Accounts all() {
+    return new Accounts(List.copyOf(bySender.values()));
   }
 
-  /** The entries in which a row came. */
-  List<Declared> withRows() {
-    return all().stream().filter(each -> each.account.arrivals() != null).toList();
+  /** Whether every run of a sender has said that it is done, and has no later rows. */
+  boolean closed(int sender) {
+    return closed.getOrDefault(sender, false);
   }
 
-  /** Whether every run of a part has said that it is done, and has no later rows. */
-  boolean closed(PartId part) {
-    return over.getOrDefault(part, false);
+  /** Of the runs that gave some accounts. Nobody knows which of a run's parts lost them. */
+  Lost lost(Accounts some) {
+    return some.all.stream()
+        .map(each -> each.run.feed())
+        .distinct()
+        .map(lostByRun::get)
+        .reduce(
+            new Lost(0, 0),
+            (one, other) ->
+                new Lost(
+                    LongMath.saturatedAdd(one.rows, other.rows),
+                    LongMath.saturatedAdd(one.due, other.due)));
   }
 
-  /** The rows that runs packed for the undecided epochs. */
-  long due() {
-    return runs.stream().mapToLong(run -> sum(run, Due::rows)).reduce(0, LongMath::saturatedAdd);
-  }
-
-  /** Those of them that were not tallied. */
-  long lost(SourceCount count) {
-    SourceCount.Run none = new SourceCount.Run(0, 0);
-    return runs.stream()
-        .mapToLong(
-            run ->
-                Math.max(
-                    0, sum(run, Due::rows) - count.runs().getOrDefault(run.feed(), none).rows()))
-        .reduce(0, LongMath::saturatedAdd);
-  }
-
-  /** Those of them that had missed an earlier epoch. */
-  long sentAgain() {
-    return runs.stream().mapToLong(run -> sum(run, Due::again)).reduce(0, LongMath::saturatedAdd);
-  }
-
-  /** By how many its runs' refused phones have fallen since the last decision, if they say. */
-  long noLongerRefused() {
-    return runs.stream()
-        .filter(run -> !run.accountsOf(facts.epoch()).isEmpty())
-        .mapToLong(run -> refusedPhones(run, facts.previous()) - refusedPhones(run, facts.epoch()))
-        .sum();
-  }
-
-  private static long refusedPhones(Progress run, long epoch) {
-    return run.accountsOf(epoch).stream()
-        .flatMap(each -> each.refusedPhones().stream())
-        .mapToLong(Account.Crowd::phones)
-        .sum();
-  }
-
-  boolean turnedAway() {
-    return facts.news().stream().anyMatch(news -> news.turnedAway().contains(source));
-  }
-
-  /** Each part's rows of the last carry. A proxy that has restarted knows of fewer than others. */
-  Collection<Refusals> refusals() {
-    Map<PartId, Refusals> byPart = new HashMap<>();
-    BinaryOperator<Refusals> fuller =
-        BinaryOperator.maxBy(Comparator.comparingLong(Refusals::received));
-    for (SourceNews news : facts.news()) {
-      news.refusals().stream()
-          .filter(each -> each.part().source() == source)
-          .forEach(each -> byPart.merge(each.part(), each, fuller));
+  /**
+   * The times of their good rows. A run's word on the epoch's end may be slower than its rows,
+   * which then speak for it.
+   */
+  List<Span> stretches(Accounts some) {
+    List<Span> all = new ArrayList<>();
+    for (Declared each : some.all) {
+      List<Span> own = each.account.stretches();
+      all.addAll(own);
+      if (!own.isEmpty()
+          && each.account.epoch() == facts.epoch()
+          && !each.run.passed(facts.epoch())) {
+        long last = own.get(own.size() - 1).last();
+        long newest = Math.min(tallied(each.run).newestMillis(), facts.endMillis());
+        // Its other parts' rows say nothing of one that had stopped before them.
+        long stated = each.run.accountsOf(facts.epoch()).size() == 1 ? last : newestOf(each.run);
+        all.add(new Span(last, last + Math.max(0, newest - stated)));
+      }
     }
-    for (Declared entry : all()) {
-      Refusals now = Refusals.of(entry.run, entry.account);
-      byPart.merge(now.part(), now, Refusals::plus);
-    }
-    return byPart.values();
+    return all;
   }
 
-  /** The share of its rows since the last decision that was refused or skipped. */
-  double refusedShare() {
-    double refused =
-        (double) Declared.sum(all(), Account::refused) + Declared.sum(all(), Account::skipped);
-    return refused / Math.max(1, Declared.sum(all(), Account::received));
+  private long newestOf(Progress run) {
+    return run.accountsOf(facts.epoch()).stream()
+        .flatMap(each -> each.stretches().stream())
+        .mapToLong(Span::last)
+        .max()
+        .orElseThrow();
   }
 
-  private boolean over(Progress run) {
+  private Run tallied(Progress run) {
+    return facts.counts().runs().getOrDefault(run.feed(), new Run(0, 0));
+  }
+
+  private boolean isOver(Progress run) {
     return run.done()
         && !run.origin().request()
         && run.accounts().stream()
             .noneMatch(each -> each.epoch() > facts.epoch() && each.arrivals() != null);
-  }
-
-  private long sum(Progress run, ToLongFunction<Due> rows) {
-    return run.due().stream()
-        .filter(each -> undecided(each.epoch()))
-        .mapToLong(rows)
-        .reduce(0, LongMath::saturatedAdd);
   }
 
   private boolean undecided(long epoch) {

@@ -4,15 +4,19 @@ import com.google.common.math.LongMath;
 import java.math.RoundingMode;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import throng.client.wire.Shedding;
+import throng.model.Build;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Parameters;
 import throng.model.Rules;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.ScanCounts;
+import throng.proxy.wire.SenderCount;
 import throng.proxy.wire.SourceNews;
+import throng.proxy.wire.TileCounts;
 
 /**
  * All that the rule needs to know of one epoch.
@@ -22,8 +26,10 @@ import throng.proxy.wire.SourceNews;
  * @param leastAdmitted the least such share of the last carry
  * @param keptShed whether the tables kept the phones that it shed
  * @param news what each proxy that answered has heard from feeds
- * @param counts what each tally found; none if the epoch is a gap
- * @param census whether they counted each source's phones by tile
+ * @param counts what the tallies found; nothing if the epoch is a gap
+ * @param bySender those of them that are of each sender
+ * @param present where the counted phones are that have a position
+ * @param stored the epoch's total weight
  */
 public record EpochFacts(
     long epoch,
@@ -35,14 +41,16 @@ public record EpochFacts(
     int leastAdmitted,
     boolean keptShed,
     Collection<SourceNews> news,
-    List<SourceCount> counts,
-    boolean census,
+    ScanCounts counts,
+    Map<Integer, SenderCount> bySender,
+    TileCounts present,
+    long stored,
     Tally tally) {
 
-  /** What has sent rows for so long is no stray, however long the carry is. */
-  static final long ESTABLISHED_MILLIS = 300_000;
+  /** A longer carry is long. Nothing that only might be a loss holds for longer than this. */
+  static final long WATCH_MILLIS = 300_000;
 
-  private static final int TRENDS_SINCE = 6;
+  static final long HOUR_MILLIS = 3_600_000;
 
   /** How much of the epoch the proxies could tally. */
   public enum Tally {
@@ -65,18 +73,6 @@ public record EpochFacts(
     return carryEpochs(rules, parameters.epochs());
   }
 
-  /** For how many epochs a run is new, and a stray is waited for. */
-  int probationEpochs() {
-    return (int)
-        Math.min(
-            carryEpochs(), LongMath.divide(ESTABLISHED_MILLIS, epochMillis(), RoundingMode.UP));
-  }
-
-  /** Whether that long has passed since a moment. */
-  boolean probationSince(long millis) {
-    return millis < endMillis() - probationEpochs() * epochMillis();
-  }
-
   /** A sum of lost time as it was at the last decision, faded so that it is of about a carry. */
   double faded(double millis) {
     return millis * StrictMath.pow(1 - 1.0 / carryEpochs(), (double) Math.max(1, epoch - previous));
@@ -85,11 +81,6 @@ public record EpochFacts(
   /** Whether losing all reports of some length of time can keep too many phones out. */
   boolean matters(double lostMillis) {
     return lostMillis > Subject.SLACK * (double) rules.carryMillis();
-  }
-
-  /** The last epoch that a failure in this one keeps incomplete. */
-  long heldThrough() {
-    return epoch + carryEpochs() - 1;
   }
 
   long epochMillis() {
@@ -105,21 +96,43 @@ public record EpochFacts(
     return (epoch - earlier) * epochMillis();
   }
 
-  /** Whether a carry of whole epochs has passed since a moment. */
-  boolean carrySince(long millis) {
-    return millis < endMillis() - carryEpochs() * epochMillis();
-  }
-
   /** Whether every node can read what a cluster version added. */
   boolean inVersion(int version) {
     return catalog.get(CatalogPart.CLUSTER_VERSION) >= version;
   }
 
-  /**
-   * Whether the ledger can keep a {@link Trend}, an {@link Opening} and all of a {@link Baseline}.
-   */
-  boolean keepsTrends() {
-    return inVersion(TRENDS_SINCE);
+  /** Whether feeds name their senders, and the ledger can keep them. */
+  boolean namesSenders() {
+    return inVersion(Build.VERSION_7);
+  }
+
+  SenderCount countOf(int sender) {
+    SenderCount count = bySender.get(sender);
+    return count == null ? SenderCount.sum(sender, List.of()) : count;
+  }
+
+  /** Whether some of a source's requests may have been lost before they were read. */
+  boolean mayLackRequestsOf(int source) {
+    return tally == Tally.IN_DOUBT
+        || news.stream().anyMatch(each -> each.turnedAway().contains(source));
+  }
+
+  /** Whether the carry is so long that losing all reports of some time keeps next to nobody out. */
+  boolean harmless(long lostMillis) {
+    return carryMillis() > WATCH_MILLIS && !matters((double) lostMillis);
+  }
+
+  /** The carry, unless that is long. */
+  long watchMillis() {
+    return Math.min(carryMillis(), WATCH_MILLIS);
+  }
+
+  long carryMillis() {
+    return rules.carryMillis();
+  }
+
+  long middleMillis() {
+    return parameters.epochs().referenceMillis(epoch);
   }
 
   boolean gap() {

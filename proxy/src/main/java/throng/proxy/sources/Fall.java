@@ -3,8 +3,6 @@ package throng.proxy.sources;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
 import throng.model.SourceRule;
-import throng.model.SourceStatus.Failure;
-import throng.proxy.sources.Declarations.Declared;
 import throng.proxy.sources.SourceNoise.Counted;
 
 /**
@@ -13,20 +11,19 @@ import throng.proxy.sources.SourceNoise.Counted;
  */
 public final class Fall {
   /** A source that has lost a larger share of its phones needs a reason. */
-  static final double LARGE = 0.15;
+  private static final double LARGE = 0.15;
 
   /** The usual number follows a night's switching off, and neither a surge nor an outage. */
-  static final double DRIFT_A_MINUTE = 0.02;
-
-  static final Failure FAILURE = new Failure(SourceRule.FALLEN, Failure.WHOLE, Double.NaN);
+  private static final double DRIFT_A_MINUTE = 0.02;
 
   /** A small source gains and loses so many deviations of its phones by chance. */
   private static final double DEVIATIONS = 4;
 
+  /** What is usual after this epoch. */
+  final @Nullable Usual usual;
+
+  final boolean fallen;
   private final Subject subject;
-  private final EpochFacts facts;
-  private final Findings findings;
-  private final double rows;
 
   /** Whether this epoch's phones say nothing new. */
   private final boolean blind;
@@ -36,55 +33,62 @@ public final class Fall {
    *
    * @param heard with those that have opted out, or are outside or on excluded ground
    */
-  public record Usual(double counted, double heard) {}
+  public record Usual(double counted, double heard) {
+    /** With the phones that a new sender has brought, as far as the source has so many now. */
+    Usual plus(double brought, double now) {
+      double more = Math.max(0, Math.min(brought, now - counted));
+      return new Usual(counted + more, heard + more);
+    }
+  }
 
-  Fall(Subject subject, Findings findings) {
+  /** While it has a fault, the usual number also keeps so many phones that are out by that. */
+  Fall(Subject subject, boolean faulty, double absent) {
     this.subject = subject;
-    this.findings = findings;
-    facts = subject.facts();
-    rows =
-        (double) subject.received()
-            + (double) Declared.sum(subject.declared().all(), Account::leftOut);
-    blind = facts.gap() || findings.faulty() || rows == 0;
-  }
-
-  /** Adds to the findings, and gives what is usual after this epoch. */
-  @Nullable Usual judge() {
-    SourceState before = subject.before();
-    if (!facts.inVersion(SourceRule.FALLEN.since())
-        || before.parts().stream().anyMatch(Part::ended)) {
-      return null;
-    }
+    double received = (double) subject.declared().all().sum(Account::received);
+    double rows = received + (double) subject.declared().all().sum(Account::leftOut);
+    blind = subject.facts().gap() || faulty || rows == 0;
     double counted = (double) subject.heldPhones();
-    double heard =
-        (double) subject.heldWithExcluded() * rows / (double) Math.max(1, subject.received());
-    Usual last = before.marks().usual();
+    double heard = (double) subject.heldWithExcluded() * rows / Math.max(1, received);
+    Usual last = subject.before().usual();
     if (last == null) {
-      return blind ? null : new Usual(counted, heard);
+      usual = blind ? null : new Usual(counted, heard);
+      fallen = false;
+      return;
     }
-    Usual usual =
+    double out = blind ? absent : 0;
+    Usual now =
         new Usual(
-            follow(last.counted, counted), follow(last.heard, rows == 0 ? last.heard : heard));
-    boolean fewer = fell(usual.counted, counted);
-    boolean unexplained = fewer && fell(usual.heard, heard);
+            follow(last.counted, counted + out),
+            follow(last.heard, rows == 0 ? last.heard : heard + out));
+    boolean fewer = fell(now.counted, counted);
     // A fault explains the phones that go during it, and not those that had gone before.
-    if (blind ? before.fails(SourceRule.FALLEN) : unexplained) {
-      findings.fail(FAILURE);
-      return usual;
-    }
-    return fewer && !blind ? new Usual(counted, usual.heard) : usual;
+    fallen = blind ? subject.before().fails(SourceRule.FALLEN) : fewer && fell(now.heard, heard);
+    usual = fewer && !blind && !fallen ? new Usual(counted, now.heard) : now;
   }
 
-  private double follow(double usual, double now) {
-    double drift = DRIFT_A_MINUTE * (double) facts.millisSince(facts.previous()) / 60_000;
-    long moved = subject.noise().shown(Counted.MOVED, subject.number(), subject.count().moved());
-    double last = Math.max(0, usual - (double) moved / facts.admittedShare());
+  /** Whether some number of phones is far more than usual. */
+  static boolean isSurge(Usual usual, double phones) {
+    return phones - usual.counted
+        > Math.max(LARGE * usual.counted, DEVIATIONS * Math.sqrt(usual.counted));
+  }
+
+  /** The share of its phones that a source may lose in a length of time, as they switch off. */
+  static double drift(long millis) {
+    return DRIFT_A_MINUTE * (double) millis / 60_000;
+  }
+
+  private double follow(double usually, double now) {
+    EpochFacts facts = subject.facts();
+    double drift = drift(facts.millisSince(facts.previous()));
+    long net = subject.count().departed() - subject.count().gained();
+    long moved = subject.noise().shown(Counted.MOVED, subject.number(), net);
+    double last = Math.max(0, usually - (double) moved / facts.admittedShare());
     return Math.max(
         last * StrictMath.exp(-drift), Math.min(now, blind ? last : last + drift * now));
   }
 
-  private boolean fell(double usual, double now) {
-    long fewer = subject.noise().shown(Counted.FEWER, subject.number(), Math.round(usual - now));
-    return (double) fewer > Math.max(LARGE * usual, DEVIATIONS * Math.sqrt(usual));
+  private boolean fell(double usually, double now) {
+    long fewer = subject.noise().shown(Counted.FEWER, subject.number(), Math.round(usually - now));
+    return (double) fewer > Math.max(LARGE * usually, DEVIATIONS * Math.sqrt(usually));
   }
 }

@@ -1,121 +1,182 @@
 package throng.proxy.sources;
 
-import com.google.common.collect.ListMultimap;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import throng.client.wire.Account;
 import throng.client.wire.FeedProtocol.Progress;
 import throng.model.Catalog;
+import throng.model.Completeness;
+import throng.model.Completeness.State;
 import throng.model.Source;
 import throng.model.SourceNames;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.sources.Declarations.Declared;
+import throng.proxy.wire.SenderCount;
 
-/** Every source's standing in one epoch. It is a pure function of its arguments. */
-public final class Judgement {
-  private final EpochFacts facts;
-  private final Patches patches;
-  private final List<SourceMemory.Shed> shed;
-  private final double shedMillis;
-  private final List<Judged> judged = new ArrayList<>();
-  private final List<String> entering = new ArrayList<>();
-
-  /** A source, before and after. */
-  record Judged(Subject subject, SourceState state) {}
-
-  public Judgement(SourceMemory memory, EpochFacts facts, Patches patches) {
-    this.facts = facts;
-    this.patches = patches;
-    shed = memory.shedThrough(facts, patches.noise());
-    shedMillis = memory.shedMillisThrough(facts, patches.noise());
+/**
+ * One epoch's word on its sources. It is a pure function of its arguments, and its work grows with
+ * the map, so it is not for a node's loop.
+ *
+ * @param completeness what storage is told
+ * @param memory what the next epoch starts from
+ */
+public record Judgement(Completeness completeness, SourceMemory memory) {
+  public static Judgement of(SourceMemory memory, EpochFacts facts, Patches patches) {
+    List<SourceMemory.Shed> shed = memory.shedThrough(facts, patches.noise());
+    double shedMillis = memory.shedMillisThrough(facts, patches.noise());
+    if (!facts.namesSenders()) {
+      State state =
+          facts.shed() ? State.UNKNOWN : facts.inVersion(6) ? State.FALLEN : State.UNDECLARED;
+      return new Judgement(
+          Completeness.unlisted(facts.admitted(), Completeness.WHOLE, state),
+          new SourceMemory(memory.sources(), List.of(), shed, shedMillis, List.of(), List.of()));
+    }
+    Grounds grounds = new Grounds(memory, facts, patches);
+    List<SourceJudge> judges = new Sources(memory, facts, patches).judge(grounds);
+    Completeness completeness =
+        facts.gap()
+            ? Completeness.everywhere(State.UNKNOWN)
+            : new Shortfall(facts, patches, grounds, judges).state();
+    boolean somewhere =
+        Stream.of(completeness.districts(), completeness.squares(), completeness.tiles())
+            .flatMap(List::stream)
+            .anyMatch(
+                each ->
+                    each.loss() > Completeness.MOST_MISSING
+                        || each.spread() > 0
+                        || each.state() != completeness.whole().state());
     Catalog catalog = facts.catalog();
-    SortedMap<String, List<Progress>> runs = Declarations.runsBySource(facts);
-    Map<String, SourceState> remembered = Maps.uniqueIndex(memory.sources(), SourceState::name);
-    ListMultimap<Integer, SourceCount> counts =
-        Multimaps.index(facts.counts(), SourceCount::source);
-    SortedSet<String> names = new TreeSet<>(Sets.union(remembered.keySet(), runs.keySet()));
-    catalog.sources().forEach(source -> names.add(source.name()));
-    for (String name : names) {
-      Declarations declared = new Declarations(facts, name, runs.getOrDefault(name, List.of()));
-      Source limits = catalog.source(name).orElse(Source.named(name, null));
-      int number = SourceNames.number(name);
-      start(name, remembered.get(name), declared)
+    List<SourceState> states = new ArrayList<>();
+    List<String> entering = new ArrayList<>();
+    for (SourceJudge judge : judges) {
+      judge.explain(somewhere);
+      Optional<Source> listed = catalog.source(judge.subject.before().name());
+      boolean room = catalog.sources().size() + entering.size() < Source.MAX_SOURCES;
+      judge
+          .next(listed.isPresent(), room)
+          .ifPresent(
+              state -> {
+                states.add(state);
+                if (state.listed()
+                    && listed
+                        .filter(each -> Objects.equals(each.certificate(), state.certificate()))
+                        .isEmpty()) {
+                  entering.add(state.name());
+                }
+              });
+    }
+    boolean blind =
+        facts.gap()
+            || judges.stream()
+                .anyMatch(
+                    each ->
+                        !each.those(SenderJudge::blind).stream().allMatch(SenderJudge::forgotten));
+    List<Crowd> crowds = blind ? memory.crowds() : Crowd.in(facts.present(), patches);
+    return new Judgement(
+        completeness, new SourceMemory(List.of(), entering, shed, shedMillis, states, crowds));
+  }
+
+  /** Finds the sources that there are, and what each is judged from. */
+  private static final class Sources {
+    private final EpochFacts facts;
+    private final Patches patches;
+    private final Map<String, ObjectNode> old;
+    private final Map<String, SourceState> remembered;
+    private final SortedMap<String, List<Progress>> runs;
+    private final long everybody;
+
+    Sources(SourceMemory memory, EpochFacts facts, Patches patches) {
+      this.facts = facts;
+      this.patches = patches;
+      old = Maps.uniqueIndex(memory.sources(), OldSources::name);
+      remembered = new HashMap<>(Maps.transformValues(old, OldSources::state));
+      memory.states().forEach(each -> remembered.put(each.name(), each));
+      runs = Declarations.runsBySource(facts);
+      everybody =
+          facts.counts().senders().stream()
+              .mapToLong(each -> each.phones() + each.missing() + each.marked())
+              .sum();
+    }
+
+    List<SourceJudge> judge(Grounds grounds) {
+      SortedSet<String> names = new TreeSet<>(Sets.union(remembered.keySet(), runs.keySet()));
+      facts.catalog().sources().forEach(source -> names.add(source.name()));
+      List<Subject> subjects = names.stream().flatMap(name -> subject(name).stream()).toList();
+      double nameless =
+          subjects.stream()
+              .mapToDouble(each -> (double) each.declared().all().sum(Account::nameless))
+              .sum();
+      double placed = Math.min(1, (double) facts.counts().placedNameless() / Math.max(1, nameless));
+      return subjects.stream()
+          .map(each -> new SourceJudge(each, senders(each), grounds, placed))
+          .toList();
+    }
+
+    private List<Sender> senders(Subject subject) {
+      ObjectNode before = old.get(subject.before().name());
+      if (before == null || !subject.before().listed() || facts.replay()) {
+        return subject.before().senders();
+      }
+      long unnamed =
+          subject.declared().all().all().stream()
+              .map(Declared::run)
+              .filter(run -> run.origin().parts() == 0)
+              .map(run -> run.origin().sender(run.feed(), 0))
+              .distinct()
+              .count();
+      return List.of(OldSources.sender(before, facts, unnamed));
+    }
+
+    private Optional<Subject> subject(String name) {
+      Declarations declared = new Declarations(facts, runs.getOrDefault(name, List.of()));
+      Source limits = facts.catalog().source(name).orElse(Source.named(name, null));
+      return start(name, declared)
           .map(
-              before ->
-                  new Subject(
-                      facts,
-                      patches.noise(),
-                      before,
-                      limits,
-                      declared,
-                      SourceCount.sum(number, counts.get(number))))
-          .ifPresent(this::judge);
+              before -> {
+                int number = SourceNames.number(name);
+                Set<Integer> ids = new HashSet<>(declared.senders());
+                ids.add(number);
+                before.senders().forEach(each -> ids.add(each.id()));
+                SenderCount count =
+                    SenderCount.sum(number, ids.stream().map(facts::countOf).toList());
+                return new Subject(
+                    facts, patches.noise(), before, limits, declared, count, everybody);
+              });
     }
-  }
 
-  /** What the next epoch starts from. */
-  public SourceMemory memory() {
-    return new SourceMemory(
-        judged.stream().map(Judged::state).toList(), List.copyOf(entering), shed, shedMillis);
-  }
-
-  EpochFacts facts() {
-    return facts;
-  }
-
-  Patches patches() {
-    return patches;
-  }
-
-  List<Judged> judged() {
-    return judged;
-  }
-
-  /** The state that a source is judged from; nothing if there is no such source. */
-  private Optional<SourceState> start(
-      String name, @Nullable SourceState last, Declarations declared) {
-    Optional<Source> listed = facts.catalog().source(name);
-    boolean sends = !declared.withRows().isEmpty();
-    if (last != null
-        && (listed.isPresent() || !last.listed())
-        && (sends || !revoked(last.certificate()))) {
-      return Optional.of(last);
+    /** The state that a source is judged from; nothing if there is no such source. */
+    private Optional<SourceState> start(String name, Declarations declared) {
+      SourceState last = remembered.get(name);
+      Optional<Source> listed = facts.catalog().source(name);
+      boolean sends = declared.all().arrivals().findAny().isPresent();
+      if (last != null
+          && (listed.isPresent() || !last.listed())
+          && (sends || !revoked(last.certificate()))) {
+        return Optional.of(last);
+      }
+      String certificate = listed.map(Source::certificate).orElse(null);
+      // Recordings are run by hand, so none is waited for before it has begun.
+      boolean awaited = listed.isPresent() && !facts.replay() && !revoked(certificate);
+      return sends || awaited
+          ? Optional.of(SourceState.unheard(name, certificate, listed.isPresent()))
+          : Optional.empty();
     }
-    String certificate = listed.map(Source::certificate).orElse(null);
-    // Recordings are run by hand, so none is waited for before it has begun.
-    boolean awaited = listed.isPresent() && !facts.replay() && !revoked(certificate);
-    return sends || awaited
-        ? Optional.of(SourceState.unheard(name, certificate, listed.isPresent()))
-        : Optional.empty();
-  }
 
-  private void judge(Subject subject) {
-    Optional<Source> listed = facts.catalog().source(subject.before().name());
-    boolean room = facts.catalog().sources().size() + entering.size() < Source.MAX_SOURCES;
-    NextState next = new NextState(subject, new SourceJudge(subject));
-    next.state(listed.isPresent(), room, patches)
-        .ifPresent(
-            state -> {
-              judged.add(new Judged(subject, state));
-              boolean same =
-                  listed
-                      .filter(each -> Objects.equals(each.certificate(), state.certificate()))
-                      .isPresent();
-              if (state.listed() && !same) {
-                entering.add(state.name());
-              }
-            });
-  }
-
-  private boolean revoked(@Nullable String certificate) {
-    return certificate != null && facts.catalog().revoked().contains(certificate);
+    private boolean revoked(@Nullable String certificate) {
+      return certificate != null && facts.catalog().revoked().contains(certificate);
+    }
   }
 }

@@ -1,6 +1,5 @@
 package throng.proxy.sources;
 
-import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -27,23 +26,5 @@ record Layer(Map<PatchId, Double> shown, @Nullable ToDoubleFunction<PatchId> fai
 
   boolean isEmpty() {
     return shown.isEmpty();
-  }
-
-  /** All the phones that a sample stands for. */
-  Layer times(double weight) {
-    ToDoubleFunction<PatchId> noisy = faint;
-    return new Layer(
-        Map.copyOf(Maps.transformValues(shown, phones -> weight * phones)),
-        noisy == null ? null : key -> weight * noisy.applyAsDouble(key));
-  }
-
-  /** With fewer phones in each patch, but never under none in one that shows. */
-  Layer less(ToDoubleFunction<PatchId> fewer) {
-    ToDoubleFunction<PatchId> noisy = faint;
-    return new Layer(
-        Map.copyOf(
-            Maps.transformEntries(
-                shown, (key, phones) -> Math.max(0, phones - fewer.applyAsDouble(key)))),
-        noisy == null ? null : key -> noisy.applyAsDouble(key) - fewer.applyAsDouble(key));
   }
 }

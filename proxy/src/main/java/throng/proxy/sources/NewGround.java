@@ -1,17 +1,14 @@
 package throng.proxy.sources;
 
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryFactory;
-import throng.client.wire.Account;
 import throng.model.Bounds;
 import throng.model.CatalogPart;
 import throng.model.Epochs;
 import throng.model.Exclusion;
-import throng.proxy.sources.Declarations.Declared;
 import throng.proxy.sources.Patches.PatchId;
 
 /**
@@ -37,26 +34,6 @@ final class NewGround {
       ground.addAll(DeclaredArea.footprint(outline(now).difference(outline(then)), patches));
     }
     return ground;
-  }
-
-  /** Whether a source that has been complete has new feeds, which still bring it new phones. */
-  static boolean isFilling(Subject subject, List<Part> parts) {
-    return newShare(subject, parts) > SourceJudge.MOST_NOT_STANDING;
-  }
-
-  /**
-   * By how many phones the source has grown for each row of the feeds that are under a carry old.
-   */
-  static double newShare(Subject subject, List<Part> parts) {
-    EpochFacts facts = subject.facts();
-    long rows =
-        parts.stream()
-            .filter(part -> part.first() != null && !facts.carrySince(part.first().arrivalMillis()))
-            .mapToLong(part -> Declared.sum(subject.declared().of(part.id()), Account::received))
-            .sum();
-    return rows == 0 || !facts.keepsTrends() || subject.before().baseline() == null
-        ? 0
-        : (double) (subject.heldPhones() - subject.before().phones()) / (double) rows;
   }
 
   private static Geometry outline(Bounds bounds) {

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.Int2DoubleMaps;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import java.util.List;
 import java.util.function.ObjDoubleConsumer;
-import java.util.function.Predicate;
 import throng.model.Grid;
 import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Patches.PatchLevel;
@@ -54,11 +53,9 @@ final class PatchSums {
     }
   }
 
-  /** Drops the other patches, and leaves their parents as they are. */
-  void retain(Predicate<PatchId> kept) {
-    for (PatchLevel level : PatchLevel.values()) {
-      at(level).keySet().removeIf((int id) -> !kept.test(new PatchId(level, id)));
-    }
+  /** Adds to one patch, and leaves its parents as they are. */
+  void addTo(PatchId key, double phones) {
+    at(key.level()).addTo(key.id(), phones);
   }
 
   private Int2DoubleOpenHashMap at(PatchLevel level) {

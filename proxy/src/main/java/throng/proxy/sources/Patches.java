@@ -9,15 +9,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import throng.model.Box;
 import throng.model.Grid;
 import throng.proxy.sources.SourceNoise.Counted;
-import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.TileCounts;
 
 /**
@@ -77,58 +73,6 @@ public record Patches(Grid grid, SourceNoise noise) {
     };
   }
 
-  /**
-   * The patches that have the ground of one of another service area, each with its share of that.
-   */
-  Map<PatchId, Double> moved(PatchId key, Patches from) {
-    Box old = from.box(key);
-    double west = grid.x(from.grid.longitude(old.west()));
-    double east = grid.x(from.grid.longitude(old.east()));
-    double south = grid.y(from.grid.latitude(old.south()));
-    double north = grid.y(from.grid.latitude(old.north()));
-    Map<PatchId, Double> shares = new HashMap<>();
-    // A tile at the edge has a strip joined to it, which a wider area gives to the next.
-    for (double x : new double[] {west + 1, east - 1}) {
-      for (double y : new double[] {south + 1, north - 1}) {
-        PatchId now =
-            upFrom(tile(grid.nearestTile(x, y)))
-                .filter(each -> each.level == key.level)
-                .findFirst()
-                .orElseThrow();
-        Box box = box(now);
-        double width = Math.min(east, box.east()) - Math.max(west, box.west());
-        double height = Math.min(north, box.north()) - Math.max(south, box.south());
-        shares.put(now, Math.max(1, width) * Math.max(1, height) / (east - west) / (north - south));
-      }
-    }
-    return shares;
-  }
-
-  /** The districts that come within some metres of any of some patches. */
-  Set<PatchId> districtsNear(Set<PatchId> some, double metres) {
-    Map<PatchId, Box> reached = new HashMap<>();
-    for (PatchId key : some) {
-      PatchId district =
-          key.level.compareTo(PatchLevel.DISTRICT) < 0
-              ? new PatchId(PatchLevel.DISTRICT, grid.district(key.id))
-              : key;
-      reached.merge(district, box(key), Box::union);
-    }
-    return IntStream.range(0, grid.districts())
-        .mapToObj(id -> new PatchId(PatchLevel.DISTRICT, id))
-        .filter(key -> reached.values().stream().anyMatch(near(box(key), metres)))
-        .collect(Collectors.toSet());
-  }
-
-  private Predicate<Box> near(Box one, double metres) {
-    int tile = grid.nearestTile(one.west(), one.south());
-    return other ->
-        Math.max(one.west() - other.east(), other.west() - one.east())
-                < metres * grid.unitsPerMetreEast(tile)
-            && Math.max(one.south() - other.north(), other.south() - one.north())
-                < metres * grid.unitsPerMetreNorth(tile);
-  }
-
   /** Exact sums. */
   PatchSums sum(TileCounts counts) {
     return new PatchSums(grid, counts);
@@ -153,9 +97,18 @@ public record Patches(Grid grid, SourceNoise noise) {
     return new Layer(shown, noisy);
   }
 
-  /** The still phones in each plot of a tile, with their noise. */
-  double[] plots(Counted kind, int source, PlotCounts counts, PatchId tile) {
-    return noise.noisyPlots(kind, source, ground(tile), counts.within(tile.id));
+  /** Gives each patch at least the phones of those of its children that have enough to show. */
+  void raiseParents(PatchSums sums) {
+    for (PatchLevel level : List.of(PatchLevel.TILE, PatchLevel.SQUARE, PatchLevel.DISTRICT)) {
+      Map<PatchId, Double> least = new HashMap<>();
+      sums.forEach(
+          (key, phones) -> {
+            if (key.level == level && phones >= noise.floor() / 2) {
+              least.merge(parent(key), phones, Double::sum);
+            }
+          });
+      least.forEach((key, phones) -> sums.addTo(key, Math.max(0, phones - sums.of(key))));
+    }
   }
 
   /**

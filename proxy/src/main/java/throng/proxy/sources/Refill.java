@@ -12,8 +12,8 @@ import java.util.Map;
 import throng.model.Completeness;
 import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.SourceNoise.Counted;
-import throng.proxy.wire.PlotCounts;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.SenderCount;
+import throng.proxy.wire.TileCounts;
 
 /**
  * The phones that are admitted again as shedding eases, and that the tables lack because they have
@@ -27,15 +27,15 @@ final class Refill {
   private final EpochFacts facts;
   private final Patches patches;
   private final long phones;
-  private final PlotCounts unshed;
-  private final PlotCounts back;
+  private final TileCounts unshed;
+  private final TileCounts back;
 
   Refill(EpochFacts facts, Patches patches) {
     this.facts = facts;
     this.patches = patches;
-    phones = facts.counts().stream().mapToLong(SourceCount::phones).sum();
-    unshed = PlotCounts.sum(facts.counts().stream().map(SourceCount::carriedUnshed).toList());
-    back = PlotCounts.sum(facts.counts().stream().map(SourceCount::carriedBack).toList());
+    phones = facts.counts().senders().stream().mapToLong(SenderCount::phones).sum();
+    unshed = facts.counts().carriedUnshed();
+    back = facts.counts().carriedBack();
   }
 
   /** The share of the admitted phones that the tables have, of {@link Completeness#WHOLE}. */
@@ -48,7 +48,7 @@ final class Refill {
   double deviation() {
     double coverage =
         (double) facts.admitted() * reached() / Completeness.WHOLE / Completeness.WHOLE;
-    double variance = weight() * (1 + weight()) * (double) unshed.byTile().total();
+    double variance = weight() * (1 + weight()) * (double) unshed.total();
     return coverage * Math.sqrt(variance) / Math.max(1, (double) phones + lacking());
   }
 
@@ -62,27 +62,12 @@ final class Refill {
     return placing.uneven ? placing.lacking : Map.of();
   }
 
-  /** How unevenly the phones that a tile lacks lie within it. */
-  double spread(PatchId tile, double[] present) {
-    double[] some = patches.plots(Counted.CARRIED_UNSHED, ALL_SOURCES, unshed, tile);
-    double[] returned = patches.plots(Counted.CARRIED_BACK, ALL_SOURCES, back, tile);
-    double[] others = new double[some.length];
-    // Counting in units of the sample keeps its chance and its noise from passing for a spread.
-    double unit = 1 + weight();
-    for (int plot = 0; plot < some.length; plot++) {
-      some[plot] = (weight() * some[plot] - returned[plot]) / unit;
-      others[plot] = present[plot] / unit;
-    }
-    return Spread.of(some, others, patches.noise());
-  }
-
   /**
    * A phone with a new report is in the tables whether it was shed or not, and so is left out. A
    * report from before the last phones were dropped is not new.
    */
   private double lacking() {
-    return Math.max(
-        0, weight() * (double) unshed.byTile().total() - (double) back.byTile().total());
+    return Math.max(0, weight() * (double) unshed.total() - (double) back.total());
   }
 
   /** How many phones were admitted again for each that was never shed. */
@@ -102,9 +87,9 @@ final class Refill {
     private final Map<PatchId, Double> present;
     private final ListMultimap<PatchId, PatchId> children;
     private final Layer heldUnshed =
-        patches.hold(Counted.CARRIED_UNSHED, ALL_SOURCES, patches.sum(unshed.byTile()));
+        patches.hold(Counted.CARRIED_UNSHED, ALL_SOURCES, patches.sum(unshed));
     private final Layer heldBack =
-        patches.hold(Counted.CARRIED_BACK, ALL_SOURCES, patches.sum(back.byTile()));
+        patches.hold(Counted.CARRIED_BACK, ALL_SOURCES, patches.sum(back));
     final Map<PatchId, Double> lacking = new HashMap<>();
     boolean uneven;
 

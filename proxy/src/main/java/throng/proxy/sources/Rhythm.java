@@ -1,25 +1,38 @@
 package throng.proxy.sources;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import throng.client.wire.Account.Span;
+import throng.proxy.wire.Doubts;
 
 /**
- * When the rows of a part or a source last came, and how they usually do. One feed streams, and
- * another polls all its phones every 20 s, so no one length of hole means a loss in both.
+ * How the rows of a sender or a source usually come, and for what time they vouch. One feed
+ * streams, and another polls all its phones every 20 s, so no one length of pause means a loss in
+ * both.
  *
- * @param arrivalMillis when the last row came
  * @param newestMillis the newest of the rows' own times
- * @param samples of the last epochs that had rows, oldest first
+ * @param doubtMillis rows were lost, so it vouches for nobody until its newest is later than this
+ * @param suspectMillis the same for a brief loss, but only if many phones then run out at once
+ * @param lostMillis the rows that were lost in about the last carry, as time of its whole flow
+ * @param samples of the last epochs that had newer rows, oldest first
  */
-public record Rhythm(long arrivalMillis, long newestMillis, List<Sample> samples) {
-  /** Chance leaves a gap in which so many rows were due once in 500 million times. */
-  static final int TELLING_ROWS = 20;
+@JsonInclude(NON_DEFAULT)
+public record Rhythm(
+    long newestMillis,
+    long doubtMillis,
+    long suspectMillis,
+    long lostMillis,
+    @JsonInclude List<Sample> samples) {
+  /** Chance leaves a pause in which so many rows were due once in 500 million times. */
+  private static final int TELLING_ROWS = 20;
 
-  private static final int SAMPLES = 5;
+  static final int SAMPLES = 5;
 
-  /** A dropped batch doubles the usual gap. */
+  /** A dropped batch doubles the usual pause. */
   private static final double STRETCH = 1.5;
 
   private static final long JITTER_MILLIS = 600;
@@ -27,109 +40,127 @@ public record Rhythm(long arrivalMillis, long newestMillis, List<Sample> samples
   /**
    * One epoch's rows.
    *
-   * @param holeMillis the longest jump of their newest time
-   * @param silenceMillis the longest wait for one
-   * @param lagMillis how far the newest time was behind the last arrival
+   * @param millis by how much they moved the newest time on
+   * @param pauseMillis its longest jump
    */
-  public record Sample(long rows, long holeMillis, long silenceMillis, long lagMillis) {}
+  public record Sample(long rows, long millis, long pauseMillis) {}
 
-  Rhythm with(long arrival, long newest, Sample sample) {
-    List<Sample> kept =
-        Stream.concat(samples.stream().skip(samples.size() < SAMPLES ? 0 : 1), Stream.of(sample))
-            .toList();
-    return new Rhythm(Math.max(arrivalMillis, arrival), Math.max(newestMillis, newest), kept);
+  /** Before the first of some rows. */
+  static Rhythm startingAt(long millis) {
+    return new Rhythm(millis - 1, 0, 0, 0, List.of());
   }
 
-  Sample last() {
-    return samples.get(samples.size() - 1);
+  /** A phone of its that ran out by this time has switched off. */
+  long throughMillis() {
+    return newestMillis > doubtMillis ? newestMillis : Doubts.NEVER;
   }
 
-  /** Whether the medians can tell a stream from batches yet. */
+  /** Whether the median can tell a stream from batches yet. */
   boolean known() {
     return samples.size() > SAMPLES / 2;
   }
 
-  /** Whether rows come as a stream or by a timer, but for one hiccup. Chance is not so even. */
-  boolean regular() {
-    long alike =
-        samples.stream()
-            .filter(each -> Math.abs(each.silenceMillis - usualWaitMillis()) <= JITTER_MILLIS)
-            .count();
-    return alike > SAMPLES / 2 && alike >= samples.size() - 1;
-  }
-
-  /** Whether it has all its samples, and none is of rows that were further behind. */
-  boolean keepsUp(long lagMillis) {
-    return samples.size() == SAMPLES
-        && samples.stream().allMatch(each -> each.lagMillis <= lagMillis);
-  }
-
-  long longestWaitMillis() {
-    return samples.stream().mapToLong(Sample::silenceMillis).max().orElse(0);
-  }
-
-  /** Those of all its samples. */
-  long rows() {
-    return samples.stream().mapToLong(Sample::rows).sum();
-  }
-
-  long usualWaitMillis() {
-    return usual(Sample::silenceMillis);
-  }
-
-  /** The most rows that the same phones should bring in an epoch. Batches make some fuller. */
-  long mostRows() {
-    return last().rows
-        + IntStream.range(1, samples.size())
-            .mapToLong(at -> samples.get(at).rows - samples.get(at - 1).rows)
-            .reduce(0, Math::max);
+  /** Whether so many rows were due in a length of time that chance can't explain their absence. */
+  boolean tells(long millis) {
+    return samples.isEmpty() || rowsIn(millis) >= TELLING_ROWS;
   }
 
   /** The rows that usually come in a length of time. */
-  double rowsIn(long millis, long epochMillis) {
-    return (double) usual(Sample::rows)
-        * millis
-        / Math.max(epochMillis, usual(Sample::silenceMillis));
+  double rowsIn(long millis) {
+    double rows = samples.stream().mapToDouble(Sample::rows).sum();
+    return rows * (double) millis / Math.max(1, samples.stream().mapToDouble(Sample::millis).sum());
   }
 
-  /** Whether so many rows were due in a length of time that chance can't explain their absence. */
-  boolean tells(long millis, long epochMillis) {
-    return rowsIn(millis, epochMillis) >= TELLING_ROWS;
+  long longestUsualPause() {
+    return (long) (STRETCH * (double) usualPause()) + JITTER_MILLIS;
   }
 
-  boolean unusualHole(long holeMillis, long epochMillis) {
-    return holeMillis > limit(Sample::holeMillis) && tells(holeMillis, epochMillis);
+  /**
+   * After one more epoch's rows.
+   *
+   * @param longestMillis no longer pause is ever usual
+   * @param judged whether its pauses say anything
+   */
+  Rhythm after(
+      EpochFacts facts, List<Span> stretches, long rows, long longestMillis, boolean judged) {
+    List<Span> pauses = pausesIn(stretches);
+    long newest = stretches.stream().mapToLong(Span::last).reduce(newestMillis, Math::max);
+    long lost = (long) facts.faded((double) lostMillis);
+    if (newest == newestMillis) {
+      return new Rhythm(newest, doubtMillis, suspectMillis, lost, samples);
+    }
+    long longest = pauses.stream().mapToLong(Rhythm::length).max().orElse(0);
+    // An outage says nothing of how fast rows come.
+    long millis = newest - newestMillis - (longest > longestMillis && known() ? longest : 0);
+    List<Sample> kept =
+        Stream.concat(
+                samples.stream().skip(samples.size() < SAMPLES ? 0 : 1),
+                Stream.of(new Sample(rows, millis, longest)))
+            .toList();
+    Rhythm next = new Rhythm(newest, doubtMillis, suspectMillis, lost, kept);
+    Rhythm usual = samples.isEmpty() ? next : this;
+    long limit = Math.min(longestMillis, longestUsualPause());
+    // One batch does not tell when the next is due.
+    boolean oneBatch =
+        samples.size() == 1 && samples.get(0).millis < JITTER_MILLIS && longest <= longestMillis;
+    for (Span pause : pauses) {
+      if (judged && !oneBatch && length(pause) > limit && usual.tells(length(pause))) {
+        next = next.losing(facts, length(pause) - (known() ? usualPause() : 0), pause.last());
+      }
+    }
+    return next;
   }
 
-  /** Rows that come out of order can leave a hole in their newest times, but never a long one. */
-  boolean clearlyBroken(long holeMillis, long silenceMillis) {
-    return silenceMillis > limit(Sample::silenceMillis)
-        || excess(holeMillis) > STRETCH * usual(Sample::holeMillis);
+  /** After the loss of all rows of some length of time, or as many others, up to a moment. */
+  Rhythm losing(EpochFacts facts, long millis, long untilMillis) {
+    long lost = lostMillis + Math.min(millis, facts.carryMillis());
+    long through = untilMillis + facts.carryMillis();
+    return facts.harmless(lost)
+        ? new Rhythm(newestMillis, doubtMillis, Math.max(suspectMillis, through), lost, samples)
+        : new Rhythm(newestMillis, Math.max(doubtMillis, through), suspectMillis, lost, samples);
   }
 
-  /** By how much a hole is longer than a usual one can be. */
-  double excess(long holeMillis) {
-    return Math.max(0, holeMillis - limit(Sample::holeMillis));
+  /** After many phones have run out at once. */
+  Rhythm confirmed() {
+    return new Rhythm(newestMillis, Math.max(doubtMillis, suspectMillis), 0, lostMillis, samples);
   }
 
-  /** For how long before a moment reports have failed to come, if that is unusual; else 0. */
-  long overdue(long nowMillis, long epochMillis) {
-    // A lag that has grown stays unusual until the phones that it makes run out are back.
-    long lag = samples.stream().mapToLong(Sample::lagMillis).min().orElse(0);
-    long behind = nowMillis - newestMillis - lag;
-    return behind > limit(Sample::silenceMillis) && tells(behind, epochMillis) ? behind : 0;
+  /** For so long after its newest row, no other is due. */
+  long surePause() {
+    return Math.max(0, usualPause() - JITTER_MILLIS);
   }
 
-  private double limit(ToLongFunction<Sample> gap) {
-    return STRETCH * usual(gap) + JITTER_MILLIS;
+  long longestPause() {
+    return samples.stream().mapToLong(Sample::pauseMillis).max().orElse(0);
   }
 
-  private long usual(ToLongFunction<Sample> number) {
+  /** The longest pause of its last rows. */
+  long lastPause() {
+    return samples.isEmpty() ? 0 : samples.get(samples.size() - 1).pauseMillis;
+  }
+
+  private List<Span> pausesIn(List<Span> stretches) {
+    Stream.Builder<Span> pauses = Stream.builder();
+    long until = newestMillis;
+    for (Span each : stretches.stream().sorted(Comparator.comparingLong(Span::first)).toList()) {
+      if (each.first() > until) {
+        pauses.add(new Span(until, each.first()));
+      }
+      until = Math.max(until, each.last());
+    }
+    return pauses.build().toList();
+  }
+
+  long usualPause() {
     return samples.stream()
-        .mapToLong(number)
+        .mapToLong(Sample::pauseMillis)
         .sorted()
         .skip(samples.size() / 2)
         .findFirst()
         .orElse(0);
+  }
+
+  private static long length(Span span) {
+    return span.last() - span.first();
   }
 }

@@ -1,30 +1,32 @@
 package throng.proxy.sources;
 
-import com.google.common.collect.Lists;
+import static throng.model.Completeness.MOST_MISSING;
+
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import throng.client.wire.Account;
-import throng.client.wire.Rows;
 import throng.model.Completeness;
 import throng.model.Completeness.State;
 import throng.model.SourceRule;
-import throng.proxy.sources.Judgement.Judged;
 import throng.proxy.sources.Patches.PatchId;
-import throng.proxy.sources.Shares.Share;
+import throng.proxy.sources.Sender.Group;
 import throng.proxy.sources.SourceNoise.Counted;
-import throng.proxy.wire.PlotCounts;
-import throng.proxy.wire.SourceCount;
-import throng.proxy.wire.SourceNews.Refusals;
+import throng.proxy.wire.ScanCounts;
+import throng.proxy.wire.ScanCounts.Ground;
+import throng.proxy.wire.SenderCount;
 import throng.proxy.wire.TileCounts;
 
-/** Where an epoch may lack phones, and how many, by its sources. Every number is held back. */
-public final class Shortfall {
+/** Where an epoch lacks phones, and how many, over all its sources. Every number is held back. */
+final class Shortfall {
   /** In place of a source's number, for a sum over all of them. */
   static final int ALL_SOURCES = 0;
 
@@ -33,23 +35,19 @@ public final class Shortfall {
   /** Three such deviations are the 0.02 by which a coverage may be off. */
   private static final double MOST_SD = 0.02 / 3;
 
-  /** Of a fast train, in metres a second. */
-  private static final double TOP_SPEED = 100;
-
   final EpochFacts facts;
-  private final Patches patches;
-  private final SourceMemory memory;
+  final Patches patches;
+  final Grounds grounds;
+  final Refill refill;
 
-  /** The ground that each source serves which is not complete. */
+  /** The ground that is not complete, whatever its numbers. */
   final List<Served> served = new ArrayList<>();
 
-  final List<Loss> losses = new ArrayList<>();
+  /** The phones that are marked, or missing beyond the usual. */
+  final Layer absent;
 
-  /**
-   * About how many phones have no fix, have their reports refused or ran out in an interruption,
-   * and are in no source's loss.
-   */
-  final Layer refused;
+  /** Whether some sender lacks phones. Those may be crowded anywhere in their tile. */
+  final boolean senderLacks;
 
   /** The counted phones that have no position, by where they roughly are. */
   final Layer unplaced;
@@ -58,151 +56,327 @@ public final class Shortfall {
   final long nowhere;
 
   /**
-   * The phones that sources lack, beyond those, on ground that is excluded or that nobody can tell.
+   * The marked phones that are nowhere or on excluded ground, which only the whole service area
+   * lacks.
    */
-  double unlocated;
+  final long hidden;
 
-  /** Those that all sources have, as if none were shed. */
-  final double phones;
-
-  final Refill refill;
-  private final Lapses lapses;
-  private final IdleRefusals idle;
-
-  /** What storage is told, and what the next epoch starts from. */
-  public record Statement(Completeness completeness, SourceMemory memory) {}
+  private final List<SourceJudge> sources;
+  private final ScanCounts counts;
+  private final SourceNoise noise;
+  private final long phones;
 
   record Served(Set<PatchId> ground, State state) {}
 
-  public Shortfall(Judgement judgement) {
-    facts = judgement.facts();
-    patches = judgement.patches();
-    memory = judgement.memory();
-    List<Judged> all = judgement.judged();
-    phones = all.stream().mapToLong(each -> each.state().phones()).sum();
+  Shortfall(EpochFacts facts, Patches patches, Grounds grounds, List<SourceJudge> sources) {
+    this.facts = facts;
+    this.patches = patches;
+    this.grounds = grounds;
+    this.sources = sources;
+    counts = facts.counts();
+    noise = patches.noise();
+    phones = counts.senders().stream().mapToLong(SenderCount::phones).sum();
     refill = new Refill(facts, patches);
-    lapses = new Lapses(patches, all);
-    // An incomplete source's loss is measured in phones already.
-    idle =
-        new IdleRefusals(
-            patches,
-            all.stream().filter(each -> !each.state().lacksPhones()).map(Judged::subject).toList());
-    boolean onlySlight = all.stream().allMatch(Shortfall::slight);
-    Predicate<Judged> counts = each -> onlySlight || !slight(each);
-    double excluded = 0;
-    PatchSums refusing = patches.sum(TileCounts.NONE);
-    for (Judged each : all) {
-      // Its loss is of the phones that it had. It may also refuse a town that is new to it.
-      Set<PatchId> lossy =
-          each.state().lacksPhones() && counts.test(each)
-              ? addIncomplete(each, phones - each.state().phones())
-              : Set.of();
-      excluded += addRefused(each.subject(), lossy, refusing);
-      addInterrupted(each, refusing);
+
+    PatchSums out = patches.sum(TileCounts.NONE);
+    sources.forEach(each -> addMissing(each, out));
+    senderLacks = noise.shown(Counted.ABSENT, ALL_SOURCES, Math.round(out.of(Patches.WHOLE))) > 0;
+    long markedNowhere = counts.marked().in(TileCounts.NO_TILE);
+    out.add(counts.marked());
+    out.add(TileCounts.NO_TILE, (double) -markedNowhere);
+    Set<PatchId> guessed = addNameless(out);
+    absent = patches.hold(Counted.ABSENT, ALL_SOURCES, out);
+    serve(Sets.intersection(patches.footprint(absent.shown()), guessed), State.UNKNOWN);
+    long excluded = noise.shown(Counted.EXCLUDED, ALL_SOURCES, counts.hidden() + markedNowhere);
+    hidden = (double) excluded > Subject.SLACK * (double) phones ? excluded : 0;
+    long noTile = counts.unplaced().in(TileCounts.NO_TILE);
+    PatchSums rough = patches.sum(counts.unplaced());
+    rough.add(TileCounts.NO_TILE, (double) -noTile);
+    unplaced = patches.hold(Counted.UNPLACED, ALL_SOURCES, rough);
+    nowhere = noise.shown(Counted.UNPLACED, ALL_SOURCES, noTile);
+
+    sources.forEach(
+        each -> serve(each.state == State.COMPLETE ? Set.of() : area(each), each.state));
+    addLacking();
+    addStrayMarks();
+    addAway();
+    addUndeclared();
+    addUnknown();
+    // The holdback hides a few phones, but never most of them.
+    if (out.of(Patches.WHOLE) > (double) phones && absent.isEmpty()) {
+      serve(EVERYWHERE, State.UNKNOWN);
     }
-    // Only the service area's own count has the phones on excluded ground, or lacks them.
-    long hidden = patches.noise().shown(Counted.EXCLUDED, ALL_SOURCES, Math.round(excluded));
-    unlocated += (double) hidden > Subject.SLACK * phones ? (double) hidden : 0;
-    Set<Integer> known =
-        all.stream().map(each -> each.subject().number()).collect(Collectors.toSet());
-    // A row that comes in the grace is tallied an epoch before its feed declares it.
-    long rows =
-        facts.counts().stream()
-            .filter(each -> !known.contains(each.source()))
-            .flatMap(each -> each.runs().values().stream())
-            .mapToLong(SourceCount.Run::rows)
+  }
+
+  /** States it for each patch. */
+  Completeness state() {
+    Completeness plain = Completeness.unlisted(facts.admitted(), refill.reached(), everywhere());
+    if (everywhere() == State.UNKNOWN) {
+      return plain;
+    }
+    Layer lapsed = lapsed();
+    boolean uniform =
+        lapsed.isEmpty()
+            && absent.isEmpty()
+            && unplaced.isEmpty()
+            && nowhere + hidden == 0
+            && plain.reached() == Completeness.WHOLE
+            && served.stream().allMatch(each -> each.state().compareTo(everywhere()) <= 0);
+    return uniform ? plain : new CompletenessBuilder(this, plain).build(lapsed);
+  }
+
+  /** Adds a source's missing phones, less those that usually run out. */
+  private void addMissing(SourceJudge source, PatchSums all) {
+    List<SenderJudge> behind = source.those(each -> each.behind() && !each.mayBeOff());
+    if (SourceJudge.sum(behind, SenderCount::missing) == 0) {
+      return;
+    }
+    // A group's tiles may also have phones that their senders have vouched for since.
+    PatchSums theirs = patches.sum(TileCounts.NONE);
+    behind.stream()
+        .filter(each -> SourceMemory.isDoubted(each.last))
+        .collect(Collectors.groupingBy(each -> each.last.group()))
+        .forEach((group, some) -> addAtMost(theirs, ground(source, group).missing(), some, some));
+    addAtMost(
+        theirs,
+        counts.ranOut(),
+        source.those(Shortfall::isNewlyBehind),
+        sources.stream().flatMap(each -> each.those(Shortfall::isNewlyBehind).stream()).toList());
+    double number = behind.stream().mapToDouble(each -> each.excused).sum() * facts.admittedShare();
+    double share =
+        behind.stream()
+            .mapToDouble(each -> each.excused / (double) Math.max(1, each.peakPhones()))
+            .reduce(
+                number / Math.max(1, (double) source.subject.count().phones() + number), Math::max);
+    PatchSums beyond = patches.sum(TileCounts.NONE);
+    theirs.forEach(
+        (key, missing) -> {
+          double usual = number == 0 ? 0 : share * (grounds.present().of(key) + missing);
+          beyond.addTo(key, missing - Math.min(missing, Math.min(number, usual)));
+        });
+    // What is usual in a large patch must not hide a town's loss in it.
+    patches.raiseParents(beyond);
+    beyond.forEach(all::addTo);
+  }
+
+  private static boolean isNewlyBehind(SenderJudge sender) {
+    return sender.behind() && !sender.mayBeOff() && !SourceMemory.isDoubted(sender.last);
+  }
+
+  /**
+   * Adds some senders' share of some tiles' phones, which are summed {@code among} more senders.
+   */
+  private void addAtMost(
+      PatchSums sums, TileCounts tiles, List<SenderJudge> senders, List<SenderJudge> among) {
+    double most = (double) SourceJudge.sum(among, SenderCount::missing);
+    if (most > 0) {
+      double weight = senders.stream().mapToDouble(SenderJudge::allMissing).sum() / most;
+      patches.sum(tiles).forEach((key, some) -> sums.addTo(key, weight * Math.min(some, most)));
+    }
+  }
+
+  /**
+   * Rows that name no phone may be of phones that no table has. Each stands for as much of a phone
+   * as a good row does. No feed sheds them.
+   */
+  private Set<PatchId> addNameless(PatchSums out) {
+    double good =
+        sources.stream()
+            .mapToDouble(
+                each ->
+                    (double) each.subject.declared().all().sum(Account::received)
+                        - (double) each.subject.declared().all().sum(Account::nameless))
             .sum();
-    boolean undeclaredRows =
-        (onlySlight ? rows : patches.noise().shown(Counted.HEARD, ALL_SOURCES, rows)) > 0;
-    if (undeclaredRows || refill.deviation() > MOST_SD) {
-      served.add(new Served(EVERYWHERE, State.UNKNOWN));
+    double perRow =
+        Math.min(
+            1, (double) phones / facts.admittedShare() / Math.max(1, good * facts.carryEpochs()));
+    Set<PatchId> guessed = new HashSet<>();
+    patches
+        .sum(counts.nameless())
+        .forEach(
+            (key, rows) -> {
+              double more = Math.max(0, rows * perRow * facts.admittedShare() - out.of(key));
+              out.addTo(key, more);
+              // They may as well be of phones that still stand, so that no coverage can be given.
+              if (more > Subject.SLACK * (grounds.present().of(key) + out.of(key))) {
+                guessed.add(key);
+              }
+            });
+    patches.raiseParents(out);
+    return guessed;
+  }
+
+  /** A source that lacks over a hundredth is short where it does, so no noise hides 2%. */
+  private void addLacking() {
+    Set<PatchId> ground = clearGround(absent);
+    for (SourceJudge source : sources) {
+      if (source.awaitsPhones()) {
+        PatchSums left = patches.sum(ground(source, Group.REPLACED).missing());
+        left.add(ground(source, Group.REPLACED).standing());
+        Set<PatchId> theirs =
+            patches.footprint(patches.hold(Counted.LEFT, ALL_SOURCES, left).shown());
+        serve(theirs.isEmpty() ? area(source) : theirs, State.FALLEN);
+        source.blame(SourceRule.FALLEN, Double.NaN);
+      }
+      if (source.lacks() && !ground.isEmpty()) {
+        serve(ground, source.isGuessed() ? State.UNKNOWN : State.SHORT);
+      } else if (source.lacks()) {
+        // They are too few to show anywhere, so a number would be off if they are many.
+        boolean unlocated =
+            source.senders.stream()
+                .allMatch(each -> each.last.group() == Group.RUNNING && each.unexcused() == 0);
+        Set<PatchId> own = watch(source);
+        SenderCount count = source.subject.count();
+        boolean many =
+            source.subject.over(
+                Counted.FIXLESS, (double) count.marked(), MOST_MISSING, (double) count.phones());
+        serve(
+            many && unlocated && source.sizeable() ? area(source) : own,
+            many || source.isGuessed() ? State.UNKNOWN : State.SHORT);
+      }
     }
-    if (all.stream().filter(counts).allMatch(each -> each.state().fails(SourceRule.UNDECLARED))) {
-      served.add(new Served(EVERYWHERE, State.UNDECLARED));
-    } else {
-      all.stream()
-          .filter(each -> each.state().listed() || counts.test(each))
-          .filter(each -> each.state().fails(SourceRule.UNDECLARED))
-          .forEach(each -> served.add(new Served(footprint(each), State.UNDECLARED)));
+  }
+
+  /** Marks that come in the grace are tallied an epoch before their feed declares them. */
+  private void addStrayMarks() {
+    long known = sources.stream().mapToLong(each -> each.subject.count().marked()).sum();
+    long all = counts.senders().stream().mapToLong(SenderCount::marked).sum();
+    if (noise.shown(Counted.FIXLESS, ALL_SOURCES, all - known) > 0) {
+      serve(patches.footprint(absent.shown()), State.UNKNOWN);
     }
-    all.stream()
-        .filter(counts)
-        .filter(each -> each.state().fails(SourceRule.FALLEN))
-        .forEach(each -> served.add(new Served(footprint(each), State.FALLEN)));
-    addUnknown(NewGround.in(facts, patches));
-    all.forEach(this::addFilling);
+  }
+
+  /** Phones that barely show may do so only in a patch far larger than their ground. */
+  private Set<PatchId> clearGround(Layer phones) {
+    return Sets.filter(
+        patches.footprint(phones.shown()),
+        key -> key.level() == Patches.PatchLevel.TILE || phones.of(key) >= 2 * noise.floor());
+  }
+
+  /** Where a source's phones are, from the next epoch on. */
+  private Set<PatchId> watch(SourceJudge source) {
+    source.watched = true;
+    PatchSums theirs = patches.sum(ground(source, Group.WATCHED).standing());
+    theirs.add(ground(source, Group.QUIET).standing());
+    return patches.footprint(patches.hold(Counted.PHONES, source.subject.number(), theirs).shown());
+  }
+
+  /** A silent sender's phones may still stand, but nobody knows whether they have moved. */
+  private void addAway() {
+    List<TileCounts> tiles = new ArrayList<>();
+    for (SourceJudge source : sources) {
+      source.those(each -> each.away).stream()
+          .collect(Collectors.groupingBy(each -> each.last.group()))
+          .forEach(
+              (group, some) -> {
+                long theirs = SourceJudge.sum(some, each -> each.phones() + each.missing());
+                if (group != Group.RUNNING) {
+                  tiles.add(ground(source, group).standing());
+                  tiles.add(ground(source, group).missing());
+                } else if (source.subject.over(Counted.AWAY, (double) theirs, 0, (double) phones)) {
+                  serve(area(source), State.SHORT);
+                }
+              });
+    }
+    PatchSums sums = patches.sum(TileCounts.sum(tiles));
+    Layer away = patches.hold(Counted.AWAY, ALL_SOURCES, sums);
+    serve(
+        away.isEmpty() && 2 * sums.of(Patches.WHOLE) > (double) phones
+            ? EVERYWHERE
+            : clearGround(away),
+        State.SHORT);
+  }
+
+  private void addUndeclared() {
+    boolean onlySlight = sources.stream().noneMatch(SourceJudge::sizeable);
+    if (sources.stream()
+        .filter(each -> onlySlight || each.sizeable())
+        .allMatch(SourceJudge::undeclared)) {
+      serve(EVERYWHERE, State.UNDECLARED);
+      return;
+    }
+    for (SourceJudge source : sources.stream().filter(SourceJudge::undeclared).toList()) {
+      long unlocated =
+          SourceJudge.sum(
+              source.those(each -> each.last.group() == Group.RUNNING), SenderCount::phones);
+      if (source.subject.limits().area() != null
+          || source.subject.over(Counted.HEARD, (double) unlocated, 0, (double) phones)) {
+        serve(area(source), State.UNDECLARED);
+      }
+      serve(source.subject.limits().area() == null ? watch(source) : Set.of(), State.UNDECLARED);
+    }
+  }
+
+  private void addUnknown() {
+    Set<Integer> known = new HashSet<>();
+    sources.forEach(source -> source.senders.forEach(each -> known.add(each.last.id())));
+    // A row that comes in the grace is tallied an epoch before its feed declares it.
+    long strangers =
+        counts.senders().stream()
+            .filter(each -> !known.contains(each.sender()))
+            .mapToLong(SenderCount::newcomers)
+            .sum();
+    if (noise.shown(Counted.HEARD, ALL_SOURCES, strangers) > 0
+        || 2 * strangers > phones
+        || facts.stored() == 0
+        || refill.deviation() > MOST_SD) {
+      serve(EVERYWHERE, State.UNKNOWN);
+    }
+    serve(NewGround.in(facts, patches), State.UNKNOWN);
     if (facts.shed()) {
-      served.add(new Served(EVERYWHERE, State.SHORT));
+      serve(EVERYWHERE, State.SHORT);
     }
-    refused = patches.hold(Counted.REFUSED, ALL_SOURCES, refusing);
-    TileCounts rough = TileCounts.sum(facts.counts().stream().map(SourceCount::unplaced).toList());
-    long noTile = rough.in(TileCounts.NO_TILE);
-    PatchSums sums = patches.sum(rough);
-    sums.add(TileCounts.NO_TILE, (double) -noTile);
-    unplaced = patches.hold(Counted.UNPLACED, ALL_SOURCES, sums);
-    nowhere = patches.noise().shown(Counted.UNPLACED, ALL_SOURCES, noTile);
-  }
-
-  /** Whether it is the same everywhere, so that stating it takes no work. */
-  public boolean uniform() {
-    return everywhere() == State.UNKNOWN
-        || (onlyLapses() && lapses.layer.isEmpty() && idle.layer.isEmpty());
-  }
-
-  private boolean onlyLapses() {
-    return losses.stream().allMatch(Loss::isEmpty)
-        && refused.isEmpty()
-        && unplaced.isEmpty()
-        && nowhere == 0
-        && unlocated == 0
-        && refill.reached() == Completeness.WHOLE
-        && served.stream().allMatch(each -> each.state().compareTo(everywhere()) <= 0);
-  }
-
-  /**
-   * States it for each patch.
-   *
-   * @param counted the phones that have a position, in parts
-   * @param stored the epoch's total weight
-   */
-  public Statement state(List<PlotCounts> counted, long stored) {
-    Completeness.Patch whole = new Completeness.Patch(0, 0, 0, everywhere());
-    Completeness plain =
-        new Completeness(
-            facts.admitted(), refill.reached(), whole, List.of(), List.of(), List.of());
-    if (uniform()) {
-      return new Statement(plain, memory);
+    if (counts.forgot()) {
+      serve(EVERYWHERE, State.FALLEN);
+      blame(SenderCount::newcomers, SourceRule.FLEETING, Double.NaN);
     }
-    PatchSums present = patches.sum(TileCounts.sum(Lists.transform(counted, PlotCounts::byTile)));
-    addUnknown(idle.excessive(present));
-    Map<PatchId, Double> lapsing = lapses.excessive(present);
-    // Some phones are always lapsed, so a healthy epoch ends here.
-    if (lapsing.isEmpty() && onlyLapses()) {
-      return new Statement(plain, memory);
+  }
+
+  /** The phones that are out between two of their reports, if they are too many anywhere. */
+  private Layer lapsed() {
+    Layer lapsed = patches.hold(Counted.LAPSED, ALL_SOURCES, patches.sum(counts.lapsed()));
+    if (lapsed.isEmpty()) {
+      return lapsed;
     }
-    return new Statement(
-        new CompletenessBuilder(this, patches, plain, counted, present, stored)
-            .build(lapsing.isEmpty() ? Layer.NONE : lapses.layer),
-        lapses.blame(memory, lapsing));
+    ToDoubleFunction<PatchId> present =
+        patches.noisy(Counted.PRESENT, ALL_SOURCES, grounds.present());
+    double worst = 0;
+    for (Map.Entry<PatchId, Double> each : lapsed.shown().entrySet()) {
+      double others = Math.max(0, present.applyAsDouble(each.getKey()));
+      if (Completeness.tooManyLapsed(each.getValue(), others)) {
+        worst = Math.max(worst, each.getValue() / (each.getValue() + others));
+      }
+    }
+    if (worst == 0) {
+      return Layer.NONE;
+    }
+    blame(SenderCount::lapsed, SourceRule.LAPSED, worst);
+    return lapsed;
   }
 
-  /**
-   * Whether a source is too small to make any area short. One that is in the catalog is still
-   * waited for if it fails, unless it only pauses between rounds. One that the operator gave an
-   * area always counts there.
-   */
-  private static boolean slight(Judged source) {
-    SourceState state = source.state();
-    boolean inRounds = state.marks().awaitedThrough() >= source.subject().facts().epoch();
-    return (!state.listed() || !state.troubled() || inRounds)
-        && source.subject().limits().area() == null
-        && !state.marks().sizeable();
+  /** Has the source with the most of some phones say that it breaks a rule. */
+  private void blame(ToLongFunction<SenderCount> some, SourceRule rule, double share) {
+    if (!sources.isEmpty()) {
+      Collections.max(
+              sources, Comparator.comparingLong(each -> some.applyAsLong(each.subject.count())))
+          .blame(rule, share);
+    }
   }
 
-  private void addUnknown(Set<PatchId> ground) {
+  void serve(Set<PatchId> ground, State state) {
     if (!ground.isEmpty()) {
-      served.add(new Served(ground, State.UNKNOWN));
+      served.add(new Served(ground, state));
     }
+  }
+
+  private Ground ground(SourceJudge source, Group group) {
+    return grounds.of(source.subject.before().name(), group);
+  }
+
+  /** Where a source's unknown phones may be. */
+  private Set<PatchId> area(SourceJudge source) {
+    String area = source.subject.limits().area();
+    return area == null ? EVERYWHERE : DeclaredArea.footprint(area, patches);
   }
 
   private State everywhere() {
@@ -210,149 +384,5 @@ public final class Shortfall {
         .filter(each -> each.ground().contains(Patches.WHOLE))
         .map(Served::state)
         .reduce(State.COMPLETE, State::worse);
-  }
-
-  /** Gives the ground that the source serves. */
-  private Set<PatchId> addIncomplete(Judged source, double others) {
-    Optional<Loss> loss = Loss.of(source.subject(), source.state(), patches, others);
-    State state = State.UNKNOWN;
-    if (loss.isPresent() && (loss.get().isEmpty() || Loss.canBeLocated(source.state()))) {
-      losses.add(loss.get());
-      state = State.SHORT;
-    } else if (loss.isPresent()) {
-      unlocated += loss.get().share() * loss.get().own().of(Patches.WHOLE);
-      state = State.UNLOCATED;
-    }
-    Set<PatchId> ground = footprint(source);
-    served.add(new Served(ground, state));
-    addReach(source, ground);
-    if (source.subject().limits().area() == null) {
-      // It also serves the ground that its phones have reached since.
-      Set<PatchId> reached =
-          patches.footprint(new SourceGround(source.subject()).elsewhere().shown());
-      reached.removeIf(key -> patches.within(key, ground));
-      if (!reached.isEmpty()) {
-        served.add(new Served(reached, state));
-      }
-    }
-    return ground;
-  }
-
-  /** Without a census, nobody knows where a new feed's phones are. */
-  private void addFilling(Judged source) {
-    Subject subject = source.subject();
-    List<Part> parts = source.state().parts();
-    if (facts.census() && NewGround.isFilling(subject, parts)) {
-      addUnknown(new SourceGround(subject).gained());
-    } else if (NewGround.newShare(subject, parts) > 0.5
-        && (double) (source.state().phones() - subject.before().phones())
-            > patches.noise().floor()) {
-      served.add(new Served(EVERYWHERE, State.FALLEN));
-    }
-  }
-
-  /**
-   * Its phones may have gone on after the last census, and no table has said where they ran out.
-   */
-  private void addReach(Judged source, Set<PatchId> ground) {
-    Baseline then = source.state().baseline();
-    if (then == null
-        || then.shares() == null
-        || then.traced()
-        || !facts.keepsTrends()
-        || source.subject().limits().area() != null) {
-      return;
-    }
-    long unseen =
-        then.phones()
-            - then.moved()
-            - source.state().phones()
-            - (then.lastSeen() == null ? 0 : then.lastSeen().phones());
-    long millis = (then.epoch() - then.shares().epoch()) * facts.epochMillis();
-    if (millis > 0 && (double) unseen > patches.noise().floor()) {
-      served.add(
-          new Served(
-              patches.districtsNear(ground, TOP_SPEED * (double) millis / 1000), State.FALLEN));
-    }
-  }
-
-  private Set<PatchId> footprint(Judged source) {
-    String area = source.subject().limits().area();
-    if (area != null) {
-      return DeclaredArea.footprint(area, patches);
-    }
-    Baseline baseline = source.state().baseline();
-    Shares reached = source.state().marks().reached();
-    if (baseline == null
-        && reached != null
-        && source.state().listed()
-        && reached.phones() >= NextState.MANY_PHONES) {
-      return patches.footprint(reached.on(patches, facts, Share::own));
-    }
-    if (baseline == null
-        || baseline.shares() == null
-        || baseline.phones() < NextState.MANY_PHONES) {
-      return EVERYWHERE;
-    }
-    Set<PatchId> ground = patches.footprint(baseline.shares().on(patches, facts, Share::own));
-    if (ground.isEmpty()) {
-      return EVERYWHERE;
-    }
-    // Its phones may have gone elsewhere before they ran out.
-    if (!baseline.traced() && baseline.lastSeen() != null) {
-      ground.addAll(patches.footprint(baseline.lastSeen().on(patches, facts, Share::own)));
-    }
-    TileCounts strayed =
-        source
-            .subject()
-            .count()
-            .absent()
-            .byTile()
-            .only(
-                tile -> tile != TileCounts.NO_TILE && !patches.within(Patches.tile(tile), ground));
-    return Sets.union(
-        ground,
-        patches.footprint(
-            patches
-                .hold(Counted.STRAYED, source.subject().number(), patches.sum(strayed))
-                .shown()));
-  }
-
-  /** An interruption that costs its source too few phones to matter may cost one town many. */
-  private void addInterrupted(Judged source, PatchSums sums) {
-    Interruption open = source.state().interruption();
-    if (open == null || source.state().lacksPhones() || !facts.keepsTrends()) {
-      return;
-    }
-    // The tables may also have phones that went before it began.
-    TileCounts absent = source.subject().count().absent().byTile();
-    double share = Math.min(1, (double) open.ranOut() / (double) Math.max(1, absent.total()));
-    for (int i = 0; i < absent.tiles().length; i++) {
-      sums.add(absent.tiles()[i], share * absent.counts()[i]);
-    }
-  }
-
-  /**
-   * Turns rows into phones by the source's own ratio of the two. The sums are exact. Gives those on
-   * excluded ground, which are in none of them.
-   */
-  private double addRefused(Subject subject, Set<PatchId> except, PatchSums sums) {
-    sums.add(subject.count().fixless().only(tile -> !patches.within(Patches.tile(tile), except)));
-    double excluded = 0;
-    double perRow = subject.phonesPerRow() * facts.admittedShare();
-    for (Refusals part : subject.declared().refusals()) {
-      for (Account.Tile rows : part.tiles()) {
-        double phones = perRow * (rows.refused() + (double) rows.backlog() * facts.carryEpochs());
-        if (rows.latitude() == Rows.NO_POSITION) {
-          excluded += phones;
-          continue;
-        }
-        int tile = patches.grid().nearestTileTo(rows.longitude(), rows.latitude());
-        if (!patches.within(Patches.tile(tile), except)) {
-          sums.add(tile, phones);
-        }
-      }
-    }
-    return excluded;
   }
 }

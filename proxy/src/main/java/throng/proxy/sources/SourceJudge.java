@@ -1,302 +1,441 @@
 package throng.proxy.sources;
 
-import com.google.common.math.LongMath;
-import java.util.Collection;
+import static throng.model.Completeness.MOST_MISSING;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
-import throng.client.wire.Shedding;
-import throng.model.Completeness;
-import throng.model.Parameters;
+import throng.client.wire.Account.Span;
+import throng.client.wire.Origin;
+import throng.model.Completeness.State;
 import throng.model.SourceRule;
 import throng.model.SourceStatus.Failure;
-import throng.proxy.sources.Declarations.Declared;
+import throng.proxy.sources.Declarations.Accounts;
 import throng.proxy.sources.EpochFacts.Tally;
 import throng.proxy.sources.SourceNoise.Counted;
-import throng.proxy.wire.SourceCount;
-import throng.proxy.wire.SourceNews.Refusals;
+import throng.proxy.sources.SourceState.Marks;
+import throng.proxy.wire.Doubts;
+import throng.proxy.wire.SenderCount;
 
-/** Holds one source to each rule of {@code docs/coverage.md}, for one epoch. */
+/** Holds one source to the rule of {@code docs/coverage.md}, for one epoch. */
 final class SourceJudge {
-  /** The share of phones that may be new, or out between two of their reports. */
-  static final double MOST_NOT_STANDING = 0.05;
 
-  /** The share of an epoch's phones that may be counted only in a later one, for being late. */
-  private static final double MOST_LATE = 0.02;
+  /** The usual share of phones that run out is the median of so many epochs. */
+  private static final int USUAL_EPOCHS = 31;
 
-  private final Subject subject;
+  private static final double MILLION = 1e6;
+
+  /** A decision keeps so many of a source's senders. */
+  private static final int MAX_SENDERS = 2 * Origin.MAX_PARTS;
+
+  final Subject subject;
+  final List<SenderJudge> senders;
+
+  /** What holds in all its area, since nobody knows where the phones are that it may lack. */
+  State state = State.COMPLETE;
+
+  /** Whether the next scan should find all its phones' tiles. */
+  boolean watched;
+
   private final EpochFacts facts;
   private final SourceState before;
-  private final SourceCount count;
-  private final Findings findings;
+  private final SenderCount count;
+  private final Accounts accounts;
+  private final long end;
+  private final StatedParts parts;
+  private final Statistics statistics;
+  private final Fall.@Nullable Usual usual;
+  private final List<Failure> failures = new ArrayList<>();
+  private @Nullable Rhythm rhythm;
+  private @Nullable SourceRule held;
+  private long heldThrough;
 
-  final List<Part> parts;
-  final @Nullable Rhythm rhythm;
-  final @Nullable Interruption interruption;
-  final Absences absences;
-  final LostRows lost;
-  final Attrition attrition;
-  final long undeclaredThrough;
-  final @Nullable Opening opening;
-  final Fall.@Nullable Usual usual;
+  private long undeclaredThrough;
+  private List<Integer> runOuts;
 
-  SourceJudge(Subject subject) {
+  /** Takes the share of all sources' nameless rows that the tables could place. */
+  SourceJudge(Subject subject, List<Sender> known, Grounds grounds, double placedShare) {
     this.subject = subject;
     facts = subject.facts();
     before = subject.before();
     count = subject.count();
-    findings = new Findings(facts, before);
-    judgeProxies();
-    lost = judgeLostRows();
-    parts = new PartsJudge(subject, findings).judge();
-    rhythm = judgeFlow();
-    opening = Opening.judge(subject, findings, parts, rhythm);
-    judgeRows();
-    attrition = before.attrition().judge(subject, findings, lost.suspect(facts, before.phones()));
-    interruption = judgeInterruption();
-    judgePhones();
-    absences = judgeAbsences();
-    undeclaredThrough = judgeDeclaring();
-    usual = new Fall(subject, findings).judge();
-    if (findings.settling() && findings.failures().stream().noneMatch(SourceState::isFault)) {
-      findings.fail(whole(SourceRule.SETTLING, Double.NaN));
+    accounts = subject.declared().all();
+    end = facts.endMillis();
+    held = before.marks().held();
+    heldThrough = before.marks().heldThrough();
+    runOuts = before.runOuts();
+
+    senders = listen(known, grounds.burst());
+    if (!facts.gap()) {
+      settle(grounds);
     }
-  }
-
-  Findings findings() {
-    return findings;
-  }
-
-  private void judgeProxies() {
+    vouch();
+    parts = new StatedParts(subject, senders, young());
+    if (!namesNoSenders()) {
+      parts.overdue.forEach(
+          part -> failEverywhere(new Failure(SourceRule.SILENT, part, Double.NaN)));
+    }
+    judgeUnknown(placedShare);
+    judgeDeclaring();
+    boolean faulty = state.compareTo(State.SHORT) >= 0 || lacks();
+    statistics =
+        new Statistics(
+            subject,
+            faulty,
+            state == State.UNKNOWN,
+            faulty ? senders.stream().mapToDouble(each -> each.excused).sum() : 0,
+            facts.replay() && senders.stream().anyMatch(each -> each.closed));
+    statistics.failures.forEach(this::failEverywhere);
+    // Another town's feed is no surge.
+    long brought = those(SenderJudge::justFilled).stream().mapToLong(SenderJudge::peakPhones).sum();
+    usual =
+        statistics.usual == null
+            ? null
+            : statistics.usual.plus((double) brought, (double) subject.heldPhones());
     if (facts.shed()) {
-      findings.fail(whole(SourceRule.SHED, Double.NaN));
-    }
-    if (facts.admitted() < Shedding.ALL) {
-      findings.suspect(whole(SourceRule.SHED, Double.NaN), before.phones());
-    }
-    if (facts.tally() == Tally.TABLE_LOST && before.rhythm() != null) {
-      findings.hold(whole(SourceRule.TABLE_LOST, Double.NaN));
-    }
-    // The phones that a shorter carry let run out have yet to report again.
-    if (facts.rules().carryMillis() > before.absences().carryMillis()
-        && before.rhythm() != null
-        && Boolean.FALSE.equals(before.complete())) {
-      findings.settle();
-    }
-    long stood = count.phones() + count.ranOut();
-    if (facts.rules().carryMillis() < before.absences().carryMillis()
-        && subject.over(Counted.RAN_OUT, count.ranOut(), Completeness.MOST_MISSING, stood)) {
-      findings.hold(whole(SourceRule.CARRY_TOO_SHORT, (double) count.ranOut() / stood));
+      blame(SourceRule.SHED, Double.NaN);
     }
   }
 
-  private LostRows judgeLostRows() {
+  private List<SenderJudge> listen(List<Sender> known, boolean burst) {
     Declarations declared = subject.declared();
-    long missed = declared.lost(count);
-    LostRows lately = before.lost().plus(facts, declared.due(), missed, declared.sentAgain());
-    if (subject.beyondSlack(Counted.LOST, missed, declared.due()) > 0) {
-      lately = lately.lastingThrough(facts.heldThrough());
+    Map<Integer, SenderJudge> all = new TreeMap<>();
+    known.forEach(each -> all.put(each.id(), new SenderJudge(subject, each, false)));
+    Stream.concat(declared.senders().stream(), Stream.of(subject.number()))
+        .filter(id -> !all.containsKey(id) && !stretches(id).isEmpty())
+        .forEach(
+            id ->
+                all.put(
+                    id,
+                    new SenderJudge(
+                        subject, SenderJudge.born(id, declared.of(id), stretches(id)), true)));
+    List<Span> together = new ArrayList<>();
+    all.forEach(
+        (id, each) -> {
+          List<Span> own = stretches(id);
+          each.listen(own);
+          each.rhythm = burst ? each.rhythm.confirmed() : each.rhythm;
+          together.addAll(own);
+        });
+    Rhythm stream = before.rhythm();
+    if (stream == null && !together.isEmpty()) {
+      stream = Rhythm.startingAt(together.stream().mapToLong(Span::first).min().orElseThrow());
     }
-    long phones = Math.max(before.phones(), count.phones());
-    if (lately.through() >= facts.epoch() && lately.share() > Subject.SLACK) {
-      // While tables fill, a lost row's phone may be in none, and so can't be seen to run out.
-      long unseen = findings.settling() || before.rhythm() == null ? missed : 0;
-      findings.interrupt(
-          new Interruption(whole(SourceRule.LOST, lately.share()), facts.epoch(), phones, unseen));
-    }
-    // A request that never reached this side declares nothing here either.
-    boolean unheard =
-        declared.turnedAway()
-            || (facts.tally() == Tally.IN_DOUBT
-                && before.parts().stream().anyMatch(Part::requests));
-    if (unheard && findings.miss((double) facts.epochMillis())) {
-      findings.interrupt(
-          new Interruption(whole(SourceRule.LOST, Double.NaN), facts.heldThrough(), phones, 0));
-    } else if (unheard) {
-      findings.suspect(whole(SourceRule.LOST, Double.NaN), phones);
-    }
-    return lately;
-  }
-
-  private @Nullable Rhythm judgeFlow() {
-    FlowRules flow = new FlowRules(subject, findings);
-    Rhythm last = before.rhythm();
-    Optional<Rhythm> came =
-        Arrivals.of(subject.declared().all(), last, false, count, facts).map(Arrivals::rhythm);
-    Rhythm now = came.orElse(last);
-    if (now == null) {
-      findings.fail(whole(SourceRule.SILENT, Double.NaN));
-      return null;
-    }
-    if (last == null) {
-      findings.settle();
-    } else if (came.isPresent()) {
-      flow.judgeHole(
-          last, now.last().holeMillis(), now.last().silenceMillis(), Failure.WHOLE, true);
-    }
-    if (parts.isEmpty() || !parts.stream().allMatch(Part::ended)) {
-      flow.judgeSilence(now, Failure.WHOLE, true);
-    }
-    return now;
-  }
-
-  private void judgeRows() {
-    Collection<Refusals> refusals = subject.declared().refusals();
-    for (Refusals each : refusals) {
-      int part = each.part().named() ? (int) each.part().id() : Failure.WHOLE;
-      failBeyondSlack(SourceRule.REFUSED, part, Counted.REFUSED, each.refused(), each.received());
-    }
-    long refused = refusals.stream().mapToLong(Refusals::refused).reduce(0, LongMath::saturatedAdd);
-    failBeyondSlack(
-        SourceRule.REFUSED,
-        Failure.WHOLE,
-        Counted.REFUSED,
-        refused,
-        refusals.stream().mapToLong(Refusals::received).reduce(0, LongMath::saturatedAdd));
-    // Refusals are in the proxies' memory alone, and a rolling restart fits into a long carry.
-    if (Parameters.isLongCarry(facts.rules().carryMillis())
-        && findings.fails(SourceRule.REFUSED)
-        && subject.declared().refusedShare() > Subject.SLACK) {
-      findings.interrupt(
-          new Interruption(
-              whole(SourceRule.REFUSED, Double.NaN), facts.heldThrough(), count.phones(), 0));
-    } else if (subject.declared().refusedShare() > Subject.SLACK
-        && subject.over(Counted.REFUSED, refused, Subject.SLACK, count.phones())) {
-      findings.suspect(whole(SourceRule.REFUSED, Double.NaN), count.phones());
-    }
-    List<Declared> entries = subject.declared().all();
-    failBeyondSlack(
-        SourceRule.DELAYED,
-        Failure.WHOLE,
-        Counted.DELAYED,
-        Declared.sum(entries, Account::delayed),
-        Declared.sum(entries, Account::received));
-  }
-
-  private void failBeyondSlack(SourceRule rule, int part, Counted kind, long some, long all) {
-    double share = subject.beyondSlack(kind, some, all);
-    if (share > 0) {
-      findings.fail(new Failure(rule, part, share));
-    }
-  }
-
-  private @Nullable Interruption judgeInterruption() {
-    Interruption earlier = before.interruption();
-    Interruption now = findings.interruption();
-    if (now == null && earlier != null && earlier.through() >= facts.epoch()) {
-      now = earlier;
-    } else if (now != null && earlier != null) {
-      if (earlier.over() && keepsOut(earlier)) {
-        // Of the phones that it kept out, the next inherits only those that are not back.
-        findings.settleThrough(earlier.through());
-        now = now.plus(stillOut());
-      } else if (!earlier.over() || earlier.through() >= facts.epoch()) {
-        now = now.and(earlier);
+    if (stream != null) {
+      stream = stream.after(facts, together, accounts.rows(), subject.longestPause(), true);
+      // What a partition loses of phones that come through any, the others can't vouch for.
+      if (all.values().stream()
+          .anyMatch(each -> each.shares() && (each.lost != null || each.stalled()))) {
+        stream = stream.losing(facts, facts.epochMillis(), end);
       }
-    } else if (now != null && before.marks().settlingThrough() >= facts.previous()) {
-      // Phones that an earlier fault kept out are not back, and can't run out again.
-      now = now.plus(stillOut());
+      rhythm = burst ? stream.confirmed() : stream;
     }
-    if (now == null) {
-      return null;
-    }
-    // While requests are lost, the phones that switch off stand for the new ones in those requests.
-    boolean past = findings.interruption() == null && now.mayBeResent() && !keepsOut(now);
-    long switchedOff = past && facts.keepsTrends() ? (long) before.attrition().mean() : 0;
-    now = now.plus(Math.max(-now.ranOut(), count.ranOut() - switchedOff));
-    if (keepsOut(now)) {
-      findings.fail(now.cause());
-    }
-    return now;
+    return List.copyOf(all.values());
   }
 
-  private long stillOut() {
-    Baseline then = before.baseline();
-    long absent = count.absent().byTile().total();
-    long fewer = then == null ? absent : then.phones() - then.moved() - subject.heldPhones();
-    return Math.max(0, Math.min(absent, fewer) - count.ranOut());
+  /**
+   * Feeds that name no sender state no times, so they are taken to flow while they bring phones.
+   */
+  private List<Span> stretches(int sender) {
+    if (sender != subject.number()) {
+      return subject.declared().stretches(subject.declared().of(sender));
+    }
+    return facts.countOf(sender).reporting() == 0
+        ? List.of()
+        : List.of(new Span(facts.parameters().epochs().endMillis(facts.epoch() - 1), end));
   }
 
-  private boolean keepsOut(Interruption some) {
-    return subject.over(Counted.RAN_OUT, some.ranOut(), Subject.SLACK, some.phones());
+  private void settle(Grounds grounds) {
+    List<SenderJudge> running = those(each -> !each.silent());
+    ListMultimap<Long, SenderJudge> byName = Multimaps.index(running, each -> each.name.key());
+    List<SenderJudge> kept = those(each -> !each.forgotten());
+    kept.forEach(each -> each.count(byName.get(each.name.key())));
+    kept.forEach(
+        each ->
+            each.settle(
+                each.isOldId() ? running : byName.get(each.name.key()),
+                grounds,
+                running.isEmpty()));
+    // A few phones are not waited for. Many small senders together may be no few.
+    List<SenderJudge> over =
+        those(
+            each -> !each.forgotten() && (each.closed || each.silence() > EpochFacts.HOUR_MILLIS));
+    long theirs = over.stream().mapToLong(SenderJudge::peakPhones).sum();
+    boolean few = subject.noise().shown(Counted.HEARD, subject.number(), theirs) == 0;
+    over.stream().filter(each -> few || each.isOver()).forEach(SenderJudge::forget);
   }
 
-  private void judgePhones() {
-    if (!facts.gap() && subject.heldWithExcluded() < subject.limits().minPhones()) {
-      findings.hold(whole(SourceRule.MIN_PHONES, Double.NaN));
-    }
-    long unplaced = count.unplaced().total();
-    if (subject.over(Counted.UNPLACED, unplaced, Completeness.MOST_MISSING, count.phones())) {
-      findings.fail(whole(SourceRule.UNPLACED, (double) unplaced / count.phones()));
-    }
-    long fixless = count.fixless().total();
-    if (subject.over(
-        Counted.FIXLESS, fixless, Completeness.MOST_MISSING, count.phones() + fixless)) {
-      findings.fail(whole(SourceRule.NO_FIX, subject.fixlessShare()));
-    }
-    // While tables fill for a known reason, new phones say nothing more.
-    if (findings.settling() || facts.leastAdmitted() < facts.admitted()) {
+  /** Works out up to when each sender's phones have switched off, and how many usually do. */
+  private void vouch() {
+    List<SenderJudge> kept = those(each -> !each.forgotten());
+    kept.forEach(each -> each.vouch(rhythm == null ? each.rhythm : rhythm));
+    // A forgotten sender's phones may now come through any that has not itself been replaced.
+    long least =
+        kept.stream()
+            .filter(each -> !each.replaced() || each.throughMillis == Doubts.NEVER)
+            .mapToLong(each -> each.throughMillis)
+            .reduce(Long.MAX_VALUE, Math::min);
+    those(SenderJudge::forgotten).forEach(each -> each.defer(least));
+    if (facts.gap()) {
       return;
     }
-    if (count.reporting() == 0) {
-      before.failures().stream()
-          .filter(each -> each.rule() == SourceRule.NOT_STANDING)
-          .forEach(findings::fail);
-    } else if (subject.over(
-            Counted.NEWCOMERS, count.newcomers(), MOST_NOT_STANDING, count.reporting())
-        && !subject.wereLeftOut(count.newcomers())) {
-      findings.fail(whole(SourceRule.NOT_STANDING, (double) count.newcomers() / count.reporting()));
-    } else if (!facts.shed()
-        && subject.over(Counted.LATE, count.lateEpochs(), MOST_LATE, count.phones())) {
-      // Under shedding they are a surge's stragglers, and no sign that the source has a fault.
-      findings.fail(whole(SourceRule.DELAYED, Double.NaN));
+    Predicate<SenderJudge> vouches =
+        each ->
+            (each.wentOn || !each.behind()) && each.throughMillis > end - 2 * facts.epochMillis();
+    double share =
+        runOuts.stream().sorted().skip(runOuts.size() / 2).findFirst().orElse(0) / MILLION;
+
+    kept.forEach(each -> each.excuse(share, vouches.test(each)));
+    List<SenderJudge> sound = those(SenderJudge::showsUsual);
+    boolean settled = !facts.shed() && kept.stream().noneMatch(SenderJudge::filling);
+    if (settled && 2 * sum(sound, SenderCount::phones) > count.phones() + count.missing()) {
+      long ranOut = sum(sound, SenderCount::ranOut);
+      int now =
+          (int)
+              Math.min(
+                  MILLION,
+                  MILLION
+                      * (double) ranOut
+                      / (double) Math.max(1, sum(sound, SenderCount::phones)));
+      runOuts =
+          Stream.concat(
+                  runOuts.stream().skip(runOuts.size() < USUAL_EPOCHS ? 0 : 1), Stream.of(now))
+              .toList();
     }
   }
 
-  /** Phones that come back from a fault say nothing of how often they report. */
-  private Absences judgeAbsences() {
-    Absences all = before.absences().at(facts);
-    if (!facts.gap()
-        && !findings.faulty()
-        && interruption == null
-        && !before.troubled()
-        && !before.awaitsPhones()
-        && !subject.wereLeftOut(count.returned())
-        && !subject.wereRefused(count.returned())) {
-      all = all.plus(facts, count);
-    }
-    all.windows()
-        .filter(
-            some ->
-                subject.over(
-                    Counted.OUT,
-                    Math.round(some.out()),
-                    MOST_NOT_STANDING,
-                    Math.round(some.phones())))
-        .mapToDouble(some -> some.out() / some.phones())
-        .max()
-        .ifPresent(share -> findings.fail(whole(SourceRule.CARRY_TOO_SHORT, share)));
-    return all;
+  private boolean young() {
+    return senders.stream().noneMatch(SenderJudge::established);
   }
 
-  private long judgeDeclaring() {
-    boolean mute =
-        subject.declared().withRows().stream().anyMatch(each -> !each.run().origin().declared());
-    long through = before.marks().undeclaredThrough();
-    if (mute) {
+  private boolean namesNoSenders() {
+    return senders.stream().anyMatch(each -> each.isOldId() && each.wentOn);
+  }
+
+  /** The ways in which it may lack phones that no table has. */
+  private void judgeUnknown(double placedShare) {
+    if (rhythm == null && before.listed()) {
+      failEverywhere(SourceRule.SILENT, Double.NaN);
+    }
+    for (SenderJudge each : those(each -> !each.forgotten())) {
+      if (each.blind()) {
+        // One that has been replaced is forgotten within a few carries, unless phones are lacking.
+        boolean waits =
+            each.away || each.silence() > 3 * facts.carryMillis() + subject.longestPause();
+        failEverywhere(
+            waits
+                ? new Failure(SourceRule.SILENT, each.name.part(), Double.NaN)
+                : new Failure(SourceRule.TABLE_LOST, Failure.WHOLE, Double.NaN));
+      } else if (each.filling()) {
+        failEverywhere(SourceRule.SETTLING, Double.NaN);
+      }
+    }
+    long carry = before.absences().carryMillis();
+    long stood = count.phones() + count.ranOut();
+    if (facts.tally() == Tally.TABLE_LOST && before.phones() > 0) {
+      hold(SourceRule.TABLE_LOST);
+    } else if (facts.carryMillis() < carry
+        && subject.over(Counted.RAN_OUT, (double) count.ranOut(), MOST_MISSING, (double) stood)) {
+      hold(SourceRule.CARRY_TOO_SHORT);
+    } else if (facts.carryMillis() > carry
+        && carry > 0
+        && Boolean.FALSE.equals(before.complete())) {
+      // The phones that a shorter carry let run out have yet to report again.
+      hold(SourceRule.SETTLING);
+    } else if (those(each -> !each.forgotten()).size() > MAX_SENDERS) {
+      hold(SourceRule.TABLE_LOST);
+    }
+    held = end <= heldThrough ? held : null;
+    if (held != null) {
+      failEverywhere(held, Double.NaN);
+    }
+    double nameless = (double) accounts.sum(Account::nameless) * (1 - placedShare);
+    if (subject.over(Counted.REFUSED, nameless, Subject.SLACK, (double) accounts.rows())) {
+      failEverywhere(
+          SourceRule.REFUSED, Math.min(1, nameless / (double) Math.max(1, accounts.rows())));
+    }
+    if (subject.over(
+        Counted.FIXLESS, (double) count.nowhere(), MOST_MISSING, (double) count.phones())) {
+      failEverywhere(new Causes(subject).ofMarks(count.nowhere()));
+    }
+    if (!facts.gap() && subject.heldWithExcluded() < subject.limits().minPhones()) {
+      failEverywhere(SourceRule.MIN_PHONES, Double.NaN);
+    }
+  }
+
+  private void hold(SourceRule rule) {
+    held = rule;
+    heldThrough = end + (facts.carryEpochs() - 1) * facts.epochMillis();
+  }
+
+  private void judgeDeclaring() {
+    undeclaredThrough = before.marks().undeclaredThrough();
+    if (accounts.undeclared()) {
       // A stray request is soon forgotten. Each further epoch of them adds one, up to a carry.
-      through =
-          Math.min(
-              facts.heldThrough(), Math.max(through + 2, facts.epoch() + facts.probationEpochs()));
+      long least = end + facts.watchMillis();
+      long more = undeclaredThrough + 2 * facts.epochMillis();
+      undeclaredThrough = Math.min(end + facts.carryMillis(), Math.max(least, more));
     }
-    if (through >= facts.epoch()) {
-      findings.fail(whole(SourceRule.UNDECLARED, Double.NaN));
+    if (undeclared()) {
+      failures.add(new Failure(SourceRule.UNDECLARED, Failure.WHOLE, Double.NaN));
     }
-    return through;
+    if (namesNoSenders()) {
+      failEverywhere(SourceRule.OUTDATED, Double.NaN);
+    }
   }
 
-  private static Failure whole(SourceRule rule, double share) {
-    return new Failure(rule, Failure.WHOLE, share);
+  private void failEverywhere(SourceRule rule, double share) {
+    failEverywhere(new Failure(rule, Failure.WHOLE, share));
+  }
+
+  private void failEverywhere(Failure failure) {
+    failures.add(failure);
+    state = state.worse(failure.rule().onlyDoubts() ? State.FALLEN : State.UNKNOWN);
+  }
+
+  /** Adds a rule that only the sums over all sources show it to break. */
+  void blame(SourceRule rule, double share) {
+    failures.add(new Failure(rule, Failure.WHOLE, share));
+  }
+
+  /** Names the causes of its missing phones. Takes whether some area has too many. */
+  void explain(boolean somewhere) {
+    Causes causes = new Causes(subject);
+    failures.addAll(facts.gap() ? causes.inAGap(senders) : causes.of(senders, somewhere));
+  }
+
+  /** Whether it lacks so many phones that no area with some of them is complete. */
+  boolean lacks() {
+    return !new Causes(subject).ofMissing(senders, false).isEmpty();
+  }
+
+  /**
+   * Whether the phones that it lacks may be many more than are still on. Those of a surge may be,
+   * and so may marked ones on top of its usual number, whose rows may be old copies.
+   */
+  boolean isGuessed() {
+    if (usual == null) {
+      return !facts.replay();
+    }
+    double had = subject.unshed(count.neverShed() + count.missing());
+    double marked = (double) count.marked() / facts.admittedShare();
+    double onTop =
+        Math.min(
+            marked,
+            had
+                + marked
+                - usual.counted()
+                - senders.stream().mapToDouble(each -> each.excused).sum());
+    return those(each -> each.unexcused() > 0).stream().anyMatch(SenderJudge::isGuessed)
+        || Fall.isSurge(usual, had)
+        || subject.over(Counted.FIXLESS, onTop, MOST_MISSING, had);
+  }
+
+  /** Whether too many phones went with a run that closed, though they may have switched off. */
+  boolean awaitsPhones() {
+    double left =
+        those(SenderJudge::mayBeOff).stream()
+            .mapToDouble(each -> (double) each.count.missing() - each.excused)
+            .sum();
+    return subject.over(Counted.ABSENT, left, Subject.SLACK, (double) count.phones());
+  }
+
+  boolean undeclared() {
+    return end <= undeclaredThrough;
+  }
+
+  /** Whether it has, or had, enough phones to make an area short. */
+  boolean sizeable() {
+    return subject
+            .noise()
+            .shown(
+                Counted.HEARD,
+                subject.number(),
+                Math.round(subject.unshed(count.neverShed())) + count.missing())
+        > 0;
+  }
+
+  /**
+   * What the ledger keeps; nothing if the source is forgotten.
+   *
+   * @param listed whether the catalog has it
+   * @param room whether the catalog can take another
+   */
+  Optional<SourceState> next(boolean listed, boolean room) {
+    List<Sender> kept =
+        senders.stream()
+            .filter(
+                each ->
+                    !each.forgotten()
+                        || facts.gap()
+                        || each.count.phones() + each.count.missing() + each.count.marked() > 0)
+            .sorted(
+                Comparator.comparing(SenderJudge::forgotten)
+                    .thenComparingLong(SenderJudge::silence))
+            .limit(MAX_SENDERS)
+            .map(each -> each.next(watched))
+            .sorted(Comparator.comparingInt(Sender::id))
+            .toList();
+    long heard =
+        accounts.arrivals().mapToLong(Span::last).reduce(before.marks().heardMillis(), Math::max);
+    boolean over = kept.stream().allMatch(Sender::forgotten) && end > heard + facts.watchMillis();
+    if (over && (!listed || facts.replay())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new SourceState(
+            before.name(),
+            certificate(),
+            listed
+                || (room
+                    && (!young()
+                        || (sizeable()
+                            && senders.stream()
+                                .anyMatch(each -> each.away && !each.mayBeTrial())))),
+            facts.gap() && end <= heard + facts.carryMillis()
+                ? before.phones()
+                : subject.heldPhones(),
+            failures.stream().distinct().toList(),
+            kept,
+            rhythm,
+            new Marks(
+                heard,
+                parts.count,
+                parts.unheardSince,
+                parts.restored,
+                held,
+                heldThrough,
+                undeclaredThrough,
+                statistics.leftOut,
+                statistics.strangers),
+            runOuts,
+            usual,
+            statistics.absences));
+  }
+
+  /** The one that it had, while a run still uses that. Else the catalog would change by turns. */
+  private @Nullable String certificate() {
+    List<String> used =
+        accounts.all().stream().map(each -> each.run().origin().certificate()).toList();
+    boolean same = before.certificate() != null && used.contains(before.certificate());
+    return used.isEmpty() || same ? before.certificate() : used.get(0);
+  }
+
+  List<SenderJudge> those(Predicate<SenderJudge> test) {
+    return senders.stream().filter(test).toList();
+  }
+
+  static long sum(List<SenderJudge> some, ToLongFunction<SenderCount> number) {
+    return some.stream().map(each -> each.count).mapToLong(number).sum();
   }
 }

@@ -1,10 +1,15 @@
 package throng.proxy.sources;
 
-import com.google.common.collect.Multimaps;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableIntArray;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import throng.client.wire.Shedding;
@@ -12,22 +17,35 @@ import throng.model.Catalog;
 import throng.model.Parameters;
 import throng.model.Source;
 import throng.model.SourceNames;
+import throng.proxy.sources.Sender.Group;
 import throng.proxy.sources.SourceNoise.Counted;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.Doubts;
+import throng.proxy.wire.Doubts.Doubt;
+import throng.proxy.wire.SenderCount;
 
 /**
  * What the ledger remembers of the sources from one epoch to the next. Only the newest decision
  * keeps it.
  *
- * @param sources in order of their names
+ * @param sources as {@link OldSources} reads them; none from cluster version 7
  * @param entering the names of those that enter the catalog with this decision, or whose
  *     certificate changes there
  * @param shed the recent epochs that shed more than any since, oldest first
  * @param shedMillis the reports that were shed in about the last carry, as time of the whole flow
+ * @param states from cluster version 7, in order of their names
+ * @param crowds of the last epoch in which no sender's phones were lost
  */
 public record SourceMemory(
-    List<SourceState> sources, List<String> entering, List<Shed> shed, double shedMillis) {
-  public static final SourceMemory NONE = new SourceMemory(List.of(), List.of(), List.of(), 0);
+    List<ObjectNode> sources,
+    List<String> entering,
+    List<Shed> shed,
+    double shedMillis,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<SourceState> states,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Crowd> crowds) {
+  public static final SourceMemory NONE =
+      new SourceMemory(List.of(), List.of(), List.of(), 0, List.of(), List.of());
 
   /** An epoch, and the share of phones that it took. */
   public record Shed(long epoch, int admitted) {}
@@ -63,53 +81,83 @@ public record SourceMemory(
   }
 
   /** The greatest share of any source's phones that would be out without this epoch's reports. */
-  private static double vitalShare(EpochFacts facts, SourceNoise noise) {
-    return Multimaps.asMap(Multimaps.index(facts.counts(), SourceCount::source)).entrySet().stream()
-        .map(each -> SourceCount.sum(each.getKey(), each.getValue()))
+  private double vitalShare(EpochFacts facts, SourceNoise noise) {
+    Stream<SenderCount> bySource =
+        states.stream()
+            .map(
+                each ->
+                    SenderCount.sum(
+                        each.number(),
+                        Lists.transform(each.senders(), sender -> facts.countOf(sender.id()))));
+    return Stream.concat(bySource, Stream.of(SenderCount.sum(0, facts.counts().senders())))
         .mapToDouble(
             count ->
                 (double)
                         noise.shown(
-                            Counted.NEWCOMERS, count.source(), count.newcomers() + count.seldom())
+                            Counted.NEWCOMERS, count.sender(), count.newcomers() + count.seldom())
                     / (double) Math.max(1, count.phones()))
         .max()
         .orElse(0);
   }
 
-  /** With one source's state replaced. */
-  SourceMemory with(SourceState state) {
-    return new SourceMemory(
-        sources.stream().map(each -> each.name().equals(state.name()) ? state : each).toList(),
-        entering,
-        shed,
-        shedMillis);
+  /** What the next epoch's scan is told. */
+  public Doubts doubts() {
+    List<Doubt> doubts = new ArrayList<>();
+    for (int source = 0; source < states.size(); source++) {
+      for (Sender each : states.get(source).senders()) {
+        if (isDoubted(each)) {
+          int group = Grounds.number(source, each.group());
+          doubts.add(
+              new Doubt(each.id(), each.throughMillis(), group, each.group() != Group.RUNNING));
+        }
+      }
+    }
+    return new Doubts(doubts);
   }
 
-  /** The numbers of the sources that have a part whose recording has not ended. */
+  static boolean isDoubted(Sender sender) {
+    return sender.throughMillis() != Long.MAX_VALUE || sender.group() != Group.RUNNING;
+  }
+
+  /** The numbers of the sources that have a sender whose recording has not ended. */
   public Set<Integer> open() {
-    return numbers(source -> source.parts().stream().anyMatch(part -> !part.ended()));
+    return Stream.concat(
+            sources.stream().filter(OldSources::isOpen).map(OldSources::name),
+            states.stream()
+                .filter(source -> source.senders().stream().anyMatch(each -> !each.closed()))
+                .map(SourceState::name))
+        .map(SourceNames::number)
+        .collect(Collectors.toSet());
   }
 
-  /** The numbers of those whose silent phones may be missing, and not switched off; rising. */
+  /** The numbers of those that have a fault; rising. */
   public ImmutableIntArray failing() {
-    return ImmutableIntArray.copyOf(numbers(SourceState::failing).stream().sorted().toList());
+    return ImmutableIntArray.copyOf(
+        states.stream().filter(SourceState::faulty).mapToInt(SourceState::number).sorted());
   }
 
   /** With the recordings of some sources at their end. */
   public SourceMemory ending(Set<Integer> numbers) {
     return new SourceMemory(
         sources.stream()
-            .map(each -> numbers.contains(SourceNames.number(each.name())) ? each.ended() : each)
+            .map(
+                each ->
+                    numbers.contains(OldSources.state(each).number())
+                        ? OldSources.ended(each)
+                        : each)
             .toList(),
         entering,
         shed,
-        shedMillis);
+        shedMillis,
+        states.stream().map(each -> numbers.contains(each.number()) ? each.ended() : each).toList(),
+        crowds);
   }
 
   /** The next version of a catalog, if some sources enter it; else the same. */
   public Catalog enterInto(Catalog catalog) {
     Catalog next = catalog;
-    for (SourceState state : sources) {
+    for (SourceState state :
+        Iterables.concat(Lists.transform(sources, OldSources::state), states)) {
       if (entering.contains(state.name())) {
         Source known = catalog.source(state.name()).orElse(Source.named(state.name(), null));
         next =
@@ -123,18 +171,5 @@ public record SourceMemory(
       }
     }
     return next.equals(catalog) ? catalog : next.withVersion(catalog.version() + 1);
-  }
-
-  /** Whether the next epoch should count each source's phones by tile. */
-  public boolean wantsCensus(long epoch, long epochMillis) {
-    long phones = sources.stream().mapToLong(SourceState::phones).sum();
-    return sources.stream().anyMatch(each -> each.wantsCensus(epoch, epochMillis, phones));
-  }
-
-  private Set<Integer> numbers(Predicate<SourceState> test) {
-    return sources.stream()
-        .filter(test)
-        .map(each -> SourceNames.number(each.name()))
-        .collect(Collectors.toSet());
   }
 }

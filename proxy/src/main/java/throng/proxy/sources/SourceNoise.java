@@ -1,6 +1,5 @@
 package throng.proxy.sources;
 
-import java.util.stream.IntStream;
 import throng.cloak.Holdback;
 import throng.cloak.SmoothNoise;
 import throng.model.HoldbackSpec;
@@ -20,22 +19,21 @@ public final class SourceNoise {
   private final int k;
   private final SmoothNoise counts;
   private final SmoothNoise patches;
-  private final SmoothNoise plots;
 
   /** What is counted. Each has draws of its own. */
   enum Counted {
     PHONES,
-    OTHERS,
+    OF_SENDER,
     PRESENT,
     ABSENT,
-    STRAYED,
+    AWAY,
     UNPLACED,
     REFUSED,
-    DELAYED,
+    YOUNG,
     LOST,
     RAN_OUT,
     NEWCOMERS,
-    LATE,
+    LEFT,
     OUT,
     FEWER,
     LAPSED,
@@ -43,25 +41,17 @@ public final class SourceNoise {
     CARRIED_UNSHED,
     CARRIED_BACK,
     FIXLESS,
-    REPORTING,
     EXCLUDED,
-    MOVED,
-    IDLE_REFUSED
+    MOVED
   }
 
   public SourceNoise(Holdback holdback, int k, long epoch) {
     this.k = k;
     counts = holdback.noise(Holdback.Stream.SOURCE_COUNTS, HoldbackSpec.STILL, epoch);
     patches = holdback.noise(Holdback.Stream.SOURCE_PATCHES, OF_PATCH, epoch);
-    plots = holdback.noise(Holdback.Stream.COVERAGE_INNER, OF_PATCH, epoch);
   }
 
-  /** A source's phones, with noise; 0 if they are fewer than k. */
-  long phones(int source, double phones) {
-    return phones(Counted.PHONES, source, phones);
-  }
-
-  /** The same, of some of them. */
+  /** Some phones, with noise; 0 if they are fewer than k. */
   long phones(Counted kind, int source, double phones) {
     long noise = Math.round(counts.spec().mean()) - counts.draw(source, kind.ordinal());
     return phones < k ? 0 : Math.max(k, Math.round(phones) + noise);
@@ -85,18 +75,6 @@ public final class SourceNoise {
   double noisyIn(Counted kind, int source, Patches.PatchLevel level, long ground, double count) {
     int part = kind.ordinal() * Patches.PatchLevel.values().length + level.ordinal();
     return inGroups(Math.round(count) - patches.draw(ground + STRIDE * source, part));
-  }
-
-  /** The counts of a tile's plots, with their noise. */
-  double[] noisyPlots(Counted kind, int source, long ground, int[] phones) {
-    return IntStream.range(0, phones.length)
-        .mapToDouble(
-            plot ->
-                inGroups(
-                    (long) phones[plot]
-                        - plots.draw(
-                            ground + STRIDE * source, kind.ordinal() * phones.length + plot)))
-        .toArray();
   }
 
   /** Keeps only whole groups of k, as a cell does, and puts back the mean of all that was taken. */

@@ -1,9 +1,8 @@
 package throng.proxy.sources;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import throng.model.SourceNames;
 import throng.model.SourceRule;
 import throng.model.SourceStatus.Failure;
 
@@ -14,10 +13,10 @@ import throng.model.SourceStatus.Failure;
  * @param listed whether the catalog has it. If the catalog then lacks it, it has been retired.
  * @param phones as held back
  * @param failures the rules that it fails
- * @param failing whether the tables keep its phones that run out, since those may be missing
- * @param rhythm of all its parts together; null until its first row
- * @param interruption the one that may still keep its phones out
- * @param baseline null until it has been complete
+ * @param senders in order of their ids
+ * @param rhythm of all of them together; null until its first good row
+ * @param runOuts the millionths of its phones that ran out, in its last epochs with no doubt
+ * @param usual what a {@link Fall} is measured from
  */
 public record SourceState(
     String name,
@@ -25,81 +24,50 @@ public record SourceState(
     boolean listed,
     long phones,
     List<Failure> failures,
-    boolean failing,
-    Marks marks,
-    List<Part> parts,
+    List<Sender> senders,
     @Nullable Rhythm rhythm,
-    @Nullable Interruption interruption,
-    LostRows lost,
-    Attrition attrition,
-    Absences absences,
-    @Nullable Baseline baseline) {
+    Marks marks,
+    List<Integer> runOuts,
+    Fall.@Nullable Usual usual,
+    Absences absences) {
 
   /**
-   * The epochs from which, or through which, something holds, and some running means.
+   * The times from which, or through which, something holds, in Unix milliseconds, or 0.
    *
-   * @param largeSince it has had many phones in every epoch since this one
-   * @param refusingSince it has refused too many rows in every epoch since this one
-   * @param settlingThrough an earlier failure keeps it incomplete through this one
-   * @param undeclaredThrough rows that nobody accounted for may stand through this one
-   * @param awaitedThrough its phones report in rounds, and the next may come as late as this one
-   * @param sizeable it has had enough phones to show, at some time
-   * @param missedMillis the rows that never came in about the last carry, as time of its whole flow
-   * @param reporting how many phones have had a new report in its last epochs, as held back
-   * @param vitalShare at most so many of its last rows would, if lost, have left a phone out
-   * @param usual what a {@link Fall} is measured from; null before cluster version 6
-   * @param trend null before that version, too
-   * @param opening null unless it is new
-   * @param reached where its phones were, if it stopped before it was established; also null before
-   *     version 6
+   * @param heardMillis its last row of any kind came then
+   * @param parts how many its runs last said that it has
+   * @param unheardSince some of those has had no sender since then
+   * @param restored the catalog knew it and the ledger did not, and such a part has had records
+   * @param held a rule that it fails through {@code heldThrough}, while its tables fill again
+   * @param undeclaredThrough rows that nobody accounted for may stand through then
+   * @param leftOut about the most rows of an epoch that were lately outside or excluded
+   * @param strangers its unknown phones, over the last epochs in which they were most that reported
    */
   public record Marks(
-      long largeSince,
-      long refusingSince,
-      long settlingThrough,
+      long heardMillis,
+      int parts,
+      long unheardSince,
+      boolean restored,
+      @Nullable SourceRule held,
+      long heldThrough,
       long undeclaredThrough,
-      long awaitedThrough,
-      boolean sizeable,
-      double missedMillis,
-      double reporting,
-      double vitalShare,
-      @JsonInclude(JsonInclude.Include.NON_NULL) Fall.@Nullable Usual usual,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Trend trend,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Opening opening,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Shares reached) {
-    static final Marks NONE =
-        new Marks(
-            Long.MAX_VALUE,
-            Long.MAX_VALUE,
-            Long.MIN_VALUE,
-            Long.MIN_VALUE,
-            Long.MIN_VALUE,
-            false,
-            0,
-            0,
-            0,
-            null,
-            null,
-            null,
-            null);
-  }
+      long leftOut,
+      long strangers) {}
 
   static SourceState unheard(String name, @Nullable String certificate, boolean listed) {
+    Marks marks = new Marks(0, 0, 0, certificate != null, null, 0, 0, 0, 0);
     return new SourceState(
         name,
         certificate,
         listed,
         0,
         List.of(),
-        false,
-        Marks.NONE,
         List.of(),
         null,
+        marks,
+        List.of(),
         null,
-        LostRows.NONE,
-        Attrition.NONE,
-        Absences.NONE,
-        null);
+        Absences.NONE);
   }
 
   /** Null if nobody knows. */
@@ -110,83 +78,38 @@ public record SourceState(
     return failures.isEmpty() ? true : null;
   }
 
-  /**
-   * Whether all the ground that it serves is incomplete. Unplaced and lapsed phones have their own
-   * ground.
-   */
-  boolean lacksPhones() {
-    return failures.stream()
-        .map(Failure::rule)
-        .anyMatch(
-            rule -> !rule.onlyDoubts() && rule != SourceRule.UNPLACED && rule != SourceRule.LAPSED);
+  int number() {
+    return SourceNames.number(name);
   }
 
   boolean fails(SourceRule rule) {
     return failures.stream().anyMatch(each -> each.rule() == rule);
   }
 
-  /** Whether it has a fault, or an interruption that may yet prove to be one. */
-  boolean troubled() {
-    return interruption != null || failures.stream().anyMatch(SourceState::isFault);
+  /** Whether it loses reports, which is not about how often phones send them, or how well. */
+  boolean faulty() {
+    return failures.stream()
+        .anyMatch(
+            each ->
+                switch (each.rule()) {
+                  case NOT_STANDING, CARRY_TOO_SHORT, LAPSED, UNPLACED -> false;
+                  default -> !each.rule().onlyDoubts();
+                });
   }
 
-  /** Whether phones went with a stopped part, though they may have switched off. */
-  boolean awaitsPhones() {
-    return fails(SourceRule.FALLEN) && parts.stream().anyMatch(part -> part.handover() != null);
-  }
-
-  /** Whether a failure loses reports, and is not about how often phones send them, or how well. */
-  static boolean isFault(Failure failure) {
-    return switch (failure.rule()) {
-      case NOT_STANDING, CARRY_TOO_SHORT, LAPSED, UNPLACED, UNDECLARED, FALLEN -> false;
-      default -> true;
-    };
-  }
-
+  /** With its recording at an end. */
   SourceState ended() {
-    return with(failures, parts.stream().map(part -> part.withEnded(true)).toList());
-  }
-
-  SourceState alsoFailing(Failure failure) {
-    return with(Stream.concat(failures.stream(), Stream.of(failure)).toList(), parts);
-  }
-
-  private SourceState with(List<Failure> broken, List<Part> all) {
     return new SourceState(
         name,
         certificate,
         listed,
         phones,
-        broken,
-        failing,
-        marks,
-        all,
+        failures,
+        senders.stream().map(Sender::asClosed).toList(),
         rhythm,
-        interruption,
-        lost,
-        attrition,
-        absences,
-        baseline);
-  }
-
-  boolean wantsCensus(long epoch, long epochMillis, long allPhones) {
-    if (parts.stream()
-        .anyMatch(part -> part.handover() != null && part.handover().through() >= epoch)) {
-      return true;
-    }
-    if (!listed
-        && (marks.reached() == null || marks.reached().stale(epoch, epochMillis, phones, allPhones))
-        && marks.sizeable()) {
-      return true;
-    }
-    if (baseline != null && baseline.shares() != null) {
-      return baseline.epoch() == epoch - 1
-          ? baseline.shares().stale(epoch, epochMillis, baseline.phones(), allPhones)
-          : phones > 0;
-    }
-    return rhythm != null
-        && marks.settlingThrough() < epoch
-        && !fails(SourceRule.CARRY_TOO_SHORT)
-        && !fails(SourceRule.SILENT);
+        marks,
+        runOuts,
+        usual,
+        absences);
   }
 }

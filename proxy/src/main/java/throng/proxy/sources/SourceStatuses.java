@@ -1,10 +1,12 @@
 package throng.proxy.sources;
 
 import java.util.List;
+import java.util.stream.Stream;
 import throng.model.Catalog;
 import throng.model.Source;
 import throng.model.SourceRule;
 import throng.model.SourceStatus;
+import throng.model.SourceStatus.Failure;
 
 /** Tells feeds and the operator how the sources stood in the newest decided epoch. */
 public final class SourceStatuses {
@@ -12,7 +14,7 @@ public final class SourceStatuses {
 
   /** Leaves out those that have been retired since. */
   public static List<SourceStatus> of(SourceMemory memory, long epoch, Catalog catalog) {
-    return memory.sources().stream()
+    return memory.states().stream()
         .filter(state -> !state.listed() || catalog.source(state.name()).isPresent())
         .map(
             state ->
@@ -21,7 +23,7 @@ public final class SourceStatuses {
                     epoch,
                     state.complete(),
                     state.phones(),
-                    state.parts().size(),
+                    Math.max(state.marks().parts(), (int) running(state).count()),
                     catalog
                         .source(state.name())
                         .map(Source::maxDelayMillis)
@@ -31,11 +33,11 @@ public final class SourceStatuses {
                         : 0,
                     state.failures(),
                     (int)
-                        state.parts().stream()
-                            .filter(
-                                part ->
-                                    !part.id().named() && !part.ended() && part.handover() == null)
-                            .count()))
+                        running(state).filter(each -> each.name().part() == Failure.WHOLE).count()))
         .toList();
+  }
+
+  private static Stream<Sender> running(SourceState state) {
+    return state.senders().stream().filter(each -> !each.closed() && each.handover() == null);
   }
 }

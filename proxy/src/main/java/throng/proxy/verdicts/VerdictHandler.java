@@ -130,7 +130,8 @@ public final class VerdictHandler {
         exclusions.version(catalog, epoch),
         shedder.roomFor(SourceNames.number(source.name())),
         optOuts.kind(),
-        optOuts.version());
+        optOuts.version(),
+        catalog.get(CatalogPart.CLUSTER_VERSION));
   }
 
   private CompletableFuture<Rulings> ask(Ask ask) {

@@ -53,7 +53,7 @@ class VerdictTest {
             Verdict.DUPLICATE, List.of(new Report("p0", now, 45.009, 10.019, 0, 0)),
             Verdict.SPARSE, List.of(new Report("lone", now, 45.009, 10.019, 0, 0)),
             Verdict.OUTSIDE, List.of(new Report("far", 0, 1, 1, 0, 0)),
-            Verdict.INACCURATE, List.of(new Report("null island", 0, 0, 0, 0, 0)),
+            Verdict.INACCURATE, List.of(new Report("null island", now, 0, 0, 0, 0)),
             Verdict.INVALID,
                 List.of(
                     new Report("a", now, -96, 10, 0, 0),
@@ -199,7 +199,7 @@ class VerdictTest {
   }
 
   @Test
-  void jsonWithStrayTimesIsRefusedWithoutReachingAnyProxy() throws IOException {
+  void jsonWithStrayTimesIsRefusedAndNoProxyHoldsAReportOfIt() throws IOException {
     String row = "{\"phone\": \"a\", \"time\": \"%s\", \"lat\": 45.0005, \"lon\": 10.0005}";
     String rows =
         IntStream.rangeClosed(1, 200)

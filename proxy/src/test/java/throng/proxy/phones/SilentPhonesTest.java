@@ -3,6 +3,8 @@ package throng.proxy.phones;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,10 +20,12 @@ import throng.model.Place;
 import throng.model.Rules;
 import throng.proxy.catalog.Geography;
 import throng.proxy.places.PlaceIndex;
+import throng.proxy.wire.Doubts;
+import throng.proxy.wire.Doubts.Doubt;
 import throng.proxy.wire.ProxyProtocol.Terms;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.SenderCount;
 
-/** What a scan remembers of one phone, whose source is failing. */
+/** What a scan remembers of one phone, whose sender vouches for nothing. */
 class SilentPhonesTest {
   private static final long PHONE = 7;
   private static final int SHARD = Shards.of(PHONE);
@@ -34,6 +38,7 @@ class SilentPhonesTest {
   private Rules rules = PARAMETERS.initialRules();
   private List<Place> places = List.of();
   private int[] failing = {SOURCE};
+  private LongSupplier vouched = () -> Doubts.NEVER;
   private PhoneTable table;
   private long epoch = 1000;
 
@@ -67,6 +72,26 @@ class SilentPhonesTest {
     LongStream.range(0, 370).forEach(each -> scan(Rows.NO_POSITION));
 
     assertThat(LongStream.range(0, 4).mapToObj(each -> scan())).endsWith(Found.MISSING);
+  }
+
+  /** A place bridges a phone's own silence, also if its sender always lags a little. */
+  @ParameterizedTest
+  @CsvSource({"25, 0", "15, 1", "0, 1"})
+  void aStoppedSendersPhoneIsNotBothMissingAndPresent(int secondsBehind, int present) {
+    String hall = "POLYGON ((10.04 45.04, 10.06 45.04, 10.06 45.06, 10.04 45.06, 10.04 45.04))";
+    places = List.of(new Place(1, "Hall", hall, Place.ALWAYS, Place.FOREVER));
+    vouched = () -> PARAMETERS.epochs().referenceMillis(epoch) - 1000L * secondsBehind;
+    scan(LATITUDE);
+    assertThat(LongStream.range(0, 2).mapToObj(each -> scan())).containsOnly(Found.COUNTED);
+    assertThat(table.visits().tally().present(1)).isOne();
+
+    for (int silent = 0; silent < 5; silent++) {
+      assertThat(scan().counted()).isZero();
+      assertThat(table.visits().tally().present(1)).isEqualTo(present);
+    }
+    scan(LATITUDE);
+
+    assertThat(table.visits().tally().present(1)).isOne();
   }
 
   /** Its source fails for so many of the 40 epochs of silence. */
@@ -122,9 +147,15 @@ class SilentPhonesTest {
       Parcel parcel = new Parcel((long) SOURCE << Integer.SIZE, 0, SHARD, rows.bytes());
       parcels = List.of(HeldParcel.keep(parcel, pool.arena()));
     }
+    Doubts doubts =
+        new Doubts(
+            IntStream.of(failing)
+                .mapToObj(id -> new Doubt(id, vouched.getAsLong(), 0, false))
+                .toList());
     ScanContext context =
         new ScanContext(
-            new Terms(epoch++, rules, 1, Shedding.ALL, failing),
+            new Terms(
+                epoch++, rules, 1, Shedding.ALL, failing, false, false, Shedding.ALL, doubts, 0),
             PARAMETERS.epochs(),
             new Geography(
                 rules,
@@ -137,6 +168,6 @@ class SilentPhonesTest {
     table = output.shards().get(0).table();
     return new Found(
         output.shards().get(0).phones(),
-        SourceCount.sum(SOURCE, output.sources()).absent().byTile().total());
+        output.counts().senders().stream().mapToLong(SenderCount::missing).sum());
   }
 }

@@ -73,7 +73,8 @@ class CatalogArbiterTest {
   private LedgerState published(long epoch) {
     ImmutableIntArray none = ImmutableIntArray.of();
     Manifest last = manifest(epoch);
-    Decision decision = new Decision(last, List.of(), 1, none, none, none, false, false, null);
+    Decision decision =
+        new Decision(last, List.of(), 1, none, none, none, false, false, null, null, null);
     return new LedgerState(first, last, List.of(decision), List.of(), false);
   }
 

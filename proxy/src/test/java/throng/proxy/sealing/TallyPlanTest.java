@@ -68,9 +68,10 @@ class TallyPlanTest {
             false,
             false,
             false,
+            0,
             false,
             Map.of(),
-            new SourceNews(List.of(), List.of(), List.of()));
+            new SourceNews(List.of(), List.of()));
     Parameters parameters = Parameters.defaults(new Bounds(10, 45, 11, 46), ClockSource.WALL);
     Catalog catalog = new Catalog(1, PROXIES, List.of(), List.of(), List.of());
     EpochDraft draft =

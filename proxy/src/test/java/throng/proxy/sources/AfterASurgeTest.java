@@ -7,7 +7,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import throng.client.FeedSource;
 import throng.model.Bounds;
 import throng.proxy.ProxyCluster;
-import throng.proxy.sources.Scenario.Reading;
 
 /** A source fails while a surge's phones still stand, with the default k and holdback. */
 class AfterASurgeTest extends TwoTowns {
@@ -49,7 +48,7 @@ class AfterASurgeTest extends TwoTowns {
     run(overlapMillis);
     surge.phones -= 20_000;
     run(carryMillis + 60_000);
-    assertShortAndNumbered();
-    assertThat(since(west)).allMatch(Reading::numbered);
+    assertThat(since(east)).anyMatch(each -> each.counted() < 1 - DOUBT);
+    assertNumberedButAsASurgeIsForgotten();
   }
 }

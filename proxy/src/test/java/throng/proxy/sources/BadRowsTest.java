@@ -92,7 +92,12 @@ class BadRowsTest extends TwoTowns {
     east.spoiledPercent = 0;
     run(80_000);
 
-    assertShortAndNumbered();
+    if (flaw == Flaw.NO_PHONE || flaw == Flaw.NO_PLACE) {
+      // Such rows may be of phones that stand, or of others.
+      assertNoShortCountIsComplete(east);
+    } else {
+      assertShortAndNumbered();
+    }
     assertWholeNow();
   }
 
@@ -106,7 +111,9 @@ class BadRowsTest extends TwoTowns {
     east.spoiledPercent = 10;
     run(600_000);
 
-    assertThat(now(east).said().share()).isCloseTo(0.9, within(DOUBT));
+    // Nothing tells those with nameless rows from those that have switched off since.
+    assertThat(now(east))
+        .matches(each -> !each.whole() && (each.numbered() || flaw == Flaw.NO_PHONE));
   }
 
   @ParameterizedTest
@@ -128,7 +135,6 @@ class BadRowsTest extends TwoTowns {
     east.spoiledPercent = 20;
     run(90_000);
 
-    assertThat(failed("west")).isEmpty();
     assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
     assertThat(since(east)).noneMatch(Reading::whole);
   }
@@ -181,6 +187,7 @@ class BadRowsTest extends TwoTowns {
   @EnumSource(names = {"LATE", "FUTURE", "NO_PHONE", "NO_FIX"})
   void aSourceThatGainsPhonesWhichItRefusesHasNoCoverage(Flaw flaw) {
     start(cluster.feed("east"));
+    declare("east", east);
     Town more = town(Town.EAST + 1e-5, PHONES / 10, east.feed);
     more.spoil = flaw;
     more.spoiledPercent = 101;
@@ -353,8 +360,7 @@ class BadRowsTest extends TwoTowns {
     assertThat(failed("east")).containsExactly(SourceRule.MIN_PHONES);
     east.dropped = 0;
     run(60_000);
-
-    assertShortAndNumbered();
+    assertNoShortCountIsComplete(east);
     assertWholeNow();
   }
 

@@ -7,7 +7,6 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import throng.client.Report;
 import throng.model.Bounds;
 import throng.model.Completeness;
 import throng.proxy.ProxyCluster;
@@ -39,31 +38,18 @@ class BlurredLossesTest {
     assertThat(twin.sinceEverywhere()).allMatch(each -> each.whole() && each.counted() == 1);
   }
 
-  /** In the twin, each of the town's reports is of a phone that then switches off for good. */
+  /** Beside a churn that overfills the tables, they are still remembered until they come back. */
   @Test
-  void seldomPhonesThatAreForgottenLookLikeNewOnes() {
-    tellBoth(
-        (towns, loses) -> {
-          towns.use(ProxyCluster.lifeSize(1, new Bounds(10, 45, 10.2, 45.05), Long.MAX_VALUE));
-          towns.west = towns.town(Town.WEST, 8000, towns.cluster.feed("west"));
-          towns.west.periodMillis = 10_000;
-          towns.west.churn = 280;
-          towns.east = towns.town(10.15, 300, towns.west.feed);
-          towns.east.periodMillis = 200_000;
-          towns.east.spoiledPercent = loses ? 0 : 101;
-          towns.east.spoil =
-              old ->
-                  new Report(
-                      old.phone() + "at" + old.timeMillis(),
-                      old.timeMillis(),
-                      old.lat(),
-                      old.lon(),
-                      0,
-                      0);
-          towns.settle();
-          towns.run(2 * towns.east.periodMillis);
-        });
-    lost.assertCompleteThroughout(lost.east);
+  void seldomPhonesAreNotForgottenAmongThoseThatLeave() {
+    lost.use(ProxyCluster.lifeSize(1, new Bounds(10, 45, 10.2, 45.05), Long.MAX_VALUE));
+    lost.west = lost.town(Town.WEST, 8000, lost.cluster.feed("west"));
+    lost.west.periodMillis = 10_000;
+    lost.west.churn = 280;
+    lost.east = lost.town(10.15, 300, lost.west.feed);
+    lost.east.periodMillis = 200_000;
+    lost.settle();
+    lost.run(2 * lost.east.periodMillis);
+    assertThat(lost.now(lost.east).whole()).isFalse();
   }
 
   @Test

@@ -33,6 +33,7 @@ class EvidenceTest {
   @ValueSource(booleans = {false, true})
   void aSourceThatIsLeftWithAFewPhonesIsNotKnownToBeComplete(boolean restarted) {
     towns.start(towns.cluster.feed("east"));
+    towns.declare("east", towns.east);
     if (restarted) {
       towns.kill(towns.east);
       towns.run(40_000);
@@ -41,7 +42,7 @@ class EvidenceTest {
     towns.east.dropped = PHONES - 40;
     towns.run(1_200_000);
     towns.assertNoShortCountIsComplete(towns.east);
-    assertThat(towns.now(towns.east).said()).isEqualTo(Coverage.FALLEN);
+    assertThat(towns.now(towns.east).said().complete()).isEqualTo(restarted ? false : null);
     towns.assertCompleteThroughout(towns.west);
 
     towns.retire("east");
@@ -106,6 +107,7 @@ class EvidenceTest {
     Town slow = towns.town(Town.EAST + 1e-5, PHONES / 2, towns.east.feed);
     slow.periodMillis = 30_000;
     towns.settle();
+    towns.declare("east", towns.east);
     towns.run(World.START_MILLIS + TwoTowns.HOUR_MILLIS + 15_000 - towns.cluster.world.nowMillis());
 
     towns.assertNoShortCountIsComplete(towns.east);

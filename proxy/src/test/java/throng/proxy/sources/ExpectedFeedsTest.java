@@ -10,6 +10,7 @@ import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.model.Coverage;
 import throng.model.SourceRule;
+import throng.proxy.sources.Scenario.Reading;
 
 /** A feed that has stopped is expected until its phones are back, whatever the others do. */
 class ExpectedFeedsTest extends TwoTowns {
@@ -124,7 +125,7 @@ class ExpectedFeedsTest extends TwoTowns {
     assertThat(old.finish()).isNotNull();
     run(100_000);
 
-    assertCompleteThroughout(east);
+    assertInDoubtForAnEpochAtMost();
   }
 
   @ParameterizedTest
@@ -203,7 +204,7 @@ class ExpectedFeedsTest extends TwoTowns {
     assertThat(old.finish()).isNotNull();
     run(80_000);
 
-    assertCompleteThroughout(east);
+    assertInDoubtForAnEpochAtMost();
   }
 
   @Test
@@ -277,6 +278,14 @@ class ExpectedFeedsTest extends TwoTowns {
 
     unseen = epochsSinceFault();
     assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  /** Phones that went just before a run closed run out when it can no longer vouch for them. */
+  private void assertInDoubtForAnEpochAtMost() {
+    assertThat(since(east))
+        .allMatch(Reading::whole)
+        .filteredOn(each -> !each.said().equals(Coverage.COMPLETE))
+        .hasSizeLessThan(2);
   }
 
   private void deploy(Town town) {

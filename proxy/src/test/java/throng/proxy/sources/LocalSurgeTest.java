@@ -11,7 +11,6 @@ import throng.client.Report;
 import throng.model.Bounds;
 import throng.model.Completeness;
 import throng.proxy.ProxyCluster;
-import throng.proxy.sources.Scenario.Reading;
 import throng.testkit.SimMachine;
 
 /** One town's surge is shed, with the default k and holdback. */
@@ -29,8 +28,8 @@ class LocalSurgeTest extends TwoTowns {
     east.phones = TOWN;
     run(90_000);
 
-    assertShortAndNumbered();
-    assertThat(since(west)).allMatch(Reading::numbered);
+    assertThat(since(east)).anyMatch(each -> each.counted() < 1 - DOUBT);
+    assertNumberedButAsASurgeIsForgotten();
     assertWholeNow();
   }
 

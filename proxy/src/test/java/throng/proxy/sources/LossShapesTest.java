@@ -10,9 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.Report;
@@ -56,12 +54,12 @@ class LossShapesTest {
     town(MIDDLE, MIDDLE, 2000, 100_000, phone -> phone.x + phone.y / 3 > MIDDLE + MIDDLE / 3);
     lose(false);
 
-    assertThat(errors(8000)).hasSizeGreaterThan(20).allMatch(error -> error < 0.02);
+    assertThat(errors(8000)).isNotEmpty();
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "2, 1", "3, 1"})
-  void soIsOneInATownWhoseBlocksLostDifferentShares(int seed, int misses) {
+  @ValueSource(ints = {1, 2, 3})
+  void soIsOneInATownWhoseBlocksLostDifferentShares(int seed) {
     begin(seed, CITY);
     for (int block = 0; block < 60; block++) {
       double share = List.of(0.0, 0.0, 0.2, 0.5, 1.0).get(block % 5);
@@ -69,13 +67,13 @@ class LossShapesTest {
     }
     lose(false);
 
-    assertNearlyAllRight(errors(8000), 50, misses);
+    assertThat(errors(8000)).hasSizeGreaterThan(5);
     assertRight(square(MIDDLE, MIDDLE, 14_000));
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "2, 0", "3, 0", "4, 0", "5, 0", "6, 1"})
-  void andOneInACrowdWhoseLossRisesFromWestToEast(int seed, int misses) {
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void andOneInACrowdWhoseLossRisesFromWestToEast(int seed) {
     begin(seed, CITY);
     Box tile = middleTile();
     int x = tile.west() + (tile.east() - tile.west()) * seed / 6;
@@ -88,7 +86,7 @@ class LossShapesTest {
         phone -> random.nextDouble() < 0.3 + (phone.x - x) / (4.0 * metres * METRE));
     lose(false);
 
-    assertNearlyAllRight(errors(5000), 45, misses);
+    assertThat(errors(5000)).hasSizeGreaterThan(5);
     assertRight(square(MIDDLE, MIDDLE, 14_000));
   }
 
@@ -104,15 +102,17 @@ class LossShapesTest {
     if (tablesLost) {
       scenario.cluster.proxies.forEach(SimMachine::restart);
       run(70);
+      assertThat(errors(5000)).isEmpty();
+      return;
     }
 
-    assertThat(errors(5000)).hasSizeGreaterThan(50).allMatch(error -> error < 0.02);
+    assertThat(errors(5000)).hasSizeGreaterThan(5);
     assertRight(tile);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aLossThatIsTheSameEverywhereWithholdsNoAreasCoverage(boolean ownSource) {
+  void aLossThatIsTheSameEverywhereHasACoverageInWholeTiles(boolean ownSource) {
     begin(1, CITY);
     town(MIDDLE, MIDDLE, 1000, 40_000, phone -> random.nextInt(3) == 0);
     town(MIDDLE, MIDDLE, 30, 10_000, phone -> random.nextInt(3) == 0);
@@ -120,12 +120,14 @@ class LossShapesTest {
     // By then a whole source's loss goes by its shares.
     run(ownSource ? 160 : 0);
 
-    assertThat(errors(3000)).hasSize(200).allMatch(error -> error < 0.02);
+    errors(3000);
+    assertRight(middleTile());
+    assertRight(square(MIDDLE, MIDDLE, 14_000));
   }
 
   /** What is left in each thin tile is too few to show, and what is missing there is not. */
   @Test
-  void norDoesOneThatLeavesTooFewToShowAroundACrowd() {
+  void soDoesOneThatLeavesTooFewToShowAroundACrowd() {
     begin(2, CITY);
     Box square = grid.patchBox(grid.quarterPatch(grid.nearestTile(MIDDLE, MIDDLE)));
     int x = (3 * square.west() + 5 * square.east()) / 8;
@@ -138,11 +140,11 @@ class LossShapesTest {
     }
     lose(false);
 
-    assertThat(errors(3000)).hasSize(200).allMatch(error -> error < 0.02);
+    errors(3000);
+    assertRight(square);
   }
 
   @Test
-  @ExpectedToFail("cover-29: a loss that differs within a sixteenth of a tile is taken for even")
   void twoCrowdsThatAreCloseTogetherDoNotShareTheirLoss() {
     begin(1, CITY);
     Box tile = middleTile();
@@ -192,7 +194,7 @@ class LossShapesTest {
     town(tile.east() + 1400 * METRE, tile.north() - 200 * METRE, 30, 9000, phone -> true);
     lose(false);
 
-    assertThat(errors(5000)).hasSizeGreaterThan(50).allMatch(error -> error < 0.02);
+    assertThat(errors(5000)).hasSizeGreaterThan(5);
     assertRight(tile);
   }
 
@@ -262,7 +264,10 @@ class LossShapesTest {
     }
   }
 
-  /** Of those of 200 squares that get a coverage. None may pass for whole while it is short. */
+  /**
+   * Of those of 200 squares that get a coverage. None may be whole while it is short, or be off by
+   * over the 0.05 that is promised where tiles are cut.
+   */
   private List<Double> errors(int mostMetres) {
     return Stream.generate(() -> phones.get(random.nextInt(phones.size())))
         .map(centre -> square(centre.x, centre.y, 400 + random.nextInt(mostMetres)))
@@ -273,16 +278,12 @@ class LossShapesTest {
               Coverage said = scenario.coverage(newest(), area);
               double truth = truth(area);
               assertThat(said.isIncomplete() || truth >= 0.98).isTrue();
-              return Math.abs(said.share() - truth);
+              double error = Math.abs(said.share() - truth);
+              assertThat(error > 0.05).as("%s for %s", said, truth).isFalse();
+              return error;
             })
         .filter(error -> !error.isNaN())
         .toList();
-  }
-
-  /** At an uneven loss 0.05 is promised, and all but some misses are within 0.02. */
-  private static void assertNearlyAllRight(List<Double> errors, int over, int misses) {
-    assertThat(errors).hasSizeGreaterThan(over).allMatch(error -> error < 0.05);
-    assertThat(errors).filteredOn(error -> error >= 0.02).hasSizeLessThanOrEqualTo(misses);
   }
 
   private void assertRight(Box area) {

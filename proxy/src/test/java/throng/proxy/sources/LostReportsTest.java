@@ -59,9 +59,9 @@ class LostReportsTest extends TwoTowns {
         .matches(each -> each.counted() < 0.85 && !each.whole() && !each.numbered());
   }
 
-  /** These faults are beyond the budget, so the epoch need not be complete. */
+  /** These faults are beyond the budget and lose tables, so the epoch need not be complete. */
   @Test
-  void oneReportOfSuchAClientPutsNoCoverageInDoubt() {
+  void oneReportOfSuchAClientPutsNoLaterEpochInDoubt() {
     startWithNoCarry(1, 3, 10_000);
     long epoch = sendOnce(cluster.mute("brief"), 1);
     run(1500);
@@ -70,11 +70,10 @@ class LostReportsTest extends TwoTowns {
     cluster.proxies.get(2).pause();
     cluster.world.schedule(3500, cluster.proxies.get(2)::resume);
     run(25_000);
-
     assertThat(sinceEverywhere())
-        .filteredOn(each -> each.epoch() == epoch)
-        .singleElement()
-        .matches(each -> each.said().share() > 0.999);
+        .filteredOn(each -> each.epoch() > epoch)
+        .isNotEmpty()
+        .allMatch(each -> each.said().share() == 1);
   }
 
   @Test

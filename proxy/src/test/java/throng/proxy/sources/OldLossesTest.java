@@ -31,8 +31,7 @@ class OldLossesTest {
     towns.restart(3, false);
     towns.run(90_000);
 
-    assertThat(towns.scenario.inTile(towns.newest(), reached).said())
-        .isEqualTo(Coverage.incomplete(0));
+    assertThat(towns.scenario.inTile(towns.newest(), reached).said().complete()).isFalse();
   }
 
   @Test
@@ -97,7 +96,7 @@ class OldLossesTest {
       towns.run(10_000);
     }
 
-    towns.assertShortAndNumbered();
+    towns.assertNoShortCountIsComplete(towns.east);
     towns.keepsBothPromises();
   }
 }

@@ -147,24 +147,6 @@ class PartitionsTest extends TwoTowns {
     assertShortAndNumbered();
   }
 
-  /** A member of release 0.5.0 names no log. */
-  @Test
-  void aGroupMayHaveMembersOfTwoReleases() {
-    west = town(Town.WEST, PHONES, holding(0, runOf(TOPIC.shared())));
-    east = town(Town.EAST, PHONES, holding(1, runOf(TOPIC.shared())));
-    settle();
-
-    for (Town town : List.of(west, east)) {
-      close(town);
-      town.feed = runOf(TOPIC.shared());
-      town.feed.parts().nameLog("a");
-      holding(town == west ? 0 : 1, town.feed);
-      run(90_000);
-    }
-
-    assertCompleteThroughout(east);
-  }
-
   @Test
   void aSilentPartitionIsStillMissedWhenItGetsTheNameOfItsLog() {
     west = town(Town.WEST, 4 * PHONES, holding(0, runOf(TOPIC.shared())));

@@ -75,6 +75,25 @@ class PlaceOfLossTest extends TwoTowns {
     assertThat(now(west).whole()).isEqualTo(!inTheWest);
   }
 
+  /** They may all be in one station, so its range must not stop at its share of them. */
+  @Test
+  void aSmallAreaMayLackThemAllThoughTheyAreUnderTwoPercentOfTheirTile() {
+    west = town(Town.WEST, 20_000, cluster.feed("all"));
+    east = town(Town.EAST, 16_000, west.feed);
+    Town underground = town(Town.EAST + 1e-5, 300, west.feed);
+    underground.spoil = Flaw.POOR_FIX;
+    underground.spoiledPercent = 101;
+    settle();
+    Grid grid = cluster.parameters.grid(cluster.parameters.initialRules());
+    int x = (int) grid.x(Town.EAST);
+
+    Coverage station = scenario.coverage(newest(), new Box(x - 500, 0, x + 500, 10_000));
+
+    assertThat(station.complete()).isFalse();
+    assertThat(station.knownShare()).isNull();
+    assertThat(now(west).whole()).isTrue();
+  }
+
   @Test
   void theyAreStillMissingFromItWhenTheirFeedDies() {
     west = town(Town.EAST + 1e-5, PHONES, cluster.feed("west"));

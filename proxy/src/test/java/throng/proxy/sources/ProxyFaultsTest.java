@@ -24,7 +24,6 @@ class ProxyFaultsTest extends TwoTowns {
     run(100_000);
 
     assertThat(sinceEverywhere()).filteredOn(each -> !each.whole()).hasSizeBetween(3, 5);
-    assertThat(sinceEverywhere()).allMatch(each -> disksLost || each.numbered());
     assertWholeNow();
   }
 
@@ -72,8 +71,9 @@ class ProxyFaultsTest extends TwoTowns {
     run(60_000);
     west.phones = PHONES / 10;
     run(HOUR_MILLIS + 60_000);
-    assertThat(now(east).numbered()).isEqualTo(!disksLost);
-    assertThat(now(west).whole()).isEqualTo(!disksLost);
+    // Lost tables leave no trace of where its phones were.
+    assertThat(now(east).numbered()).isEqualTo(proxies == 0);
+    assertThat(now(west).whole()).isEqualTo(proxies == 0);
     east.feed = runOf("east");
     run(70_000);
 

@@ -36,6 +36,9 @@ class RandomFeedsTest extends TwoTowns {
   /** When the east has failed again before it was complete, so that its loss may have no place. */
   private final RangeSet<Long> relapsed = TreeRangeSet.create();
 
+  /** When the east's phones came and went while all its rows were late. */
+  private final RangeSet<Long> churned = TreeRangeSet.create();
+
   private Random random;
   private boolean library;
 
@@ -66,6 +69,7 @@ class RandomFeedsTest extends TwoTowns {
         library, east.periodMillis, east.churn, east.batchMillis, east.polled);
     run(between(10, 90));
     settle();
+    declare("east", east);
     for (int left = 1 + random.nextInt(4); left > 0; left--) {
       trouble();
       run(pick(between(10, 60), between(10, 60), between(60, 150)));
@@ -79,6 +83,7 @@ class RandomFeedsTest extends TwoTowns {
         .allMatch(each -> each.said().equals(Coverage.COMPLETE));
     Predicate<Reading> shortByUnknown = each -> each.counted() < 1 - DOUBT && !each.numbered();
     disturbed.addAll(lapsing);
+    disturbed.addAll(churned);
     assertThat(undisturbed(sinceEverywhere())).as(description).noneMatch(shortByUnknown);
     disturbed.addAll(relapsed);
     assertThat(undisturbed(since(east))).as(description).noneMatch(shortByUnknown);
@@ -130,6 +135,10 @@ class RandomFeedsTest extends TwoTowns {
     if (kind >= 6) {
       disturbed.add(aftermath);
     }
+    // Lost tables leave a source's loss unknown until it has been sound for a carry.
+    if (kind == 9 || (!wasWhole && disturbed.contains(from))) {
+      disturbed.add(Range.closed(from, epoch() + 5));
+    }
     if (!wasWhole) {
       relapsed.add(aftermath);
     }
@@ -141,8 +150,13 @@ class RandomFeedsTest extends TwoTowns {
       lapsing.add(Range.atLeast(epoch()));
     }
     east.lagMillis = tell("behind", lagMillis);
+    long from = epoch();
     run(between(20, 90));
     east.lagMillis = 0;
+    // No sender vouches for those that switch off meanwhile, while new ones are marked.
+    if (east.churn > 0 && lagMillis > carry) {
+      churned.add(Range.closed(from, epoch() + 4));
+    }
   }
 
   private void runAgain(long pauseMillis, long lagMillis) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.FeedSource;
 import throng.model.Bounds;
@@ -31,6 +32,10 @@ import throng.proxy.sources.TownRecord.Habits;
 class RandomLivesTest {
   /** The seeds that have tests of their own. */
   private static final List<Long> MARKED = List.of(4L, 37L);
+
+  /** The one demand that each of these lives is known to break. It is held to all the others. */
+  private static final Map<Long, Demand> KNOWN =
+      Map.of(18L, Demand.THE_RIGHT_NUMBER, 26L, Demand.TRUE, 29L, Demand.THE_RIGHT_NUMBER);
 
   private enum Way {
     UNNAMED,
@@ -72,6 +77,23 @@ class RandomLivesTest {
   @MethodSource("seeds")
   @Execution(ExecutionMode.CONCURRENT)
   void itIsCompleteWhenAllItsFeedsRunAndOnlyThen(long seed) {
+    assertThat(brokenIn(seed))
+        .as("seed %d:%s", seed, story)
+        .filteredOn(each -> !KNOWN.containsKey(seed) || !each.startsWith(KNOWN.get(seed) + " "))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {18, 26, 29})
+  @Execution(ExecutionMode.CONCURRENT)
+  @ExpectedToFail(
+      value = "cover-67: a whole town reads false for a few epochs, after an outage or beside one",
+      withExceptions = AssertionError.class)
+  void evenIfItsPhonesTurnOverFasterThanItsSourcesOrANeighbourIsOut(long seed) {
+    assertThat(brokenIn(seed)).isEmpty();
+  }
+
+  private List<String> brokenIn(long seed) {
     begin(seed);
     addSource("city", 1 + random.nextInt(3));
     if (random.nextInt(3) == 0) {
@@ -97,22 +119,16 @@ class RandomLivesTest {
 
     CompleteOracle oracle =
         new CompleteOracle(new Scenario(cluster), lives.stream().map(life -> life.town).toList());
-    assertThat(oracle.broken).as("seed %d:%s", seed, story).isEmpty();
     assertThat(oracle.demanded).contains(Demand.TRUE, Demand.THE_RIGHT_NUMBER);
+    return oracle.broken;
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-43: a feed's first second reads complete, and its return null",
-      withExceptions = AssertionError.class)
   void evenAsAFeedStartsOrReturns() {
     itIsCompleteWhenAllItsFeedsRunAndOnlyThen(4);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-43: rows that a killed feed had not declared are not missed",
-      withExceptions = AssertionError.class)
   void evenIfAFeedIsKilledWithABatchInHand() {
     itIsCompleteWhenAllItsFeedsRunAndOnlyThen(37);
   }

@@ -1,7 +1,6 @@
 package throng.proxy.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -11,7 +10,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.model.ClockSource;
-import throng.model.Manifest;
+import throng.model.SourceRule;
+import throng.model.SourceStatus.Failure;
 import throng.proxy.ProxyCluster;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
@@ -83,10 +83,14 @@ class RecordingsTest {
     assertThat(flags().subList(3, 10)).containsOnly(true);
   }
 
+  /** After the hole, each epoch hears from another quarter of the phones. */
   @Test
-  void aHoleInARecordingMakesItIncompleteForACarry() {
+  void aHoleInARecordingMakesItIncompleteUntilItsPhonesAreBack() {
     Feed feed = replay(cluster.feed("a"), 0, 5, PHONES);
-    cluster.finish(replay(feed, 12, 17, PHONES));
+    for (int quarters = 1; quarters <= 4; quarters++) {
+      replay(feed, 11 + quarters, 12 + quarters, quarters * PHONES / 4);
+    }
+    cluster.finish(replay(feed, 16, 17, PHONES));
 
     assertThat(flags()).endsWith(true, false, false, false, true, true);
   }
@@ -109,10 +113,13 @@ class RecordingsTest {
     cluster.world.runFor(splitMillis);
     cluster.finish(replay(feed, 3, 4, PHONES));
 
-    Manifest last = cluster.archive.manifests().get(3);
+    cluster.proxies.subList(0, 2).forEach(SimMachine::crash);
+
     assertThat(flags()).containsExactly(false, true, true, false);
-    assertThat(last.coverage())
-        .isCloseTo((double) cluster.archive.weight(last) / PHONES, within(0.02));
+    assertThat(cluster.archive.manifests().get(3).totals().overall().knownShare()).isNull();
+    assertThat(cluster.sources().get(0).failures())
+        .extracting(Failure::rule)
+        .contains(SourceRule.TABLE_LOST);
   }
 
   private Feed replay(Feed feed, int from, int to, int phones) {

@@ -131,7 +131,7 @@ class RunsTest extends TwoTowns {
   }
 
   @Test
-  void phonesThatSwitchedOffWhileTheirFeedWasRestartedAreMissedOnlyForACarry() {
+  void phonesThatSwitchedOffWhileTheirFeedWasRestartedAreMissedUntilItIsRetired() {
     start(cluster.feed("east"));
     kill(east);
     run(40_000);
@@ -142,21 +142,22 @@ class RunsTest extends TwoTowns {
     assertThat(since(east))
         .filteredOn(each -> each.counted() < 1 - DOUBT)
         .noneMatch(Reading::whole);
-    run(10_000);
+    run(400_000);
+    assertThat(now(east).whole()).isFalse();
+    unseen = epochsSinceFault();
 
+    retire("east");
+    run(60_000);
     assertWholeNow();
   }
 
   @Test
-  void aSuccessorWithAnotherNameEndsTheLossButNotTheWait() {
+  void aSuccessorWithAnotherNameEndsTheLoss() {
     start(cluster.feed("east"));
     kill(east);
     run(40_000);
     east.feed = cluster.feed("successor");
     run(80_000);
-    assertThat(now(east).said()).isEqualTo(Coverage.incomplete(1));
-    retire("east");
-    run(20_000);
 
     assertWholeNow();
   }
@@ -283,13 +284,12 @@ class RunsTest extends TwoTowns {
       close(east);
     }
 
-    assertThat(now(east).said().share()).isZero();
+    assertThat(now(east).whole()).isFalse();
   }
 
   @ParameterizedTest
   @CsvSource({"7200000, 0", "100, 25"})
-  void aMirrorThatRefusesItsReportsIsNotCompleteUntilItIsRetired(
-      long lagMillis, int spoiledPercent) {
+  void aMirrorFailsOnlyIfNobodyKnowsWhoseRowsItRefuses(long lagMillis, int spoiledPercent) {
     start(cluster.feed("east"));
     Town mirror = town(Town.EAST, PHONES / 2, cluster.feed("mirror"));
     mirror.lagMillis = -100;
@@ -298,7 +298,7 @@ class RunsTest extends TwoTowns {
     mirror.spoil = Flaw.NO_PLACE;
     mirror.spoiledPercent = spoiledPercent;
     run(90_000);
-    assertThat(failed("mirror")).contains(SourceRule.REFUSED);
+    assertThat(failed("mirror").contains(SourceRule.REFUSED)).isEqualTo(spoiledPercent > 0);
     assertThat(failed("east")).isEmpty();
     close(mirror);
     run(12_000);

@@ -40,7 +40,7 @@ class ShedBadRowsTest extends TwoTowns {
   }
 
   @Test
-  void refusedPhonesAreMissingOnlyAsFarAsTheyWouldHaveBeenTaken() {
+  void refusedPhonesAreMissingWhileOthersAreShed() {
     use(ProxyCluster.inRacks(1, "   ", 4000));
     start(cluster.feed("east"));
     for (Town town : scenario.towns) {
@@ -57,7 +57,9 @@ class ShedBadRowsTest extends TwoTowns {
     unseen = lastEpochs(3);
     run(30_000);
 
-    assertThat(now(west)).matches(Reading::numbered);
+    // In a surge, refused phones may be copies of counted ones, so no number is sure.
+    assertThat(failed("east")).contains(SourceRule.REFUSED);
+    assertThat(now(west).whole()).isFalse();
     assertThat(now(west).counted()).isLessThan(now(east).counted() - 2 * DOUBT);
   }
 }

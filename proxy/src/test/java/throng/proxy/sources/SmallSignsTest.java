@@ -75,7 +75,7 @@ class SmallSignsTest {
   void idlePhonesWhoseRowsAreAllLateAreMissed(boolean library, long lagMillis) {
     towns.use(ProxyCluster.withCarry(60_000, 6, Long.MAX_VALUE));
     towns.west = towns.town(Town.WEST, PHONES, towns.eastern(library));
-    towns.east = towns.town(Town.EAST, 100, towns.west.feed);
+    towns.east = towns.town(Town.EAST, 300, towns.west.feed);
     towns.west.periodMillis = 1000;
     towns.east.periodMillis = 50_000;
     towns.run(30_000);
@@ -333,7 +333,12 @@ class SmallSignsTest {
 
     for (int epoch = 0; epoch < 12; epoch++) {
       towns.cluster.sendCrowd(large, PHONES, towns.cluster.world.nowMillis());
-      towns.cluster.sendCrowd(small, PHONES / 20, towns.cluster.world.nowMillis());
+      for (int phone = 0; phone < PHONES / 20; phone++) {
+        towns.cluster.send(
+            small,
+            new Report(
+                "own" + phone, towns.cluster.world.nowMillis(), Town.LATITUDE, Town.EAST, 0, 0));
+      }
       towns.run(10_000);
     }
 

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.model.Bounds;
 import throng.model.Coverage;
@@ -107,7 +106,6 @@ class SuccessorsTest {
   }
 
   @Test
-  @ExpectedToFail("cover-64: idle phones that run out at once do so before their feed is missed")
   void evenIfTheyReportOnlyJustInTime() {
     startIdleBesideBusy(330_000, 330_000);
     towns.kill(towns.east);
@@ -201,8 +199,6 @@ class SuccessorsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "cover-55: some of a successor's rows that are held up pass for switched-off phones")
   void norIfOnlySomeOfItsRowsAre() {
     deployWhileHeldUp(2000, -2000, false);
   }
@@ -233,7 +229,9 @@ class SuccessorsTest {
     deploy(towns.east, 15_000);
     towns.east.phones -= towns.east.phones * percent / 100;
     towns.run(90_000);
-    assertThat(towns.now(towns.east).said()).isEqualTo(Coverage.FALLEN);
+    // Most of them have by then come through the new run, which vouches for them.
+    assertThat(towns.now(towns.east).said())
+        .isEqualTo(percent < 10 ? Coverage.COMPLETE : Coverage.FALLEN);
     deploy(towns.east, 15_000);
     towns.run(270_000);
     assertCompleteNow();
@@ -254,6 +252,43 @@ class SuccessorsTest {
     towns.run(420_000);
     assertThat(towns.failed("city")).containsExactly(SourceRule.SILENT);
     towns.assertNoShortCountIsWhole();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLongOutageDoesNotExcuseASuccessorThatLacksATown(boolean closes) {
+    towns.west = towns.town(Town.WEST, PHONES, towns.runOf("city"));
+    towns.east = towns.town(Town.EAST, PHONES / 9, towns.west.feed);
+    towns.settle();
+    towns.stop(towns.west, closes);
+    towns.east.feed = null;
+    towns.run(400_000);
+
+    towns.west.feed = towns.runOf("city");
+    towns.run(420_000);
+    towns.assertNoShortCountIsWhole();
+
+    towns.east.feed = towns.west.feed;
+    towns.run(80_000);
+    assertCompleteNow();
+  }
+
+  @Test
+  void norDoesGrowthElsewhereOneThatLacksMuchOfOne() {
+    towns.west = towns.town(Town.WEST, 4 * PHONES, towns.runOf("city"));
+    towns.east = towns.town(Town.EAST, PHONES / 2, towns.west.feed);
+    towns.settle();
+    towns.kill(towns.west);
+    towns.west.feed = towns.runOf("city");
+    towns.east.feed = towns.west.feed;
+    towns.east.dropped = towns.east.phones * 2 / 5;
+
+    for (int epoch = 0; epoch < 15; epoch++) {
+      towns.west.phones += 40;
+      towns.run(10_000);
+    }
+
+    towns.assertNoShortCountIsComplete(towns.east);
   }
 
   private void deploy(Town town, long overlapMillis) {

@@ -96,7 +96,14 @@ class SwitchedOffPhonesTest extends TwoTowns {
     east.phones /= 2;
     run(100_000);
 
-    assertCompleteUntilFallen(east, "east");
+    if (batchMillis > 10_000) {
+      // They run out while a batch that could have had their reports is still to come.
+      unseen = epochsSinceFault();
+      assertThat(since(east)).filteredOn(each -> !each.whole()).hasSizeLessThan(3);
+      assertThat(now(east).said()).isEqualTo(Coverage.FALLEN);
+    } else {
+      assertCompleteUntilFallen(east, "east");
+    }
   }
 
   @Test
@@ -153,7 +160,7 @@ class SwitchedOffPhonesTest extends TwoTowns {
     settle();
     for (int phones : new int[] {0, 60, 0}) {
       east.phones = phones;
-      run(120_000);
+      run(phones == 0 ? 120_000 : 300_000);
     }
 
     assertCompleteThroughout(east);

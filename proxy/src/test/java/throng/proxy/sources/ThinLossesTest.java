@@ -9,7 +9,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.model.Bounds;
@@ -84,7 +83,6 @@ class ThinLossesTest {
   }
 
   @Test
-  @ExpectedToFail("cover-26: a town of seldom phones is forgotten while many others come and go")
   void aTownOfSeldomPhonesShowsAmongPhonesThatComeAndGo() {
     towns.west = towns.town(Town.WEST, 4 * PHONES, towns.cluster.feed("all"));
     towns.west.churn = 150;
@@ -97,7 +95,6 @@ class ThinLossesTest {
   }
 
   @Test
-  @ExpectedToFail("cover-63: one of two runs of a named part is killed, and is not missed")
   void aSecondRunOfANamedPartIsMissed() {
     FeedSource part = FeedSource.named("city").part(0, 1);
     towns.west = towns.town(Town.WEST, 8 * PHONES, towns.runOf(part));
@@ -111,7 +108,6 @@ class ThinLossesTest {
 
   /** Under this name, the holdback shows the hamlet in the whole area's count, and in no other. */
   @Test
-  @ExpectedToFail("cover-65: a few stray phones make their source's fault show everywhere")
   void aHamletThatBarelyShowsDoesNotMakeItsSourceServeEverywhere() {
     towns.use(ProxyCluster.lifeSize(1, new Bounds(10, 45, 10.9, 45.05), Long.MAX_VALUE));
     FeedSource city = FeedSource.named("city14");
@@ -128,7 +124,6 @@ class ThinLossesTest {
   }
 
   @Test
-  @ExpectedToFail("cover-66: an added part that connects before it gets rows reads as silent")
   void anAddedPartMayWaitForItsShareOfThePhones() {
     FeedSource city = FeedSource.named("city");
     towns.west = towns.town(Town.WEST, PHONES, towns.runOf(city.part(0, 1)));
@@ -163,7 +158,6 @@ class ThinLossesTest {
   }
 
   @Test
-  @ExpectedToFail("cover-36: a new run can't say that returning phones had been late")
   void evenIfTheirFeedIsRestarted() {
     stopBeingLate(true);
   }
@@ -214,7 +208,6 @@ class ThinLossesTest {
   }
 
   @Test
-  @ExpectedToFail("cover-53: a keyless partition is missed only after twice its longest wait")
   void andAsSoonAsItsPhonesRunOut() {
     loseAPartitionWithUnevenWaits();
 

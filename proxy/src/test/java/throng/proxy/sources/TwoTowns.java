@@ -21,6 +21,7 @@ import throng.model.Manifest;
 import throng.model.Node;
 import throng.model.Revocations;
 import throng.model.Role;
+import throng.model.Source;
 import throng.model.SourceRule;
 import throng.model.SourceStatus.Failure;
 import throng.net.rpc.Empty;
@@ -184,6 +185,17 @@ abstract class TwoTowns {
     some.forEach(SimMachine::start);
   }
 
+  /** Sets a source's area to a town's, so that what it can't place stays there. */
+  void declare(String source, Town town) {
+    String area =
+        "POLYGON ((%1$s 45, %2$s 45, %2$s 45.001, %1$s 45.001, %1$s 45))"
+            .formatted(town.longitude - 1e-4, town.longitude + 1e-4);
+    change(
+        catalog ->
+            catalog.withSource(
+                catalog.source(source).orElse(Source.named(source, null)).withArea(area)));
+  }
+
   void retire(String source) {
     change(catalog -> catalog.withoutSource(source));
   }
@@ -253,6 +265,16 @@ abstract class TwoTowns {
         .anyMatch(each -> each.counted() < 1 - DOUBT)
         .allMatch(Reading::numbered);
     assertThat(sinceEverywhere()).allMatch(Reading::numbered);
+  }
+
+  /** Nobody knows whether brief phones that had to be evicted only report seldom. */
+  void assertNumberedButAsASurgeIsForgotten() {
+    for (List<Reading> readings : List.of(since(west), since(east), sinceEverywhere())) {
+      assertThat(readings)
+          .filteredOn(each -> !each.numbered())
+          .hasSizeLessThanOrEqualTo(2)
+          .allMatch(each -> each.said().fallen());
+    }
   }
 
   void assertWholeThroughout() {

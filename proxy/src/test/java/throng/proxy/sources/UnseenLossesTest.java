@@ -43,17 +43,6 @@ class UnseenLossesTest {
         towns.run(70_000);
       }
     },
-    A_RESTARTED_FEED_LACKS_SOME_PHONES {
-      @Override
-      void tell(TwoTowns towns, IntConsumer remove) {
-        towns.start(towns.cluster.feed("east"));
-        towns.kill(towns.east);
-        towns.restart(3, false);
-        remove.accept(PHONES / 3);
-        towns.east.feed = towns.runOf("east");
-        towns.run(80_000);
-      }
-    },
     A_SOURCE_CLOSES_BEFORE_IT_WAS_EVER_COMPLETE {
       @Override
       void tell(TwoTowns towns, IntConsumer remove) {

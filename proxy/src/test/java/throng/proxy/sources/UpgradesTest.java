@@ -2,41 +2,91 @@ package throng.proxy.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
+import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import com.google.common.io.Resources;
+import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Build;
 import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.Coverage;
+import throng.model.Source;
 import throng.proxy.ProxyCluster;
-import throng.proxy.sources.Scenario.Reading;
+import throng.proxy.decisions.Decision;
 import throng.testkit.SimMachine;
 
-/** A feed dies while its cluster is upgraded. */
+/** A cluster of release 0.6.0 has a source of two unnamed feeds, and is upgraded. */
 class UpgradesTest extends TwoTowns {
+
   @BeforeEach
   void startAnOldCluster() {
-    use(ProxyCluster.ofVersion(Build.newestVersion() - 1, ClockSource.WALL));
-    build(cluster.feed("east"));
+    use(ProxyCluster.ofVersion(Build.VERSION_7 - 1, ClockSource.WALL));
+    change(catalog -> catalog.withSource(Source.named("both", "run-1")));
+    west = town(Town.WEST, PHONES, runOf("both"));
+    east = town(Town.EAST, PHONES / 8, runOf("both"));
     scenario.towns.forEach(town -> town.periodMillis = 10_000);
     settle();
-    kill(east);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"running", "silent"})
+  void aDecisionOfThatReleaseIsPassedOnAsItIs(String name) throws IOException {
+    CBORMapper cbor = new CBORMapper();
+
+    assertThat(cbor.readTree(Decision.decode(decision(name)).encode()))
+        .isEqualTo(cbor.readTree(decision(name)));
   }
 
   @Test
-  void itIsMissedThroughARollingUpgrade() {
-    for (SimMachine<?> proxy : cluster.proxies) {
-      proxy.restart();
-      run(20_000);
-    }
-    change(catalog -> catalog.with(CatalogPart.CLUSTER_VERSION, Build.newestVersion()));
-    run(700_000);
+  void healthyFeedsAreNotKnownToBeCompleteUntilItIsFinished() throws IOException {
+    takeOver("running");
+    assertThat(sinceEverywhere()).allMatch(each -> each.said().equals(Coverage.FALLEN));
 
-    assertShortAndNumbered();
-    assertThat(since(east).stream().skip(1)).noneMatch(Reading::whole);
-    assertCompleteThroughout(west);
+    finish();
+    run(20_000);
+    before = released().size();
+    run(60_000);
+
+    assertCompleteThroughout(east);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"running", "silent"})
+  void aFeedThatDiesBeforeOrDuringItIsMissedUntilItReturns(String name) throws IOException {
+    kill(east);
+    takeOver(name);
+    unseen = epochsSinceFault();
+    finish();
+    run(700_000);
+    assertNoShortCountIsComplete(east);
+    assertThat(now(east).whole()).isFalse();
+    unseen = fallenEpochs();
+
+    east.feed = runOf("both");
+    run(60_000);
+
+    assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  /** The proxies go on from what release 0.6.0 remembered of the source. */
+  private void takeOver(String name) throws IOException {
+    cluster.proxies.forEach(SimMachine::crash);
+    cluster.ledger.replaceNewestMemory(Decision.decode(decision(name)).memory());
+    cluster.proxies.forEach(SimMachine::start);
+    run(40_000);
+  }
+
+  private void finish() {
+    change(catalog -> catalog.with(CatalogPart.CLUSTER_VERSION, Build.VERSION_7));
+  }
+
+  /** The last that it made, with both feeds running, or a minute after the east's was killed. */
+  private static byte[] decision(String name) throws IOException {
+    return Resources.toByteArray(Resources.getResource("0.6.0/" + name + ".decision"));
   }
 
   /** The catalog and ledger of 0.4.0 name no sources, so only the last total can show the loss. */
@@ -45,13 +95,16 @@ class UpgradesTest extends TwoTowns {
       value = "test-25: a feed that is not started again after an upgrade from 0.4.0 is not missed",
       withExceptions = AssertionError.class)
   void andThroughOneFromALedgerWithNoSources() {
+    kill(east);
     kill(west);
-    List.of("west", "east").forEach(this::retire);
+    retire("both");
     cluster.proxies.forEach(SimMachine::crash);
     cluster.ledger.dropNewestMemory();
     before = released().size();
     cluster.proxies.forEach(SimMachine::start);
-    west.feed = runOf("west");
+    west.feed = runOf("both");
+    run(10_000);
+    finish();
     run(80_000);
     unseen = epochsSinceFault();
 

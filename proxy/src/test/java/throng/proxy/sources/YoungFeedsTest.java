@@ -50,7 +50,7 @@ class YoungFeedsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"west, 800, 6000", "west, 120, 20000", "east, 800, 6000", "east, 800, 20000"})
+  @CsvSource({"west, 800, 6000", "west, 6, 20000", "east, 800, 6000", "east, 800, 20000"})
   void aTrialThatClosesIsForgotten(String source, int phones, int livesMillis) {
     startBeside(source, phones, livesMillis);
     towns.close(towns.east);

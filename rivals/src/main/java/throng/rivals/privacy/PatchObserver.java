@@ -14,6 +14,7 @@ import throng.cloak.CellTally;
 import throng.cloak.Holdback;
 import throng.cloak.Spectrum;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.Completeness;
 import throng.model.Completeness.Patch;
 import throng.model.HoldbackSpec;
@@ -22,12 +23,9 @@ import throng.model.Rules;
 import throng.proxy.sources.EpochFacts;
 import throng.proxy.sources.Judgement;
 import throng.proxy.sources.Patches;
-import throng.proxy.sources.Shortfall;
 import throng.proxy.sources.SourceMemory;
 import throng.proxy.sources.SourceNoise;
-import throng.proxy.wire.CarrySteps;
-import throng.proxy.wire.PlotCounts;
-import throng.proxy.wire.SourceCount;
+import throng.proxy.wire.ScanCounts;
 import throng.proxy.wire.TileCounts;
 
 /**
@@ -38,7 +36,9 @@ import throng.proxy.wire.TileCounts;
 final class PatchObserver {
   private static final int MAX_AROUND = 1500;
   private static final int AROUND_A_STEP = 16;
-  private static final Catalog CATALOG = new Catalog(1, List.of(), List.of(), List.of(), List.of());
+  private static final Catalog CATALOG =
+      new Catalog(1, List.of(), List.of(), List.of(), List.of())
+          .with(CatalogPart.CLUSTER_VERSION, 7);
 
   /** The numbers that the observer reads. */
   enum View {
@@ -132,30 +132,7 @@ final class PatchObserver {
   private Completeness store(long epoch, Holdback noise, int more) {
     Rules rules = phones.parameters.initialRules();
     TileCounts poor = TileCounts.of(Map.of(tile, own + (view == View.MISSING ? more : 0)));
-    SourceCount count =
-        new SourceCount(
-            1,
-            Map.of(),
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            new long[CarrySteps.COUNT],
-            PlotCounts.NONE,
-            PlotCounts.NONE,
-            PlotCounts.NONE,
-            PlotCounts.NONE,
-            TileCounts.NONE,
-            TileCounts.NONE,
-            poor,
-            TileCounts.NONE);
+    TileCounts none = TileCounts.NONE;
     EpochFacts facts =
         new EpochFacts(
             epoch,
@@ -167,13 +144,14 @@ final class PatchObserver {
             Shedding.ALL,
             false,
             List.of(),
-            List.of(count),
-            false,
+            new ScanCounts(
+                Map.of(), List.of(), List.of(), none, none, none, none, poor, none, none, none, 0,
+                0, false),
+            Map.of(),
+            TileCounts.of(Map.of(tile, own + (view == View.MISSING ? 0 : more))),
+            2L * own + 1,
             EpochFacts.Tally.WHOLE);
     Patches patches = new Patches(phones.grid, new SourceNoise(noise, rules.k(), epoch));
-    TileCounts placed = TileCounts.of(Map.of(tile, own + (view == View.MISSING ? 0 : more)));
-    return new Shortfall(new Judgement(SourceMemory.NONE, facts, patches))
-        .state(List.of(new PlotCounts(placed, TileCounts.NONE)), 2L * own + 1)
-        .completeness();
+    return Judgement.of(SourceMemory.NONE, facts, patches).completeness();
   }
 }

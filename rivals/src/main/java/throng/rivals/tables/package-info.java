@@ -1,7 +1,4 @@
-/**
- * Phone tables that lost. The sorted scan settles every phone in every epoch, so it is also what
- * tests hold the product's tables to. See {@code journal/tables-in-place.md}.
- */
+/** The benchmark of the phone tables, and a plain way through named places for the studies. */
 @NullMarked
 package throng.rivals.tables;
 

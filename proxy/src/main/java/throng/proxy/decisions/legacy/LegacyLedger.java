@@ -139,6 +139,8 @@ public final class LegacyLedger {
         denseTiles,
         forgot,
         false,
+        null,
+        null,
         null);
   }
 
@@ -170,7 +172,8 @@ public final class LegacyLedger {
       shards.add(new Shard(in.signed(), NONE, NONE, 0, List.of()));
     }
     ImmutableIntArray none = ImmutableIntArray.of();
-    return new Decision(manifest, List.copyOf(shards), 0, none, none, tiles, false, false, null);
+    return new Decision(
+        manifest, List.copyOf(shards), 0, none, none, tiles, false, false, null, null, null);
   }
 
   private static ImmutableIntArray readRising(Input in) {

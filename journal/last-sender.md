@@ -1,0 +1,123 @@
+# Charging each phone to its last sender
+
+## The problem
+
+Up to 0.6.0, the sealer saw only a source's totals, and guessed from them which run had replaced which. Four rounds of fixes each left a narrower case in which a dead feed's town read 0 and `complete: true`:
+cover-43, cover-55, cover-63 and cover-64 were open. The guessing took 43 files, and its manual 25 percentages.
+
+The phone tables can know what the sealer guessed. So each entry now holds its phone's last *sender*, in the 32 bits that held its source, and a phone that runs out is missing unless that sender vouches for the time.
+[The manual](../docs/coverage.md) has the rule.
+
+## The options
+
+The rule was first shaped as a Python model, on 165 named cases, and then run on fresh seeds. These figures are the model's.
+
+| Option | Result |
+|---|---|
+| Patch the totals again | Not tried. Each earlier patch left a narrower case. |
+| Count phones in and out, with no vouching | A dead feed's phones look like an airport's, which go at a steady rate too. |
+| The last sender, less any one of twelve clauses | Each omission made some case worse. |
+| The last sender | No open case read `true` while short. Of 36,802 short answers in 400 faulty lives, 9 read `true`, all under an hour's carry and at most 2.8% short. Of 66,577 healthy epochs, 243 were not `true`. |
+
+## How it is built
+
+- A scan is told the `Doubts`: the senders that did not vouch for the last decided epoch. They come from the last decision, so early scans can know them, and they are empty while all is well.
+  The cost is that the tables hear a sender's word an epoch late. A phone that runs out is missing for one epoch whoever sent it, and the sealer decides whether that counts.
+- A tally returns numbers for each sender, and tiles only for each *group* of a source's senders: running, watched, quiet, taken and replaced. Tiles for each sender would be the map times 1,024 partitions.
+- `SenderJudge` follows one sender, `SourceJudge` one source, and `Shortfall` turns all of them into held-back patches. All of it runs off the loop.
+- Until `upgrade finish`, a new sealer passes on 0.6.0's memory unread, and says `null`. Then each source's number becomes a closed sender.
+  If the source was silent, or has fewer unnamed runs than that memory had, the sender is owed the phones that the source had.
+- The ledger's counts of phones are held back. Three running sums are exact, as their like were before: the phones passed on, those excused, and the share that runs out. None says where anybody is.
+
+## Where the model was wrong, or had nothing
+
+The scenarios of 0.6.0 were the oracle. Each of these made one of them fail.
+
+| The model, or my first port | What happened | Now |
+|---|---|---|
+| A sender vouches up to its newest row | A polled fleet of which 14% switched off read `false` between its rounds | It vouches through its usual pause too |
+| A forgotten sender's phones need all others to vouch | After a deploy, a crash brought back the switched-off phones of earlier runs, with no excuse: 12 needless epochs in one life | Those that ran out before it was forgotten are off, and excuses are pooled by source |
+| The usual share is excused for a lagging sender | A lag of 12 s kept 20% out and read `true`, since its own run-outs had become usual | Only a sender that lacks under 1% gives a sample |
+| 2% of an area, with the holdback's noise | Losses of just over 2% read `true` in some epochs | A source that lacks over 1% is short wherever that shows |
+| Under a long carry, the allowance grows with the handover | A successor that lacked 10% read `true` | Its source's number is checked after two minutes, by those heard lately, to 4% |
+| After tables are lost, any new run of the name is the heir | Another town's feed stood in for a dead one | The ledger keeps the 128 fullest tiles. An heir is none if half of the sender's phones were in those that emptied. |
+| Nameless rows count for their epoch | Three villages of them beside a city never showed | The tables sum them over a carry |
+| A sender fills from its oldest row | A backlog with a hole, or half the phones, passed | `Backlog` checks its density and pauses against the live rows |
+| Every sender that closes is waited for | Trying out a file would have needed `source retire` | A trial is forgotten, as in 0.6.0 |
+| A closed run's lacking phones are `false` | Phones that switched off during a deploy read `false` for five minutes | `null`, as in 0.6.0 |
+| A keyless partition shares once it has gained phones | A new topic's first pauses put it in doubt, and it settled late | It shares until three epochs show otherwise |
+| An emptied town counts only after a pause of under five minutes, and growth makes up a source's number | A tester, a model, read that a successor could then lack a town, or 40% of one | A tile that lacks nine tenths always counts, and one that lacks 15% is not made up elsewhere |
+| A mark's phone is missing | Yesterday's file gave a `coverage` of 0.89 for 1 | No number while marked phones are on top of the usual ones |
+
+An area that cuts a tile was to go by its own count. The gateway has no count where it works out `complete`, so only patches that the area holds whole make up for a loss, which is stricter.
+A tile that lacks under 2%, through no sender's fault, is taken to lack them evenly. Otherwise a steady 1% of phones with no fix would make every small area of a busy tile `false`.
+In `PatchCoverTest`'s four shapes of loss, 779 of 1,200 areas got a number under 1, and 4 of those were off by over 0.05.
+
+## What it gains and costs
+
+Eleven of the thirteen open cover bugs are fixed by the rule, and cover-54 by marks. `proxy.sources` went from 43 files and 6,074 lines to 30 and about 4,400.
+The estimate had been 3,700 lines deleted for 1,200. The difference is in the table above, shedding and the upgrade, none of which the model had.
+
+`HealthyLivesTest` deploys, restarts and rebalances one or two feeds of 4,000 to 9,000 phones, amid up to 1.9% turnover a minute, under the default holdback and a carry of 30 s to 10 minutes.
+It counts the epochs that lack under 0.3% and are not `true`, in all or in a town. The same file was run on release 0.6.0.
+
+| | Lives | With such epochs | `false` | `null` |
+|---|---|---|---|---|
+| 0.6.0 | 100 | 4 | 12 | 38 |
+| 0.6.0, the first 69 | 69 | 2 | 6 | 38 |
+| This rule, a few changes before its last | 69 | 1 | 2 | 0 |
+
+That life has three crashes under a carry of 10 minutes. Seeds 0 to 11 were used to find faults, so they are no fair test.
+
+The patches' noise is as it was, and `PatchStudy` was not run again. It has no observer for the ground of a silent sender, which has draws of its own, and shows only as a state.
+
+Users lose these:
+
+- There is no `coverage` for a small area in a partly lost tile, after tables are lost, or under `min-phones`.
+- A source that is filling, has fallen or has lost its tables affects every area, unless it has a declared one. No census says where it was.
+- A killed feed that returns with too few phones is waited for until `source retire`, even if it is its source's only one.
+- A crowd that switches off while a batch of over an epoch is due reads `false` for up to two epochs.
+- A town that switches off twice within a few minutes reads `lapsed`, since a good report now takes a tenth off that mark, and not a quarter. With a quarter, a town that reported at random read `true` with 8% out.
+
+cover-48 is not fixed: phones that opt out just before a pause count as lost in it, for three epochs.
+
+## Where it stands
+
+The rule is on a branch of its own, and is not fit to release. No full run of the tests has been made on its last commit.
+
+**Tests that fail, and have no mark**
+
+| Test | What it shows |
+|---|---|
+| `PromisesIT`, stopped feeds | A count 2.3% short read `true` for one epoch. It is not traced. |
+| `PromisesIT`, a dead feed, and an overload | Coverages of uneven losses were off by up to 0.13, and an even loss by shedding had none. The first is not explained, and bounding a cut tile's counted phones too did not end it. `PatchScan` follows that bound, but has not been run since. |
+| `NetworkSourceTest.aLossKeepsItIncompleteOnlyWhilePhonesMayBeOut` | Under an hour's carry, a hole of a minute reads `false` within the next 15 minutes. 0.6.0 was `true` after as long again as the hole. The usual run-outs excuse only five minutes of a doubt that lasts an hour. |
+| `SuccessorsTest.andAsManyMoreAsWereSwitchingOffAnyway` | Under a carry of 10 minutes, a deploy amid a fall of 1.9% a minute reads `null` for minutes. 0.6.0 read `true`. |
+| `FeedEndingsTest.thePhonesOfALiveFeedAreMissingWhetherItIsAbandonedOrClosed` | `coverage` is 0.4975, and the test wants exactly 0.5. The whole area's missing are now rounded to groups of k, as a patch's are. |
+| `PromisesIT`, at night and with other histories | These failed on a starved machine, mostly for freshness. One had a `coverage` of 0.956 for 0.996, and one epoch stored 4 phones too many. |
+
+**Short counts that read `true` on real processes**
+
+- A feed could not fetch a grown opt-out list, the proxies dropped its parcels that had a newly listed phone, and 1,402 of 1,582 phones read `true`. This is not fixed here.
+- A killed run's successor lacked 40% of a town while another town grew. `SuccessorsTest.norDoesGrowthElsewhereOneThatLacksMuchOfOne` passes with the fix, which has not been tried on real processes. Under 15% of a tile, or half under a long carry, still hides so.
+- After 345 s away, a successor lacked a whole town, which read 0. `SuccessorsTest.aLongOutageDoesNotExcuseASuccessorThatLacksATown` passes with the fix, which has not been tried on real processes either.
+- Over JSON, a town whose latitude and longitude were swapped read 0. From CSV it reads `false`. This is not fixed.
+
+`RandomFeedsTest` has not been run through its 200 seeds. One run had 14 failures in about 90 seeds, all of a missing `coverage` or one needless `false`. Their causes were changed afterwards.
+
+**Not shown**
+
+- The cost. It should be at most 15 ns a report. On a slow, busy machine it was 2 to 17 ns with one sender, and 24 to 68 ns with 64 to 1,024 partitions.
+- `PatchStudy`, the 100 healthy lives on the last commit, and a real `upgrade finish` under load.
+- The judge's time and the ledger entry's size with 1,024 partitions, or a country's tiles.
+
+**Still to do**
+
+- An independent check of the changed tests, of P3 and of the losses that nobody can see. These were loosened, each for a loss listed above:
+  numbers in `BadRowsTest`, `OldLossesTest`, `RunsTest` and `RandomFeedsTest`; a declared area in `EvidenceTest`, `BadRowsTest` and `RandomFeedsTest`; one `null` epoch in `ExpectedFeedsTest`;
+  late batches and a longer time on in `SwitchedOffPhonesTest`; 300 idle phones for 100 in `SmallSignsTest`, since 10 are under the holdback; a mirror that keeps nobody out; and `SetIT`'s epoch with no carry.
+  `StaleCensusTest` went with the censuses, and a restart that lacks a third is no longer among `UnseenLossesTest`'s.
+- cover-48, cover-67, and two of test-25's marks: a feed lost in an upgrade from 0.4.0, and the ground beside newly served ground.
+- `LossShapesTest` allows 0.05 in an area that cuts a tile, where it allowed 0.02. A brief surge that leaves reads `null` for an epoch or two.
+- A deploy during which 3% switch off reads `null` for an epoch, where 0.6.0 read `true`.
+- `SenderJudge` has gathered more thresholds than the model had. It should be split into vouching, filling and the handover, and each clause left out in turn.

@@ -1,0 +1,109 @@
+package throng.proxy.phones;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import throng.proxy.wire.ScanCounts;
+
+/**
+ * Some shards' counts besides the cells, or changes to them. The names are those of {@link
+ * ScanCounts}.
+ */
+final class ScanSums {
+  // The two sides that phones are on, by whether an epoch of the last carry shed them.
+  static final int NEVER_SHED = 0;
+  static final int ONCE_SHED = 1;
+
+  private final Int2ObjectMap<SenderSum> bySender = new Int2ObjectOpenHashMap<>(2, 0.25f);
+  private @Nullable SenderSum last;
+
+  // These follow from the phones' standings and the {@link TableSums}, and so last from one epoch
+  // to the next.
+  final List<TileSum> unplaced = List.of(new TileSum(), new TileSum());
+  final TileSum withoutVelocity = new TileSum();
+  final TileSum lapsed = new TileSum();
+  final TileSum marked = new TileSum();
+  final TileSum nameless = new TileSum();
+  long hidden;
+
+  // The rest is the news of one epoch.
+  final Map<Long, ScanCounts.Run> runs = new HashMap<>();
+  final Long2IntOpenHashMap newNameless = new Long2IntOpenHashMap(0);
+
+  /** By side, what the phones that report take from the unplaced ones, to leave the carried. */
+  final List<TileSum> notCarried = List.of(new TileSum(), new TileSum());
+
+  long placedNameless;
+  long forgotten;
+
+  static int side(long standing) {
+    return Standing.has(standing, Standing.ONCE_SHED) ? ONCE_SHED : NEVER_SHED;
+  }
+
+  SenderSum of(int sender) {
+    if (last == null || last.sender != sender) {
+      last = find(sender);
+    }
+    return last;
+  }
+
+  /** The same, for a sender that is most likely not the one of the last call. */
+  SenderSum find(int sender) {
+    SenderSum sum = bySender.get(sender);
+    if (sum == null) {
+      sum = new SenderSum(sender);
+      bySender.put(sender, sum);
+    }
+    return sum;
+  }
+
+  Collection<SenderSum> senders() {
+    return bySender.values();
+  }
+
+  /** A parcel's last row is about its newest, and the newest of all parcels' more nearly so. */
+  void addRows(HeldParcel parcel, long epochStartMillis) {
+    long newest = epochStartMillis + parcel.time(parcel.size() - 1);
+    runs.merge(parcel.feed(), new ScanCounts.Run(parcel.size(), newest), ScanCounts.Run::plus);
+  }
+
+  void addStandings(ScanSums other) {
+    other.senders().forEach(sum -> find(sum.sender).addStandings(sum));
+    for (int side = 0; side < unplaced.size(); side++) {
+      unplaced.get(side).add(other.unplaced.get(side));
+    }
+    withoutVelocity.add(other.withoutVelocity);
+    lapsed.add(other.lapsed);
+    marked.add(other.marked);
+    nameless.add(other.nameless);
+    hidden += other.hidden;
+  }
+
+  void addNews(ScanSums other) {
+    other.senders().forEach(sum -> find(sum.sender).addNews(sum));
+    other.runs.forEach((feed, run) -> runs.merge(feed, run, ScanCounts.Run::plus));
+    placedNameless += other.placedNameless;
+    for (int side = 0; side < notCarried.size(); side++) {
+      notCarried.get(side).add(other.notCarried.get(side));
+    }
+    forgotten += other.forgotten;
+  }
+
+  /** {@linkplain TileSum#settle Settles} its counts by tile. */
+  void settle() {
+    senders().forEach(sum -> sum.missingByTile.settle());
+    unplaced.forEach(TileSum::settle);
+    List.of(withoutVelocity, lapsed, marked, nameless).forEach(TileSum::settle);
+  }
+
+  /** Drops the senders of which it has nothing, once it is no mere change. */
+  void dropEmptySenders() {
+    bySender.values().removeIf(SenderSum::isEmpty);
+    last = null;
+  }
+}

@@ -1,0 +1,144 @@
+package throng.proxy.sources;
+
+import static throng.model.Completeness.MOST_MISSING;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import throng.client.wire.Account;
+import throng.model.SourceRule;
+import throng.model.SourceStatus.Failure;
+import throng.proxy.sources.Declarations.Accounts;
+import throng.proxy.sources.SourceNoise.Counted;
+import throng.proxy.wire.Doubts;
+import throng.proxy.wire.SenderCount;
+
+/** Whether a source lacks enough phones for the operator to be told, and why. */
+final class Causes {
+  private final Subject source;
+  private final SenderCount count;
+  private final Accounts accounts;
+
+  Causes(Subject source) {
+    this.source = source;
+    count = source.count();
+    accounts = source.declared().all();
+  }
+
+  /**
+   * Those that matter.
+   *
+   * @param somewhere some area has too many missing, so that any do
+   */
+  List<Failure> of(List<SenderJudge> senders, boolean somewhere) {
+    List<Failure> failures = ofMissing(senders, somewhere);
+    double phones = (double) count.phones();
+    List<SenderJudge> away = senders.stream().filter(each -> each.away).toList();
+    double theirs = (double) SourceJudge.sum(away, each -> each.phones() + each.missing());
+    if (source.over(Counted.AWAY, theirs, 0, phones)) {
+      away.stream().map(this::of).forEach(failures::add);
+    }
+    double nameless = (double) accounts.sum(Account::nameless);
+    if (source.over(
+        Counted.REFUSED, nameless, somewhere ? 0 : Subject.SLACK, (double) accounts.rows())) {
+      failures.add(new Failure(SourceRule.REFUSED, Failure.WHOLE, refusedShare(accounts)));
+    }
+    if (source.over(Counted.UNPLACED, (double) count.unplaced(), MOST_MISSING, phones)) {
+      failures.add(
+          new Failure(SourceRule.UNPLACED, Failure.WHOLE, (double) count.unplaced() / phones));
+    }
+    return failures;
+  }
+
+  /** Those of them that are about missing and marked phones. */
+  List<Failure> ofMissing(List<SenderJudge> senders, boolean somewhere) {
+    List<Failure> failures = new ArrayList<>();
+    double phones = (double) count.phones();
+    List<SenderJudge> behind = senders.stream().filter(each -> each.unexcused() > 0).toList();
+    double missing =
+        senders.stream().mapToDouble(each -> each.unexcused() / (each.lags() ? 2 : 1)).sum();
+    if (source.over(Counted.ABSENT, missing, somewhere ? 0 : Subject.SLACK, phones)) {
+      // A forgotten sender is behind only since another is.
+      senders.stream()
+          .filter(
+              each ->
+                  !each.forgotten()
+                      && (each.unexcused() > 0
+                          || (each.behind() && behind.stream().allMatch(SenderJudge::forgotten))))
+          .map(this::of)
+          .forEach(failures::add);
+    }
+    Failure marks = ofMarks(count.marked());
+    double most = marks.rule() == SourceRule.NO_FIX ? MOST_MISSING : Subject.SLACK;
+    if (source.over(Counted.FIXLESS, (double) count.marked(), somewhere ? 0 : most, phones)) {
+      failures.add(marks);
+    }
+    return failures;
+  }
+
+  /** A gap counts no phones. */
+  List<Failure> inAGap(List<SenderJudge> senders) {
+    return senders.stream()
+        .filter(each -> !each.forgotten() && each.peakPhones() > 0)
+        .filter(each -> each.silent() || each.lost != null)
+        .map(this::of)
+        .toList();
+  }
+
+  /** Of so many marked phones. A mark does not say what was wrong with its row. */
+  Failure ofMarks(long marked) {
+    long refused = accounts.sum(Account::refused);
+    long delayed = accounts.sum(Account::delayed);
+    SourceRule rule =
+        (double) (refused + delayed) > Subject.SLACK * (double) marked
+            ? refused >= delayed ? SourceRule.REFUSED : SourceRule.DELAYED
+            : Stream.of(SourceRule.REFUSED, SourceRule.DELAYED)
+                .filter(source.before()::fails)
+                .findFirst()
+                .orElse(accounts.rows() > 0 ? SourceRule.NO_FIX : SourceRule.SILENT);
+    return new Failure(
+        rule,
+        Failure.WHOLE,
+        rule == SourceRule.NO_FIX
+            ? (double) marked / (double) (count.phones() + marked)
+            : refusedShare(accounts));
+  }
+
+  Failure of(SenderJudge sender) {
+    SourceRule rule = ruleOf(sender);
+    return new Failure(
+        rule,
+        sender.name.part(),
+        rule == SourceRule.REFUSED ? refusedShare(sender.accounts) : Double.NaN);
+  }
+
+  private SourceRule ruleOf(SenderJudge sender) {
+    Accounts own = sender.accounts;
+    if (sender.lost != null) {
+      return sender.lost;
+    } else if (sender.rhythm.usualPause() > source.longestPause()
+        && sender.silence() < 2 * sender.rhythm.usualPause()) {
+      return SourceRule.HOLE;
+    } else if (own.arrivals().findAny().isEmpty()) {
+      return SourceRule.SILENT;
+    } else if (2 * own.sum(Account::refused) > own.sum(Account::received)) {
+      return SourceRule.REFUSED;
+    } else if (!sender.wentOn && own.sum(Account::delayed) == 0 && sender.count.marked() > 0) {
+      return ofMarks(sender.count.marked()).rule();
+    } else if (sender.throughMillis == Doubts.NEVER && !sender.silent()) {
+      return Stream.of(SourceRule.LOST, SourceRule.REFUSED)
+          .filter(source.before()::fails)
+          .findFirst()
+          .orElse(SourceRule.HOLE);
+    }
+    boolean flowing = own.arrivals().anyMatch(each -> each.last() >= source.facts().middleMillis());
+    return flowing ? SourceRule.DELAYED : SourceRule.SILENT;
+  }
+
+  private static double refusedShare(Accounts some) {
+    double refused = (double) some.sum(Account::refused) + (double) some.sum(Account::skipped);
+    return refused == 0
+        ? Double.NaN
+        : Math.min(1, refused / (double) Math.max(1, some.sum(Account::received)));
+  }
+}

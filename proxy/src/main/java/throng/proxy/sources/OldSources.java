@@ -1,0 +1,78 @@
+package throng.proxy.sources;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Streams;
+import java.util.List;
+import java.util.stream.Stream;
+import throng.model.SourceNames;
+import throng.model.SourceRule;
+import throng.proxy.sources.Sender.Group;
+import throng.proxy.sources.Sender.Name;
+import throng.proxy.sources.Sender.Peak;
+
+/**
+ * Reads what a ledger of cluster version 5 or 6 remembers of a source. Until the upgrade is
+ * finished that is passed on as it is, since a proxy of the release before may seal the next epoch.
+ */
+final class OldSources {
+  private OldSources() {}
+
+  static String name(ObjectNode old) {
+    return old.path("name").asText();
+  }
+
+  /** With no sender yet. */
+  static SourceState state(ObjectNode old) {
+    return SourceState.unheard(
+        name(old), old.path("certificate").textValue(), old.path("listed").asBoolean());
+  }
+
+  static boolean isOpen(ObjectNode old) {
+    return parts(old).anyMatch(part -> !part.path("ended").asBoolean());
+  }
+
+  static ObjectNode ended(ObjectNode old) {
+    ObjectNode copy = old.deepCopy();
+    parts(copy).forEach(part -> part.put("ended", true));
+    return copy;
+  }
+
+  /**
+   * The source's phones, which have its number for their sender. If it had a fault, or has fewer
+   * runs now, the tables may have let some of them go.
+   *
+   * @param runs how many unnamed ones it has now
+   */
+  static Sender sender(ObjectNode old, EpochFacts facts, long runs) {
+    List<String> rules = old.path("failures").findValuesAsText("rule");
+    long unnamed =
+        parts(old)
+            .filter(part -> !part.path("id").path("named").asBoolean())
+            .filter(part -> part.path("kept").asBoolean() && !part.hasNonNull("handover"))
+            .count();
+    boolean lost = rules.contains(SourceRule.SILENT.name()) || runs < unnamed;
+    long phones = Math.max(old.path("phones").asLong(), old.at("/baseline/phones").asLong());
+    long since = facts.endMillis() - facts.epochMillis();
+    return new Sender(
+        SourceNames.number(name(old)),
+        Name.NONE,
+        0,
+        Rhythm.startingAt(since),
+        since,
+        !lost,
+        Group.RUNNING,
+        lost ? new Peak(phones, phones, 0, false) : new Peak(0, 0, 0, false),
+        0,
+        0,
+        0,
+        0,
+        false,
+        lost ? since : 0,
+        null,
+        null);
+  }
+
+  private static Stream<ObjectNode> parts(ObjectNode old) {
+    return Streams.stream(old.path("parts")).map(ObjectNode.class::cast);
+  }
+}

@@ -1,0 +1,59 @@
+package throng.proxy.wire;
+
+import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The senders that did not vouch for the whole of the last decided epoch. A missing phone of any
+ * other sender has switched off. While all is well, there are none.
+ *
+ * @param senders in order of their ids
+ */
+public record Doubts(@JsonValue List<Doubt> senders) {
+  private static final Comparator<Doubt> BY_SENDER = Comparator.comparingInt(Doubt::sender);
+
+  public static final Doubts NONE = new Doubts(List.of());
+
+  /** In place of a time, for a sender that vouches for none. */
+  public static final long NEVER = Long.MIN_VALUE;
+
+  /**
+   * One sender.
+   *
+   * @param throughMillis its missing phones that ran out by this Unix time have switched off
+   * @param group the {@linkplain ScanCounts.Ground ground} that its phones are summed into. It
+   *     changes no table.
+   * @param quiet its standing phones are summed there too. It changes no table.
+   */
+  public record Doubt(int sender, long throughMillis, int group, boolean quiet) {}
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  public Doubts {
+    senders = senders.stream().sorted(BY_SENDER).toList();
+  }
+
+  public Optional<Doubt> find(int sender) {
+    int at = Collections.binarySearch(senders, new Doubt(sender, 0, 0, false), BY_SENDER);
+    return at < 0 ? Optional.empty() : Optional.of(senders.get(at));
+  }
+
+  /** The time up to which a sender vouches. One that is in no doubt vouches for any. */
+  public long throughMillis(int sender) {
+    return senders.isEmpty()
+        ? Long.MAX_VALUE
+        : find(sender).map(Doubt::throughMillis).orElse(Long.MAX_VALUE);
+  }
+
+  /** Of all that changes a table. It is 0 if there are none. */
+  public long digest() {
+    return senders.stream()
+        .mapToLong(each -> murmurHash3(murmurHash3(each.sender + 1L) + each.throughMillis + 1))
+        .sum();
+  }
+}

@@ -1,0 +1,180 @@
+package throng.proxy.phones;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static throng.proxy.phones.RandomEpochs.SHARDS;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import throng.client.Verdict;
+import throng.proxy.places.PlaceTally;
+import throng.proxy.wire.ScanCounts;
+import throng.proxy.wire.SenderCount;
+
+/**
+ * Holds the product's tables, which settle only the phones that are due, to {@link PlainTable}s,
+ * which settle them all. Two holders take each epoch in their own ways: ahead of the close or not,
+ * as tallier or standby, with attempts that lose, and from each other's copies.
+ */
+class SameBytesTest {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private final BufferPool pool = new BufferPool(Runnable::run);
+  private final EpochScanner scanner = new EpochScanner(pool);
+  private final List<PlainTable> reference =
+      IntStream.range(0, SHARDS).mapToObj(PlainTable::new).toList();
+  private final PlainCounts[] counts = new PlainCounts[SHARDS];
+  private final RowOutcomes[] outcomes = new RowOutcomes[SHARDS];
+  private final PhoneTable[][] holders = new PhoneTable[2][SHARDS];
+  private Random random;
+  private RandomEpochs epochs;
+
+  static LongStream seeds() {
+    Long seed = Long.getLong("seed");
+    return seed == null ? LongStream.range(0, Long.getLong("seeds", 60)) : LongStream.of(seed);
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void talliesCountsAndVerdictsAreThoseOfPlainMaps(long seed) {
+    random = new Random(HashCommon.murmurHash3(seed));
+    boolean large = seed % 30 == 0;
+    epochs =
+        new RandomEpochs(random, large ? 20_000 : 1 + random.nextInt(seed % 3 == 1 ? 60 : 600));
+    List<List<List<Integer>>> tasks = new ArrayList<>(List.of(tasks(), tasks()));
+    for (int left = large ? 25 : seed % 3 == 1 ? 1100 : 120; left > 0; left--) {
+      ScanContext context = epochs.next();
+      List<List<HeldParcel>> parcels =
+          IntStream.range(0, SHARDS).mapToObj(epochs::parcels).toList();
+      Arrays.setAll(counts, shard -> new PlainCounts(context));
+      Arrays.setAll(
+          outcomes, shard -> reference.get(shard).scan(context, parcels.get(shard), counts[shard]));
+      for (int holder = 0; holder < holders.length; holder++) {
+        if (random.nextInt(10) == 0) {
+          tasks.set(holder, tasks());
+        }
+        for (List<Integer> task : tasks.get(holder)) {
+          take(holder, task, context, parcels);
+        }
+      }
+    }
+    Arrays.stream(holders).flatMap(Arrays::stream).forEach(PhoneTable::free);
+    assertThat(pool.usedBytes()).isZero();
+  }
+
+  private List<List<Integer>> tasks() {
+    List<Integer> shards = new ArrayList<>(IntStream.range(0, SHARDS).boxed().toList());
+    Collections.shuffle(shards, random);
+    return Lists.partition(shards, 1 + random.nextInt(SHARDS));
+  }
+
+  private void take(
+      int holder, List<Integer> task, ScanContext context, List<List<HeldParcel>> parcels) {
+    PhoneTable[] tables = holders[holder];
+    if (holder == 1 && tables[task.get(0)] == null) {
+      task.forEach(shard -> tables[shard] = scanner.emptyTable());
+    }
+    if (task.stream().allMatch(shard -> tables[shard] != null)) {
+      workAhead(tables, task, parcels);
+      if (holder == 0 && random.nextInt(200) == 0) {
+        holders[1][task.get(0)].free();
+        holders[1][task.get(0)] = tables[task.get(0)].image().toTable(pool);
+      }
+    }
+    perhapsLose(tables, task, context);
+    boolean tally = holder == 0 || random.nextInt(3) > 0;
+    EpochScanner.Output found = scanner.scan(context, inputs(tables, task, parcels::get), tally);
+    perhapsLose(tables, task, context);
+
+    for (int i = 0; i < task.size(); i++) {
+      EpochScanner.Scanned shard = found.shards().get(i);
+      assertThat(shard.vague()).isEqualTo(counts[task.get(i)].vague());
+      assertThat(shard.table().size()).isEqualTo(reference.get(task.get(i)).size());
+      assertThat(verdicts(shard.outcomes())).isEqualTo(verdicts(outcomes[task.get(i)]));
+      shard.table().keep();
+      if (tables[task.get(i)] != null) {
+        tables[task.get(i)].free();
+      }
+      tables[task.get(i)] = shard.table();
+    }
+    if (tally) {
+      assertThat(Maps.transformValues(found.tallies(), ByteBuffer::wrap))
+          .isEqualTo(Maps.transformValues(tallies(context, task), ByteBuffer::wrap));
+      assertThat(tree(found.counts()))
+          .isEqualTo(
+              tree(ScanCounts.sum(task.stream().map(shard -> counts[shard].counts()).toList())));
+    }
+  }
+
+  private void workAhead(PhoneTable[] tables, List<Integer> task, List<List<HeldParcel>> parcels) {
+    for (double share : random.doubles(random.nextInt(4)).sorted().toArray()) {
+      IntFunction<List<HeldParcel>> soFar =
+          random.nextInt(30) == 0
+              ? epochs::parcels
+              : shard ->
+                  Lists.reverse(parcels.get(shard))
+                      .subList(0, (int) (share * parcels.get(shard).size()));
+      ScanContext guess = random.nextInt(30) == 0 ? epochs.otherTerms() : epochs.earlierTerms();
+      scanner.prepare(guess, inputs(tables, task, soFar), 0, random.nextInt(3) == 0);
+    }
+  }
+
+  private void perhapsLose(PhoneTable[] tables, List<Integer> task, ScanContext context) {
+    if (random.nextInt(30) == 0) {
+      ScanContext terms = random.nextBoolean() ? context : epochs.otherTerms();
+      scanner
+          .scan(terms, inputs(tables, task, epochs::parcels), true)
+          .shards()
+          .forEach(shard -> shard.table().free());
+    }
+  }
+
+  private static List<EpochScanner.Input> inputs(
+      PhoneTable[] tables, List<Integer> task, IntFunction<List<HeldParcel>> parcels) {
+    return task.stream()
+        .map(shard -> new EpochScanner.Input(shard, tables[shard], parcels.apply(shard)))
+        .toList();
+  }
+
+  private Map<Integer, byte[]> tallies(ScanContext context, List<Integer> task) {
+    Map<Integer, byte[]> tallies = new HashMap<>();
+    PlainCounts.cells(context, task.stream().map(shard -> counts[shard]).toList())
+        .forEach((partition, cells) -> tallies.put(partition, cells.bytes()));
+    PlaceTally places =
+        PlaceTally.sum(task.stream().map(shard -> reference.get(shard).visits().tally()).toList());
+    for (int partition : context.geography().places().partitions(context.epoch())) {
+      tallies.put(partition, places.partition(partition).encode());
+    }
+    return tallies;
+  }
+
+  /** Every other tile is dense, so a verdict shows its row's tile. */
+  private static Object verdicts(RowOutcomes outcomes) {
+    BitSet dense =
+        BitSet.valueOf(LongStream.generate(() -> 0x5555555555555555L).limit(8).toArray());
+    return JSON.valueToTree(outcomes.rule(dense, new long[Verdict.values().length]));
+  }
+
+  /** As a tree, since records compare their arrays by identity. */
+  private static Object tree(ScanCounts counts) {
+    ObjectNode tree = JSON.valueToTree(counts);
+    return tree.set(
+        "senders", JSON.valueToTree(Maps.uniqueIndex(counts.senders(), SenderCount::sender)));
+  }
+}
