@@ -22,7 +22,7 @@ The first guess was that the machine was idle enough to run everything at once, 
 | Eight clusters, beside all else | Two of the ledger's tests ran out of time. Each node has a scheduler's session of its own, so 100 nodes outweigh any one JVM. |
 | Six clusters, after the tests with time-outs, and beside those in virtual time | 20 min 53 s. Two cluster tests failed while the host took 48% of the CPU. A priority does nothing for a core that is not running. |
 | Six clusters after everything else, and eight jobs with time-outs beside those in virtual time | Five of the ledger's classes failed, most for want of a leader. The same start had passed once. |
-| **One lane at a time: four jobs with time-outs, then those in virtual time, then six clusters** | Chosen. No test with a real time-out shares the machine with a lane that fills it. |
+| **One lane at a time: four jobs with time-outs, then those in virtual time, then six clusters** | Chosen. No test with a real time-out shares the machine with a lane that fills it. The first lane took about 5 minutes. The whole has not been timed; by its parts it takes about 30, so it gains little on Maven yet. |
 
-So the tests are bound by CPU, not by order. `FaultSimulationTest` alone takes over 50 core-minutes, and the scenarios of `complete` about 45.
+The lanes with time-outs leave half of the cores or more idle, but failed whenever those were filled. The other lane is bound by CPU. `FaultSimulationTest` alone takes over 50 core-minutes, and the scenarios of `complete` about 45.
 What is left to gain is there, and in the start of each JVM: a cluster test starts dozens.
