@@ -412,6 +412,9 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-65: one source's fault makes far, healthy towns incomplete](bug-cover-65-a-hamlet-makes-a-source-serve-everywhere.md)
 - [cover-66: an added part that waits for its rows reads incomplete](bug-cover-66-an-added-part-that-waits-for-rows.md)
 - [cover-67: a whole town reads `false` for a few epochs](bug-cover-67-a-whole-town-reads-false.md)
+- [cover-70: a village of idle phones with late rows reads `true` for an epoch](bug-cover-70-a-village-of-idle-phones-with-late-rows.md)
+- [cover-71: four healthy cases are not `true`](bug-cover-71-needless-doubts.md)
+- [cover-72: some losses have no `coverage`](bug-cover-72-losses-with-no-coverage.md)
 
 ### Leaks and ways in
 

@@ -10,7 +10,7 @@ Excusing all the missing once the source has its number again would end it. It w
 **Beside an outage.** In seed 26, two towns of one source are out, and a healthy town of another reads `false` for one epoch, with a `coverage` of 1.
 The cause was not traced. The guess is that the holdback's noise left some of the silent phones in a patch that holds that town too.
 
-**Test.** `evenIfItsPhonesTurnOverFasterThanItsSourcesOrANeighbourIsOut` is expected to fail.
+**Test.** `evenIfItsPhonesTurnOverFasterThanItsSources` and `evenIfANeighbourIsOut` are expected to fail.
 
 ## What the same lives found, and is fixed
 

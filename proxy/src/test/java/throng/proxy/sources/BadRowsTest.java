@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Report;
 import throng.model.Completeness;
 import throng.model.Coverage;
@@ -77,13 +78,48 @@ class BadRowsTest extends TwoTowns {
     "LATE, 20, false",
     "HOURS_LATE, 20, true",
     "FUTURE, 4, true",
-    "FUTURE, 30, false",
+    "FUTURE, 30, false"
+  })
+  void thePhonesWhoseReportsAreRefusedAreMissing(Flaw flaw, int percent, boolean library) {
+    refuseForAWhile(flaw, percent, library);
+
+    assertShortAndNumbered();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
     "NO_PHONE, 4, false",
     "NO_PHONE, 30, true",
     "NO_PHONE, 90, true",
     "NO_PLACE, 30, true"
   })
-  void thePhonesWhoseReportsAreRefusedAreMissing(Flaw flaw, int percent, boolean library) {
+  void soAreThoseWhoseRowsCannotBeRead(Flaw flaw, int percent, boolean library) {
+    refuseForAWhile(flaw, percent, library);
+
+    assertNoShortCountIsComplete(east);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-72: rows with no phone leave their first epochs with no coverage",
+      withExceptions = AssertionError.class)
+  void andTheyHaveACoverage() {
+    refuseForAWhile(Flaw.NO_PHONE, 30, true);
+
+    assertShortAndNumbered();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-72: rows with no position leave no coverage",
+      withExceptions = AssertionError.class)
+  void evenIfTheRowsHaveNoPosition() {
+    refuseForAWhile(Flaw.NO_PLACE, 30, true);
+
+    assertShortAndNumbered();
+  }
+
+  private void refuseForAWhile(Flaw flaw, int percent, boolean library) {
     start(eastern(library));
     east.spoil = flaw;
     east.spoiledPercent = percent;
@@ -92,18 +128,23 @@ class BadRowsTest extends TwoTowns {
     east.spoiledPercent = 0;
     run(80_000);
 
-    if (flaw == Flaw.NO_PHONE || flaw == Flaw.NO_PLACE) {
-      // Such rows may be of phones that stand, or of others.
-      assertNoShortCountIsComplete(east);
-    } else {
-      assertShortAndNumbered();
-    }
     assertWholeNow();
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"LATE", "NO_PHONE"})
-  void thoseThatSwitchOffMeanwhileDoNotAddUp(Flaw flaw) {
+  @Test
+  void thoseThatSwitchOffMeanwhileDoNotAddUp() {
+    refuseATenthAmidChurn(Flaw.LATE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-72: rows with no phone leave no coverage while phones come and go",
+      withExceptions = AssertionError.class)
+  void evenIfTheRowsHaveNoPhone() {
+    refuseATenthAmidChurn(Flaw.NO_PHONE);
+  }
+
+  private void refuseATenthAmidChurn(Flaw flaw) {
     build(cluster.feed("east"));
     east.churn = CHURN;
     settle();
@@ -111,9 +152,7 @@ class BadRowsTest extends TwoTowns {
     east.spoiledPercent = 10;
     run(600_000);
 
-    // Nothing tells those with nameless rows from those that have switched off since.
-    assertThat(now(east))
-        .matches(each -> !each.whole() && (each.numbered() || flaw == Flaw.NO_PHONE));
+    assertThat(now(east).said().share()).isCloseTo(0.9, within(DOUBT));
   }
 
   @ParameterizedTest
@@ -135,6 +174,7 @@ class BadRowsTest extends TwoTowns {
     east.spoiledPercent = 20;
     run(90_000);
 
+    assertThat(failed("west")).isSubsetOf(SourceRule.REFUSED);
     assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
     assertThat(since(east)).noneMatch(Reading::whole);
   }

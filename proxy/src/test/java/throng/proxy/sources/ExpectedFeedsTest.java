@@ -6,11 +6,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.model.Coverage;
 import throng.model.SourceRule;
-import throng.proxy.sources.Scenario.Reading;
 
 /** A feed that has stopped is expected until its phones are back, whatever the others do. */
 class ExpectedFeedsTest extends TwoTowns {
@@ -104,9 +104,20 @@ class ExpectedFeedsTest extends TwoTowns {
     assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aDeployIsCompleteThoughPhonesSwitchOffOrItIsTriedTwice(boolean twice) {
+  @Test
+  void aDeployIsCompleteThoughItIsTriedTwice() {
+    deployBothTowns(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-71: a deploy just after 3% switch off reads null for an epoch",
+      withExceptions = AssertionError.class)
+  void orThoughPhonesSwitchOff() {
+    deployBothTowns(false);
+  }
+
+  private void deployBothTowns(boolean twice) {
     start(null);
     Feed old = west.feed;
     west.phones = 10 * PHONES;
@@ -125,7 +136,7 @@ class ExpectedFeedsTest extends TwoTowns {
     assertThat(old.finish()).isNotNull();
     run(100_000);
 
-    assertInDoubtForAnEpochAtMost();
+    assertCompleteThroughout(east);
   }
 
   @ParameterizedTest
@@ -186,8 +197,22 @@ class ExpectedFeedsTest extends TwoTowns {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2000, 4000, 6000, 8000})
+  @ValueSource(ints = {4000, 6000})
   void soIsOneJustAfterSomeDid(int intoEpoch) {
+    deployJustAfterSomeSwitchOff(intoEpoch);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-71: a deploy just after 3% switch off reads null for an epoch",
+      withExceptions = AssertionError.class)
+  void atAnyTimeInTheEpoch() {
+    for (int intoEpoch : new int[] {0, 2000, 8000}) {
+      new ExpectedFeedsTest().deployJustAfterSomeSwitchOff(intoEpoch);
+    }
+  }
+
+  private void deployJustAfterSomeSwitchOff(int intoEpoch) {
     start(null);
     Feed old = west.feed;
     west.phones = 10 * PHONES;
@@ -204,7 +229,7 @@ class ExpectedFeedsTest extends TwoTowns {
     assertThat(old.finish()).isNotNull();
     run(80_000);
 
-    assertInDoubtForAnEpochAtMost();
+    assertCompleteThroughout(east);
   }
 
   @Test
@@ -278,14 +303,6 @@ class ExpectedFeedsTest extends TwoTowns {
 
     unseen = epochsSinceFault();
     assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
-  }
-
-  /** Phones that went just before a run closed run out when it can no longer vouch for them. */
-  private void assertInDoubtForAnEpochAtMost() {
-    assertThat(since(east))
-        .allMatch(Reading::whole)
-        .filteredOn(each -> !each.said().equals(Coverage.COMPLETE))
-        .hasSizeLessThan(2);
   }
 
   private void deploy(Town town) {

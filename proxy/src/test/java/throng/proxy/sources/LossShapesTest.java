@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.FeedSource;
@@ -54,12 +55,13 @@ class LossShapesTest {
     town(MIDDLE, MIDDLE, 2000, 100_000, phone -> phone.x + phone.y / 3 > MIDDLE + MIDDLE / 3);
     lose(false);
 
-    assertThat(errors(8000)).isNotEmpty();
+    assertSquaresAreRight(8000, 2, 0);
+    assertWholeTilesAreRight();
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void soIsOneInATownWhoseBlocksLostDifferentShares(int seed) {
+  @CsvSource({"1, 0", "2, 1", "3, 1"})
+  void soIsOneInATownWhoseBlocksLostDifferentShares(int seed, int misses) {
     begin(seed, CITY);
     for (int block = 0; block < 60; block++) {
       double share = List.of(0.0, 0.0, 0.2, 0.5, 1.0).get(block % 5);
@@ -67,7 +69,8 @@ class LossShapesTest {
     }
     lose(false);
 
-    assertThat(errors(8000)).hasSizeGreaterThan(5);
+    assertSquaresAreRight(8000, 40, misses);
+    assertWholeTilesAreRight();
     assertRight(square(MIDDLE, MIDDLE, 14_000));
   }
 
@@ -86,7 +89,8 @@ class LossShapesTest {
         phone -> random.nextDouble() < 0.3 + (phone.x - x) / (4.0 * metres * METRE));
     lose(false);
 
-    assertThat(errors(5000)).hasSizeGreaterThan(5);
+    assertSquaresAreRight(5000, 20, 0);
+    assertWholeTilesAreRight();
     assertRight(square(MIDDLE, MIDDLE, 14_000));
   }
 
@@ -106,7 +110,7 @@ class LossShapesTest {
       return;
     }
 
-    assertThat(errors(5000)).hasSizeGreaterThan(5);
+    assertSquaresAreRight(5000, 50, 0);
     assertRight(tile);
   }
 
@@ -117,10 +121,11 @@ class LossShapesTest {
     town(MIDDLE, MIDDLE, 1000, 40_000, phone -> random.nextInt(3) == 0);
     town(MIDDLE, MIDDLE, 30, 10_000, phone -> random.nextInt(3) == 0);
     lose(ownSource);
-    // By then a whole source's loss goes by its shares.
+    // The number must last.
     run(ownSource ? 160 : 0);
 
-    errors(3000);
+    assertThat(errors(3000)).allMatch(error -> error < 0.02);
+    assertWholeTilesAreRight();
     assertRight(middleTile());
     assertRight(square(MIDDLE, MIDDLE, 14_000));
   }
@@ -140,7 +145,8 @@ class LossShapesTest {
     }
     lose(false);
 
-    errors(3000);
+    assertSquaresAreRight(3000, 80, 0);
+    assertWholeTilesAreRight();
     assertRight(square);
   }
 
@@ -194,7 +200,7 @@ class LossShapesTest {
     town(tile.east() + 1400 * METRE, tile.north() - 200 * METRE, 30, 9000, phone -> true);
     lose(false);
 
-    assertThat(errors(5000)).hasSizeGreaterThan(5);
+    assertSquaresAreRight(5000, 50, 0);
     assertRight(tile);
   }
 
@@ -286,8 +292,40 @@ class LossShapesTest {
         .toList();
   }
 
+  /** So many squares get a number, and all but some misses are within 0.02. */
+  private void assertSquaresAreRight(int mostMetres, int over, int misses) {
+    assertThat(errors(mostMetres))
+        .hasSizeGreaterThan(over)
+        .filteredOn(error -> error >= 0.02)
+        .hasSizeLessThanOrEqualTo(misses);
+  }
+
+  /** Each of 200 rectangles that cut no tile gets a number. */
+  private void assertWholeTilesAreRight() {
+    Stream.generate(() -> phones.get(random.nextInt(phones.size())))
+        .map(
+            centre -> {
+              Box southWest = tileNear(centre, -1);
+              Box northEast = tileNear(centre, 1);
+              return new Box(
+                  southWest.west(), southWest.south(), northEast.east(), northEast.north());
+            })
+        .filter(area -> phones.stream().filter(each -> each.in(area)).count() >= 8000)
+        .limit(200)
+        .forEach(this::assertRight);
+  }
+
+  private Box tileNear(Phone phone, int sign) {
+    return grid.tileBox(
+        grid.nearestTile(
+            phone.x + sign * random.nextInt(4000 * METRE),
+            phone.y + sign * random.nextInt(4000 * METRE)));
+  }
+
   private void assertRight(Box area) {
-    assertThat(scenario.coverage(newest(), area).share()).isCloseTo(truth(area), within(0.02));
+    assertThat(scenario.coverage(newest(), area).share())
+        .as("%s", area)
+        .isCloseTo(truth(area), within(0.02));
   }
 
   private double truth(Box area) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.model.ClockSource;
 import throng.proxy.ProxyCluster;
@@ -62,6 +63,28 @@ class LostReportsTest extends TwoTowns {
   /** These faults are beyond the budget and lose tables, so the epoch need not be complete. */
   @Test
   void oneReportOfSuchAClientPutsNoLaterEpochInDoubt() {
+    long epoch = sendOneReportAmidFaults();
+
+    assertThat(sinceEverywhere())
+        .filteredOn(each -> each.epoch() > epoch)
+        .isNotEmpty()
+        .allMatch(each -> each.said().share() == 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-72: lost tables leave no coverage, even with no carry",
+      withExceptions = AssertionError.class)
+  void norTheCoverageOfItsOwn() {
+    long epoch = sendOneReportAmidFaults();
+
+    assertThat(sinceEverywhere())
+        .filteredOn(each -> each.epoch() == epoch)
+        .singleElement()
+        .matches(each -> each.said().share() > 0.999);
+  }
+
+  private long sendOneReportAmidFaults() {
     startWithNoCarry(1, 3, 10_000);
     long epoch = sendOnce(cluster.mute("brief"), 1);
     run(1500);
@@ -70,10 +93,7 @@ class LostReportsTest extends TwoTowns {
     cluster.proxies.get(2).pause();
     cluster.world.schedule(3500, cluster.proxies.get(2)::resume);
     run(25_000);
-    assertThat(sinceEverywhere())
-        .filteredOn(each -> each.epoch() > epoch)
-        .isNotEmpty()
-        .allMatch(each -> each.said().share() == 1);
+    return epoch;
   }
 
   @Test

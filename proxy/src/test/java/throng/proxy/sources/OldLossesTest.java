@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.FeedSource;
 import throng.client.Report;
 import throng.model.Bounds;
@@ -81,6 +82,23 @@ class OldLossesTest {
   /** Two sources serve a town each, and as many phones go one way as the other. */
   @Test
   void phonesThatEnterADeadFeedsGroundAreMissingToo() {
+    crossWhileAFeedIsDead();
+
+    towns.assertNoShortCountIsComplete(towns.east);
+    towns.keepsBothPromises();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-72: a dead feed's town has no coverage once 4% of its phones have left",
+      withExceptions = AssertionError.class)
+  void andItsCoverageCountsThem() {
+    crossWhileAFeedIsDead();
+
+    towns.assertShortAndNumbered();
+  }
+
+  private void crossWhileAFeedIsDead() {
     int phones = 4 * TwoTowns.PHONES;
     towns.west = towns.town(Town.WEST, phones, towns.cluster.feed("west"));
     towns.east = towns.town(Town.EAST, phones, towns.cluster.feed("east"));
@@ -95,8 +113,5 @@ class OldLossesTest {
       towns.west.dropped = left.phones;
       towns.run(10_000);
     }
-
-    towns.assertNoShortCountIsComplete(towns.east);
-    towns.keepsBothPromises();
   }
 }

@@ -36,7 +36,7 @@ class RandomFeedsTest extends TwoTowns {
   /** When the east has failed again before it was complete, so that its loss may have no place. */
   private final RangeSet<Long> relapsed = TreeRangeSet.create();
 
-  /** When the east's phones came and went while all its rows were late. */
+  /** When the east's phones came and went while all its rows were late (cover-72). */
   private final RangeSet<Long> churned = TreeRangeSet.create();
 
   private Random random;

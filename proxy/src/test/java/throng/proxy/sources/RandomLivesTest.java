@@ -14,7 +14,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.FeedSource;
 import throng.model.Bounds;
@@ -83,14 +82,21 @@ class RandomLivesTest {
         .isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {18, 26, 29})
-  @Execution(ExecutionMode.CONCURRENT)
+  @Test
   @ExpectedToFail(
-      value = "cover-67: a whole town reads false for a few epochs, after an outage or beside one",
+      value = "cover-67: after an outage, a whole town reads false, with too low a coverage",
       withExceptions = AssertionError.class)
-  void evenIfItsPhonesTurnOverFasterThanItsSourcesOrANeighbourIsOut(long seed) {
-    assertThat(brokenIn(seed)).isEmpty();
+  void evenIfItsPhonesTurnOverFasterThanItsSources() {
+    assertThat(brokenIn(18)).isEmpty();
+    assertThat(new RandomLivesTest().brokenIn(29)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-67: beside an outage, a whole town reads false for an epoch",
+      withExceptions = AssertionError.class)
+  void evenIfANeighbourIsOut() {
+    assertThat(brokenIn(26)).isEmpty();
   }
 
   private List<String> brokenIn(long seed) {

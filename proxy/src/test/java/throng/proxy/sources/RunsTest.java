@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.Report;
@@ -268,6 +269,22 @@ class RunsTest extends TwoTowns {
 
   @Test
   void shortRunsAreOnePartUntilTheyRefuseEveryReport() {
+    runEveryFifteenSecondsAndTurnLate();
+
+    assertThat(now(east).whole()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-72: phones that come and go while all rows are late have no coverage",
+      withExceptions = AssertionError.class)
+  void andThenTheirCoverageIsZero() {
+    runEveryFifteenSecondsAndTurnLate();
+
+    assertThat(now(east).said().share()).isZero();
+  }
+
+  private void runEveryFifteenSecondsAndTurnLate() {
     west = town(Town.WEST, PHONES, cluster.feed("west"));
     east = town(Town.EAST, PHONES, null);
     east.polled = true;
@@ -283,8 +300,6 @@ class RunsTest extends TwoTowns {
       run(15_000);
       close(east);
     }
-
-    assertThat(now(east).whole()).isFalse();
   }
 
   @ParameterizedTest

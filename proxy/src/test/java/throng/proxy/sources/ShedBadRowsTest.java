@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.SourceRule;
 import throng.proxy.ProxyCluster;
 import throng.proxy.sources.Scenario.Reading;
@@ -41,6 +42,24 @@ class ShedBadRowsTest extends TwoTowns {
 
   @Test
   void refusedPhonesAreMissingWhileOthersAreShed() {
+    refuseSomeWhileOthersAreShed();
+
+    assertThat(failed("east")).contains(SourceRule.REFUSED);
+    assertThat(now(west).whole()).isFalse();
+    assertThat(now(west).counted()).isLessThan(now(east).counted() - 2 * DOUBT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-72: refused phones have no coverage while others are shed",
+      withExceptions = AssertionError.class)
+  void butOnlyAsFarAsTheyWouldHaveBeenTaken() {
+    refuseSomeWhileOthersAreShed();
+
+    assertThat(now(west)).matches(Reading::numbered);
+  }
+
+  private void refuseSomeWhileOthersAreShed() {
     use(ProxyCluster.inRacks(1, "   ", 4000));
     start(cluster.feed("east"));
     for (Town town : scenario.towns) {
@@ -56,10 +75,5 @@ class ShedBadRowsTest extends TwoTowns {
     // For a carry, the rows of phones that were never counted might be copies.
     unseen = lastEpochs(3);
     run(30_000);
-
-    // In a surge, refused phones may be copies of counted ones, so no number is sure.
-    assertThat(failed("east")).contains(SourceRule.REFUSED);
-    assertThat(now(west).whole()).isFalse();
-    assertThat(now(west).counted()).isLessThan(now(east).counted() - 2 * DOUBT);
   }
 }

@@ -73,9 +73,21 @@ class SmallSignsTest {
   @ParameterizedTest
   @CsvSource({"true, 120000", "true, -120000", "false, 120000"})
   void idlePhonesWhoseRowsAreAllLateAreMissed(boolean library, long lagMillis) {
+    missIdlePhones(library, lagMillis, 300);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-70: the first tenth of a village whose rows are late runs out unseen",
+      withExceptions = AssertionError.class)
+  void evenInAVillage() {
+    missIdlePhones(true, 120_000, 100);
+  }
+
+  private void missIdlePhones(boolean library, long lagMillis, int phones) {
     towns.use(ProxyCluster.withCarry(60_000, 6, Long.MAX_VALUE));
     towns.west = towns.town(Town.WEST, PHONES, towns.eastern(library));
-    towns.east = towns.town(Town.EAST, 300, towns.west.feed);
+    towns.east = towns.town(Town.EAST, phones, towns.west.feed);
     towns.west.periodMillis = 1000;
     towns.east.periodMillis = 50_000;
     towns.run(30_000);

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.FeedSource;
 import throng.client.Report;
 import throng.client.wire.FeedProtocol;
@@ -76,13 +77,7 @@ class SwitchedOffPhonesTest extends TwoTowns {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "true, 20000, 500",
-    "true, 10000, 500",
-    "true, 7000, 500",
-    "false, 10000, 13000",
-    "false, 20000, 3000"
-  })
+  @CsvSource({"true, 20000, 500", "true, 10000, 500", "true, 7000, 500", "false, 20000, 3000"})
   void evenBetweenBatches(boolean polled, int periodMillis, int batchMillis) {
     build(cluster.feed("east"));
     east.polled = polled;
@@ -96,13 +91,19 @@ class SwitchedOffPhonesTest extends TwoTowns {
     east.phones /= 2;
     run(100_000);
 
-    if (batchMillis > 10_000) {
-      // They run out while a batch that could have had their reports is still to come.
+    assertCompleteUntilFallen(east, "east");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-71: a crowd that goes while a long batch is due reads false for two epochs",
+      withExceptions = AssertionError.class)
+  void evenBetweenBatchesThatAreOverAnEpochApart() {
+    try {
+      evenBetweenBatches(false, 10_000, 13_000);
+    } finally {
+      // The needless false has a coverage, which is not right either.
       unseen = epochsSinceFault();
-      assertThat(since(east)).filteredOn(each -> !each.whole()).hasSizeLessThan(3);
-      assertThat(now(east).said()).isEqualTo(Coverage.FALLEN);
-    } else {
-      assertCompleteUntilFallen(east, "east");
     }
   }
 
@@ -154,13 +155,25 @@ class SwitchedOffPhonesTest extends TwoTowns {
 
   @Test
   void evenIfATownThatWasOffBeforeSwitchesOffAgain() {
+    switchATownOffTwice(300_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-71: a town that switches off twice in four minutes reads as lapsed",
+      withExceptions = AssertionError.class)
+  void andIfItWasOnForOnlyTwoMinutes() {
+    switchATownOffTwice(120_000);
+  }
+
+  private void switchATownOffTwice(long onMillis) {
     west = town(Town.WEST, 3 * PHONES, cluster.feed("west"));
     east = town(Town.EAST, 60, west.feed);
     east.periodMillis = 10_000;
     settle();
     for (int phones : new int[] {0, 60, 0}) {
       east.phones = phones;
-      run(phones == 0 ? 120_000 : 300_000);
+      run(phones == 0 ? 120_000 : onMillis);
     }
 
     assertCompleteThroughout(east);

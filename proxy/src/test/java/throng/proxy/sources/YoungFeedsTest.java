@@ -8,6 +8,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Coverage;
 
 /** A feed starts beside one that has been complete, as a run of its source or as another source. */
@@ -56,6 +57,14 @@ class YoungFeedsTest {
     towns.close(towns.east);
     towns.run(80_000);
     assertCompleteNow();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-71: a trial of 120 phones in a running source is waited for",
+      withExceptions = AssertionError.class)
+  void soIsASmallOneThatLastedTwoEpochs() {
+    aTrialThatClosesIsForgotten("west", 120, 20_000);
   }
 
   @ParameterizedTest

@@ -1,0 +1,14 @@
+# cover-72: some losses have no `coverage`, where release 0.6.0 gave one
+
+**Found by** giving the scenario tests the demands of 0.6.0 again. [The review](review-of-the-last-senders-rule.md) had listed them as loosened. `complete` is rightly `false` in each, and no number is wrong.
+
+| Loss | No number | Marked test |
+|---|---|---|
+| Rows with no phone | In their first epochs, in some later ones, and in all while phones come and go | `BadRowsTest.andTheyHaveACoverage`, `evenIfTheRowsHaveNoPhone` |
+| Rows with no position | Throughout | `BadRowsTest.evenIfTheRowsHaveNoPosition` |
+| All rows are late, while phones come and go | Once more phones are marked than the source had | `RunsTest.andThenTheirCoverageIsZero`. `RandomFeedsTest` excuses such epochs. |
+| A feed is dead, and its town's phones leave for another source | From 4% of them, since as many may have entered | `OldLossesTest.andItsCoverageCountsThem` |
+| Some rows are refused while others are shed | Throughout | `ShedBadRowsTest.butOnlyAsFarAsTheyWouldHaveBeenTaken` |
+| Two proxies lose their tables, with no carry | In that epoch | `LostReportsTest.norTheCoverageOfItsOwn` |
+
+**Cause.** 0.6.0 divided the count by the source's last complete one. [The last sender's rule](last-sender.md) counts the missing phones themselves, and gives no number where it can't tell whose rows were lost.
