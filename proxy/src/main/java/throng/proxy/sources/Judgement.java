@@ -42,14 +42,20 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
           facts.shed() ? State.UNKNOWN : facts.inVersion(6) ? State.FALLEN : State.UNDECLARED;
       return new Judgement(
           Completeness.unlisted(facts.admitted(), Completeness.WHOLE, state),
-          new SourceMemory(memory.sources(), List.of(), shed, shedMillis, List.of(), List.of()));
+          new SourceMemory(
+              memory.sources(), List.of(), shed, shedMillis, List.of(), List.of(), List.of()));
     }
     Grounds grounds = new Grounds(memory, facts, patches);
     List<SourceJudge> judges = new Sources(memory, facts, patches).judge(grounds);
-    Completeness completeness =
-        facts.gap()
-            ? Completeness.everywhere(State.UNKNOWN)
-            : new Shortfall(facts, patches, grounds, judges).state();
+    Completeness completeness;
+    List<OldTown> oldTowns = OldTown.in(memory, facts);
+    if (facts.gap()) {
+      completeness = Completeness.everywhere(State.UNKNOWN);
+    } else {
+      Shortfall shortfall = new Shortfall(facts, patches, grounds, judges);
+      oldTowns = OldTown.await(oldTowns, shortfall, judges);
+      completeness = shortfall.state();
+    }
     boolean somewhere =
         Stream.of(completeness.districts(), completeness.squares(), completeness.tiles())
             .flatMap(List::stream)
@@ -86,7 +92,8 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
                         !each.those(SenderJudge::blind).stream().allMatch(SenderJudge::forgotten));
     List<Crowd> crowds = blind ? memory.crowds() : Crowd.in(facts.present(), patches);
     return new Judgement(
-        completeness, new SourceMemory(List.of(), entering, shed, shedMillis, states, crowds));
+        completeness,
+        new SourceMemory(List.of(), entering, shed, shedMillis, states, crowds, oldTowns));
   }
 
   /** Finds the sources that there are, and what each is judged from. */

@@ -315,7 +315,7 @@ final class SenderJudge {
         Math.max(0, open.replacedMillis() - rhythm.newestMillis() - 2 * facts.epochMillis());
     boolean longCarry = facts.carryMillis() > EpochFacts.WATCH_MILLIS;
     double slack = MOST_MISSING + Fall.drift(longCarry ? took + hold : open.pauseMillis());
-    slack += blind() ? MOST_LACKING_BLIND - MOST_MISSING + Fall.drift(hold) : 0;
+    slack += blind() && !isOwed() ? MOST_LACKING_BLIND - MOST_MISSING + Fall.drift(hold) : 0;
     boolean whole = open.whole();
     // A slow handover would excuse any loss. Those heard lately show one as soon as it has begun.
     if (longCarry && !whole) {

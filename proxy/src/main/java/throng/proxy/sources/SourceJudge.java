@@ -80,7 +80,9 @@ final class SourceJudge {
       settle(grounds);
     }
     vouch();
-    parts = new StatedParts(subject, senders, young());
+    parts =
+        new StatedParts(
+            subject, senders, those(each -> each.established() && !each.isOldId()).isEmpty());
     if (!namesNoSenders()) {
       parts.overdue.forEach(
           part -> failEverywhere(new Failure(SourceRule.SILENT, part, Double.NaN)));

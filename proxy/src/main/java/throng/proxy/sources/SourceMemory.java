@@ -34,6 +34,7 @@ import throng.proxy.wire.SenderCount;
  * @param shedMillis the reports that were shed in about the last carry, as time of the whole flow
  * @param states from cluster version 7, in order of their names
  * @param crowds of the last epoch in which no sender's phones were lost
+ * @param oldTowns those that are still awaited since the upgrade to version 7
  */
 public record SourceMemory(
     List<ObjectNode> sources,
@@ -43,9 +44,11 @@ public record SourceMemory(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<SourceState> states,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Crowd> crowds) {
+        List<Crowd> crowds,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<OldTown> oldTowns) {
   public static final SourceMemory NONE =
-      new SourceMemory(List.of(), List.of(), List.of(), 0, List.of(), List.of());
+      new SourceMemory(List.of(), List.of(), List.of(), 0, List.of(), List.of(), List.of());
 
   /** An epoch, and the share of phones that it took. */
   public record Shed(long epoch, int admitted) {}
@@ -150,7 +153,8 @@ public record SourceMemory(
         shed,
         shedMillis,
         states.stream().map(each -> numbers.contains(each.number()) ? each.ended() : each).toList(),
-        crowds);
+        crowds,
+        oldTowns);
   }
 
   /** The next version of a catalog, if some sources enter it; else the same. */

@@ -15,6 +15,7 @@ import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.Coverage;
 import throng.model.Source;
+import throng.model.SourceRule;
 import throng.proxy.ProxyCluster;
 import throng.proxy.decisions.Decision;
 import throng.testkit.SimMachine;
@@ -70,6 +71,41 @@ class UpgradesTest extends TwoTowns {
     run(60_000);
 
     assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  /** The west has grown by as many, and has two runs, so only the ground shows the loss. */
+  @Test
+  void soIsATownThatTheNewFeedsLack() throws IOException {
+    east.feed = null;
+    west.phones += east.phones / 2;
+    Town suburb = town(Town.WEST + 1e-5, east.phones / 2, runOf("both"));
+    suburb.periodMillis = west.periodMillis;
+    takeOver("running");
+    finish();
+    run(700_000);
+    unseen = epochsSinceFault();
+    assertNoShortCountIsComplete(east);
+    assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
+    assertThat(failed("both")).containsExactly(SourceRule.FALLEN);
+
+    retire("both");
+    run(60_000);
+
+    unseen = epochsSinceFault();
+    assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"running", "silent"})
+  void aDeadFeedIsFalseThoughItsSourceLacksUnderATwentieth(String name) throws IOException {
+    kill(east);
+    west.phones += east.phones * 3 / 5;
+    takeOver(name);
+    finish();
+    unseen = epochsSinceFault();
+    run(200_000);
+
+    assertThat(now(east).whole()).isFalse();
   }
 
   /** The proxies go on from what release 0.6.0 remembered of the source. */
