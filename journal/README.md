@@ -415,7 +415,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-70: a village of idle phones with late rows reads `true` for an epoch](bug-cover-70-a-village-of-idle-phones-with-late-rows.md)
 - [cover-71: four healthy cases are not `true`](bug-cover-71-needless-doubts.md)
 - [cover-72: some losses have no `coverage`](bug-cover-72-losses-with-no-coverage.md)
-- [cover-80: a feed that died during the upgrade was forgotten](bug-cover-80-a-feed-that-dies-in-the-upgrade.md)
+- [cover-90: a feed that died during the upgrade was forgotten](bug-cover-90-a-feed-that-dies-in-the-upgrade.md)
 
 ### Leaks and ways in
 

@@ -1,4 +1,4 @@
-# cover-80: a feed that died during the upgrade was forgotten
+# cover-90: a feed that died during the upgrade was forgotten
 
 **Found** on real processes: a cluster of release 0.6.0 with nine sources, upgraded node by node under load. Each faulty source had 9,000 phones, and a town of 500 or 700.
 
