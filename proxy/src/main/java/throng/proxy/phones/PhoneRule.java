@@ -90,10 +90,6 @@ final class PhoneRule {
     return fixTime < start ? -fixTime : 0;
   }
 
-  static boolean isStill(long key) {
-    return Doubt.isStill((int) key & ((1 << Motions.BITS) - 1));
-  }
-
   /** Turns a batch's entries into the next table's, but for what named places remember. */
   void settle(PhoneBatch batch) {
     int tick = tableAge.nextTick();
@@ -173,7 +169,7 @@ final class PhoneRule {
     seenAt = positions.at(rank, phone.position, velocity, age);
     long seenIn = seenAt == phone.position ? cell : positions.cellOf(seenAt);
     long key = positions.key(motions, rank, cell, seenIn, velocity, age);
-    boolean still = isStill(key);
+    boolean still = Doubt.stillness(key) == 1;
     long untilOlder = Math.max(0, (long) Doubt.nextStepMillis(age) + phone.fixTime - 1);
     quietMillis = still ? (int) Math.min(quietMillis, untilOlder) : 0;
     signs = PhoneBatch.SEEN | (still ? 0 : PhoneBatch.MOVING);

@@ -31,25 +31,51 @@ final class PlainHandOvers {
     this.sums = sums;
   }
 
-  /** Takes the plain ones of some rows whose phones are on a side. */
-  void add(NewRows rows, int side) {
+  /**
+   * Takes the plain ones of some rows whose phones are on a side.
+   *
+   * @param passing whether any of them takes its phone from another sender
+   */
+  void add(NewRows rows, int side, boolean passing) {
     if (slots[side].length == 0) {
       slots[side] = new int[SLOTS * INTS];
     }
     int[] counts = slots[side];
-    long[] motions = rows.entries[PhoneEntries.MOTION];
     long flag = flag(side);
+    long[] plain = rows.spare;
     for (int i = 0; i < rows.size; i++) {
       long otherSide = (rows.newStandings[i] ^ flag) & Standing.ONCE_SHED;
-      int plain = (int) (((rows.faults[i] | otherSide) - 1) >>> 63);
-      int sender = high(rows.senders[i]);
-      int passes = plain & (int) (-((motions[i] ^ rows.senders[i]) >>> Integer.SIZE) >>> 63);
-      int has = slotOf(counts, sender, side);
-      counts[has + REPORTING] += plain;
-      counts[has + GAINED] += passes;
-      counts[slotOf(counts, sender ^ ((sender ^ high(motions[i])) & -passes), side) + DEPARTED] +=
-          passes;
+      plain[i] = (~rows.masks[i] & (otherSide - 1)) >>> 63;
     }
+    for (int i = 0; i < rows.size; i++) {
+      counts[slotOf(counts, high(rows.motions[i]), side) + REPORTING] += (int) plain[i];
+    }
+    for (int i = 0; passing && i < rows.size; i++) {
+      int sender = high(rows.motions[i]);
+      int differs = sender ^ high(rows.oldMotions[i]);
+      int passes = (int) plain[i] & ((differs | -differs) >>> 31);
+      counts[slotOf(counts, sender, side) + GAINED] += passes;
+      counts[slotOf(counts, sender ^ (differs & -passes), side) + DEPARTED] += passes;
+    }
+  }
+
+  /**
+   * Makes one report of a phone's two, which took it through a sender between. That changes no
+   * sender's phones, so either side will do.
+   */
+  void join(int had, int between, int has) {
+    addReport(between, has, -1);
+    addReport(had, between, -1);
+    addReport(had, has, 1);
+  }
+
+  private void addReport(int had, int has, int sign) {
+    int[] counts = slots[ScanSums.NEVER_SHED];
+    int passes = had == has ? 0 : sign;
+    int at = slotOf(counts, has, ScanSums.NEVER_SHED);
+    counts[at + REPORTING] += sign;
+    counts[at + GAINED] += passes;
+    counts[slotOf(counts, had, ScanSums.NEVER_SHED) + DEPARTED] += passes;
   }
 
   /** Passes all that it has on to the sums. */
@@ -72,8 +98,8 @@ final class PlainHandOvers {
 
   private void flush(int side, int at) {
     int[] counts = slots[side];
-    if ((counts[at + REPORTING] | counts[at + DEPARTED]) != 0) {
-      SenderSum sum = sums.find(counts[at + SENDER]);
+    if ((counts[at + REPORTING] | counts[at + GAINED] | counts[at + DEPARTED]) != 0) {
+      SenderSum sum = sums.of(counts[at + SENDER]);
       sum.reporting += counts[at + REPORTING];
       sum.gained += counts[at + GAINED];
       sum.departed += counts[at + DEPARTED];

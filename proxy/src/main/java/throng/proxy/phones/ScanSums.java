@@ -1,5 +1,6 @@
 package throng.proxy.phones;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -19,8 +20,13 @@ final class ScanSums {
   static final int NEVER_SHED = 0;
   static final int ONCE_SHED = 1;
 
+  /** There are so many {@link #recent} places for each sender. */
+  private static final int ROOM = 4;
+
   private final Int2ObjectMap<SenderSum> bySender = new Int2ObjectOpenHashMap<>(2, 0.25f);
-  private @Nullable SenderSum last;
+
+  /** Some of those, by their low bits. A log's senders have consecutive ids, so few share them. */
+  private @Nullable SenderSum[] recent = new SenderSum[1];
 
   // These follow from the phones' standings and the {@link TableSums}, and so last from one epoch
   // to the next.
@@ -46,19 +52,20 @@ final class ScanSums {
   }
 
   SenderSum of(int sender) {
-    if (last == null || last.sender != sender) {
-      last = find(sender);
-    }
-    return last;
+    SenderSum sum = recent[sender & (recent.length - 1)];
+    return sum != null && sum.sender == sender ? sum : find(sender);
   }
 
-  /** The same, for a sender that is most likely not the one of the last call. */
-  SenderSum find(int sender) {
+  private SenderSum find(int sender) {
     SenderSum sum = bySender.get(sender);
     if (sum == null) {
       sum = new SenderSum(sender);
       bySender.put(sender, sum);
     }
+    if (recent.length < ROOM * (bySender.size() - 1)) {
+      recent = new SenderSum[HashCommon.nextPowerOfTwo(ROOM * bySender.size())];
+    }
+    recent[sender & (recent.length - 1)] = sum;
     return sum;
   }
 
@@ -73,7 +80,7 @@ final class ScanSums {
   }
 
   void addStandings(ScanSums other) {
-    other.senders().forEach(sum -> find(sum.sender).addStandings(sum));
+    other.senders().forEach(sum -> of(sum.sender).addStandings(sum));
     for (int side = 0; side < unplaced.size(); side++) {
       unplaced.get(side).add(other.unplaced.get(side));
     }
@@ -85,7 +92,7 @@ final class ScanSums {
   }
 
   void addNews(ScanSums other) {
-    other.senders().forEach(sum -> find(sum.sender).addNews(sum));
+    other.senders().forEach(sum -> of(sum.sender).addNews(sum));
     other.runs.forEach((feed, run) -> runs.merge(feed, run, ScanCounts.Run::plus));
     placedNameless += other.placedNameless;
     for (int side = 0; side < notCarried.size(); side++) {
@@ -104,6 +111,6 @@ final class ScanSums {
   /** Drops the senders of which it has nothing, once it is no mere change. */
   void dropEmptySenders() {
     bySender.values().removeIf(SenderSum::isEmpty);
-    last = null;
+    recent = new SenderSum[1];
   }
 }

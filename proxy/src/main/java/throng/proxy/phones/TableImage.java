@@ -70,18 +70,19 @@ public record TableImage(
   public PhoneTable toTable(BufferPool pool) {
     PhoneEntries entries = new PhoneEntries(pool);
     Standing.Totals totals = new Standing.Totals();
+    NewRows rows = new NewRows();
+    long[] words = new long[PhoneBatch.SIZE * WORDS];
     for (ByteBuffer chunk : chunks) {
-      int count = chunk.capacity() / PHONE_BYTES;
-      long[] words = new long[count * WORDS];
-      longs(chunk).get(words);
-      long[] ranks = new long[count];
-      Arrays.setAll(ranks, i -> WatchedPhone.phone(words[i * WORDS]));
-      int[] slots = new int[count];
-      entries.findOrAdd(ranks, count, slots, 0);
-      for (int i = 0; i < count; i++) {
-        entries.writeWatch(slots[i], words, i * WORDS);
-        entries.writeReport(slots[i], words, i * WORDS, tick + 1);
-        totals.change(0, words[i * WORDS + STANDING]);
+      for (LongBuffer left = longs(chunk); left.hasRemaining(); ) {
+        rows.size = Math.min(PhoneBatch.SIZE, left.remaining() / WORDS);
+        left.get(words, 0, rows.size * WORDS);
+        Arrays.setAll(rows.ranks, i -> WatchedPhone.phone(words[i * WORDS]));
+        entries.findOrAdd(rows, 0);
+        for (int i = 0; i < rows.size; i++) {
+          entries.writeWatch(rows.slots[i], words, i * WORDS);
+          entries.writeReport(rows.slots[i], words, i * WORDS, tick + 1);
+          totals.change(0, words[i * WORDS + STANDING]);
+        }
       }
     }
     free();

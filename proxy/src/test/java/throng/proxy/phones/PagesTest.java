@@ -19,7 +19,7 @@ class PagesTest {
 
     assertThatIndexOutOfBoundsException().isThrownBy(() -> pages.get(longs));
     assertThatIndexOutOfBoundsException().isThrownBy(() -> pages.set(-1, 0));
-    assertThatIndexOutOfBoundsException().isThrownBy(() -> pages.setFour(longs, 0, 0, 0, 0));
+    assertThatIndexOutOfBoundsException().isThrownBy(() -> pages.setFour(longs, new long[4], 0));
     assertThatIndexOutOfBoundsException().isThrownBy(() -> pages.put(0, new long[1], 2));
     assertThatIndexOutOfBoundsException().isThrownBy(() -> pages.copyOut(0, new long[2], 1, 2));
     assertThatIndexOutOfBoundsException()

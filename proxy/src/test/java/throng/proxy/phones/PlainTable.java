@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import throng.client.Verdict;
 import throng.client.wire.Rows;
+import throng.cloak.Doubt;
 import throng.model.Epochs;
 import throng.proxy.phones.PlainCounts.Count;
 import throng.proxy.phones.PlainCounts.Ground;
@@ -193,7 +194,7 @@ final class PlainTable {
     boolean near = step.isNear((int) at, high(at));
     if (near || watched.containsKey(rank)) {
       long[] words = watched.getOrDefault(rank, new long[] {WatchedPhone.unwatched(rank), 0, 0, 0});
-      step.see(words, 0, (int) at, high(at), !PhoneRule.isStill(key), phone.winner >= 0, near);
+      step.see(words, 0, (int) at, high(at), Doubt.stillness(key) == 0, phone.winner >= 0, near);
       watch(rank, words);
     }
     return count(rank, phone, before, tile);
