@@ -1,35 +1,31 @@
 package throng.client.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import java.util.Arrays;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SheddingTest {
-
-  private final long[] phones = new Random(1).longs(400_000).toArray();
-
-  @Test
-  void everyShardKeepsTheSameShare() {
-    int[] all = new int[Shards.COUNT];
-    int[] kept = new int[Shards.COUNT];
-    for (long phone : phones) {
-      all[Shards.of(phone)]++;
-      kept[Shards.of(phone)] += Shedding.admits(phone, 3000) ? 1 : 0;
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100, 3333, 9999, Shedding.ALL})
+  void rowsAreAdmittedAsTheirPhonesAre(int share) {
+    Rows rows = new Rows(new byte[100_000 * Rows.BYTES]);
+    Random random = new Random(share);
+    for (int row = 0; row < rows.size(); row++) {
+      rows.set(row, random.nextLong(), 0, 0, 0, 0, 0);
     }
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
-      assertThat((double) kept[shard] / all[shard]).isCloseTo(0.3, within(0.04));
-    }
-    assertThat(Arrays.stream(kept).sum() / (double) phones.length).isCloseTo(0.3, within(0.003));
-  }
+    int[] listed = new int[rows.size()];
 
-  @Test
-  void aSmallerShareIsPartOfALargerOne() {
-    assertThat(Arrays.stream(phones).filter(phone -> Shedding.admits(phone, 4000)))
+    int count = Shedding.admitted(rows, share, listed);
+
+    assertThat(Arrays.copyOf(listed, count))
         .isNotEmpty()
-        .allMatch(phone -> Shedding.admits(phone, 4001));
-    assertThat(Arrays.stream(phones)).allMatch(phone -> Shedding.admits(phone, Shedding.ALL));
+        .isEqualTo(
+            IntStream.range(0, rows.size())
+                .filter(row -> Shedding.admits(rows.phone(row), share))
+                .toArray());
   }
 }
