@@ -148,6 +148,11 @@ final class ReportAccumulator {
     }
   }
 
+  /** Enters a row whose position can't be believed, and marks its phone where it may be. */
+  synchronized void addMisread(long phone, int latitude, int longitude, int word) {
+    add(0, phone, PartAccounts.NEVER, latitude, longitude, word, true, true);
+  }
+
   /** Enters a row that names no phone, or can't be trusted to. */
   synchronized void addNameless(int latitude, int longitude) {
     PartAccounts part = parts.current();

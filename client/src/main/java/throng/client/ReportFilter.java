@@ -118,6 +118,10 @@ final class ReportFilter {
       return null;
     }
     boolean inside = serves(lat, lon, epoch);
+    if (!inside && markIfMisread(phone, lat, lon, epoch)) {
+      refuse(tag, epoch, Verdict.OUTSIDE);
+      return null;
+    }
     // A fix that is over the limit only says that its phone has left.
     int word =
         accuracy > minCell && accuracy <= maxError
@@ -141,6 +145,18 @@ final class ReportFilter {
           inside ? refusal : Verdict.OUTSIDE);
     }
     return inside && refusal != Verdict.OVERLOADED ? refusal : null;
+  }
+
+  /** A position that is outside may be swapped, or half unset. Then its phone has not left. */
+  private boolean markIfMisread(long phone, double lat, double lon, long epoch) {
+    if (serves(lon, lat, epoch)) {
+      session.accumulator.addMisread(phone, Rows.units(lon), Rows.units(lat), Rows.NO_VELOCITY);
+      return true;
+    } else if (lat == 0 || lon == 0) {
+      session.accumulator.addMisread(phone, Rows.NO_POSITION, Rows.NO_FIX, 0);
+      return true;
+    }
+    return false;
   }
 
   void mark(long phone, long timeMillis, double lat, double lon, double accuracy) {

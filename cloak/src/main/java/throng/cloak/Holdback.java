@@ -19,7 +19,6 @@ public final class Holdback {
     PLACE_LADDER,
     SOURCE_PATCHES,
     SOURCE_COUNTS,
-    /** No longer drawn from. It keeps the places of the others. */
     COVERAGE_INNER,
     PLACE_NOTES,
     VAGUE_PHONES,

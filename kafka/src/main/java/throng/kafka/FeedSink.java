@@ -99,7 +99,8 @@ final class FeedSink implements Sink {
         parser.parse(record.offset(), record.value(), record.headers(), phoneId);
     listener.onRow(parsed);
     if (!(parsed instanceof RowParser.Valid valid)) {
-      declare(record, "is invalid: ", ((RowParser.Invalid) parsed).cause());
+      feed.noteInvalid();
+      noteFlaw(record, "is invalid: ", ((RowParser.Invalid) parsed).cause());
       long now = System.currentTimeMillis();
       listener.onVerdict(row, Epochs.NONE, Verdict.INVALID, now, now);
       return NO_TIME;
@@ -107,9 +108,9 @@ final class FeedSink implements Sink {
     Report report = valid.report();
     if (!feed.serves(report.lat(), report.lon())) {
       if (feed.serves(report.lon(), report.lat())) {
-        declare(record, "is outside the service area; ", "are lat and lon swapped?");
+        noteFlaw(record, "is outside the service area; ", "are lat and lon swapped?");
       } else if ((report.lat() == 0) != (report.lon() == 0)) {
-        declare(record, "is outside the service area; ", "is its coordinate of 0 an unset one?");
+        noteFlaw(record, "is outside the service area; ", "is its coordinate of 0 an unset one?");
       }
     }
     feed.offer(row, valid.phoneId(), report);
@@ -143,8 +144,7 @@ final class FeedSink implements Sink {
                 .formatted(partition, from, to - 1));
   }
 
-  private void declare(ConsumerRecord<?, ?> record, String what, String why) {
-    feed.noteInvalid();
+  private void noteFlaw(ConsumerRecord<?, ?> record, String what, String why) {
     note(
         () ->
             "partition %d, offset %d %s%s"

@@ -16,8 +16,8 @@ import java.util.List;
  * @param whole the service area, with id 0. Its numbers include phones that have no position.
  * @param districts by their numbers
  * @param squares by their south-west tiles
- * @param bounded an area that cuts a patch goes by the worst and best places for its missing
- *     phones. Otherwise, as before cluster version 7, it takes its share of them.
+ * @param bounded an area that cuts a patch is complete only if it would be with all the patch's
+ *     missing phones. Otherwise, as before cluster version 7, it takes its share of them.
  */
 public record Completeness(
     int admitted,
@@ -82,8 +82,8 @@ public record Completeness(
    *
    * @param lapsed about how many more are between two reports that are over a carry apart
    * @param spread of a tile: the deviation of the loss from place to place within it, in
-   *     hundredths. Where areas are {@link #bounded}, it is full if the loss may be all in one
-   *     place, and else 0.
+   *     hundredths. Where areas are {@link #bounded}, it is at least 1 if the loss may be all in
+   *     one place.
    * @param state that of its <em>rest</em>: the ground that is in no listed child
    */
   public record Patch(int id, long present, long missing, long lapsed, int spread, State state) {

@@ -18,7 +18,6 @@ final class PatchScan {
   private static final double MOST_LAPSED = 0.04;
   private static final double MOST_IF_SHORT = 0.9999;
   private static final double MOST_DOUBT = 0.025;
-  private static final double MOST_ERROR = 0.05;
 
   /** Shares of tiles that add up to a whole patch may be short of it by rounding. */
   private static final double ALL = 1 - 1e-9;
@@ -131,10 +130,7 @@ final class PatchScan {
     if (worst == State.UNKNOWN || lapsed > MOST_LAPSED * (lapsed + others)) {
       return new ScanCoverage(false, Double.NaN, 0);
     }
-    Loss loss =
-        asWhole
-            ? new Loss(loss(whole.patch), false, 0)
-            : stored.bounded() ? bounded(peopled, met) : shared(peopled, met);
+    Loss loss = asWhole ? new Loss(loss(whole.patch), false, 0) : shared(peopled, met);
     if (worst == State.SHORT || kept < 1 || loss.share > MOST_MISSING || loss.mayBeTooHigh) {
       return new ScanCoverage(false, Math.min(MOST_IF_SHORT, kept * (1 - loss.share)), loss.doubt);
     }
@@ -144,40 +140,18 @@ final class PatchScan {
     return new ScanCoverage(worst == State.UNDECLARED ? null : true, 1, 0);
   }
 
-  /** Before version 7, an area takes its share of each patch's missing phones. */
+  /** An area takes its share of each patch's missing phones. */
   private Loss shared(List<Rest> peopled, List<Rest> met) {
     double loss = loss(peopled, met);
-    return new Loss(loss, false, doubt(peopled, loss));
+    return new Loss(loss, stored.bounded() && mayBeTooHigh(peopled), doubt(peopled, loss));
   }
 
-  /**
-   * The phones of a tile or an uneven patch that it cuts may all be inside it, or all outside, and
-   * an uneven one's missing phones apart from its others.
-   */
-  private Loss bounded(List<Rest> peopled, List<Rest> met) {
+  /** The missing phones of an uneven patch that it cuts may all be inside it, and no others. */
+  private boolean mayBeTooHigh(List<Rest> peopled) {
     List<Rest> inside = peopled.stream().filter(rest -> rest.share() >= ALL).toList();
-    List<Rest> open =
-        peopled.stream()
-            .filter(rest -> rest.share() < ALL)
-            .filter(rest -> isUneven(rest) || tiles.containsValue(rest))
-            .toList();
-    double uneven = sum(open, rest -> isUneven(rest) ? rest.missing : 0);
-    double even = sum(open, rest -> rest.missing) - uneven;
-    double lost = sum(peopled, rest -> open.contains(rest) ? 0 : rest.share() * rest.missing);
-    double fewest = sum(peopled, rest -> open.contains(rest) ? 0 : rest.share() * rest.present);
-    double all = fewest + sum(open, rest -> rest.present);
-    boolean mayBeTooHigh =
-        sum(inside, rest -> rest.missing) + uneven
-            > MOST_MISSING * (sum(inside, Rest::phones) + uneven);
-    double guess = loss(peopled, met);
-    if (all <= MOST_MISSING * (lost + uneven)) {
-      return new Loss(guess, mayBeTooHigh, 0);
-    }
-    double withAll = (lost + even) / Math.max(1, lost + even + all);
-    double least = Math.min(withAll, lost / Math.max(1, lost + fewest));
-    double most = Math.max(withAll, (lost + uneven) / Math.max(1, lost + uneven + fewest));
-    double loss = Math.max(most - MOST_ERROR, Math.min(least + MOST_ERROR, guess));
-    return new Loss(loss, mayBeTooHigh, (most - least) / 2 / MOST_ERROR);
+    double uneven = sum(peopled, rest -> rest.share() < ALL && isUneven(rest) ? rest.missing : 0);
+    return sum(inside, rest -> rest.missing) + uneven
+        > MOST_MISSING * (sum(inside, Rest::phones) + uneven);
   }
 
   private boolean isUneven(Rest rest) {

@@ -287,7 +287,6 @@ final class Feeder {
     private void noteOutside(Row row) {
       if (feed.serves(row.longitude(), row.latitude())) {
         losses.noteSwapped(row);
-        unsent.add();
         if (!outside) {
           notes.accept(
               "row " + row.number() + " is outside the service area; are lat and lon swapped?");

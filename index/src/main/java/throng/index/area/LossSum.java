@@ -5,7 +5,6 @@ import java.util.List;
 import throng.model.Completeness;
 import throng.model.Completeness.Patch;
 import throng.model.Completeness.State;
-import throng.model.Coverage;
 import throng.model.HoldbackSpec;
 
 /** Adds up the present and missing phones of the patches that an area overlaps. */
@@ -16,9 +15,6 @@ final class LossSum {
   /** The smallest area whose coverage is promised. A smaller one may be off by as many phones. */
   private static final double FEWEST_PHONES = 8_000;
 
-  /** Where areas are bounded, a coverage is given only if it is surely this near. */
-  private static final double MOST_ERROR = 0.05;
-
   /** A loss counts as lower or higher than another's only beyond so many deviations of noise. */
   private static final double CLEAR = 3;
 
@@ -26,10 +22,8 @@ final class LossSum {
    * @param inside the area's share of its ground
    * @param noise the deviation of its phones that the holdback causes
    * @param spread the deviation of the loss within it, as far as the proxies saw
-   * @param tile it is one tile, and not the thin rest of a larger patch
    */
-  private record Piece(
-      double phones, double inside, double loss, double noise, double spread, boolean tile) {
+  private record Piece(double phones, double inside, double loss, double noise, double spread) {
     /** A few phones are always missing, all over. So are the differences of noisy numbers. */
     boolean isUneven() {
       return spread > 0 || (loss > Completeness.MOST_MISSING && loss * phones > CLEAR * noise);
@@ -51,7 +45,7 @@ final class LossSum {
   }
 
   /** Adds ground whose numbers were made from so many held-back ones. */
-  void add(Patch patch, double inside, int terms, boolean tile) {
+  void add(Patch patch, double inside, int terms) {
     double all = (double) patch.present() + (double) patch.missing();
     worst = worst.worse(patch.state());
     phones += inside * all;
@@ -59,7 +53,7 @@ final class LossSum {
     lapsed += inside * (double) patch.lapsed();
     if (all > 0) {
       double spread = (double) patch.spread() / Patch.FULL_SPREAD;
-      pieces.add(new Piece(all, inside, patch.loss(), noise * Math.sqrt(terms), spread, tile));
+      pieces.add(new Piece(all, inside, patch.loss(), noise * Math.sqrt(terms), spread));
     }
   }
 
@@ -106,52 +100,18 @@ final class LossSum {
   }
 
   /**
-   * The area's coverage, wherever the phones are in the patches that it cuts, missing or not. The
+   * Whether too many may be missing, wherever the phones are in the patches that the area cuts. The
    * counted phones of those may all be outside it, so only whole patches can make up for a loss.
    */
-  Coverage bounded(Completeness epoch) {
-    double inWhole = 0;
-    double surely = 0;
-    double perhaps = 0;
-    double evenly = 0;
-    double counted = 0;
-    double perhapsCounted = 0;
-    double perhapsWithThem = 0;
+  boolean mayLackTooMany() {
+    double lost = 0;
+    double among = 0;
     for (Piece each : pieces) {
-      double lost = each.phones * each.loss;
-      if (each.inside == 1) {
-        inWhole += each.phones;
-        surely += lost;
-        counted += each.phones - lost;
-      } else if (each.isUneven()) {
-        perhaps += lost;
-        perhapsCounted += each.phones - lost;
-      } else if (each.tile) {
-        perhapsWithThem += lost;
-        perhapsCounted += each.phones - lost;
-      } else {
-        evenly += each.inside * lost;
-        counted += each.inside * (each.phones - lost);
+      if (each.inside == 1 || each.isUneven()) {
+        lost += each.phones * each.loss;
+        among += each.inside == 1 ? each.phones : each.phones * each.loss;
       }
     }
-    boolean tooMany = surely + perhaps > Completeness.MOST_MISSING * (inWhole + perhaps);
-    State state = tooMany ? worst().worse(State.SHORT) : worst();
-    // Where next to all are lost, it does not matter which of them the area has.
-    if (counted + perhapsCounted <= Completeness.MOST_MISSING * (surely + evenly + perhaps)) {
-      return epoch.of(state, loss());
-    }
-    double withAll = share(surely + evenly + perhapsWithThem, counted + perhapsCounted);
-    double least = Math.min(withAll, share(surely + evenly, counted));
-    double most = Math.max(withAll, share(surely + evenly + perhaps, counted));
-    // An even share is the best guess, as far as no placing would put it too far off.
-    double loss = Math.max(most - MOST_ERROR, Math.min(least + MOST_ERROR, loss()));
-    Coverage coverage = epoch.of(state, loss);
-    return coverage.isIncomplete() && most - least > 2 * MOST_ERROR
-        ? Coverage.incomplete(Double.NaN)
-        : coverage;
-  }
-
-  private static double share(double some, double others) {
-    return some / Math.max(1, some + others);
+    return lost > Completeness.MOST_MISSING * among;
   }
 }

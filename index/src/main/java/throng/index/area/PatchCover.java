@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import throng.model.Box;
 import throng.model.Completeness;
 import throng.model.Completeness.Patch;
+import throng.model.Completeness.State;
 import throng.model.Coverage;
 import throng.model.Grid;
 
@@ -51,17 +52,15 @@ public final class PatchCover {
         epoch.whole(),
         List.of(epoch.districts(), epoch.squares(), epoch.tiles()),
         sum);
-    if (epoch.bounded()) {
-      return sum.bounded(epoch);
-    }
-    Coverage coverage = epoch.of(sum.worst(), sum.loss());
+    boolean lacks = epoch.bounded() && sum.mayLackTooMany();
+    Coverage coverage = epoch.of(lacks ? sum.worst().worse(State.SHORT) : sum.worst(), sum.loss());
     return coverage.isIncomplete() && sum.isInDoubt() ? Coverage.incomplete(Double.NaN) : coverage;
   }
 
   /** Adds a listed patch that the area overlaps, given the lists of the levels under it. */
   private void add(Ground ground, Patch patch, List<List<Patch>> under, LossSum sum) {
     if (under.isEmpty()) {
-      sum.add(patch, ground.share, 1, true);
+      sum.add(patch, ground.share, 1);
       return;
     }
     long present = patch.present();
@@ -102,7 +101,7 @@ public final class PatchCover {
               Math.max(0, lapsed),
               0,
               patch.state());
-      sum.add(rest, restInside / restSize, 1 + listed, false);
+      sum.add(rest, restInside / restSize, 1 + listed);
     }
   }
 

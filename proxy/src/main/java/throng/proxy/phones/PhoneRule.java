@@ -23,6 +23,7 @@ import throng.model.Grid;
 import throng.model.Motions;
 import throng.proxy.places.WatchedPhone;
 import throng.proxy.wire.Doubts;
+import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.SenderCount;
 
 /**
@@ -265,7 +266,7 @@ final class PhoneRule {
     if (phone.stood || phone.missing) {
       return miss();
     } else if (phone.isMarked()) {
-      return remember(phone.position, GONE) | Standing.MARKED | tileKey();
+      return remember(phone.position, GONE) | Standing.MARKED | tileKey() | spotKey();
     }
     return quietMillis < 0 ? 0 : switchOff(timesBefore);
   }
@@ -284,14 +285,18 @@ final class PhoneRule {
     boolean vouched = isVouchedFor();
     signs = vouched || merelyLags() ? PhoneBatch.AWAITED : PhoneBatch.MISSING;
     if (phone.isMarked()) {
-      return Standing.REMEMBERED | Standing.MARKED | where;
+      return Standing.REMEMBERED | Standing.MARKED | where | spotKey();
     }
     if (!window.neverShed(rank)) {
       // The sealer tells from the others how many of the once shed are out, whatever the cause.
       return SHED_AND_MISSING;
     }
     boolean lapsed = expectedMillis() > 0 && vouched;
-    return Standing.REMEMBERED | Standing.MISSING | (lapsed ? Standing.LAPSED : 0) | where;
+    return Standing.REMEMBERED
+        | Standing.MISSING
+        | (lapsed ? Standing.LAPSED : 0)
+        | where
+        | (vouched ? 0 : spotKey());
   }
 
   /** A phone that is off is remembered while there is room, to see whether it comes back. */
@@ -328,6 +333,15 @@ final class PhoneRule {
     long at = lastSeenAt();
     long cell = positions.cellOf(at);
     return Standing.ofTile(cell < 0 ? positions.nearestTile(at) : grid.tileOfCell(cell));
+  }
+
+  /** Nothing for a mover, which has soon left its spot. */
+  private long spotKey() {
+    long cell = positions.cellOf(lastSeenAt());
+    return cell >= 0
+            && Doubt.stillness(positions.key(motions, rank, cell, cell, phone.velocity, 0)) == 1
+        ? Standing.ofSpot(PlotCounts.spot(grid, cell))
+        : 0;
   }
 
   private long lastSeenAt() {

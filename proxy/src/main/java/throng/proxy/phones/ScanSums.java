@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.ScanCounts;
 
 /**
@@ -34,6 +35,7 @@ final class ScanSums {
   final TileSum withoutVelocity = new TileSum();
   final TileSum lapsed = new TileSum();
   final TileSum marked = new TileSum();
+  final TileSum outByPlot = new TileSum();
   final TileSum nameless = new TileSum();
   long hidden;
 
@@ -79,6 +81,15 @@ final class ScanSums {
     runs.merge(parcel.feed(), new ScanCounts.Run(parcel.size(), newest), ScanCounts.Run::plus);
   }
 
+  /** Adds a phone that has run out to its plot, if its standing has one. */
+  void addToPlot(long standing, int sign) {
+    int spot = Standing.spot(standing);
+    if (spot >= 0) {
+      outByPlot.addTo(PlotCounts.plotKey(Standing.tile(standing), spot), sign);
+      outByPlot.addTo(PlotCounts.cornerKey(Standing.tile(standing), spot), sign);
+    }
+  }
+
   void addStandings(ScanSums other) {
     other.senders().forEach(sum -> of(sum.sender).addStandings(sum));
     for (int side = 0; side < unplaced.size(); side++) {
@@ -87,6 +98,7 @@ final class ScanSums {
     withoutVelocity.add(other.withoutVelocity);
     lapsed.add(other.lapsed);
     marked.add(other.marked);
+    outByPlot.add(other.outByPlot);
     nameless.add(other.nameless);
     hidden += other.hidden;
   }
@@ -105,7 +117,7 @@ final class ScanSums {
   void settle() {
     senders().forEach(sum -> sum.missingByTile.settle());
     unplaced.forEach(TileSum::settle);
-    List.of(withoutVelocity, lapsed, marked, nameless).forEach(TileSum::settle);
+    List.of(withoutVelocity, lapsed, marked, outByPlot, nameless).forEach(TileSum::settle);
   }
 
   /** Drops the senders of which it has nothing, once it is no mere change. */

@@ -68,6 +68,18 @@ final class Standing {
     return (int) (standing & KEY) + TileCounts.NO_TILE;
   }
 
+  /**
+   * What such a key gains for a {@linkplain throng.proxy.wire.PlotCounts#spot spot} in its tile.
+   */
+  static long ofSpot(int spot) {
+    return (spot + 1L) << Integer.SIZE;
+  }
+
+  /** It is negative if the key has none. */
+  static int spot(long standing) {
+    return (standing & KEY) == HIDDEN ? -1 : (int) ((standing & KEY) >>> Integer.SIZE) - 1;
+  }
+
   /** Whether it is remembered only in case it comes back. */
   static boolean isOff(long standing) {
     return (standing & (REMEMBERED | STANDS | MARKED | MISSING)) == REMEMBERED;

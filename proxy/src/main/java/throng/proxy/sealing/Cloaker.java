@@ -4,7 +4,6 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +14,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import throng.cloak.CellTally;
 import throng.cloak.CloakedPartition;
+import throng.cloak.Doubt;
 import throng.cloak.DoubtedRegion;
 import throng.cloak.Holdback;
 import throng.cloak.PartitionCloak;
@@ -41,7 +41,6 @@ import throng.proxy.wire.ProxyProtocol.RelayedTallies;
 import throng.proxy.wire.ProxyProtocol.Tallies;
 import throng.proxy.wire.ProxyProtocol.TallyRequest;
 import throng.proxy.wire.ProxyProtocol.Terms;
-import throng.proxy.wire.TileCounts;
 
 /** Cloaks some partitions of an epoch for its sealer, from the tallies that the holders keep. */
 public final class Cloaker {
@@ -145,7 +144,7 @@ public final class Cloaker {
     List<CloakedBlock> blocks = new ArrayList<>();
     List<DoubtedRegion> doubted = new ArrayList<>();
     List<ThinTiles> thin = new ArrayList<>();
-    Int2IntOpenHashMap present = new Int2IntOpenHashMap();
+    PlotCounts.Builder present = new PlotCounts.Builder();
     for (int partition : task.partitions()) {
       if (Partitions.holdsPlaces(partition)) {
         List<PlaceTally> places = tallies.get(partition).stream().map(PlaceTally::decode).toList();
@@ -171,7 +170,7 @@ public final class Cloaker {
               task.terms().epoch(),
               partition,
               cells,
-              (cell, motion, users) -> present.addTo(grid.tileOfCell(cell), users));
+              (cell, motion, users) -> present.add(grid, cell, Doubt.isStill(motion), users));
       doubted.addAll(cloaked.doubted());
       thin.addAll(cloaked.thin());
       if (task.takeBack()) {
@@ -188,7 +187,6 @@ public final class Cloaker {
               cloaked.inBlankTiles(),
               cloaked.denseTiles().toArray()));
     }
-    return new Cloaked(
-        blocks, PlotCounts.of(TileCounts.of(present)), doubted, ThinTiles.merged(thin));
+    return new Cloaked(blocks, present.build(), doubted, ThinTiles.merged(thin));
   }
 }

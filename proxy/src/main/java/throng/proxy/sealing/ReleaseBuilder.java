@@ -33,6 +33,7 @@ import throng.proxy.sources.EpochFacts.Tally;
 import throng.proxy.sources.Judgement;
 import throng.proxy.sources.SourceMemory;
 import throng.proxy.wire.Doubts;
+import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.CloakTask;
 import throng.proxy.wire.ProxyProtocol.Cloaked;
@@ -156,8 +157,7 @@ final class ReleaseBuilder {
   private Release release(
       SortedMap<Integer, CloakedBlock> blocks, List<Cloaked> cloaked, int restWeight) {
     ScanCounts counts = ScanCounts.sum(tallied.counts());
-    TileCounts present =
-        TileCounts.sum(cloaked.stream().map(some -> some.present().byTile()).toList());
+    PlotCounts present = PlotCounts.sum(cloaked.stream().map(Cloaked::present).toList());
     Judgement judged =
         draft.judge(inventories, counts, present, stored(blocks, restWeight), tally, holdback);
     SourceMemory memory = judged.memory();
@@ -172,7 +172,7 @@ final class ReleaseBuilder {
             restWeight,
             releasingTiles,
             judged.completeness());
-    totals = withDoubt(withVaguePhones(totals, counts, present), cloaked);
+    totals = withDoubt(withVaguePhones(totals, counts, present.byTile()), cloaked);
     if (draft.excludesGround()) {
       int inBlankTiles = blocks.values().stream().mapToInt(CloakedBlock::inBlankTiles).sum();
       totals = VagueCloak.stateBlankTiles(totals, inBlankTiles, holdback, draft.epoch());

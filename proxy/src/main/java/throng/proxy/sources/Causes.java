@@ -10,7 +10,6 @@ import throng.model.SourceRule;
 import throng.model.SourceStatus.Failure;
 import throng.proxy.sources.Declarations.Accounts;
 import throng.proxy.sources.SourceNoise.Counted;
-import throng.proxy.wire.Doubts;
 import throng.proxy.wire.SenderCount;
 
 /** Whether a source lacks enough phones for the operator to be told, and why. */
@@ -56,7 +55,7 @@ final class Causes {
     double phones = (double) count.phones();
     List<SenderJudge> behind = senders.stream().filter(each -> each.unexcused() > 0).toList();
     double missing =
-        senders.stream().mapToDouble(each -> each.unexcused() / (each.lags() ? 2 : 1)).sum();
+        senders.stream().mapToDouble(each -> each.unexcused() / (each.word.lags() ? 2 : 1)).sum();
     if (source.over(Counted.ABSENT, missing, somewhere ? 0 : Subject.SLACK, phones)) {
       // A forgotten sender is behind only since another is.
       senders.stream()
@@ -64,7 +63,8 @@ final class Causes {
               each ->
                   !each.forgotten()
                       && (each.unexcused() > 0
-                          || (each.behind() && behind.stream().allMatch(SenderJudge::forgotten))))
+                          || (each.word.behind()
+                              && behind.stream().allMatch(SenderJudge::forgotten))))
           .map(this::of)
           .forEach(failures::add);
     }
@@ -79,8 +79,8 @@ final class Causes {
   /** A gap counts no phones. */
   List<Failure> inAGap(List<SenderJudge> senders) {
     return senders.stream()
-        .filter(each -> !each.forgotten() && each.peakPhones() > 0)
-        .filter(each -> each.silent() || each.lost != null)
+        .filter(each -> !each.forgotten() && each.peak.phones() > 0)
+        .filter(each -> each.word.silent() || each.word.lost != null)
         .map(this::of)
         .toList();
   }
@@ -114,18 +114,18 @@ final class Causes {
 
   private SourceRule ruleOf(SenderJudge sender) {
     Accounts own = sender.accounts;
-    if (sender.lost != null) {
-      return sender.lost;
-    } else if (sender.rhythm.usualPause() > source.longestPause()
-        && sender.silence() < 2 * sender.rhythm.usualPause()) {
+    if (sender.word.lost != null) {
+      return sender.word.lost;
+    } else if (sender.word.rhythm.usualPause() > source.longestPause()
+        && sender.word.silence() < 2 * sender.word.rhythm.usualPause()) {
       return SourceRule.HOLE;
     } else if (own.arrivals().findAny().isEmpty()) {
       return SourceRule.SILENT;
     } else if (2 * own.sum(Account::refused) > own.sum(Account::received)) {
       return SourceRule.REFUSED;
-    } else if (!sender.wentOn && own.sum(Account::delayed) == 0 && sender.count.marked() > 0) {
+    } else if (!sender.word.wentOn && own.sum(Account::delayed) == 0 && sender.count.marked() > 0) {
       return ofMarks(sender.count.marked()).rule();
-    } else if (sender.throughMillis == Doubts.NEVER && !sender.silent()) {
+    } else if (sender.word.forNobody() && !sender.word.silent()) {
       return Stream.of(SourceRule.LOST, SourceRule.REFUSED)
           .filter(source.before()::fails)
           .findFirst()

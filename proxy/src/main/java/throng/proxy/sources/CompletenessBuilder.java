@@ -195,8 +195,23 @@ final class CompletenessBuilder {
             : 0,
         patches.noise().stated(missing.getOrDefault(key, 0.0)),
         patches.noise().stated(lapsed.getOrDefault(key, 0.0)),
-        mayBeCrowded(key) ? Patch.FULL_SPREAD : 0,
+        Math.max(mayBeCrowded(key) ? 1 : 0, (int) Math.round(Patch.FULL_SPREAD * spread(key))),
         requireNonNull(states.get(key)));
+  }
+
+  /** How much a tile's loss differs within it. */
+  private double spread(PatchId key) {
+    double counted = present.getOrDefault(key, 0.0);
+    if (hasUnplacedCrowd(key)) {
+      return 1;
+    } else if (key.level() != PatchLevel.TILE
+        || counted == 0
+        || missing.getOrDefault(key, 0.0) < patches.noise().floor()) {
+      return 0;
+    }
+    return shortfall.refill.standsOut(key)
+        ? 1
+        : Spread.of(shortfall.facts, patches, key, shortfall.absent.of(key) / counted);
   }
 
   private boolean numbered() {
@@ -205,12 +220,18 @@ final class CompletenessBuilder {
 
   /** Whether a tile's missing phones may all be in one small area, however few they are in it. */
   private boolean mayBeCrowded(PatchId key) {
+    return (key.level() == PatchLevel.TILE && shortfall.senderLacks && shortfall.absent.of(key) > 0)
+        || hasUnplacedCrowd(key);
+  }
+
+  /**
+   * Whether a tile has far more than its share of the phones with no position, which have no plot.
+   */
+  private boolean hasUnplacedCrowd(PatchId key) {
     double evenly =
         shortfall.unplaced.of(Patches.WHOLE)
             * present.getOrDefault(key, 0.0)
             / Math.max(1, present.getOrDefault(Patches.WHOLE, 0.0));
-    return key.level() == PatchLevel.TILE
-        && ((shortfall.senderLacks && shortfall.absent.of(key) > 0)
-            || shortfall.unplaced.of(key) > 2 * evenly);
+    return key.level() == PatchLevel.TILE && shortfall.unplaced.of(key) > 2 * evenly;
   }
 }

@@ -10,8 +10,8 @@ import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.wire.TileCounts;
 
 /**
- * One of the fullest tiles. Once tables are lost, only these tell a successor from another town's
- * feed.
+ * One of the fullest tiles. They tell a town that a successor lacks from one whose phones come and
+ * go. Once tables are lost, only they tell a successor from another town's feed.
  *
  * @param ground its {@linkplain throng.model.Grid#globalTile number in any service area}
  * @param phones as held back

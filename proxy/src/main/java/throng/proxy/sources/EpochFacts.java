@@ -13,10 +13,10 @@ import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Parameters;
 import throng.model.Rules;
+import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.ScanCounts;
 import throng.proxy.wire.SenderCount;
 import throng.proxy.wire.SourceNews;
-import throng.proxy.wire.TileCounts;
 
 /**
  * All that the rule needs to know of one epoch.
@@ -43,7 +43,7 @@ public record EpochFacts(
     Collection<SourceNews> news,
     ScanCounts counts,
     Map<Integer, SenderCount> bySender,
-    TileCounts present,
+    PlotCounts present,
     long stored,
     Tally tally) {
 

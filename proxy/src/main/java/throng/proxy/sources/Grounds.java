@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.Sender.Group;
 import throng.proxy.sources.SourceNoise.Counted;
@@ -27,7 +28,9 @@ final class Grounds {
   private final Supplier<PatchSums> present;
   private final Supplier<Long> crowdsGone;
   private final boolean burst;
-  private final double mostLeft;
+  private final Map<String, Double> mostLeft = new HashMap<>();
+  private final Map<Long, Crowd> crowds;
+  private final Map<Integer, Double> dents = new HashMap<>();
 
   /** Takes the memory that the scan's terms were made from. */
   Grounds(SourceMemory memory, EpochFacts facts, Patches patches) {
@@ -35,10 +38,11 @@ final class Grounds {
     this.patches = patches;
     byGroup = Maps.uniqueIndex(facts.counts().grounds(), Ground::group);
     memory.states().forEach(each -> indexes.put(each.name(), indexes.size()));
-    present = Suppliers.memoize(() -> patches.sum(facts.present()));
-    crowdsGone = Suppliers.memoize(() -> Crowd.gone(memory.crowds(), facts.present(), patches));
+    present = Suppliers.memoize(() -> patches.sum(facts.present().byTile()));
+    crowdsGone =
+        Suppliers.memoize(() -> Crowd.gone(memory.crowds(), facts.present().byTile(), patches));
     burst = findBurst();
-    mostLeft = findMostLeft();
+    crowds = Maps.uniqueIndex(memory.crowds(), Crowd::ground);
   }
 
   /** Of the source that is so far down the memory's list. */
@@ -67,9 +71,37 @@ final class Grounds {
     return burst;
   }
 
-  /** The greatest share of any tile's phones that replaced senders have left behind. */
-  double mostLeft() {
-    return mostLeft;
+  /** The greatest share of any tile's phones that a source's replaced senders have left behind. */
+  double mostLeft(String source) {
+    return mostLeft.computeIfAbsent(source, this::findMostLeft);
+  }
+
+  /** The greatest share of any crowd that a group's senders miss, and that nobody has made up. */
+  double deepestDent(String source, Group group) {
+    Integer index = indexes.get(source);
+    return index == null
+        ? 0
+        : dents.computeIfAbsent(number(index, group), unused -> findDent(of(source, group)));
+  }
+
+  private double findDent(Ground ground) {
+    PatchSums lost = patches.sum(ground.missing());
+    double deepest = 0;
+    for (Map.Entry<PatchId, Double> each :
+        patches.hold(Counted.ABSENT, Shortfall.ALL_SOURCES, lost).shown().entrySet()) {
+      PatchId key = each.getKey();
+      Crowd crowd = key.level() == PatchLevel.TILE ? crowds.get(patches.ground(key)) : null;
+      if (crowd != null) {
+        double now =
+            patches.noisy(Counted.PRESENT, Shortfall.ALL_SOURCES, present()).applyAsDouble(key);
+        double fewer = Math.min(each.getValue(), (double) crowd.phones() - now);
+        deepest =
+            patches.beyondNoise(fewer, 1)
+                ? Math.max(deepest, fewer / (double) crowd.phones())
+                : deepest;
+      }
+    }
+    return deepest;
   }
 
   private boolean findBurst() {
@@ -83,9 +115,9 @@ final class Grounds {
             .anyMatch(each -> each.getValue() > MOST_MISSING * present().of(each.getKey()));
   }
 
-  private double findMostLeft() {
-    TileCounts lost = sum(Ground::missing, Group.REPLACED);
-    TileCounts stale = sum(Ground::standing, Group.REPLACED);
+  private double findMostLeft(String source) {
+    TileCounts lost = of(source, Group.REPLACED).missing();
+    TileCounts stale = of(source, Group.REPLACED).standing();
     TileCounts silent = sum(Ground::standing, Group.REPLACED, Group.TAKEN, Group.QUIET);
     PatchSums left = patches.sum(TileCounts.sum(List.of(lost, stale)));
     return patches.hold(Counted.LEFT, Shortfall.ALL_SOURCES, left).shown().keySet().stream()
@@ -94,7 +126,7 @@ final class Grounds {
         .mapToDouble(
             tile -> {
               double gone = lost.in(tile) + stale.in(tile) / 10.0;
-              return gone / Math.max(1, gone + facts.present().in(tile) - silent.in(tile));
+              return gone / Math.max(1, gone + facts.present().byTile().in(tile) - silent.in(tile));
             })
         .max()
         .orElse(0);

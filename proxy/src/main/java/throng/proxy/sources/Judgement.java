@@ -43,19 +43,27 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
       return new Judgement(
           Completeness.unlisted(facts.admitted(), Completeness.WHOLE, state),
           new SourceMemory(
-              memory.sources(), List.of(), shed, shedMillis, List.of(), List.of(), List.of()));
+              memory.sources(),
+              List.of(),
+              shed,
+              shedMillis,
+              List.of(),
+              List.of(),
+              List.of(),
+              List.of()));
     }
     Grounds grounds = new Grounds(memory, facts, patches);
     List<SourceJudge> judges = new Sources(memory, facts, patches).judge(grounds);
-    Completeness completeness;
+    Completeness completeness = Completeness.everywhere(State.UNKNOWN);
+    List<Long> lapsing = memory.lapsing();
     List<OldTown> oldTowns = OldTown.in(memory, facts);
-    if (facts.gap()) {
-      completeness = Completeness.everywhere(State.UNKNOWN);
-    } else {
-      Shortfall shortfall = new Shortfall(facts, patches, grounds, judges);
+    if (!facts.gap()) {
+      Shortfall shortfall = new Shortfall(facts, patches, grounds, judges, lapsing);
       oldTowns = OldTown.await(oldTowns, shortfall, judges);
       completeness = shortfall.state();
+      lapsing = shortfall.lapsing;
     }
+    State overall = completeness.whole().state();
     boolean somewhere =
         Stream.of(completeness.districts(), completeness.squares(), completeness.tiles())
             .flatMap(List::stream)
@@ -63,7 +71,7 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
                 each ->
                     each.loss() > Completeness.MOST_MISSING
                         || each.spread() > 0
-                        || each.state() != completeness.whole().state());
+                        || each.state() != overall);
     Catalog catalog = facts.catalog();
     List<SourceState> states = new ArrayList<>();
     List<String> entering = new ArrayList<>();
@@ -84,16 +92,15 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
                 }
               });
     }
-    boolean blind =
+    boolean waiting =
         facts.gap()
             || judges.stream()
-                .anyMatch(
-                    each ->
-                        !each.those(SenderJudge::blind).stream().allMatch(SenderJudge::forgotten));
-    List<Crowd> crowds = blind ? memory.crowds() : Crowd.in(facts.present(), patches);
+                .flatMap(each -> each.senders.stream())
+                .anyMatch(each -> !each.forgotten() && (each.blind() || each.handover != null));
+    List<Crowd> crowds = waiting ? memory.crowds() : Crowd.in(facts.present().byTile(), patches);
     return new Judgement(
         completeness,
-        new SourceMemory(List.of(), entering, shed, shedMillis, states, crowds, oldTowns));
+        new SourceMemory(List.of(), entering, shed, shedMillis, states, lapsing, crowds, oldTowns));
   }
 
   /** Finds the sources that there are, and what each is judged from. */

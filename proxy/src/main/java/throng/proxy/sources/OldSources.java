@@ -61,7 +61,7 @@ final class OldSources {
         since,
         !lost,
         Group.RUNNING,
-        lost ? new Peak(phones, phones, 0, false) : new Peak(0, 0, 0, false),
+        lost ? new Peak(phones, phones, 0, 0, false) : new Peak(0, 0, 0, 0, false),
         0,
         0,
         0,

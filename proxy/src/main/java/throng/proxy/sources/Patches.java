@@ -237,7 +237,7 @@ public record Patches(Grid grid, SourceNoise noise) {
     return keys.stream().mapToDouble(key -> counts.getOrDefault(key, 0.0)).sum();
   }
 
-  private long ground(PatchId key) {
+  long ground(PatchId key) {
     return switch (key.level) {
       case TILE, SQUARE -> grid.globalTile(key.id);
       case DISTRICT -> grid.globalDistrict(key.id);

@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import throng.model.Completeness;
 import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.SourceNoise.Counted;
@@ -29,6 +31,7 @@ final class Refill {
   private final long phones;
   private final TileCounts unshed;
   private final TileCounts back;
+  private final Set<PatchId> odd = new HashSet<>();
 
   Refill(EpochFacts facts, Patches patches) {
     this.facts = facts;
@@ -59,7 +62,12 @@ final class Refill {
     }
     Placing placing = new Placing(present);
     placing.place(Patches.WHOLE, lacking());
-    return placing.uneven ? placing.lacking : Map.of();
+    return odd.isEmpty() ? Map.of() : placing.lacking;
+  }
+
+  /** Whether {@link #ifUneven} found a patch to lack another share than its neighbours. */
+  boolean standsOut(PatchId key) {
+    return odd.contains(key);
   }
 
   /**
@@ -91,7 +99,6 @@ final class Refill {
     private final Layer heldBack =
         patches.hold(Counted.CARRIED_BACK, ALL_SOURCES, patches.sum(back));
     final Map<PatchId, Double> lacking = new HashMap<>();
-    boolean uneven;
 
     Placing(Map<PatchId, Double> present) {
       this.present = present;
@@ -108,17 +115,17 @@ final class Refill {
         double perPresent =
             Math.max(0, left)
                 / Math.max(people, alike.stream().mapToDouble(Reading::present).sum());
-        Reading odd =
+        Reading most =
             Collections.max(alike, Comparator.comparingDouble(each -> each.deviations(perPresent)));
-        if (odd.deviations(perPresent) <= CLEAR) {
+        if (most.deviations(perPresent) <= CLEAR) {
           alike.forEach(each -> place(each.key, perPresent * each.present));
           return;
         }
-        uneven = true;
-        alike.remove(odd);
-        place(odd.key, Math.max(0, odd.lacking));
-        left -= Math.max(0, odd.lacking);
-        people -= odd.present;
+        odd.add(most.key);
+        alike.remove(most);
+        place(most.key, Math.max(0, most.lacking));
+        left -= Math.max(0, most.lacking);
+        people -= most.present;
       }
     }
 

@@ -18,6 +18,7 @@ import throng.proxy.wire.Doubts;
  * @param doubtMillis rows were lost, so it vouches for nobody until its newest is later than this
  * @param suspectMillis the same for a brief loss, but only if many phones then run out at once
  * @param lostMillis the rows that were lost in about the last carry, as time of its whole flow
+ * @param briefMillis those of them that have led to no doubt yet
  * @param samples of the last epochs that had newer rows, oldest first
  */
 @JsonInclude(NON_DEFAULT)
@@ -26,6 +27,7 @@ public record Rhythm(
     long doubtMillis,
     long suspectMillis,
     long lostMillis,
+    long briefMillis,
     @JsonInclude List<Sample> samples) {
   /** Chance leaves a pause in which so many rows were due once in 500 million times. */
   private static final int TELLING_ROWS = 20;
@@ -47,7 +49,7 @@ public record Rhythm(
 
   /** Before the first of some rows. */
   static Rhythm startingAt(long millis) {
-    return new Rhythm(millis - 1, 0, 0, 0, List.of());
+    return new Rhythm(millis - 1, 0, 0, 0, 0, List.of());
   }
 
   /** A phone of its that ran out by this time has switched off. */
@@ -85,9 +87,10 @@ public record Rhythm(
       EpochFacts facts, List<Span> stretches, long rows, long longestMillis, boolean judged) {
     List<Span> pauses = pausesIn(stretches);
     long newest = stretches.stream().mapToLong(Span::last).reduce(newestMillis, Math::max);
-    long lost = (long) facts.faded((double) lostMillis);
+    long brief = (long) facts.faded((double) briefMillis);
+    long lost = newestMillis > doubtMillis ? brief : (long) facts.faded((double) lostMillis);
     if (newest == newestMillis) {
-      return new Rhythm(newest, doubtMillis, suspectMillis, lost, samples);
+      return new Rhythm(newest, doubtMillis, suspectMillis, lost, brief, samples);
     }
     long longest = pauses.stream().mapToLong(Rhythm::length).max().orElse(0);
     // An outage says nothing of how fast rows come.
@@ -97,7 +100,7 @@ public record Rhythm(
                 samples.stream().skip(samples.size() < SAMPLES ? 0 : 1),
                 Stream.of(new Sample(rows, millis, longest)))
             .toList();
-    Rhythm next = new Rhythm(newest, doubtMillis, suspectMillis, lost, kept);
+    Rhythm next = new Rhythm(newest, doubtMillis, suspectMillis, lost, brief, kept);
     Rhythm usual = samples.isEmpty() ? next : this;
     long limit = Math.min(longestMillis, longestUsualPause());
     // One batch does not tell when the next is due.
@@ -113,16 +116,21 @@ public record Rhythm(
 
   /** After the loss of all rows of some length of time, or as many others, up to a moment. */
   Rhythm losing(EpochFacts facts, long millis, long untilMillis) {
-    long lost = lostMillis + Math.min(millis, facts.carryMillis());
+    long more = Math.min(millis, facts.carryMillis());
+    long lost = lostMillis + more;
+    // A chance pause must not renew the doubt of an earlier hole, which would then never end.
+    long brief = briefMillis + more;
     long through = untilMillis + facts.carryMillis();
-    return facts.harmless(lost)
-        ? new Rhythm(newestMillis, doubtMillis, Math.max(suspectMillis, through), lost, samples)
-        : new Rhythm(newestMillis, Math.max(doubtMillis, through), suspectMillis, lost, samples);
+    return facts.harmless(brief)
+        ? new Rhythm(
+            newestMillis, doubtMillis, Math.max(suspectMillis, through), lost, brief, samples)
+        : new Rhythm(newestMillis, Math.max(doubtMillis, through), suspectMillis, lost, 0, samples);
   }
 
   /** After many phones have run out at once. */
   Rhythm confirmed() {
-    return new Rhythm(newestMillis, Math.max(doubtMillis, suspectMillis), 0, lostMillis, samples);
+    return new Rhythm(
+        newestMillis, Math.max(doubtMillis, suspectMillis), 0, lostMillis, briefMillis, samples);
   }
 
   /** For so long after its newest row, no other is due. */

@@ -3,8 +3,11 @@ package throng.proxy.sources;
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import throng.client.wire.Account.Span;
 import throng.model.SourceStatus.Failure;
+import throng.proxy.sources.Declarations.Accounts;
 
 /**
  * One run of a feed, one partition of a log, or one JSON part, as of one epoch. Each phone is
@@ -42,6 +45,29 @@ public record Sender(
     @Nullable Backlog backlog,
     @Nullable Handover handover) {
 
+  /** Before the first of its good rows, whose times are given. */
+  static Sender born(int id, Accounts accounts, List<Span> stretches) {
+    long oldest = stretches.stream().mapToLong(Span::first).min().orElseThrow();
+    long start = accounts.arrivals().mapToLong(Span::first).min().orElse(oldest);
+    return new Sender(
+        id,
+        Name.NONE,
+        start,
+        Rhythm.startingAt(oldest),
+        Long.MAX_VALUE,
+        false,
+        Group.RUNNING,
+        new Peak(0, 0, 0, 0, true),
+        0,
+        0,
+        0,
+        0,
+        false,
+        0,
+        null,
+        null);
+  }
+
   /**
    * What a successor has in common with it.
    *
@@ -70,9 +96,10 @@ public record Sender(
    * @param phones its own, with those that it had passed on
    * @param ofSource all its source's
    * @param lately those of its source's that had been heard lately
+   * @param falling the share by which those had been falling in an epoch
    * @param alone no other sender of its name was running
    */
-  public record Peak(long phones, long ofSource, long lately, boolean alone) {}
+  public record Peak(long phones, long ofSource, long lately, double falling, boolean alone) {}
 
   /**
    * How far others have taken a stopped sender's place.
@@ -89,7 +116,7 @@ public record Sender(
   public enum Group {
     /** Only the missing ones are summed. */
     RUNNING,
-    /** Something is said of all its source's ground. */
+    /** Something is said of all its source's ground, or it has paused. */
     WATCHED,
     /** It is silent, or about to be. */
     QUIET,

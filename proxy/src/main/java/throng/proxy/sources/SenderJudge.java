@@ -6,9 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
 import throng.client.wire.Account.Span;
-import throng.model.SourceRule;
 import throng.proxy.sources.Declarations.Accounts;
-import throng.proxy.sources.Declarations.Lost;
 import throng.proxy.sources.EpochFacts.Tally;
 import throng.proxy.sources.Sender.Group;
 import throng.proxy.sources.Sender.Handover;
@@ -18,237 +16,98 @@ import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.wire.Doubts;
 import throng.proxy.wire.SenderCount;
 
-/** Follows one sender through an epoch. Its source's judge calls the steps in their order here. */
+/**
+ * Follows one sender's phones through an epoch, by its {@link Vouching}, {@link Filling} and {@link
+ * Succession}. Its source's judge calls the steps in their order here.
+ */
 final class SenderJudge {
-  /** Under a long carry, those heard lately vary by more than a count of all phones does. */
-  private static final double MOST_LACKING_LATELY = 0.04;
+  /** A fiftieth of the smallest area of which {@code complete} is promised. */
+  private static final int SMALLEST_LOSS = 160;
 
-  /** Three epochs of only its own phones take a partition's loyalty past this. */
-  private static final int LOYAL = 60;
-
-  /** With its tables lost, nothing but their number tells whether its phones are back. */
-  private static final double MOST_LACKING_BLIND = 0.05;
-
-  // Shares of a tile's phones that a replaced sender may have left behind.
-  private static final double DENTED = 0.15;
-  private static final double EMPTIED = 0.5;
-  private static final double DESERTED = 0.9;
+  /** A steady fall is a mean over about so many epochs. */
+  private static final int FALLING_EPOCHS = 8;
 
   final Sender last;
   final SenderCount count;
   final Accounts accounts;
   final Name name;
   final boolean closed;
-  private final Subject source;
-  private final EpochFacts facts;
-  private final long end;
-  private final boolean isNew;
+  final Vouching word;
+  final Filling filling;
 
-  Rhythm rhythm;
-  long throughMillis;
+  // These are as in the next epoch's {@link Sender}.
+  Peak peak;
+  double passedOn;
+  double switchedOff;
+  @Nullable Handover handover;
 
   /** So many of its missing phones are taken to have switched off. */
   double excused;
 
-  @Nullable Handover handover;
-
-  /** How it lost rows in this epoch, if it did. */
-  @Nullable SourceRule lost;
-
-  /** It has newer rows than in the epoch before. */
-  boolean wentOn;
-
   /** It is silent, and nobody has taken its place. */
   boolean away;
 
-  private Peak peak;
-  private int loyalty;
-  private double passedOn;
-  private double switchedOff;
-  private long fillingSince;
-  private boolean fresh;
+  private final Subject source;
+  private final EpochFacts facts;
+  private final long end;
   private long blindMillis;
-  private @Nullable Backlog backlog;
-  private boolean taken;
-  private boolean emptied;
 
-  SenderJudge(Subject source, Sender last, boolean isNew) {
+  /** Null while it runs. */
+  private @Nullable Succession succession;
+
+  /** Takes the times of its good rows. */
+  SenderJudge(Subject source, Sender last, List<Span> stretches, boolean isNew) {
     this.source = source;
     this.last = last;
-    this.isNew = isNew;
     facts = source.facts();
     end = facts.endMillis();
     count = facts.countOf(last.id());
     accounts = source.declared().of(last.id());
     name = accounts.all().isEmpty() ? last.name() : accounts.all().get(0).name();
-    closed =
-        source.declared().closed(last.id())
-            || (last.closed() && accounts.arrivals().findAny().isEmpty());
-    rhythm = last.rhythm();
+    closed = source.declared().closed(last.id()) || (last.closed() && !sendsRows());
+    word = new Vouching(source, last, name, accounts, stretches);
+    filling = new Filling(source, last, word, isNew);
     peak = last.peak();
     passedOn = (double) last.passedOn();
     switchedOff = last.switchedOff();
-    fillingSince = last.fillingSince();
-    fresh = last.fresh();
-    backlog = last.backlog();
-    handover = last.handover();
+    handover = word.wentOn ? null : last.handover();
     boolean blinded = facts.tally() == Tally.TABLE_LOST && !isNew;
     blindMillis = blinded ? end - facts.epochMillis() : last.blindMillis();
-  }
-
-  /** A sender before the first of its good rows. */
-  static Sender born(int id, Accounts accounts, List<Span> stretches) {
-    long oldest = stretches.stream().mapToLong(Span::first).min().orElseThrow();
-    long start = accounts.arrivals().mapToLong(Span::first).min().orElse(oldest);
-    return new Sender(
-        id,
-        Name.NONE,
-        start,
-        Rhythm.startingAt(oldest),
-        Long.MAX_VALUE,
-        false,
-        Group.RUNNING,
-        new Peak(0, 0, 0, true),
-        0,
-        0,
-        0,
-        0,
-        false,
-        0,
-        null,
-        null);
-  }
-
-  /** Follows its rows' times, and notes those that were lost. */
-  void listen(List<Span> stretches) {
-    long known = count.reporting() - count.newcomers();
-    loyalty =
-        known <= 0
-            ? last.loyalty()
-            : (int) ((2L * last.loyalty() + 100L * (known - count.gained()) / known) / 3);
-    long rows = accounts.rows();
-    rhythm = rhythm.after(facts, stretches, rows, source.longestPause(), !shares());
-    wentOn = rhythm.newestMillis() > last.rhythm().newestMillis();
-    lost = rhythm.doubtMillis() > last.rhythm().doubtMillis() ? SourceRule.HOLE : null;
-    if (lost != null && (last.rhythm().known() || rhythm.lastPause() > source.longestPause())) {
-      refill(rhythm.doubtMillis() - facts.carryMillis());
-    }
-    Lost sent = source.declared().lost(accounts);
-    if (source.noise().over(Counted.LOST, last.id(), sent.rows(), Subject.SLACK, sent.due())) {
-      lose(SourceRule.LOST, (double) sent.rows() / (double) sent.due());
-    }
-    // A request that never reached this side declares nothing here either.
-    if (name.requests() && facts.mayLackRequestsOf(source.number())) {
-      lose(SourceRule.LOST, 1);
-    }
-    if (accounts.any(Account::gap)) {
-      lose(SourceRule.HOLE, 1);
-    }
-    long nameless = accounts.sum(Account::nameless);
-    if (source.noise().over(Counted.REFUSED, last.id(), nameless, Subject.SLACK, rows)) {
-      lose(SourceRule.REFUSED, Math.min(1, (double) nameless / (double) Math.max(1, rows)));
-    }
-    if (wentOn) {
-      handover = null;
-      blindMillis =
-          !isOwed() && rhythm.throughMillis() > blindMillis + facts.carryMillis() ? 0 : blindMillis;
+    if (runs() && word.rhythm.throughMillis() > blindMillis + facts.carryMillis()) {
+      blindMillis = 0;
     }
   }
 
-  private void lose(SourceRule how, double share) {
-    lost = how;
-    rhythm = rhythm.losing(facts, Math.round(share * (double) facts.epochMillis()), end);
-    if (how != SourceRule.REFUSED) {
-      refill(rhythm.doubtMillis() - facts.carryMillis());
-    }
-  }
-
-  private void refill(long sinceMillis) {
-    if (fillingSince > 0 && sinceMillis > fillingSince) {
-      fillingSince = sinceMillis;
-      backlog = null;
-    }
-  }
-
-  /** Takes the tables' word on its phones. */
+  /** Takes the tables' word on its phones, given the running senders of its name. */
   void count(List<SenderJudge> peers) {
-    double fade = wentOn ? 1 - 1.0 / facts.carryEpochs() : 1;
+    double fade = word.wentOn ? 1 - 1.0 / facts.carryEpochs() : 1;
     double moved = (double) (count.departed() - count.gained()) / facts.admittedShare();
     passedOn = Math.max(0, passedOn * fade + moved);
-    if (wentOn && !isOwed()) {
-      // Just after an outage, most of its phones have yet to report again.
-      boolean owes = rhythm.throughMillis() == Doubts.NEVER;
-      long out = owes ? Math.round(Math.max(0, source.unshed(count.missing()) - switchedOff)) : 0;
-      peak =
-          new Peak(
-              source
-                  .noise()
-                  .phones(Counted.OF_SENDER, last.id(), standing() + passedOn + (double) out),
-              source.heldPhones() + out,
-              source.heldLately() + (facts.carryMillis() > SenderCount.LATELY_MILLIS ? 0 : out),
-              peers.stream().allMatch(each -> each == this || each.closed));
-      noteFilling();
-    } else if (!facts.shed() && standing() + missing() + passedOn < (double) peak.phones() / 2) {
+    if (runs()) {
+      peak = peakNow(peers.stream().allMatch(each -> each == this || each.closed));
+      filling.noteNewcomers(count);
+    } else if (!facts.shed() && standing() + out() + passedOn < (double) peak.phones() / 2) {
       // The tables have let its phones go, as they do after an overload or a very long gap.
-      blindMillis = handover == null && !sendsRows() && shows() ? end : blindMillis;
+      boolean shows = source.noise().shown(Counted.YOUNG, last.id(), peak.phones()) > 0;
+      blindMillis = handover == null && !sendsRows() && shows ? end : blindMillis;
     }
-    backlog =
-        backlog == null || !wentOn ? backlog : backlog.plus(accounts.rows(), rhythm, !silent());
-    if (backlog != null && backlog.isPast()) {
-      fillingSince =
-          backlog.wasWhole(rhythm) ? Math.min(fillingSince, backlog.sinceMillis()) : fillingSince;
-      backlog = null;
-    }
-    if (end > fillingSince + facts.carryMillis() && !silent()) {
-      fillingSince = 0;
-    }
+    filling.add(accounts.rows());
   }
 
-  private void noteFilling() {
-    long age = end - last.startMillis();
-    // The rows that it sent in the grace were tallied before it declared any.
-    long known =
-        count.gained()
-            + source.before().senders().stream()
-                .filter(each -> each.handover() == null)
-                .mapToLong(Sender::passedOn)
-                .sum();
-    long newcomers = Math.max(count.newcomers(), isNew ? count.phones() - known : 0);
-    // A recording may leap over any time, after which the tables still know an earlier one's
-    // phones.
-    Rhythm earlier = source.before().rhythm();
-    if (facts.replay()
-        && isNew
-        && (earlier == null
-            || last.startMillis() > earlier.newestMillis() + source.longestPause())) {
-      newcomers = count.phones();
-    }
-    double pace =
-        age > facts.epochMillis() ? 1 : (double) facts.carryMillis() / (double) Math.max(1, age);
-    if (!fresh
-        && fillingSince == 0
-        && age
-            <= Math.min(
-                2 * facts.epochMillis() + source.longestPause(),
-                facts.carryMillis() + facts.epochMillis())
-        && 2 * newcomers > count.reporting()
-        && (isNew || facts.leastAdmitted() == facts.admitted())
-        && source.shown(
-                Counted.YOUNG,
-                last.id(),
-                standing() * (newcomers > facts.rules().k() ? Math.max(1, pace) : 1))
-            > 0) {
-      fresh = true;
-      fillingSince = last.startMillis();
-      long oldest = last.rhythm().newestMillis();
-      backlog =
-          isNew && oldest < fillingSince - source.longestPause()
-              ? new Backlog(oldest, 0, 0, 0)
-              : null;
-      if (lost == SourceRule.LOST || rhythm.lastPause() > source.longestPause()) {
-        refill(Math.max(last.startMillis(), rhythm.doubtMillis() - facts.carryMillis()));
-      }
-    }
+  private Peak peakNow(boolean alone) {
+    // Just after an outage, most of its phones have yet to report again.
+    boolean owes = word.rhythm.throughMillis() == Doubts.NEVER;
+    long out = owes ? Math.round(Math.max(0, unvouched() - switchedOff)) : 0;
+    long lately = source.heldLately() + (facts.carryMillis() > SenderCount.LATELY_MILLIS ? 0 : out);
+    double most = Fall.drift(facts.epochMillis());
+    double fell = peak.lately() == 0 ? 0 : 1 - (double) lately / (double) peak.lately();
+    double falling = peak.falling() + (fell - peak.falling()) / FALLING_EPOCHS;
+    return new Peak(
+        source.noise().phones(Counted.OF_SENDER, last.id(), standing() + passedOn + (double) out),
+        source.heldPhones() + out,
+        lately,
+        Math.max(-most, Math.min(most, falling)),
+        alone);
   }
 
   /**
@@ -258,129 +117,98 @@ final class SenderJudge {
    * @param sourceSilent the source as a whole is silent
    */
   void settle(List<SenderJudge> peers, Grounds grounds, boolean sourceSilent) {
-    if (wentOn && !silent()) {
+    if (word.wentOn && !word.silent()) {
       // It was behind for most of the epoch in which it catches up.
       away =
           last.group() == Group.QUIET
               && (double) accounts.sum(Account::delayed) > Subject.SLACK * (double) accounts.rows();
       return;
     }
-    double stale = standing();
-    double gone =
-        blind() ? Math.max(missing(), (double) peak.phones() - passedOn - stale) : missing();
-    List<SenderJudge> others = peers.stream().filter(each -> each != this).toList();
-    taken = !others.isEmpty() && passedOnOver(gone);
-    if (!replaced()) {
-      boolean most =
-          passedOnOver(stale + gone) || stale + gone == 0 || findsHeir(others, stale + gone);
-      Rhythm ofSource = source.before().rhythm();
-      long usual = ofSource == null ? 0 : Math.min(ofSource.usualPause(), source.longestPause());
-      long pause = Math.max(0, silence() - 2 * facts.epochMillis() - usual);
-      if (taken || most) {
-        Handover open = handover == null ? new Handover(pause, 0, false, 0) : handover;
-        handover = new Handover(open.pauseMillis(), most ? end : 0, open.whole(), 0);
-      }
-    }
-    if (handover != null) {
-      emptied =
-          blind()
-              ? !name.named() && 2 * grounds.crowdsGone() > peak.phones()
-              : grounds.mostLeft() > EMPTIED;
-      handover = handOver(handover, stale + gone, blind() ? 0 : grounds.mostLeft());
-    }
-    away = silent() && !taken && !replaced() && (sourceSilent || rhythm.tells(silence()));
+    succession =
+        new Succession(source, this, peers.stream().filter(each -> each != this).toList(), grounds);
+    handover = succession.handover;
+    away =
+        word.silent()
+            && !succession.taken
+            && !replaced()
+            && (sourceSilent || word.rhythm.tells(word.silence()));
   }
 
-  /** When the tables can't tell where its phones went, a successor of its name stands in. */
-  private boolean findsHeir(List<SenderJudge> others, double left) {
-    if (blind() && name.named()) {
-      return !others.isEmpty();
+  /** Whether it has closed for good: it was a trial, or a recording that nothing has followed. */
+  boolean isOver(List<SenderJudge> kept) {
+    return facts.replay()
+        ? hasEnded(kept) && word.silent()
+        : mayBeTrial() && word.silence() > facts.watchMillis();
+  }
+
+  /** Whether it is a recording that has closed, and none that ran beside it has gone on since. */
+  private boolean hasEnded(List<SenderJudge> kept) {
+    long newest = word.newestMillis();
+    return facts.replay()
+        && closed
+        && kept.stream()
+            .filter(each -> each.last.startMillis() < newest)
+            .filter(each -> !each.closed || !each.word.silent())
+            .allMatch(each -> each.word.newestMillis() <= newest + word.rhythm.longestUsualPause());
+  }
+
+  /** Whether it brought new phones and soon closed, as when somebody tries a file out. */
+  boolean mayBeTrial() {
+    boolean large = source.before().listed() && peak.phones() >= SMALLEST_LOSS;
+    long longest = large ? facts.epochMillis() : facts.watchMillis();
+    return closed && filling.fresh && word.newestMillis() - last.startMillis() < longest;
+  }
+
+  void forget() {
+    handover = new Handover(0, end, true, end);
+    away = false;
+  }
+
+  /** Works out up to when its phones have switched off, given how its source's rows come. */
+  void vouch(Rhythm ofSource, List<SenderJudge> kept) {
+    word.vouch(ofSource, stalled());
+    if (hasEnded(kept) && word.rhythm.throughMillis() != Doubts.NEVER) {
+      word.throughMillis = Long.MAX_VALUE;
     }
-    boolean some =
-        (peak.alone() && silence() > EpochFacts.HOUR_MILLIS) || shownPassedOn() > left / 10;
-    long after = rhythm.newestMillis() + (blind() ? 0 : EpochFacts.WATCH_MILLIS);
-    for (SenderJudge heir : others) {
-      if ((blind() || some) && heir.last.startMillis() > after && (heir.fresh || peak.alone())) {
-        heir.fresh = false;
-        return true;
-      }
-    }
-    return false;
   }
 
-  /** Takes the phones that it has left behind, and their greatest share of a tile. */
-  private Handover handOver(Handover open, double left, double ofATile) {
-    long hold = facts.harmless(open.pauseMillis()) ? 0 : facts.carryMillis();
-    long took =
-        Math.max(0, open.replacedMillis() - rhythm.newestMillis() - 2 * facts.epochMillis());
-    boolean longCarry = facts.carryMillis() > EpochFacts.WATCH_MILLIS;
-    double slack = MOST_MISSING + Fall.drift(longCarry ? took + hold : open.pauseMillis());
-    slack += blind() && !isOwed() ? MOST_LACKING_BLIND - MOST_MISSING + Fall.drift(hold) : 0;
-    boolean whole = open.whole();
-    // A slow handover would excuse any loss. Those heard lately show one as soon as it has begun.
-    if (longCarry && !whole) {
-      long due = open.pauseMillis() + SenderCount.LATELY_MILLIS + 2 * facts.epochMillis();
-      slack = MOST_LACKING_LATELY + Fall.drift(open.pauseMillis());
-      whole = silence() >= due && lacking() <= slack;
-      if (silence() < due) {
-        return open;
-      }
-    }
-    boolean due =
-        open.replacedMillis() > 0
-            && end > Math.max(open.replacedMillis() + hold, rhythm.doubtMillis());
-    boolean brief = open.pauseMillis() < EpochFacts.WATCH_MILLIS;
-    // Growth elsewhere does not make up for much of one town, nor a long outage for all of it.
-    double fewer =
-        brief && !longCarry && ofATile > DENTED ? left : lacking() * (double) peak.ofSource();
-    // Once a town has been waited for, it is until it is nearly all back.
-    boolean waited = due && end > open.replacedMillis() + hold + 2 * facts.epochMillis();
-    boolean deserted = ofATile > (waited && !brief ? DENTED : DESERTED);
-    slack = !brief && deserted ? MOST_MISSING : slack;
-    boolean lacks =
-        Math.min(left - switchedOff, fewer) > slack * (double) peak.phones()
-            && (!closed
-                || deserted
-                || end <= open.replacedMillis() + facts.watchMillis() + EpochFacts.WATCH_MILLIS);
-    boolean forgotten = due && !lacks && !(emptied && brief);
-    return new Handover(open.pauseMillis(), open.replacedMillis(), whole, forgotten ? end : 0);
-  }
-
-  /** The share of its phones that its source has lost since its last row. */
-  private double lacking() {
-    boolean byLately = peak.lately() > 0;
-    long then = byLately ? peak.lately() : peak.ofSource();
-    long fewer = then - (byLately ? source.heldLately() : source.heldPhones());
-    return (double) source.shown(Counted.FEWER, last.id(), (double) fewer)
-        / (double) Math.max(1, then);
-  }
-
-  /** The holdback never hides a clear majority. */
-  private boolean passedOnOver(double others) {
-    return shownPassedOn() > others || passedOn >= Math.max(facts.rules().k(), 4 * others);
-  }
-
-  private double shownPassedOn() {
-    return (double) source.noise().shown(Counted.MOVED, last.id(), Math.round(passedOn));
+  /** Once it is forgotten, its phones are spoken for by the senders that they may come through. */
+  void defer(long othersThroughMillis) {
+    word.throughMillis =
+        Math.max(othersThroughMillis, handover == null ? 0 : handover.forgottenMillis());
   }
 
   /** Adds the phones that usually run out in an epoch, until others have taken its place. */
-  void excuse(double usualShare, boolean vouches) {
-    double anEpoch = usualShare * (double) peak.phones();
-    if (vouches) {
+  void excuse(Turnover usual) {
+    long epoch = facts.epochMillis();
+    double anEpoch = (replaced() ? usual.ofLate(epoch) : usual.share()) * (double) peak.phones();
+    if ((word.wentOn || !word.behind()) && word.throughMillis > end - 2 * epoch) {
       // The tables hear of its word an epoch later.
       double behind =
-          (double) facts.middleMillis() - (double) Math.min(last.throughMillis(), throughMillis);
-      switchedOff = behind() ? anEpoch * Math.min(3, behind / (double) facts.epochMillis()) : 0;
-    } else if (!replaced()
-        || end <= rhythm.newestMillis() + facts.carryMillis() + facts.epochMillis()) {
+          (double) facts.middleMillis()
+              - (double) Math.min(last.throughMillis(), word.throughMillis);
+      switchedOff = word.behind() ? anEpoch * Math.min(3, behind / (double) epoch) : 0;
+    } else if (!replaced() || word.silence() <= facts.carryMillis() + epoch) {
       switchedOff = Math.min((double) peak.phones(), switchedOff + anEpoch);
     }
-    // The usual share may no longer hold, and as many others have switched on unseen.
+    excused = Math.min(switchedOff, mostExcused(anEpoch, usual.seldom()));
+  }
+
+  /** The usual share may no longer hold, and as many others may have switched on unseen. */
+  private double mostExcused(double anEpoch, double seldom) {
     boolean shortCarry = facts.carryMillis() <= EpochFacts.WATCH_MILLIS;
-    long millis = facts.watchMillis() + (shortCarry && !silent() ? rhythm.longestPause() : 0);
-    double most = anEpoch * ((double) millis / (double) facts.epochMillis() + 2);
-    excused = replaced() && shortCarry ? switchedOff : Math.min(switchedOff, most);
+    if (handover != null && replaced() && (shortCarry || handover.whole())) {
+      return switchedOff;
+    }
+    double epoch = (double) facts.epochMillis();
+    long pause = shortCarry && !word.silent() ? word.rhythm.longestPause() : 0;
+    double most = anEpoch * ((double) (facts.watchMillis() + pause) / epoch + 2);
+    // A brief loss keeps out only phones that were long silent before it, or are after it.
+    boolean keepsFewOut =
+        word.forNobody()
+            && SenderCount.SELDOM_PARTS * word.lostMillis < facts.carryMillis()
+            && 2 * seldom * (double) word.lostMillis / epoch < Subject.SLACK;
+    return keepsFewOut && !shortCarry && !word.silent() ? switchedOff : most;
   }
 
   /**
@@ -392,82 +220,28 @@ final class SenderJudge {
     double unsure = leaks ? passedOn / 2 : away ? 0 : switchedOff - excused;
     // Long after a hole, a phone that runs out may as well have switched off as lost its report.
     boolean longAgo =
-        wentOn && throughMillis == Doubts.NEVER && facts.carryMillis() >= EpochFacts.WATCH_MILLIS;
-    return fillingSince > 0
+        word.wentOn && word.forNobody() && facts.carryMillis() >= EpochFacts.WATCH_MILLIS;
+    return filling.goesOn()
         || longAgo
-        || rhythm.usualPause() > Math.max(facts.carryMillis(), facts.epochMillis())
+        || word.rhythm.usualPause() > Math.max(facts.carryMillis(), facts.epochMillis())
         || unsure > MOST_MISSING * (double) peak.phones();
-  }
-
-  /** Works out up to when its phones have switched off, given how its source's rows come. */
-  void vouch(Rhythm ofSource) {
-    if (facts.replay() && closed) {
-      throughMillis = Long.MAX_VALUE;
-    } else if (ofSource.throughMillis() == Doubts.NEVER || rhythm.throughMillis() == Doubts.NEVER) {
-      throughMillis = Doubts.NEVER;
-    } else if (shares() && !stalled() && !silent()) {
-      throughMillis = ofSource.throughMillis();
-    } else {
-      // No row is due in a usual pause. The phones of its newest rows must still be missed.
-      long longest =
-          Math.min(source.longestPause(), Math.max(0, facts.carryMillis() - facts.epochMillis()));
-      throughMillis =
-          rhythm.throughMillis()
-              + Math.min(longest, (rhythm.samples().size() > 1 ? rhythm : ofSource).surePause());
-    }
-  }
-
-  /** Whether it is a partition that nobody reads, or whose records can't be read. */
-  boolean stalled() {
-    return !wentOn && !forgotten() && (accounts.all().isEmpty() || accounts.any(Account::awaited));
-  }
-
-  /** Whether it brought new phones and soon closed, as when somebody tries a file out. */
-  boolean mayBeTrial() {
-    long longest = source.before().listed() ? facts.epochMillis() : facts.watchMillis();
-    return closed && fresh && rhythm.newestMillis() - last.startMillis() < longest;
-  }
-
-  /** Whether it has closed for good: it was a trial, or a recording that nothing has followed. */
-  boolean isOver() {
-    return facts.replay() ? closed && silent() : mayBeTrial() && silence() > facts.watchMillis();
-  }
-
-  void forget() {
-    handover = new Handover(0, end, true, end);
-    away = false;
-  }
-
-  /** Whether it is a partition whose pauses are other partitions' turns. */
-  boolean shares() {
-    return name.keyless() && loyalty < LOYAL;
-  }
-
-  /** Whether its phones that have run out by now may be missing. */
-  boolean behind() {
-    return throughMillis < facts.middleMillis();
   }
 
   /** Its missing phones less those that would have switched off, which may be another sender's. */
   double unexcused() {
-    return behind() && !mayBeOff() ? (unvouched() - excused) * facts.admittedShare() : 0;
+    return owesPhones() ? (unvouched() - excused) * facts.admittedShare() : 0;
   }
 
-  /** Once it is forgotten, its phones are spoken for by the senders that they may come through. */
-  void defer(long othersThroughMillis) {
-    throughMillis =
-        Math.max(othersThroughMillis, handover == null ? 0 : handover.forgottenMillis());
+  /** Whether its phones that have run out count as missing. */
+  boolean owesPhones() {
+    return word.behind() && !mayBeOff();
   }
 
   /**
    * Its missing phones. The tables dropped those of a silent one that were shed while they stood.
    */
   double allMissing() {
-    double left =
-        (double) peak.phones()
-            - passedOn
-            - standing()
-            - (double) count.marked() / facts.admittedShare();
+    double left = (double) peak.phones() - passedOn - standing() - marked();
     boolean dropped =
         away && standing() < unvouched() && unvouched() < (1 - 2 * MOST_MISSING) * left;
     return (dropped ? left : unvouched()) * facts.admittedShare();
@@ -481,31 +255,30 @@ final class SenderJudge {
         && handover.pauseMillis() == 0
         && source.count().reporting() > 0
         && !forgotten()
-        && !emptied
+        && (succession == null || !(succession.emptied || succession.toALosingOne))
         && !blind()
-        && throughMillis != Doubts.NEVER;
+        && !word.forNobody();
+  }
+
+  boolean leftADent() {
+    return succession != null && succession.dented;
   }
 
   /**
    * Whether its phones that have just run out can be taken for a sample of those that switch off.
    */
   boolean showsUsual() {
-    boolean nearly = wentOn && (double) count.missing() <= Subject.SLACK * (double) count.phones();
-    return throughMillis != Doubts.NEVER
-        && (!behind() || nearly || (handover != null && handover.pauseMillis() == 0));
+    boolean nearly =
+        word.wentOn && (double) count.missing() <= Subject.SLACK * (double) count.phones();
+    return !word.forNobody()
+        && (!word.behind() || nearly || (handover != null && handover.pauseMillis() == 0));
   }
 
-  /** Whether it only lags, so that its next rows will speak for its missing phones. */
-  boolean lags() {
-    return wentOn && !silent() && throughMillis != Doubts.NEVER;
-  }
-
-  boolean silent() {
-    return silence() > source.longestPause();
-  }
-
-  boolean sendsRows() {
-    return accounts.arrivals().findAny().isPresent();
+  /** Whether it is a partition that nobody reads, or whose records can't be read. */
+  boolean stalled() {
+    return !word.wentOn
+        && !forgotten()
+        && (accounts.all().isEmpty() || accounts.any(Account::awaited));
   }
 
   boolean replaced() {
@@ -517,13 +290,8 @@ final class SenderJudge {
   }
 
   /** Whether phones that it serves may never have reached the tables. */
-  boolean filling() {
-    return fillingSince > 0 && !forgotten() && (!silent() || wentOn);
-  }
-
-  /** Whether it began with new phones, and has just had them for a whole carry. */
-  boolean justFilled() {
-    return last.fillingSince() > 0 && fillingSince == 0;
+  boolean fills() {
+    return filling.goesOn() && !forgotten() && (!word.silent() || word.wentOn);
   }
 
   /** Whether the tables have lost phones of its. */
@@ -533,7 +301,7 @@ final class SenderJudge {
 
   /** Whether it has been running for a whole carry. */
   boolean established() {
-    return fillingSince == 0 && rhythm.newestMillis() > last.startMillis() + facts.carryMillis();
+    return !filling.goesOn() && word.newestMillis() > last.startMillis() + facts.carryMillis();
   }
 
   /** Whether it stands for the rows of feeds that name no sender. */
@@ -542,32 +310,33 @@ final class SenderJudge {
   }
 
   /** Whether it stands for phones that were lost before the upgrade, which no rows of its bring. */
-  private boolean isOwed() {
+  boolean isOwed() {
     return last.startMillis() == 0 && !closed;
   }
 
-  long peakPhones() {
-    return peak.phones();
+  private boolean runs() {
+    return word.wentOn && !isOwed();
   }
 
-  long silence() {
-    return end - rhythm.newestMillis();
+  private boolean sendsRows() {
+    return accounts.arrivals().findAny().isPresent();
   }
 
-  private boolean shows() {
-    return source.noise().shown(Counted.YOUNG, last.id(), peak.phones()) > 0;
-  }
-
-  private double standing() {
+  double standing() {
     return source.unshed(count.neverShed());
   }
 
-  private double missing() {
-    return unvouched() + (double) count.marked() / facts.admittedShare();
+  /** Its missing and marked phones. */
+  double out() {
+    return unvouched() + marked();
   }
 
-  private double unvouched() {
+  double unvouched() {
     return source.unshed(count.missing());
+  }
+
+  private double marked() {
+    return (double) count.marked() / facts.admittedShare();
   }
 
   Sender next(boolean watched) {
@@ -575,18 +344,18 @@ final class SenderJudge {
         last.id(),
         name,
         last.startMillis(),
-        rhythm,
-        behind() ? throughMillis : Long.MAX_VALUE,
+        word.rhythm,
+        word.behind() ? word.throughMillis : Long.MAX_VALUE,
         closed,
         group(watched),
         peak,
-        name.keyless() ? loyalty : 0,
+        name.keyless() ? word.loyalty : 0,
         Math.round(passedOn),
         forgotten() ? 0 : switchedOff,
-        fillingSince,
-        fresh,
+        filling.sinceMillis,
+        filling.fresh,
         blindMillis,
-        backlog,
+        filling.backlog,
         handover);
   }
 
@@ -595,9 +364,10 @@ final class SenderJudge {
       return Group.RUNNING;
     } else if (replaced()) {
       return Group.REPLACED;
-    } else if (silence() + facts.epochMillis() > source.longestPause()) {
-      return taken ? Group.TAKEN : Group.QUIET;
+    } else if (word.silence() + facts.epochMillis() > source.longestPause()) {
+      return succession != null && succession.taken ? Group.TAKEN : Group.QUIET;
     }
-    return watched ? Group.WATCHED : Group.RUNNING;
+    // The first phones that a pause keeps out may be too few to show where they are.
+    return watched || (!word.wentOn && word.behind()) ? Group.WATCHED : Group.RUNNING;
   }
 }

@@ -8,11 +8,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import throng.client.wire.Account;
 import throng.model.Completeness;
 import throng.model.Completeness.State;
@@ -31,6 +32,8 @@ final class Shortfall {
   static final int ALL_SOURCES = 0;
 
   private static final Set<PatchId> EVERYWHERE = Set.of(Patches.WHOLE);
+
+  private static final int MOST_LAPSING = 128;
 
   /** Three such deviations are the 0.02 by which a coverage may be off. */
   private static final double MOST_SD = 0.02 / 3;
@@ -61,14 +64,24 @@ final class Shortfall {
    */
   final long hidden;
 
+  /** The next epoch's {@link SourceMemory#lapsing}, once it has been stated. */
+  final List<Long> lapsing = new ArrayList<>();
+
   private final List<SourceJudge> sources;
   private final ScanCounts counts;
   private final SourceNoise noise;
   private final long phones;
+  private final Set<Long> wereLapsing;
 
   record Served(Set<PatchId> ground, State state) {}
 
-  Shortfall(EpochFacts facts, Patches patches, Grounds grounds, List<SourceJudge> sources) {
+  Shortfall(
+      EpochFacts facts,
+      Patches patches,
+      Grounds grounds,
+      List<SourceJudge> sources,
+      List<Long> lapsedBefore) {
+    wereLapsing = Set.copyOf(lapsedBefore);
     this.facts = facts;
     this.patches = patches;
     this.grounds = grounds;
@@ -127,7 +140,7 @@ final class Shortfall {
 
   /** Adds a source's missing phones, less those that usually run out. */
   private void addMissing(SourceJudge source, PatchSums all) {
-    List<SenderJudge> behind = source.those(each -> each.behind() && !each.mayBeOff());
+    List<SenderJudge> behind = source.those(SenderJudge::owesPhones);
     if (SourceJudge.sum(behind, SenderCount::missing) == 0) {
       return;
     }
@@ -145,7 +158,7 @@ final class Shortfall {
     double number = behind.stream().mapToDouble(each -> each.excused).sum() * facts.admittedShare();
     double share =
         behind.stream()
-            .mapToDouble(each -> each.excused / (double) Math.max(1, each.peakPhones()))
+            .mapToDouble(each -> each.excused / (double) Math.max(1, each.peak.phones()))
             .reduce(
                 number / Math.max(1, (double) source.subject.count().phones() + number), Math::max);
     PatchSums beyond = patches.sum(TileCounts.NONE);
@@ -160,7 +173,7 @@ final class Shortfall {
   }
 
   private static boolean isNewlyBehind(SenderJudge sender) {
-    return sender.behind() && !sender.mayBeOff() && !SourceMemory.isDoubted(sender.last);
+    return sender.owesPhones() && !SourceMemory.isDoubted(sender.last);
   }
 
   /**
@@ -211,8 +224,15 @@ final class Shortfall {
     Set<PatchId> ground = clearGround(absent);
     for (SourceJudge source : sources) {
       if (source.awaitsPhones()) {
-        PatchSums left = patches.sum(ground(source, Group.REPLACED).missing());
-        left.add(ground(source, Group.REPLACED).standing());
+        PatchSums left = patches.sum(TileCounts.NONE);
+        source.those(SenderJudge::mayBeOff).stream()
+            .map(each -> ground(source, each.last.group()))
+            .distinct()
+            .forEach(each -> left.add(TileCounts.sum(List.of(each.missing(), each.standing()))));
+        if (source.senders.stream()
+            .anyMatch(each -> each.mayBeOff() && !SourceMemory.isDoubted(each.last))) {
+          left.add(counts.ranOut());
+        }
         Set<PatchId> theirs =
             patches.footprint(patches.hold(Counted.LEFT, ALL_SOURCES, left).shown());
         serve(theirs.isEmpty() ? area(source) : theirs, State.FALLEN);
@@ -230,9 +250,11 @@ final class Shortfall {
         boolean many =
             source.subject.over(
                 Counted.FIXLESS, (double) count.marked(), MOST_MISSING, (double) count.phones());
-        serve(
-            many && unlocated && source.sizeable() ? area(source) : own,
-            many || source.isGuessed() ? State.UNKNOWN : State.SHORT);
+        if (own.isEmpty() && source.sizeable()) {
+          serve(unlocated ? area(source) : Set.of(), State.UNKNOWN);
+          own = patches.footprint(absent.shown());
+        }
+        serve(own, many || source.isGuessed() ? State.UNKNOWN : State.SHORT);
       }
     }
   }
@@ -334,22 +356,42 @@ final class Shortfall {
 
   /** The phones that are out between two of their reports, if they are too many anywhere. */
   private Layer lapsed() {
-    Layer lapsed = patches.hold(Counted.LAPSED, ALL_SOURCES, patches.sum(counts.lapsed()));
-    if (lapsed.isEmpty()) {
+    PatchSums sums = patches.sum(counts.lapsed());
+    Layer lapsed = patches.hold(Counted.LAPSED, ALL_SOURCES, sums);
+    if (lapsed.isEmpty() && wereLapsing.isEmpty()) {
       return lapsed;
     }
     ToDoubleFunction<PatchId> present =
         patches.noisy(Counted.PRESENT, ALL_SOURCES, grounds.present());
-    double worst = 0;
-    for (Map.Entry<PatchId, Double> each : lapsed.shown().entrySet()) {
-      double others = Math.max(0, present.applyAsDouble(each.getKey()));
-      if (Completeness.tooManyLapsed(each.getValue(), others)) {
-        worst = Math.max(worst, each.getValue() / (each.getValue() + others));
-      }
-    }
-    if (worst == 0) {
+    ToDoubleFunction<PatchId> others = key -> Math.max(0, present.applyAsDouble(key));
+    Predicate<PatchId> tooMany =
+        key -> Completeness.tooManyLapsed(lapsed.noisy(key), others.applyAsDouble(key));
+    Set<PatchId> shown = Set.copyOf(Sets.filter(lapsed.shown().keySet(), tooMany::test));
+    // A number near the holdback would show only now and then, so a town's is followed below that.
+    Set<PatchId> towns =
+        IntStream.of(counts.lapsed().tiles())
+            .filter(tile -> tile != TileCounts.NO_TILE)
+            .mapToObj(Patches::tile)
+            .filter(key -> noise.mayShow(sums.of(key)))
+            .filter(key -> wereLapsing.contains(patches.ground(key)) || patches.within(key, shown))
+            .filter(key -> lapsed.noisy(key) >= noise.floor() / 2 && tooMany.test(key))
+            .collect(Collectors.toSet());
+    Set<PatchId> found = Sets.union(shown, towns);
+    if (found.isEmpty()) {
       return Layer.NONE;
     }
+    serve(
+        towns.stream().filter(key -> !patches.within(key, shown)).collect(Collectors.toSet()),
+        State.UNKNOWN);
+    towns.stream()
+        .sorted(Comparator.<PatchId>comparingDouble(lapsed::noisy).thenComparingInt(PatchId::id))
+        .limit(MOST_LAPSING)
+        .forEach(key -> lapsing.add(patches.ground(key)));
+    double worst =
+        found.stream()
+            .mapToDouble(key -> lapsed.noisy(key) / (lapsed.noisy(key) + others.applyAsDouble(key)))
+            .max()
+            .orElseThrow();
     blame(SenderCount::lapsed, SourceRule.LAPSED, worst);
     return lapsed;
   }

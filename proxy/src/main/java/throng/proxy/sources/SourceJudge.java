@@ -3,16 +3,18 @@ package throng.proxy.sources;
 import static throng.model.Completeness.MOST_MISSING;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
 import throng.client.wire.Account.Span;
@@ -24,16 +26,10 @@ import throng.proxy.sources.Declarations.Accounts;
 import throng.proxy.sources.EpochFacts.Tally;
 import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.sources.SourceState.Marks;
-import throng.proxy.wire.Doubts;
 import throng.proxy.wire.SenderCount;
 
 /** Holds one source to the rule of {@code docs/coverage.md}, for one epoch. */
 final class SourceJudge {
-
-  /** The usual share of phones that run out is the median of so many epochs. */
-  private static final int USUAL_EPOCHS = 31;
-
-  private static final double MILLION = 1e6;
 
   /** A decision keeps so many of a source's senders. */
   private static final int MAX_SENDERS = 2 * Origin.MAX_PARTS;
@@ -61,7 +57,7 @@ final class SourceJudge {
   private long heldThrough;
 
   private long undeclaredThrough;
-  private List<Integer> runOuts;
+  private Turnover turnover;
 
   /** Takes the share of all sources' nameless rows that the tables could place. */
   SourceJudge(Subject subject, List<Sender> known, Grounds grounds, double placedShare) {
@@ -73,7 +69,7 @@ final class SourceJudge {
     end = facts.endMillis();
     held = before.marks().held();
     heldThrough = before.marks().heldThrough();
-    runOuts = before.runOuts();
+    turnover = before.turnover();
 
     senders = listen(known, grounds.burst());
     if (!facts.gap()) {
@@ -89,7 +85,7 @@ final class SourceJudge {
     }
     judgeUnknown(placedShare);
     judgeDeclaring();
-    boolean faulty = state.compareTo(State.SHORT) >= 0 || lacks();
+    boolean faulty = state.compareTo(State.SHORT) >= 0 || lacks() || hasAlwaysRefused();
     statistics =
         new Statistics(
             subject,
@@ -99,7 +95,10 @@ final class SourceJudge {
             facts.replay() && senders.stream().anyMatch(each -> each.closed));
     statistics.failures.forEach(this::failEverywhere);
     // Another town's feed is no surge.
-    long brought = those(SenderJudge::justFilled).stream().mapToLong(SenderJudge::peakPhones).sum();
+    long brought =
+        those(each -> each.filling.justEnded()).stream()
+            .mapToLong(each -> each.peak.phones())
+            .sum();
     usual =
         statistics.usual == null
             ? null
@@ -112,23 +111,20 @@ final class SourceJudge {
   private List<SenderJudge> listen(List<Sender> known, boolean burst) {
     Declarations declared = subject.declared();
     Map<Integer, SenderJudge> all = new TreeMap<>();
-    known.forEach(each -> all.put(each.id(), new SenderJudge(subject, each, false)));
-    Stream.concat(declared.senders().stream(), Stream.of(subject.number()))
-        .filter(id -> !all.containsKey(id) && !stretches(id).isEmpty())
-        .forEach(
-            id ->
-                all.put(
-                    id,
-                    new SenderJudge(
-                        subject, SenderJudge.born(id, declared.of(id), stretches(id)), true)));
+    Map<Integer, Sender> byId = Maps.uniqueIndex(known, Sender::id);
     List<Span> together = new ArrayList<>();
-    all.forEach(
-        (id, each) -> {
-          List<Span> own = stretches(id);
-          each.listen(own);
-          each.rhythm = burst ? each.rhythm.confirmed() : each.rhythm;
-          together.addAll(own);
-        });
+    for (int id :
+        Sets.union(Sets.union(byId.keySet(), declared.senders()), Set.of(subject.number()))) {
+      List<Span> own = stretches(id);
+      Sender last = byId.get(id);
+      if (last != null || !own.isEmpty()) {
+        Sender sender = last == null ? Sender.born(id, declared.of(id), own) : last;
+        SenderJudge judge = new SenderJudge(subject, sender, own, last == null);
+        judge.word.rhythm = burst ? judge.word.rhythm.confirmed() : judge.word.rhythm;
+        all.put(id, judge);
+        together.addAll(own);
+      }
+    }
     Rhythm stream = before.rhythm();
     if (stream == null && !together.isEmpty()) {
       stream = Rhythm.startingAt(together.stream().mapToLong(Span::first).min().orElseThrow());
@@ -137,7 +133,7 @@ final class SourceJudge {
       stream = stream.after(facts, together, accounts.rows(), subject.longestPause(), true);
       // What a partition loses of phones that come through any, the others can't vouch for.
       if (all.values().stream()
-          .anyMatch(each -> each.shares() && (each.lost != null || each.stalled()))) {
+          .anyMatch(each -> each.word.shares() && (each.word.lost != null || each.stalled()))) {
         stream = stream.losing(facts, facts.epochMillis(), end);
       }
       rhythm = burst ? stream.confirmed() : stream;
@@ -158,62 +154,58 @@ final class SourceJudge {
   }
 
   private void settle(Grounds grounds) {
-    List<SenderJudge> running = those(each -> !each.silent());
+    List<SenderJudge> running = those(each -> !each.word.silent());
     ListMultimap<Long, SenderJudge> byName = Multimaps.index(running, each -> each.name.key());
     List<SenderJudge> kept = those(each -> !each.forgotten());
     kept.forEach(each -> each.count(byName.get(each.name.key())));
-    kept.forEach(
-        each ->
-            each.settle(
-                each.isOldId() ? running : byName.get(each.name.key()),
-                grounds,
-                running.isEmpty()));
+    // An heir serves once, so it goes to the one that stopped last.
+    kept.stream()
+        .sorted(Comparator.comparingLong(each -> each.word.silence()))
+        .forEachOrdered(
+            each ->
+                each.settle(
+                    each.isOldId() ? running : byName.get(each.name.key()),
+                    grounds,
+                    running.isEmpty()));
     // A few phones are not waited for. Many small senders together may be no few.
     List<SenderJudge> over =
         those(
-            each -> !each.forgotten() && (each.closed || each.silence() > EpochFacts.HOUR_MILLIS));
-    long theirs = over.stream().mapToLong(SenderJudge::peakPhones).sum();
+            each ->
+                !each.forgotten() && (each.closed || each.word.silence() > EpochFacts.HOUR_MILLIS));
+    long theirs = over.stream().mapToLong(each -> each.peak.phones()).sum();
     boolean few = subject.noise().shown(Counted.HEARD, subject.number(), theirs) == 0;
-    over.stream().filter(each -> few || each.isOver()).forEach(SenderJudge::forget);
+    over.stream().filter(each -> few || each.isOver(kept)).forEach(SenderJudge::forget);
   }
 
   /** Works out up to when each sender's phones have switched off, and how many usually do. */
   private void vouch() {
     List<SenderJudge> kept = those(each -> !each.forgotten());
-    kept.forEach(each -> each.vouch(rhythm == null ? each.rhythm : rhythm));
+    kept.forEach(each -> each.vouch(rhythm == null ? each.word.rhythm : rhythm, kept));
     // A forgotten sender's phones may now come through any that has not itself been replaced.
     long least =
         kept.stream()
-            .filter(each -> !each.replaced() || each.throughMillis == Doubts.NEVER)
-            .mapToLong(each -> each.throughMillis)
+            .filter(each -> !each.replaced() || each.word.forNobody())
+            .mapToLong(each -> each.word.throughMillis)
             .reduce(Long.MAX_VALUE, Math::min);
     those(SenderJudge::forgotten).forEach(each -> each.defer(least));
     if (facts.gap()) {
       return;
     }
-    Predicate<SenderJudge> vouches =
-        each ->
-            (each.wentOn || !each.behind()) && each.throughMillis > end - 2 * facts.epochMillis();
-    double share =
-        runOuts.stream().sorted().skip(runOuts.size() / 2).findFirst().orElse(0) / MILLION;
-
-    kept.forEach(each -> each.excuse(share, vouches.test(each)));
+    kept.forEach(each -> each.excuse(turnover));
     List<SenderJudge> sound = those(SenderJudge::showsUsual);
-    boolean settled = !facts.shed() && kept.stream().noneMatch(SenderJudge::filling);
-    if (settled && 2 * sum(sound, SenderCount::phones) > count.phones() + count.missing()) {
-      long ranOut = sum(sound, SenderCount::ranOut);
-      int now =
-          (int)
-              Math.min(
-                  MILLION,
-                  MILLION
-                      * (double) ranOut
-                      / (double) Math.max(1, sum(sound, SenderCount::phones)));
-      runOuts =
-          Stream.concat(
-                  runOuts.stream().skip(runOuts.size() < USUAL_EPOCHS ? 0 : 1), Stream.of(now))
-              .toList();
+    long phones = sum(sound, SenderCount::phones);
+    if (2 * phones > count.phones()) {
+      turnover = turnover.withSeldom(sum(sound, SenderCount::seldom), phones);
     }
+    boolean settled = !facts.shed() && kept.stream().noneMatch(SenderJudge::fills);
+    if (settled && 2 * phones > count.phones() + count.missing()) {
+      turnover = turnover.withRunOuts(sum(sound, SenderCount::ranOut), phones);
+    }
+  }
+
+  /** Then its number of phones has never been its whole one. */
+  private boolean hasAlwaysRefused() {
+    return before.usual() == null && before.fails(SourceRule.REFUSED);
   }
 
   private boolean young() {
@@ -221,7 +213,7 @@ final class SourceJudge {
   }
 
   private boolean namesNoSenders() {
-    return senders.stream().anyMatch(each -> each.isOldId() && each.wentOn);
+    return senders.stream().anyMatch(each -> each.isOldId() && each.word.wentOn);
   }
 
   /** The ways in which it may lack phones that no table has. */
@@ -233,12 +225,19 @@ final class SourceJudge {
       if (each.blind()) {
         // One that has been replaced is forgotten within a few carries, unless phones are lacking.
         boolean waits =
-            each.away || each.silence() > 3 * facts.carryMillis() + subject.longestPause();
+            each.away
+                || each.word.silence() > 3 * facts.carryMillis() + subject.longestPause()
+                || (each.handover != null
+                    && each.replaced()
+                    && end
+                        > each.handover.replacedMillis()
+                            + facts.carryMillis()
+                            + facts.epochMillis());
         failEverywhere(
             waits
                 ? new Failure(SourceRule.SILENT, each.name.part(), Double.NaN)
                 : new Failure(SourceRule.TABLE_LOST, Failure.WHOLE, Double.NaN));
-      } else if (each.filling()) {
+      } else if (each.fills()) {
         failEverywhere(SourceRule.SETTLING, Double.NaN);
       }
     }
@@ -337,7 +336,9 @@ final class SourceJudge {
             had
                 + marked
                 - usual.counted()
-                - senders.stream().mapToDouble(each -> each.excused).sum());
+                - Math.min(
+                    subject.unshed(count.missing()),
+                    senders.stream().mapToDouble(each -> each.excused).sum()));
     return those(each -> each.unexcused() > 0).stream().anyMatch(SenderJudge::isGuessed)
         || Fall.isSurge(usual, had)
         || subject.over(Counted.FIXLESS, onTop, MOST_MISSING, had);
@@ -349,7 +350,8 @@ final class SourceJudge {
         those(SenderJudge::mayBeOff).stream()
             .mapToDouble(each -> (double) each.count.missing() - each.excused)
             .sum();
-    return subject.over(Counted.ABSENT, left, Subject.SLACK, (double) count.phones());
+    return subject.over(Counted.ABSENT, left, Subject.SLACK, (double) count.phones())
+        || senders.stream().anyMatch(each -> each.mayBeOff() && each.leftADent());
   }
 
   boolean undeclared() {
@@ -383,7 +385,7 @@ final class SourceJudge {
                         || each.count.phones() + each.count.missing() + each.count.marked() > 0)
             .sorted(
                 Comparator.comparing(SenderJudge::forgotten)
-                    .thenComparingLong(SenderJudge::silence))
+                    .thenComparingLong(each -> each.word.silence()))
             .limit(MAX_SENDERS)
             .map(each -> each.next(watched))
             .sorted(Comparator.comparingInt(Sender::id))
@@ -420,7 +422,7 @@ final class SourceJudge {
                 undeclaredThrough,
                 statistics.leftOut,
                 statistics.strangers),
-            runOuts,
+            turnover,
             usual,
             statistics.absences));
   }

@@ -33,7 +33,8 @@ import throng.proxy.wire.SenderCount;
  * @param shed the recent epochs that shed more than any since, oldest first
  * @param shedMillis the reports that were shed in about the last carry, as time of the whole flow
  * @param states from cluster version 7, in order of their names
- * @param crowds of the last epoch in which no sender's phones were lost
+ * @param lapsing some {@linkplain throng.model.Grid#globalTile tiles} with too many lapsed phones
+ * @param crowds of the last epoch in which no sender's phones were lost or being handed over
  * @param oldTowns those that are still awaited since the upgrade to version 7
  */
 public record SourceMemory(
@@ -44,11 +45,14 @@ public record SourceMemory(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<SourceState> states,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Long> lapsing,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Crowd> crowds,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<OldTown> oldTowns) {
   public static final SourceMemory NONE =
-      new SourceMemory(List.of(), List.of(), List.of(), 0, List.of(), List.of(), List.of());
+      new SourceMemory(
+          List.of(), List.of(), List.of(), 0, List.of(), List.of(), List.of(), List.of());
 
   /** An epoch, and the share of phones that it took. */
   public record Shed(long epoch, int admitted) {}
@@ -153,6 +157,7 @@ public record SourceMemory(
         shed,
         shedMillis,
         states.stream().map(each -> numbers.contains(each.number()) ? each.ended() : each).toList(),
+        lapsing,
         crowds,
         oldTowns);
   }

@@ -1,5 +1,6 @@
 package throng.proxy.sources;
 
+import java.util.stream.IntStream;
 import throng.cloak.Holdback;
 import throng.cloak.SmoothNoise;
 import throng.model.HoldbackSpec;
@@ -19,6 +20,7 @@ public final class SourceNoise {
   private final int k;
   private final SmoothNoise counts;
   private final SmoothNoise patches;
+  private final SmoothNoise plots;
 
   /** What is counted. Each has draws of its own. */
   enum Counted {
@@ -49,6 +51,7 @@ public final class SourceNoise {
     this.k = k;
     counts = holdback.noise(Holdback.Stream.SOURCE_COUNTS, HoldbackSpec.STILL, epoch);
     patches = holdback.noise(Holdback.Stream.SOURCE_PATCHES, OF_PATCH, epoch);
+    plots = holdback.noise(Holdback.Stream.COVERAGE_INNER, OF_PATCH, epoch);
   }
 
   /** Some phones, with noise; 0 if they are fewer than k. */
@@ -74,7 +77,21 @@ public final class SourceNoise {
   /** A patch's count with its noise. {@code ground} names the patch in any service area. */
   double noisyIn(Counted kind, int source, Patches.PatchLevel level, long ground, double count) {
     int part = kind.ordinal() * Patches.PatchLevel.values().length + level.ordinal();
-    return inGroups(Math.round(count) - patches.draw(ground + STRIDE * source, part));
+    long left = Math.round(count) - patches.draw(ground + STRIDE * source, part);
+    // The service area's own count is not in groups either, and a coverage compares the two.
+    return level == Patches.PatchLevel.WHOLE
+        ? (double) (left + Math.round(patches.spec().mean()))
+        : inGroups(left);
+  }
+
+  /** The counts within a tile, with their noise. */
+  double[] noisyPlots(Counted kind, long ground, int[] phones) {
+    return IntStream.range(0, phones.length)
+        .mapToDouble(
+            at ->
+                inGroups(
+                    (long) phones[at] - plots.draw(ground, kind.ordinal() * phones.length + at)))
+        .toArray();
   }
 
   /** Keeps only whole groups of k, as a cell does, and puts back the mean of all that was taken. */

@@ -15,7 +15,6 @@ import throng.model.SourceStatus.Failure;
  * @param failures the rules that it fails
  * @param senders in order of their ids
  * @param rhythm of all of them together; null until its first good row
- * @param runOuts the millionths of its phones that ran out, in its last epochs with no doubt
  * @param usual what a {@link Fall} is measured from
  */
 public record SourceState(
@@ -27,7 +26,7 @@ public record SourceState(
     List<Sender> senders,
     @Nullable Rhythm rhythm,
     Marks marks,
-    List<Integer> runOuts,
+    Turnover turnover,
     Fall.@Nullable Usual usual,
     Absences absences) {
 
@@ -65,7 +64,7 @@ public record SourceState(
         List.of(),
         null,
         marks,
-        List.of(),
+        Turnover.NONE,
         null,
         Absences.NONE);
   }
@@ -108,7 +107,7 @@ public record SourceState(
         senders.stream().map(Sender::asClosed).toList(),
         rhythm,
         marks,
-        runOuts,
+        turnover,
         usual,
         absences);
   }

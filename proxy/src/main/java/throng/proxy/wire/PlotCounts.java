@@ -1,12 +1,126 @@
 package throng.proxy.wire;
 
+import com.google.common.collect.Comparators;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import throng.model.Completeness;
+import throng.model.Grid;
+
 /**
- * Phones by tile, in the form that proxies of release 0.6.0 send and read.
+ * Phones by tile, and how they lie within the fullest tiles. A <em>plot</em> is a sixteenth of a
+ * tile, and a <em>spot</em> a quarter of a plot. A phone counts in its plot, and with all of its
+ * tile's that are in the same corner of theirs. So 20 counts tell any two spots apart.
  *
- * @param byPlot empty unless it is from that release
+ * @param byPlot only the still phones, since a mover that falls silent has soon left its plot
  */
 public record PlotCounts(TileCounts byTile, TileCounts byPlot) {
-  public static PlotCounts of(TileCounts byTile) {
-    return new PlotCounts(byTile, TileCounts.NONE);
+  public static final int PLOTS = 16;
+  public static final int CORNERS = 4;
+  public static final PlotCounts NONE = new PlotCounts(TileCounts.NONE, TileCounts.NONE);
+
+  private static final int SPOTS = PLOTS * CORNERS;
+  private static final int COUNTS = PLOTS + CORNERS;
+
+  /** A key is a tile, and then a plot or corner. */
+  private static final int KEY_SHIFT = 5;
+
+  public static PlotCounts sum(List<PlotCounts> some) {
+    return new PlotCounts(
+        TileCounts.sum(some.stream().map(PlotCounts::byTile).toList()),
+        TileCounts.sum(some.stream().map(PlotCounts::byPlot).toList()));
+  }
+
+  /** Which of its tile's spots holds a cell, as {@link Grid#cellAt} gives it. */
+  public static int spot(Grid grid, long cell) {
+    return (int) ((cell * SPOTS) >> (2 * grid.topLevel())) & (SPOTS - 1);
+  }
+
+  public static int plotKey(int tile, int spot) {
+    return tile << KEY_SHIFT | spot / CORNERS;
+  }
+
+  public static int cornerKey(int tile, int spot) {
+    return tile << KEY_SHIFT | (PLOTS + spot % CORNERS);
+  }
+
+  /** The still phones in each plot of a tile, and then in each corner. */
+  public static int[] within(TileCounts byPlot, int tile) {
+    return IntStream.range(0, COUNTS).map(at -> byPlot.in(tile << KEY_SHIFT | at)).toArray();
+  }
+
+  /** Only those of as many tiles as an epoch can list, so that no message grows with the map. */
+  public static TileCounts ofFullest(TileCounts byPlot) {
+    Int2IntOpenHashMap byTile = new Int2IntOpenHashMap();
+    for (int i = 0; i < byPlot.tiles().length; i++) {
+      byTile.addTo(byPlot.tiles()[i] >> KEY_SHIFT, byPlot.counts()[i]);
+    }
+    if (byTile.size() <= Completeness.MAX_TILES) {
+      return byPlot;
+    }
+    IntSet fullest = fullest(TileCounts.of(byTile));
+    return byPlot.only(key -> fullest.contains(key >> KEY_SHIFT));
+  }
+
+  private static IntSet fullest(TileCounts byTile) {
+    IntSet tiles = new IntOpenHashSet();
+    IntStream.range(0, byTile.tiles().length)
+        .boxed()
+        .collect(
+            Comparators.greatest(
+                Completeness.MAX_TILES, Comparator.comparingInt(at -> byTile.counts()[at])))
+        .forEach(at -> tiles.add(byTile.tiles()[at]));
+    return tiles;
+  }
+
+  /** Adds phones up. It is quickest if each tile's come together. */
+  public static final class Builder {
+    /** For each tile, the still phones in each plot and corner, and then all its phones. */
+    private final Int2ObjectMap<int[]> counts = new Int2ObjectOpenHashMap<>();
+
+    private int lastTile = TileCounts.NO_TILE;
+    private int[] ofLastTile = {};
+
+    /** Takes a cell as {@link Grid#cellAt} gives it. */
+    public void add(Grid grid, long cell, boolean still, int phones) {
+      int tile = grid.tileOfCell(cell);
+      if (tile != lastTile) {
+        lastTile = tile;
+        ofLastTile = counts.computeIfAbsent(tile, unused -> new int[COUNTS + 1]);
+      }
+      ofLastTile[COUNTS] += phones;
+      if (still) {
+        int spot = spot(grid, cell);
+        ofLastTile[spot / CORNERS] += phones;
+        ofLastTile[PLOTS + spot % CORNERS] += phones;
+      }
+    }
+
+    public PlotCounts build() {
+      int[] tiles = counts.keySet().toIntArray();
+      Arrays.sort(tiles);
+      TileCounts byTile =
+          new TileCounts(
+              tiles, IntStream.of(tiles).map(each -> counts.get(each)[COUNTS]).toArray());
+      int[] keys =
+          fullest(byTile)
+              .intStream()
+              .sorted()
+              .flatMap(tile -> IntStream.range(0, COUNTS).map(at -> tile << KEY_SHIFT | at))
+              .filter(key -> count(key) != 0)
+              .toArray();
+      return new PlotCounts(
+          byTile, new TileCounts(keys, IntStream.of(keys).map(this::count).toArray()));
+    }
+
+    private int count(int key) {
+      return counts.get(key >> KEY_SHIFT)[key & ((1 << KEY_SHIFT) - 1)];
+    }
   }
 }

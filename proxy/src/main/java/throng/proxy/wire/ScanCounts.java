@@ -16,6 +16,8 @@ import java.util.function.Function;
  * @param grounds one for each group of the scan's {@link Doubts}
  * @param ranOut where the phones were that ran out in this epoch, of senders in no doubt
  * @param marked where the {@linkplain SenderCount#marked marked} phones were
+ * @param outByPlot the marked and the unvouched missing phones that were still, by {@linkplain
+ *     PlotCounts#byPlot plot}
  * @param nameless where the last carry's rows were that name no phone
  * @param lapsed where the {@linkplain SenderCount#lapsed lapsed} phones were
  * @param unplaced roughly where the counted phones are that have no position
@@ -34,6 +36,7 @@ public record ScanCounts(
     List<Ground> grounds,
     TileCounts ranOut,
     TileCounts marked,
+    TileCounts outByPlot,
     TileCounts nameless,
     TileCounts lapsed,
     TileCounts unplaced,
@@ -85,6 +88,7 @@ public record ScanCounts(
         Ground.byGroup(some.stream().flatMap(each -> each.grounds.stream()).toList()),
         tiles(some, ScanCounts::ranOut),
         tiles(some, ScanCounts::marked),
+        PlotCounts.ofFullest(tiles(some, ScanCounts::outByPlot)),
         tiles(some, ScanCounts::nameless),
         tiles(some, ScanCounts::lapsed),
         tiles(some, ScanCounts::unplaced),

@@ -41,6 +41,7 @@ final class PlainCounts {
   enum Ground {
     RAN_OUT,
     MARKED,
+    OUT_BY_PLOT,
     NAMELESS,
     LAPSED,
     UNPLACED,
@@ -166,6 +167,7 @@ final class PlainCounts {
         grounds,
         of(Ground.RAN_OUT),
         of(Ground.MARKED),
+        of(Ground.OUT_BY_PLOT),
         of(Ground.NAMELESS),
         of(Ground.LAPSED),
         of(Ground.UNPLACED),

@@ -24,6 +24,7 @@ import throng.proxy.phones.PlainPhone.State;
 import throng.proxy.phones.PlainRows.Row;
 import throng.proxy.places.Visits;
 import throng.proxy.places.WatchedPhone;
+import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.SenderCount;
 
 /**
@@ -264,6 +265,7 @@ final class PlainTable {
     int tile = tileOf(rank, phone);
     if (phone.isMarked()) {
       counts.mark(phone.sender, tile);
+      countPlot(rank, phone);
       phone.seen = false;
       return true;
     }
@@ -283,6 +285,9 @@ final class PlainTable {
       return true;
     }
     counts.miss(phone.sender, tile);
+    if (!isVouchedFor(phone)) {
+      countPlot(rank, phone);
+    }
     if (expected && isVouchedFor(phone)) {
       counts.lapse(phone.sender, tile);
     }
@@ -304,6 +309,18 @@ final class PlainTable {
       phone.fix(PlainPhone.NEVER, NOWHERE, 0);
     }
     return true;
+  }
+
+  private void countPlot(long rank, PlainPhone phone) {
+    long cell = positions.cellOf(lastSeenAt(rank, phone));
+    if (cell >= 0
+        && Doubt.stillness(
+                positions.key(context.geography().motions(), rank, cell, cell, phone.word, 0))
+            == 1) {
+      int spot = PlotCounts.spot(positions.grid(), cell);
+      counts.add(Ground.OUT_BY_PLOT, PlotCounts.plotKey(tileOf(rank, phone), spot));
+      counts.add(Ground.OUT_BY_PLOT, PlotCounts.cornerKey(tileOf(rank, phone), spot));
+    }
   }
 
   private int tileOf(long rank, PlainPhone phone) {

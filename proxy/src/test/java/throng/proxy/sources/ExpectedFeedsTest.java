@@ -6,7 +6,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.model.Coverage;
@@ -110,9 +109,6 @@ class ExpectedFeedsTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-71: a deploy just after 3% switch off reads null for an epoch",
-      withExceptions = AssertionError.class)
   void orThoughPhonesSwitchOff() {
     deployBothTowns(false);
   }
@@ -203,9 +199,6 @@ class ExpectedFeedsTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-71: a deploy just after 3% switch off reads null for an epoch",
-      withExceptions = AssertionError.class)
   void atAnyTimeInTheEpoch() {
     for (int intoEpoch : new int[] {0, 2000, 8000}) {
       new ExpectedFeedsTest().deployJustAfterSomeSwitchOff(intoEpoch);

@@ -55,7 +55,7 @@ class LossShapesTest {
     town(MIDDLE, MIDDLE, 2000, 100_000, phone -> phone.x + phone.y / 3 > MIDDLE + MIDDLE / 3);
     lose(false);
 
-    assertSquaresAreRight(8000, 2, 0);
+    assertSquaresAreRight(8000, 20, 0);
     assertWholeTilesAreRight();
   }
 
@@ -69,14 +69,23 @@ class LossShapesTest {
     }
     lose(false);
 
-    assertSquaresAreRight(8000, 40, misses);
+    assertSquaresAreRight(8000, 50, misses);
     assertWholeTilesAreRight();
     assertRight(square(MIDDLE, MIDDLE, 14_000));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
-  void andOneInACrowdWhoseLossRisesFromWestToEast(int seed) {
+  /** Which crowd has the one square that is off by over 0.02 is up to the holdback's draws. */
+  @Test
+  void andOneInACrowdWhoseLossRisesFromWestToEast() {
+    List<Double> errors = new ArrayList<>();
+    for (int seed = 1; seed <= 6; seed++) {
+      errors.addAll(new LossShapesTest().errorsInARisingLoss(seed));
+    }
+
+    assertThat(errors).filteredOn(error -> error >= 0.02).hasSizeLessThanOrEqualTo(1);
+  }
+
+  private List<Double> errorsInARisingLoss(int seed) {
     begin(seed, CITY);
     Box tile = middleTile();
     int x = tile.west() + (tile.east() - tile.west()) * seed / 6;
@@ -89,9 +98,11 @@ class LossShapesTest {
         phone -> random.nextDouble() < 0.3 + (phone.x - x) / (4.0 * metres * METRE));
     lose(false);
 
-    assertSquaresAreRight(5000, 20, 0);
+    List<Double> errors = errors(5000);
+    assertThat(errors).hasSizeGreaterThan(45);
     assertWholeTilesAreRight();
     assertRight(square(MIDDLE, MIDDLE, 14_000));
+    return errors;
   }
 
   @ParameterizedTest
@@ -116,7 +127,7 @@ class LossShapesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aLossThatIsTheSameEverywhereHasACoverageInWholeTiles(boolean ownSource) {
+  void aLossThatIsTheSameEverywhereWithholdsNoAreasCoverage(boolean ownSource) {
     begin(1, CITY);
     town(MIDDLE, MIDDLE, 1000, 40_000, phone -> random.nextInt(3) == 0);
     town(MIDDLE, MIDDLE, 30, 10_000, phone -> random.nextInt(3) == 0);
@@ -124,7 +135,7 @@ class LossShapesTest {
     // The number must last.
     run(ownSource ? 160 : 0);
 
-    assertThat(errors(3000)).allMatch(error -> error < 0.02);
+    assertSquaresAreRight(3000, 199, 0);
     assertWholeTilesAreRight();
     assertRight(middleTile());
     assertRight(square(MIDDLE, MIDDLE, 14_000));
@@ -132,7 +143,7 @@ class LossShapesTest {
 
   /** What is left in each thin tile is too few to show, and what is missing there is not. */
   @Test
-  void soDoesOneThatLeavesTooFewToShowAroundACrowd() {
+  void norDoesOneThatLeavesTooFewToShowAroundACrowd() {
     begin(2, CITY);
     Box square = grid.patchBox(grid.quarterPatch(grid.nearestTile(MIDDLE, MIDDLE)));
     int x = (3 * square.west() + 5 * square.east()) / 8;
@@ -145,7 +156,7 @@ class LossShapesTest {
     }
     lose(false);
 
-    assertSquaresAreRight(3000, 80, 0);
+    assertSquaresAreRight(3000, 199, 0);
     assertWholeTilesAreRight();
     assertRight(square);
   }

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.FeedSource;
+import throng.client.Report;
 import throng.model.ClockSource;
 import throng.model.SourceRule;
 import throng.model.SourceStatus.Failure;
@@ -81,6 +82,30 @@ class RecordingsTest {
     cluster.finish(replay(cluster.feed("two", FeedSource.named("a")), 5, 10, PHONES));
 
     assertThat(flags().subList(3, 10)).containsOnly(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPartThatEndsBeforeTheOthersIsMissed(boolean named) {
+    FeedSource source = FeedSource.named("a");
+    Feed main = cluster.feed("main", named ? source.part(0, 2) : source);
+    Feed town = cluster.feed("town", named ? source.part(1, 2) : source);
+    for (int epoch = 0; epoch < 14; epoch++) {
+      if (epoch < 6) {
+        town.advanceTo(FIRST + epoch);
+        for (int phone = 0; phone < PHONES / 10; phone++) {
+          long time = (FIRST + epoch) * 10_000 + 5000;
+          cluster.send(town, new Report("t" + phone, time, Town.LATITUDE, Town.EAST, 0, 0));
+        }
+      } else if (epoch == 6) {
+        assertThat(town.finish()).isNotNull();
+      }
+      replay(main, epoch, epoch + 1, PHONES);
+    }
+    cluster.finish(main);
+
+    assertThat(flags().subList(3, 7)).containsOnly(true);
+    assertThat(flags().subList(9, 14)).containsOnly(false);
   }
 
   /** After the hole, each epoch hears from another quarter of the phones. */

@@ -77,9 +77,6 @@ class SmallSignsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-70: the first tenth of a village whose rows are late runs out unseen",
-      withExceptions = AssertionError.class)
   void evenInAVillage() {
     missIdlePhones(true, 120_000, 100);
   }

@@ -291,6 +291,25 @@ class SuccessorsTest {
     towns.assertNoShortCountIsComplete(towns.east);
   }
 
+  /** The town is under 2% of its feed's phones. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesTheSizeOfTheRestOfItsFeed(boolean closes) {
+    towns.west = towns.town(Town.WEST, 12 * PHONES, towns.runOf("city"));
+    towns.east = towns.town(Town.EAST, PHONES / 2, towns.west.feed);
+    towns.settle();
+    towns.stop(towns.west, closes);
+    towns.west.feed = towns.runOf("city");
+    towns.east.feed = towns.west.feed;
+    towns.east.dropped = towns.east.phones / 5;
+    towns.run(120_000);
+    towns.assertNoShortCountIsComplete(towns.east);
+
+    towns.east.dropped = 0;
+    towns.run(60_000);
+    assertCompleteNow();
+  }
+
   private void deploy(Town town, long overlapMillis) {
     Town copy = towns.town(town.longitude, town.phones, towns.runOf("city"));
     copy.periodMillis = town.periodMillis;

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Coverage;
 
 /** A feed starts beside one that has been complete, as a run of its source or as another source. */
@@ -60,9 +59,6 @@ class YoungFeedsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-71: a trial of 120 phones in a running source is waited for",
-      withExceptions = AssertionError.class)
   void soIsASmallOneThatLastedTwoEpochs() {
     aTrialThatClosesIsForgotten("west", 120, 20_000);
   }

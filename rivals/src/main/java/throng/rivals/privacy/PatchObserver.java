@@ -25,6 +25,7 @@ import throng.proxy.sources.Judgement;
 import throng.proxy.sources.Patches;
 import throng.proxy.sources.SourceMemory;
 import throng.proxy.sources.SourceNoise;
+import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.ScanCounts;
 import throng.proxy.wire.TileCounts;
 
@@ -145,10 +146,11 @@ final class PatchObserver {
             false,
             List.of(),
             new ScanCounts(
-                Map.of(), List.of(), List.of(), none, none, none, none, poor, none, none, none, 0,
-                0, false),
+                Map.of(), List.of(), List.of(), none, none, none, none, none, poor, none, none,
+                none, 0, 0, false),
             Map.of(),
-            TileCounts.of(Map.of(tile, own + (view == View.MISSING ? 0 : more))),
+            new PlotCounts(
+                TileCounts.of(Map.of(tile, own + (view == View.MISSING ? 0 : more))), none),
             2L * own + 1,
             EpochFacts.Tally.WHOLE);
     Patches patches = new Patches(phones.grid, new SourceNoise(noise, rules.k(), epoch));

@@ -1,0 +1,71 @@
+package throng.proxy.sources;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import throng.proxy.sources.Patches.PatchId;
+import throng.proxy.sources.SourceNoise.Counted;
+import throng.proxy.wire.PlotCounts;
+import throng.proxy.wire.TileCounts;
+
+/** Measures how unevenly a tile's missing phones lie among its counted ones. */
+final class Spread {
+  /** Chance passes this in about one tile of 300. */
+  private static final double DEVIATIONS = 4;
+
+  /** A result is rounded up to this, so that it says next to nothing of one phone. */
+  private static final double STEP = 0.05;
+
+  private Spread() {}
+
+  /**
+   * The deviation of the loss from place to place; 1 if nobody knows.
+   *
+   * @param loss the tile's missing phones for each counted one, as held back
+   */
+  static double of(EpochFacts facts, Patches patches, PatchId tile, double loss) {
+    double[] out = noisy(patches, Counted.ABSENT, facts.counts().outByPlot(), tile);
+    double[] counted = noisy(patches, Counted.PRESENT, facts.present().byPlot(), tile);
+    // The tables keep no plots of the phones that have been missing for an hour.
+    double due = loss * inPlots(counted) * facts.leastAdmitted() / Math.max(1, facts.admitted());
+    if (patches.beyondNoise(due / 2 - inPlots(out), PlotCounts.PLOTS)) {
+      return 1;
+    }
+    double spread =
+        Math.max(
+            among(out, counted, IntStream.range(0, PlotCounts.PLOTS), patches.noise()),
+            among(out, counted, IntStream.range(PlotCounts.PLOTS, out.length), patches.noise()));
+    return Math.min(1, STEP * Math.ceil(spread / STEP));
+  }
+
+  private static double[] noisy(Patches patches, Counted kind, TileCounts byPlot, PatchId tile) {
+    return patches
+        .noise()
+        .noisyPlots(kind, patches.ground(tile), PlotCounts.within(byPlot, tile.id()));
+  }
+
+  private static double inPlots(double[] phones) {
+    return Arrays.stream(phones, 0, PlotCounts.PLOTS).sum();
+  }
+
+  /** It is 0 if chance explains it, by a chi-squared test. */
+  private static double among(double[] some, double[] others, IntStream places, SourceNoise noise) {
+    int[] plots = places.filter(plot -> some[plot] + others[plot] >= noise.floor()).toArray();
+    if (plots.length < 2) {
+      return 0;
+    }
+    double all = Arrays.stream(plots).mapToDouble(plot -> some[plot] + others[plot]).sum();
+    double share = Arrays.stream(plots).mapToDouble(plot -> some[plot]).sum() / all;
+    double contrast = Math.max(1 / all, share * (1 - share));
+    double chiSquared = 0;
+    double variance = 0;
+    for (int plot : plots) {
+      double phones = some[plot] + others[plot];
+      double squared = Math.pow(some[plot] - share * phones, 2);
+      double byChance = contrast * phones + (1 - 2 * contrast) * Math.pow(noise.patchSd(), 2);
+      chiSquared += squared / byChance;
+      variance += (squared - byChance) / phones / all;
+    }
+    boolean uneven = chiSquared > plots.length - 1 + DEVIATIONS * Math.sqrt(2.0 * plots.length);
+    return uneven ? Math.sqrt(Math.max(0, variance)) : 0;
+  }
+}
