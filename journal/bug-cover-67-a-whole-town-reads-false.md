@@ -7,10 +7,13 @@ Thirteen phones had switched off meanwhile, and only two were excused. The usual
 
 Excusing all the missing once the source has its number again would end it. It was not tried, since growth elsewhere could then hide a loss, as in cover-43. A usual share for each sender might do.
 
-**Beside an outage.** In seed 26, two towns of one source are out, and a healthy town of another reads `false` for one epoch, with a `coverage` of 1.
-The cause was not traced. The guess is that the holdback's noise left some of the silent phones in a patch that holds that town too.
+That was tried: each sender kept its own mean. Seed 18 passed. But the tables sum missing phones by group and not by sender, so in seed 29 a steady town was excused its neighbour's turnover, and read 0.803 for 0.777.
+That errs towards `true`, so it was taken out.
 
-**Test.** `evenIfItsPhonesTurnOverFasterThanItsSources` and `evenIfANeighbourIsOut` are expected to fail.
+**Beside an outage: fixed.** In seed 26, two towns of one source were out, and a healthy town of another read `false`. The first guess was the holdback's noise.
+In fact each tile was excused the whole source's usual phones, and the service area only once, so it seemed to lack some that were in no tile. A patch's remainder must now exceed what its children were excused.
+
+**Test.** `evenIfItsPhonesTurnOverFasterThanItsSources` is expected to fail.
 
 ## What the same lives found, and is fixed
 

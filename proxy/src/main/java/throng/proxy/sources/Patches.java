@@ -116,8 +116,13 @@ public record Patches(Grid grid, SourceNoise noise) {
    * has more of them than its smaller ones account for.
    */
   Set<PatchId> footprint(Map<PatchId, Double> shown) {
+    return footprint(shown, 0);
+  }
+
+  /** The same, where each smaller patch may have been spared so many more than its share. */
+  Set<PatchId> footprint(Map<PatchId, Double> shown, double spared) {
     Set<PatchId> found = new HashSet<>();
-    cover(WHOLE, shown, byParent(shown.keySet()), found);
+    cover(WHOLE, shown, spared, byParent(shown.keySet()), found);
     return found;
   }
 
@@ -210,17 +215,18 @@ public record Patches(Grid grid, SourceNoise noise) {
   private Covered cover(
       PatchId key,
       Map<PatchId, Double> shown,
+      double spared,
       ImmutableListMultimap<PatchId, PatchId> children,
       Set<PatchId> found) {
     double phones = 0;
     int terms = 0;
     for (PatchId child : children.get(key)) {
-      Covered some = cover(child, shown, children, found);
+      Covered some = cover(child, shown, spared, children, found);
       phones += some.phones;
       terms += some.terms;
     }
     double own = shown.getOrDefault(key, 0.0);
-    if (key.level == PatchLevel.TILE || beyondNoise(own - phones, terms)) {
+    if (key.level == PatchLevel.TILE || beyondNoise(own - phones - spared * terms, terms)) {
       found.add(key);
       return new Covered(own, 1);
     }

@@ -71,6 +71,10 @@ final class Shortfall {
   private final ScanCounts counts;
   private final SourceNoise noise;
   private final long phones;
+
+  /** The missing phones that are taken to have switched off. A tile may be excused them all. */
+  private double excused;
+
   private final Set<Long> wereLapsing;
 
   record Served(Set<PatchId> ground, State state) {}
@@ -156,6 +160,7 @@ final class Shortfall {
         source.those(Shortfall::isNewlyBehind),
         sources.stream().flatMap(each -> each.those(Shortfall::isNewlyBehind).stream()).toList());
     double number = behind.stream().mapToDouble(each -> each.excused).sum() * facts.admittedShare();
+    excused += number;
     double share =
         behind.stream()
             .mapToDouble(each -> each.excused / (double) Math.max(1, each.peak.phones()))
@@ -221,7 +226,7 @@ final class Shortfall {
 
   /** A source that lacks over a hundredth is short where it does, so no noise hides 2%. */
   private void addLacking() {
-    Set<PatchId> ground = clearGround(absent);
+    Set<PatchId> ground = clearGround(absent, excused);
     for (SourceJudge source : sources) {
       if (source.awaitsPhones()) {
         PatchSums left = patches.sum(TileCounts.NONE);
@@ -269,9 +274,9 @@ final class Shortfall {
   }
 
   /** Phones that barely show may do so only in a patch far larger than their ground. */
-  private Set<PatchId> clearGround(Layer phones) {
+  private Set<PatchId> clearGround(Layer phones, double spared) {
     return Sets.filter(
-        patches.footprint(phones.shown()),
+        patches.footprint(phones.shown(), spared),
         key -> key.level() == Patches.PatchLevel.TILE || phones.of(key) >= 2 * noise.floor());
   }
 
@@ -305,7 +310,7 @@ final class Shortfall {
     serve(
         away.isEmpty() && 2 * sums.of(Patches.WHOLE) > (double) phones
             ? EVERYWHERE
-            : clearGround(away),
+            : clearGround(away, 0),
         State.SHORT);
   }
 

@@ -34,7 +34,7 @@ class RandomLivesTest {
 
   /** The one demand that each of these lives is known to break. It is held to all the others. */
   private static final Map<Long, Demand> KNOWN =
-      Map.of(18L, Demand.THE_RIGHT_NUMBER, 26L, Demand.TRUE, 29L, Demand.THE_RIGHT_NUMBER);
+      Map.of(18L, Demand.THE_RIGHT_NUMBER, 29L, Demand.THE_RIGHT_NUMBER);
 
   private enum Way {
     UNNAMED,
@@ -89,14 +89,6 @@ class RandomLivesTest {
   void evenIfItsPhonesTurnOverFasterThanItsSources() {
     assertThat(brokenIn(18)).isEmpty();
     assertThat(new RandomLivesTest().brokenIn(29)).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "cover-67: beside an outage, a whole town reads false for an epoch",
-      withExceptions = AssertionError.class)
-  void evenIfANeighbourIsOut() {
-    assertThat(brokenIn(26)).isEmpty();
   }
 
   private List<String> brokenIn(long seed) {
