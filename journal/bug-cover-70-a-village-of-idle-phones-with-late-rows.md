@@ -7,7 +7,7 @@ In the first short epoch 10 phones are out, and the village reads `true`. From t
 
 **Cause.** Release 0.6.0 counted the phones whose rows were late, which are more than those that are out yet. Now a marked phone is missing only once it no longer stands, and the holdback hides so few.
 
-**Fix.** The source's own count did show them, as over 1% of its phones, but nothing said where they were, and so no ground was flagged. Now its whole area is, for that one epoch, until a scan has found its phones.
+**Fix.** The source's own count did show them, as over 1% of its phones, but nothing said where they were, and so no ground was flagged. Now its whole area is for that one epoch, if they are a greater share than its bad rows are.
 The cost is one needless `false` in other sources' towns, unless the source has a declared area.
 
 **Test.** `SmallSignsTest.evenInAVillage` failed before.

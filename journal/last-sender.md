@@ -51,7 +51,37 @@ The scenarios of 0.6.0 were the oracle. Each of these made one of them fail.
 
 An area that cuts a tile was to go by its own count. The gateway has no count where it works out `complete`, so only patches that the area holds whole make up for a loss, which is stricter.
 A tile that lacks under 2%, through no sender's fault, is taken to lack them evenly. Otherwise a steady 1% of phones with no fix would make every small area of a busy tile `false`.
-In `PatchCoverTest`'s four shapes of loss, 779 of 1,200 areas got a number under 1, and 4 of those were off by over 0.05.
+
+## A number for areas that cut tiles
+
+Most circles and polygons cut tiles. The tables first summed missing phones only by tile, so nothing said whether a loss was even within one.
+
+| Option | Result |
+|---|---|
+| Give a number only if every placing of the missing is within 0.05 of it | An even loss gave 0 of 200 squares a number, where 0.6.0 gave all. On real processes its numbers were off by up to 0.13. |
+| 0.6.0's rule: measure the loss in each sixteenth of a tile, and withhold the number if its deviation could put it off | `LossShapesTest` passes at 0.6.0's limits, and `PromisesIT`'s dead feed has no number that is off. Two crowds 200 m apart share their loss, which was cover-29. |
+| The same, with four more counts a tile: one for each corner of all its sixteenths | **Chosen.** Any two spots of 200 m differ in one of the 20 counts, so cover-29 stays fixed. |
+| Add the two deviations as squares, where the greater is taken now | One crowd had too few squares with a number, and no error fell |
+
+A phone gets a spot only once it is marked, or missing with nobody to vouch, so a healthy scan does no more work. A cloak sends the counts of its 2,048 fullest tiles, as in 0.6.0, and 20 of them for 16.
+The flag still goes by the worst placing. A tile with many phones that have no position, or that refills unevenly after shedding, has no such counts, and an area that cuts it gets no number.
+
+## What the first full runs found
+
+| It read | Cause | Now |
+|---|---|---|
+| `true`, 2.05% short, as a feed's first phones ran out | They were too few to show in a tile, and nobody had asked where the sender's phones were | A sender that pauses is located at once |
+| A `coverage` of 0.977 for 0.926 | A new source's first two samples held all the phones that it had heard only once, and were the median | Five samples or fewer count for no more than the last |
+| `true` for a recording's part that ended early | A closed recording vouched for ever | Only if none that ran beside it goes on, and it lost no rows |
+| `true` for a town with swapped positions, over JSON | The check was in the CSV and Kafka readers | It is in the library. My first fix still sent the rows as outside, and the town read `true` while its phones came back. They are marks now. |
+| `true` for a fifth of a town, after a crash | The successor's allowance was a share of the whole feed | Under a short carry, each of the 128 fullest tiles must have its number again too. Turnover leaves a tile's number as it was. |
+| `true` and `false` by turns, for a town with 150 lapsed phones | That is about the holdback | A tile that has once shown is followed down to half of that |
+| `false` for an hour after a minute's hole, under an hour's carry | The usual run-outs excused five minutes | They excuse the whole carry if under 1% of phones are so seldom heard that the hole could keep them out |
+| `false` for good after a longer hole | Each chance pause was added to the hole, and renewed its doubt | Only losses that have led to no doubt yet add up |
+| `null` after a deploy amid a fall of 1.9% a minute | The fall had not yet reached the usual share | The successor may lack what the fall of those heard lately explains |
+
+For the minute's hole I first excused all but twice the phones that it could have kept out, whatever its length. After a hole of ten minutes that read `true` with 2.8% out:
+the seldom heard were measured just when those that the hole had taken were due. The rate is now measured only while there is no doubt, and gives a yes or no.
 
 ## What it gains and costs
 
@@ -73,7 +103,7 @@ The patches' noise is as it was, and `PatchStudy` was not run again. It has no o
 
 Users lose these:
 
-- There is no `coverage` for a small area in a partly lost tile, after tables are lost, or under `min-phones`.
+- There is no `coverage` after tables are lost, or under `min-phones`.
 - A source that is filling, has fallen or has lost its tables affects every area, unless it has a declared one. No census says where it was.
 - A killed feed that returns with too few phones is waited for until `source retire`, even if it is its source's only one.
 - A crowd that switches off while a batch of over an epoch is due reads `false` for up to two epochs.

@@ -148,6 +148,7 @@ final class ReportFilter {
   }
 
   /** A position that is outside may be swapped, or half unset. Then its phone has not left. */
+  @SuppressWarnings("ArgumentSelectionDefectChecker") // The swap is meant.
   private boolean markIfMisread(long phone, double lat, double lon, long epoch) {
     if (serves(lon, lat, epoch)) {
       session.accumulator.addMisread(phone, Rows.units(lon), Rows.units(lat), Rows.NO_VELOCITY);

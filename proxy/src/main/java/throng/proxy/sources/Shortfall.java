@@ -256,7 +256,9 @@ final class Shortfall {
             source.subject.over(
                 Counted.FIXLESS, (double) count.marked(), MOST_MISSING, (double) count.phones());
         if (own.isEmpty() && source.sizeable()) {
-          serve(unlocated ? area(source) : Set.of(), State.UNKNOWN);
+          serve(
+              unlocated && (many || source.beginsToLoseIdlePhones()) ? area(source) : Set.of(),
+              State.UNKNOWN);
           own = patches.footprint(absent.shown());
         }
         serve(own, many || source.isGuessed() ? State.UNKNOWN : State.SHORT);

@@ -344,6 +344,15 @@ final class SourceJudge {
         || subject.over(Counted.FIXLESS, onTop, MOST_MISSING, had);
   }
 
+  /**
+   * Whether its first marked phones are a greater share than its bad rows, and so unlike the rest.
+   */
+  boolean beginsToLoseIdlePhones() {
+    double bad = (double) accounts.sum(Account::refused) + (double) accounts.sum(Account::delayed);
+    return Boolean.TRUE.equals(before.complete())
+        && (double) count.marked() * (double) accounts.rows() > bad * (double) count.phones();
+  }
+
   /** Whether too many phones went with a run that closed, though they may have switched off. */
   boolean awaitsPhones() {
     double left =
