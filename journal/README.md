@@ -417,6 +417,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-71: four healthy cases are not `true`](bug-cover-71-needless-doubts.md)
 - [cover-72: some losses have no `coverage`](bug-cover-72-losses-with-no-coverage.md)
 - [cover-90: a feed that died during the upgrade was forgotten](bug-cover-90-a-feed-that-dies-in-the-upgrade.md)
+- [cover-91: a small town that lags reads `true`](bug-cover-91-a-small-town-that-lags.md)
 
 ### Leaks and ways in
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Bounds;
 import throng.model.Coverage;
 import throng.proxy.ProxyCluster;
@@ -30,5 +31,22 @@ class LaggingTownTest extends TwoTowns {
     run(60_000);
     unseen = Sets.union(unseen, lastEpochs(6));
     assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-91: a lag that keeps 90 of a town's 700 phones out does not show",
+      withExceptions = AssertionError.class)
+  void norIsASmallOne() {
+    use(ProxyCluster.lifeSize(22_500, new Bounds(10, 45, 10.2, 45.01), Long.MAX_VALUE));
+    west = town(Town.WEST, 9000, cluster.feed("both"));
+    east = town(Town.WEST + 0.12, 700, west.feed);
+    scenario.towns.forEach(each -> each.periodMillis = 15_000);
+    settle();
+    east.lagMillis = 22_000;
+    run(200_000);
+
+    unseen = epochsSinceFault();
+    assertThat(since(east)).filteredOn(each -> !each.whole()).hasSizeGreaterThan(10);
   }
 }
