@@ -124,6 +124,8 @@ These places have no `min_stay`. At one that has, a phone that has yet to prove 
 
 This observer has phones of its own at a lonely address, and makes every epoch list that tile, its square and its district. In 200 trials each, from `./study PatchStudy 200`, it was sure of
 no stay of 5 minutes, an hour or 8 hours from their counted phones. With a tenth of the holdback it was sure of 7 to 33%, against 13 to 37% from the cells.
+It was run again for [the last sender's rule](last-sender.md), with the same figures. From their missing phones it was sure of none, and of 8 to 32% with a tenth. From cells and patches together, none, and 21 to 68%.
+It has no observer for a tile's spread, or for the ground of a silent sender.
 
 ### Regions that really held fewer than k phones
 
