@@ -1,5 +1,7 @@
 package throng.client;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +20,8 @@ import throng.net.rpc.Network;
 /**
  * Keeps a feed's copy of the cluster's opt-out list, so that no listed phone leaves the feed. Each
  * proxy reads a file of its own, and a phone is left out if any of them lists it. The proxies take
- * no parcel that has such a phone, so a copy that is behind costs reports, and never an opt-out.
+ * no parcel that has such a phone, so a copy that is behind costs reports, and never an opt-out. A
+ * feed that has no room for the list would stay behind for good, so it sends nothing.
  */
 final class OptOutFollower {
   private static final Logger LOG = LoggerFactory.getLogger(OptOutFollower.class);
@@ -29,6 +32,10 @@ final class OptOutFollower {
 
   /** A proxy answers each second. One that has been silent for so long has no say. */
   private static final long SILENT_MILLIS = 5000;
+
+  private static final String UNFETCHED = "the cluster's opt-out list can't be fetched: ";
+  private static final String MORE_HEAP = "give this feed 1 GB of heap for each ten million phones";
+  private static final String NO_ROOM = UNFETCHED + MORE_HEAP;
 
   private final Loop loop;
   private final Network network;
@@ -42,8 +49,9 @@ final class OptOutFollower {
   private final CompletableFuture<Void> loaded = new CompletableFuture<>();
   private volatile PhoneSet[] lists = new PhoneSet[0];
   private volatile String problem = "";
+  private volatile boolean noRoom;
   private boolean fetching;
-  private long unreadSince = NEVER;
+  private long behindSince = NEVER;
 
   private record Heard(Node proxy, long version, long atMillis) {
     boolean hasVersionOf(Heard other) {
@@ -68,8 +76,11 @@ final class OptOutFollower {
     return problem;
   }
 
-  /** Any thread may ask. */
+  /** Any thread may ask. Throws an {@link UncheckedIOException} while the list has no room. */
   boolean excludes(long phone) {
+    if (noRoom) {
+      throw new UncheckedIOException(NO_ROOM, new IOException(NO_ROOM));
+    }
     for (PhoneSet list : lists) {
       if (list.contains(phone)) {
         return true;
@@ -98,24 +109,26 @@ final class OptOutFollower {
             .toList();
     if (!lacking.isEmpty()) {
       fetchOne(lacking.get(0));
+      warnIfLasting("reports may be lost");
     } else if (heard.values().stream().anyMatch(each -> OptOutProtocol.isList(each.version))
         || !isGiven(OptOutProtocol.UNREAD)) {
       if (byVersion.keySet().removeIf(version -> !isGiven(version))) {
         lists = byVersion.values().toArray(PhoneSet[]::new);
       }
       loaded.complete(null);
-      unreadSince = NEVER;
+      noRoom = false;
+      behindSince = NEVER;
     } else {
-      noteUnread();
+      problem = "no proxy has read the cluster's opt-out list; 'throng status' says why";
+      warnIfLasting("no report is taken");
     }
   }
 
-  private void noteUnread() {
-    problem = "no proxy has read the cluster's opt-out list; 'throng status' says why";
-    unreadSince = Math.min(unreadSince, loop.runningMillis());
-    if (loaded.isDone() && loop.runningMillis() - unreadSince > WARN_MILLIS) {
-      LOG.warn("no report is taken, since {}", problem);
-      unreadSince = NEVER;
+  private void warnIfLasting(String effect) {
+    behindSince = Math.min(behindSince, loop.runningMillis());
+    if (loaded.isDone() && loop.runningMillis() - behindSince > WARN_MILLIS) {
+      LOG.warn("{}, since {}", effect, problem);
+      behindSince = NEVER;
     }
   }
 
@@ -130,7 +143,7 @@ final class OptOutFollower {
   private void fetchOne(Heard from) {
     if (!fetching) {
       fetching = true;
-      problem = "the cluster's opt-out list has yet to arrive";
+      problem = behindSince == NEVER ? "the cluster's opt-out list has yet to arrive" : problem;
       fetch(from, new ArrayList<>(), 0);
     }
   }
@@ -147,7 +160,8 @@ final class OptOutFollower {
     pages.add(page.phones());
     int have = had + page.phones().length;
     if (page.total() > OptOutList.MAX_NAMES) {
-      giveUp(from, "give this feed 1 GB of heap for each ten million phones");
+      noRoom = true;
+      giveUp(from, MORE_HEAP);
     } else if (have < page.total() && have > had) {
       fetch(from, pages, have);
     } else {
@@ -155,6 +169,7 @@ final class OptOutFollower {
           loop.offload(() -> new PhoneSet(pages)),
           phones -> {
             fetching = false;
+            behindSince = NEVER;
             byVersion.put(from.version, phones);
             lists = byVersion.values().toArray(PhoneSet[]::new);
             review();
@@ -166,7 +181,7 @@ final class OptOutFollower {
   /** The next view starts another try, from another proxy if one has that list. */
   private void giveUp(Heard from, String why) {
     fetching = false;
-    problem = "the cluster's opt-out list can't be fetched: " + why;
+    problem = UNFETCHED + why;
     if (heard.values().stream().filter(from::hasVersionOf).count() > 1) {
       heard.remove(from.proxy.name());
     }
