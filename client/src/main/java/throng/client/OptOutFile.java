@@ -135,7 +135,7 @@ record OptOutFile(PhoneSet phones, boolean whole) {
       } else if (!id.isBlank()) {
         whole = false;
         try {
-          found.add(hash.listed(id));
+          hash.listed(id, found);
         } catch (InvalidIdException e) {
           fault = TITLE.matcher(id).matches() ? null : e.getMessage();
         }

@@ -1,5 +1,6 @@
 package throng.client.ids;
 
+import org.jspecify.annotations.Nullable;
 import throng.model.IdKind;
 
 /**
@@ -13,6 +14,11 @@ interface IdParser {
   /** The text that is hashed. */
   default String name(String text) {
     return plain(text);
+  }
+
+  /** The plain spelling of another id that has the same digits, but for a plus; mostly null. */
+  default @Nullable String otherReading(String text) {
+    return null;
   }
 
   static IdParser of(IdKind kind) {

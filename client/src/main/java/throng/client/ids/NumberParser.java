@@ -11,6 +11,7 @@ import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberType;
 import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,13 @@ final class NumberParser implements IdParser {
 
   private static final CharMatcher DIALLED = CharMatcher.anyOf("0123456789 ()./~-").precomputed();
   private static final CharMatcher BRACKETS = CharMatcher.anyOf("()");
+
+  /** The library holds its mobile numbers valid both with and without their leading 0. */
+  private static final String GABON = "+241";
+
+  private static final int SHORT_GABONESE_LENGTH = GABON.length() + 7;
+
+  private static final int MAX_CODE_DIGITS = 3;
 
   private final String country;
   private final String homeCode;
@@ -51,7 +59,35 @@ final class NumberParser implements IdParser {
   @Override
   public String name(String text) {
     String number = plain(text);
+    if (text.contains("+") || number.length() != text.length() + 1) {
+      number = withoutItsPlus(number);
+    }
     return number.substring(number.startsWith(homeCode) ? homeCode.length() : 1);
+  }
+
+  @Override
+  public @Nullable String otherReading(String text) {
+    String number = plain(text);
+    String other =
+        number.startsWith(homeCode) ? withAPlus(DIGIT.retainFrom(text)) : withoutItsPlus(number);
+    return number.equals(other) ? null : other;
+  }
+
+  /** Only the library knows the plans of countries that share another's code. */
+  private @Nullable String withAPlus(String digits) {
+    String number = "+" + digits;
+    boolean sharedCode =
+        !number.startsWith(homeCode)
+            && IntStream.rangeClosed(1, Math.min(MAX_CODE_DIGITS, digits.length()))
+                .map(end -> Integer.parseInt(digits, 0, end, 10))
+                .anyMatch(code -> NUMBERS.getRegionCodesForCountryCode(code).size() > 1);
+    return sharedCode ? validOrNull(number) : plans.match(number);
+  }
+
+  /** The number that a roamer's is read as, once a network has dropped its plus. */
+  private String withoutItsPlus(String number) {
+    String read = number.startsWith(homeCode) ? null : validOrNull(number.substring(1));
+    return read == null ? number : read;
   }
 
   /** Gives the number in E.164. */
@@ -108,14 +144,29 @@ final class NumberParser implements IdParser {
 
   /** Takes digits, perhaps after a plus. */
   private String valid(String digits) {
-    String number = byPlans(digits);
-    number = number == null ? byLibrary(digits) : number;
+    String number = validOrNull(digits);
     if (number == null) {
       throw new InvalidIdException(
           "is no valid phone number of %s, nor of another country with its code"
               .formatted(country));
     }
+    if (digits.startsWith("00") && dialsAnother(digits, number)) {
+      throw new InvalidIdException("may be either of two numbers; write it with a plus");
+    }
     return number;
+  }
+
+  /** In Hong Kong, 0081 is both a carrier's exit code and the way to Japan. */
+  private boolean dialsAnother(String digits, String number) {
+    String abroad = plans.match("+" + digits.substring(2));
+    PhoneNumber other = abroad == null || current(abroad).equals(number) ? null : read(abroad);
+    return other != null
+        && DIGIT.retainFrom(NUMBERS.formatOutOfCountryCallingNumber(other, country)).equals(digits);
+  }
+
+  private @Nullable String validOrNull(String digits) {
+    String number = byPlans(digits);
+    return number == null ? byLibrary(digits) : number;
   }
 
   /** What {@link #byLibrary} gives, or null if that takes the library. */
@@ -154,6 +205,10 @@ final class NumberParser implements IdParser {
   }
 
   private String current(String number) {
+    if (number.length() == SHORT_GABONESE_LENGTH && number.startsWith(GABON)) {
+      String whole = GABON + "0" + number.substring(GABON.length());
+      return plans.match(whole) == null ? number : whole;
+    }
     String other = SecondForms.current(number, 1);
     return other == null || plans.match("+" + other) == null ? number : "+" + other;
   }

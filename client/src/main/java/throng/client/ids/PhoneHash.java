@@ -4,6 +4,7 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.function.LongConsumer;
 import throng.model.IdKind;
 import throng.net.tls.PhoneKey;
 
@@ -69,6 +70,19 @@ public final class PhoneHash {
   /** As {@link #of}, for a line of an opt-out list. That is never sent, so any spelling will do. */
   public long listed(String id) {
     return agreed ? of(id) : hash(nameByKey(stated.plain(IdText.clean(id))));
+  }
+
+  /**
+   * Gives each hash that a list's line may mean. A key that was not made for the kind can have two
+   * for digits that are both a roamer's number and one of this country.
+   */
+  public void listed(String id, LongConsumer hashes) {
+    long own = listed(id);
+    hashes.accept(own);
+    String other = agreed ? null : stated.otherReading(IdText.clean(id));
+    if (other != null && listed(other) != own) {
+      hashes.accept(listed(other));
+    }
   }
 
   private String nameByKey(String text) {

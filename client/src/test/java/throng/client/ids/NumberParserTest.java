@@ -54,12 +54,12 @@ class NumberParserTest {
         List<String> spellings =
             new ArrayList<>(
                 List.of(
+                    plain.substring(1),
                     NUMBERS.format(number, PhoneNumberFormat.INTERNATIONAL),
                     NUMBERS.format(number, PhoneNumberFormat.RFC3966),
                     NUMBERS.formatOutOfCountryCallingNumber(number, country)));
         if (NUMBERS.isValidNumberForRegion(number, country)) {
-          spellings.addAll(
-              List.of(plain.substring(1), NUMBERS.format(number, PhoneNumberFormat.NATIONAL)));
+          spellings.add(NUMBERS.format(number, PhoneNumberFormat.NATIONAL));
         }
         for (String text : spellings) {
           try {

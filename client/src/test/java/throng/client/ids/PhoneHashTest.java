@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import com.google.common.hash.Hashing;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.IdKind;
 import throng.net.tls.PhoneKey;
 
@@ -82,6 +82,7 @@ class PhoneHashTest {
     "number IT, +39347123456 1, second value",
     "number AT, 0664 1234567 12, second value",
     "number AT, 0664 1234567 (2), second value",
+    "number HK, 0081 90 1617 7469, either of two",
     "number US, 1-800-FLOWERS, not one phone number",
     "imsi, 222011234567890F, not one IMSI",
     "imsi, 222011234567890222011234567891, not one IMSI",
@@ -122,9 +123,6 @@ class PhoneHashTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "leak-39: a roamer's number with no plus is read as an old Brazilian one",
-      withExceptions = AssertionError.class)
   void aRoamerInBrazilIsOnePhoneWithOrWithoutItsPlus() {
     PhoneHash hash = madeFor("number BR");
 
@@ -132,13 +130,22 @@ class PhoneHashTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "leak-39: the library has two valid forms of a Gabonese number",
-      withExceptions = AssertionError.class)
   void aGaboneseNumberIsOnePhoneInItsNationalForm() {
     PhoneHash hash = madeFor("number GA");
 
     assertThat(hash.of("06 19 76 24")).isEqualTo(hash.listed("+2416197624"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, '', 5993181806, +5993181806", "5, MX, 14413701235, +14413701235"})
+  void underAnOlderKeyALineCoversBothReadings(
+      int version, String country, String line, String reported) {
+    PhoneHash hash = upgraded(version, country, "number MX");
+    List<Long> listed = new ArrayList<>();
+
+    hash.listed(line, listed::add);
+
+    assertThat(listed).contains(hash.of(reported)).hasSize(2);
   }
 
   @Test
