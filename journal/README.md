@@ -47,6 +47,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [What a feed declares, and how](declarations.md)
 - [Reading a Kafka topic](reading-kafka.md)
 - [No part of an input is passed over](nothing-passed-over.md)
+- [Events that name only their cell](cell-ids.md)
 - [Checking `complete` from the clients' record](checking-complete.md)
 - [An independent test of named sources](checking-sources.md)
 - [The last runs of named sources](running-the-sources-checks.md)

@@ -29,6 +29,9 @@ These are left:
 - Further reports are passed over if they are in a member that no `--column` enters, or under the keys `"0"` and `"1"` of an object.
 - Of two headers that name a schema, the last wins. One that is named only `schema` or `avro.schema` is ignored.
 
+All four were fixed later, each with a case in `RecordParserTest`, and `shape` and `geojson` now name a table's outlines.
+Reports in an unread member are refused only if they stand in an array and have both a phone and a latitude, since a call's record may name its other party.
+
 ## `distinct_by_part`
 
 It gives the field one meaning, and the manual now defines the number that is given. So it meets the complaint for new epochs. Earlier answers still say `visits` for it, which only the changelog tells.

@@ -18,6 +18,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import throng.bench.phones.CellEventFiles;
 import throng.bench.phones.DriverClock;
 import throng.bench.phones.FeedOutcome;
 import throng.bench.phones.PhoneDrivers;
@@ -29,6 +30,7 @@ import throng.cluster.admin.ProgressThrottle;
 import throng.cluster.folder.FolderResolver;
 import throng.model.ClockSource;
 import throng.model.Epochs;
+import throng.model.Json;
 import throng.model.Parameters;
 import throng.net.Settings;
 
@@ -37,12 +39,15 @@ import throng.net.Settings;
 public final class SimulateCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
+  @Option(names = "--dir", paramLabel = "D", description = "The cluster's folder, or a feed's.")
+  private @Nullable Path dir;
+
   @Option(
-      names = "--dir",
-      required = true,
-      paramLabel = "D",
-      description = "The cluster's folder, or a feed's.")
-  private Path dir;
+      names = "--cell-events",
+      paramLabel = "FOLDER",
+      description =
+          "In place of --dir: write a network's events, which name only their cell, and its plan.")
+  private @Nullable Path cellEvents;
 
   @Option(
       names = "--phones",
@@ -94,6 +99,13 @@ public final class SimulateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     PhoneSlice slice = slice();
+    if (cellEvents != null && dir == null) {
+      write(slice, cellEvents);
+      return 0;
+    }
+    if (cellEvents != null || dir == null) {
+      throw new IllegalArgumentException("give either --dir D, or --cell-events FOLDER");
+    }
     Path folder = FolderResolver.feed(dir);
     Parameters parameters = Settings.read(folder).parameters();
     Epochs epochs = parameters.epochs();
@@ -133,6 +145,21 @@ public final class SimulateCommand implements Callable<Integer> {
     }
     print(total.totals(), epochs.start(first), epochs.start(first + length));
     return 0;
+  }
+
+  private void write(PhoneSlice slice, Path folder) throws IOException {
+    if (options.rough) {
+      throw new IllegalArgumentException(
+          "--rough and --cell-events are two kinds of feed; give one");
+    }
+    Epochs seconds = new Epochs(1000);
+    long millis = 1000 * PhoneOptions.epochsIn(duration, seconds, "--duration");
+    long from = seconds.startMillis(firstToReplay(seconds, Epochs.NONE));
+    long events = CellEventFiles.write(options.story(phones, from), slice, millis, folder);
+    print(
+        Json.MAPPER.createObjectNode().put("events", events),
+        Instant.ofEpochMilli(from),
+        Instant.ofEpochMilli(from + millis));
   }
 
   private PhoneSlice slice() {

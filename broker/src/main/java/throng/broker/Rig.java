@@ -53,15 +53,20 @@ final class Rig implements Closeable {
             folder.resolve(name + ".properties"),
             "bootstrap.servers=%s\ntopic=%s\n%s"
                 .formatted(broker.address(), topic, Encoder.properties(format, folder)));
-    ReservedPorts reserved = ReservedPorts.reserve(1);
-    resources.register(reserved::close);
-    int port = reserved.first();
+    int port = port();
     ProcessBuilder feed = command("feed", "--kafka", file.toString(), "--listen", "" + port);
     Encoder.COLUMNS.forEach(
         (field, column) -> feed.command().add("--column=" + field + "=" + column));
     feed.command().addAll(0, List.of(under));
     return resources.register(
         new Member(feed.redirectOutput(folder.resolve(name + ".log").toFile()).start(), port));
+  }
+
+  /** A port that is kept free until the rig is closed. */
+  int port() throws IOException {
+    ReservedPorts reserved = ReservedPorts.reserve(1);
+    resources.register(reserved::close);
+    return reserved.first();
   }
 
   ProcessBuilder command(String... args) {

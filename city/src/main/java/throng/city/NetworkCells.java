@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -30,6 +31,12 @@ final class NetworkCells {
 
   /** In sides: two phones in three are so near to their cell's point. */
   private static final double ACCURACY = 0.55;
+
+  /** In sides: a disc of this radius would have its phones as far from the cell's point. */
+  private static final double RANGE = 0.69;
+
+  private static final int SECTORS = 3;
+  private static final int FULL_CIRCLE = 360;
 
   private final Projection projection;
   private final double widest;
@@ -74,12 +81,67 @@ final class NetworkCells {
 
   /** Replaces a true position by the point and the accuracy of the cell that serves it. */
   void serve(Fix fix, long luck) {
+    Point heard = heardAt(fix, luck);
+    Cell cell = cellAt(heard.x(), heard.y());
+    Point mast = mastOf(cell);
+    fix.longitude = projection.longitude(mast.x());
+    fix.latitude = projection.latitude(mast.y());
+    fix.accuracy = ACCURACY * cell.side;
+  }
+
+  /** The number of the antenna that serves a true position. */
+  int antennaAt(Fix fix, long luck) {
+    Point heard = heardAt(fix, luck);
+    Cell cell = cellAt(heard.x(), heard.y());
+    Point mast = mastOf(cell);
+    Point from = onGround(heard.x(), heard.y());
+    double bearing = Math.toDegrees(Math.atan2(from.x() - mast.x(), from.y() - mast.y()));
+    long sector = Math.round((bearing - firstAzimuth(cell)) * SECTORS / FULL_CIRCLE);
+    return cell.number * SECTORS + Math.floorMod(sector, SECTORS);
+  }
+
+  void forEachAntenna(Consumer<Antenna> action) {
+    for (int column = -across / 2; column < across / 2; column++) {
+      for (int row = -across / 2; row < across / 2; row++) {
+        forEachAntenna(widestAt(column, row), action);
+      }
+    }
+  }
+
+  private void forEachAntenna(Cell cell, Consumer<Antenna> action) {
+    if (quarters[cell.number] != 0) {
+      for (int which = 0; which < 4; which++) {
+        forEachAntenna(cell.quarter(quarters[cell.number], which), action);
+      }
+      return;
+    }
+    Point mast = mastOf(cell);
+    for (int sector = 0; sector < SECTORS; sector++) {
+      action.accept(
+          new Antenna(
+              cell.number * SECTORS + sector,
+              projection.latitude(mast.y()),
+              projection.longitude(mast.x()),
+              firstAzimuth(cell) + sector * FULL_CIRCLE / SECTORS,
+              RANGE * cell.side));
+    }
+  }
+
+  private static int firstAzimuth(Cell cell) {
+    return StatelessRandom.below(cell.number, 2, FULL_CIRCLE / SECTORS);
+  }
+
+  /** Where on the plan a phone seems to be, by its signal. */
+  private Point heardAt(Fix fix, long luck) {
     Point at = onPlan(fix.longitude, fix.latitude);
     double fading = FADING * cellAt(at.x(), at.y()).side;
-    Cell cell =
-        cellAt(
-            at.x() + fading * StatelessRandom.bell(luck, 0),
-            at.y() + fading * StatelessRandom.bell(luck, 1));
+    return new Point(
+        at.x() + fading * StatelessRandom.bell(luck, 0),
+        at.y() + fading * StatelessRandom.bell(luck, 1));
+  }
+
+  /** In metres east and north. */
+  private static Point mastOf(Cell cell) {
     double x =
         cell.x
             + cell.side
@@ -88,9 +150,11 @@ final class NetworkCells {
         cell.y
             + cell.side
                 * StatelessRandom.between(cell.number, 1, 0.5 - OFF_CENTRE, 0.5 + OFF_CENTRE);
-    fix.longitude = projection.longitude(COSINE * x - SINE * y);
-    fix.latitude = projection.latitude(SINE * x + COSINE * y);
-    fix.accuracy = ACCURACY * cell.side;
+    return onGround(x, y);
+  }
+
+  private static Point onGround(double x, double y) {
+    return new Point(COSINE * x - SINE * y, SINE * x + COSINE * y);
   }
 
   private void split(Cell cell, List<Point> inIt, int splitsLeft) {
@@ -109,18 +173,16 @@ final class NetworkCells {
   }
 
   private Cell cellAt(double x, double y) {
-    int column = (int) Math.floor(x / widest);
-    int row = (int) Math.floor(y / widest);
-    Cell cell =
-        new Cell(
-            (row + across / 2) * across + column + across / 2,
-            column * widest,
-            row * widest,
-            widest);
+    Cell cell = widestAt((int) Math.floor(x / widest), (int) Math.floor(y / widest));
     while (quarters[cell.number] != 0) {
       cell = cell.quarter(quarters[cell.number], cell.quarterOf(x, y));
     }
     return cell;
+  }
+
+  private Cell widestAt(int column, int row) {
+    return new Cell(
+        (row + across / 2) * across + column + across / 2, column * widest, row * widest, widest);
   }
 
   private Point onPlan(double longitude, double latitude) {

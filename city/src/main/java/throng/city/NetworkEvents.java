@@ -1,5 +1,7 @@
 package throng.city;
 
+import java.util.ArrayList;
+import java.util.List;
 import throng.model.Epochs;
 
 /**
@@ -86,6 +88,19 @@ public final class NetworkEvents implements Reports {
     }
     fix.speed = Double.NaN;
     fix.heading = Double.NaN;
+  }
+
+  /** The id of the cell that serves an event. It fills in the event's time, and the true place. */
+  public String cell(int phone, long tick, Fix fix) {
+    simulation.locate(phone, simulation.dueMillis(phone, TICKS, tick), fix);
+    return Antenna.id(cells.antennaAt(fix, StatelessRandom.roll(own(phone), tick)));
+  }
+
+  /** The lines of a CSV that has each {@link #cell}. */
+  public List<String> cellPlan() {
+    List<String> lines = new ArrayList<>(List.of(Antenna.HEADER));
+    cells.forEachAntenna(antenna -> lines.add(antenna.row()));
+    return lines;
   }
 
   private boolean happens(long own, long ownTick) {

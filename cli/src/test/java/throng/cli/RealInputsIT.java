@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import throng.cli.Installed.Result;
+import throng.model.Json;
 
 /** Files as other systems export them, and commands in odd surroundings, on one real cluster. */
 class RealInputsIT {
@@ -264,6 +265,31 @@ class RealInputsIT {
           .contains("No space left");
       assertThat(process.waitFor()).as(command).isOne();
     }
+  }
+
+  @Test
+  void theSimulatorsEventsArePlacedByItsPlanAndUnknownCellsCountAgainstTheirSource()
+      throws Exception {
+    Instant time = Crowd.epoch(unfed);
+    Path folder = home.resolve("cells");
+    throng.ok(
+        "simulate", "--cell-events", folder, "--phones=50000", "--duration=20s", "--start", time);
+    Path events = folder.resolve("events.csv");
+    Path plan = folder.resolve("plan.csv");
+    List<String> rows = Files.readAllLines(events);
+    long unknown = rows.stream().filter(row -> row.endsWith("7")).count();
+    Files.write(
+        plan, Files.readAllLines(plan).stream().filter(row -> !row.matches("\\d+7,.*")).toList());
+
+    assertThat(throng.refused("feed", "--dir", DIR, events)).contains("--cells");
+    Result fed = throng.run("feed", "--dir", DIR, events, "--cells", plan, "--json");
+
+    JsonNode totals = Json.MAPPER.readTree(fed.out());
+    assertThat(totals.path("rows").asLong()).isEqualTo(rows.size() - 1);
+    assertThat(totals.path("reasons").path("invalid").asLong()).isEqualTo(unknown);
+    assertThat(totals.path("counted").asLong()).isGreaterThan(rows.size() / 3);
+    assertThat(totals.path("source").path("rules").toString()).contains("refused");
+    assertThat(fed.err()).contains("7' is not in the plan");
   }
 
   @Test

@@ -214,6 +214,19 @@ public final class Feed implements AutoCloseable {
     filter.maxError = metres;
   }
 
+  /** States the accuracy, in metres, of each report that gives none, or 0. NaN states none. */
+  public void setDefaultAccuracy(double metres) {
+    Preconditions.checkArgument(
+        metres > 0 || Double.isNaN(metres), "the accuracy must be more than 0 metres");
+    filter.defaultAccuracy = metres;
+  }
+
+  /** Lets feeds that are too short-lived to find shared points alone find them together. */
+  public Feed sharing(SharedPoints points) {
+    filter.points = points;
+    return this;
+  }
+
   /**
    * Never sends the phones that a file names, beside those in the cluster's own list; their verdict
    * is {@code excluded}. The cluster must have stated its kind of id. The file is read again when

@@ -9,7 +9,10 @@ public enum PositionUse {
    * is.
    */
   SENT,
-  /** It is over the limit, but in the service area. The phone is in that area's total. */
+  /**
+   * It is over the limit or of no known size, but in the service area. The phone is in that area's
+   * total.
+   */
   WITHHELD,
   /** There is none. The phone is not counted, but the proxies hear of it, and so miss it. */
   NO_FIX,
@@ -28,13 +31,13 @@ public enum PositionUse {
     if (noFix(lat, lon, accuracy)) {
       return NO_FIX;
     }
-    if (Double.isNaN(accuracy) || accuracy <= maxError) {
+    if (Double.isNaN(accuracy) || (accuracy > 0 && accuracy <= maxError)) {
       return SENT;
     }
     if (holds(area, lat, lon)) {
       return WITHHELD;
     }
-    return metresOutside(area, lat, lon) > accuracy ? SENT : NONE;
+    return metresOutside(area, lat, lon) > (accuracy == 0 ? maxError : accuracy) ? SENT : NONE;
   }
 
   static boolean holds(Bounds area, double lat, double lon) {

@@ -11,7 +11,7 @@ import throng.model.Motions;
  * @param speed metres a second; NaN or negative if unknown
  * @param heading degrees clockwise from north, from -360 to 360; NaN or -1 if unknown
  * @param accuracy how far off the position may be, in metres; NaN if unknown, and negative if there
- *     is no fix, as is a position of exactly 0,0
+ *     is no fix, as is a position of exactly 0,0. With 0, the report is inaccurate.
  */
 public record Report(
     String phone,

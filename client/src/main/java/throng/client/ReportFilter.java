@@ -18,6 +18,8 @@ final class ReportFilter {
   private final GuardedListener listener;
   private final FeedSession session;
   volatile double maxError = CoarseFix.MAX_METRES;
+  volatile double defaultAccuracy = Double.NaN;
+  volatile SharedPoints points = new SharedPoints();
   volatile LongPredicate optedOut = phone -> false;
 
   ReportFilter(Parameters parameters, GuardedListener listener, FeedSession session) {
@@ -32,7 +34,20 @@ final class ReportFilter {
   }
 
   PositionUse useOf(double lat, double lon, double accuracy, long epoch) {
-    return PositionUse.of(session.proxies.boundsAt(epoch), maxError, lat, lon, accuracy);
+    return PositionUse.of(session.proxies.boundsAt(epoch), maxError, lat, lon, stated(accuracy));
+  }
+
+  /** No fix is exact, so an accuracy of 0 states none. */
+  private double stated(double accuracy) {
+    double usual = defaultAccuracy;
+    return (Double.isNaN(accuracy) || accuracy == 0) && usual > 0 ? usual : accuracy;
+  }
+
+  /** Whether a report with no accuracy is at a point that can't be its phone's own. */
+  private boolean isShared(long phone, double lat, double lon, long epoch) {
+    long epochsOfCarry = session.proxies.rules().carryMillis() / epochs.lengthMillis();
+    return serves(lat, lon, epoch)
+        && points.add(phone, lat, lon, session.clockEpoch() / Math.max(1, epochsOfCarry));
   }
 
   void noteInvalid() {
@@ -78,8 +93,9 @@ final class ReportFilter {
       double lon,
       double speed,
       double heading,
-      double accuracy) {
+      double given) {
     listener.check();
+    double accuracy = stated(given);
     long epoch = epochs.at(timeMillis);
     if (optedOut.test(phone)) {
       exclude(tag, timeMillis);
@@ -105,7 +121,9 @@ final class ReportFilter {
       refuse(tag, epoch, valid ? Verdict.INACCURATE : Verdict.INVALID);
       return null;
     }
-    if (use == PositionUse.WITHHELD) {
+    // A cell's point has no speed, so a moving phone is spared the look.
+    if (use == PositionUse.WITHHELD
+        || (Double.isNaN(accuracy) && !(speed > 0) && isShared(phone, lat, lon, epoch))) {
       addWithoutPosition(tag, phone, timeMillis, Rows.rough(lat, lon), Rows.remainder(lat, lon));
       return null;
     }

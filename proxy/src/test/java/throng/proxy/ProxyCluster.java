@@ -318,9 +318,7 @@ public final class ProxyCluster {
             context.loop(),
             context.network(),
             this::answered);
-    machines.put(feed, name);
-    world.runFor(100);
-    return feed;
+    return started(feed, name);
   }
 
   public Feed feed(String name, VerdictListener listener) {
@@ -342,6 +340,12 @@ public final class ProxyCluster {
             context.loop(),
             context.network(),
             listener);
+    return started(feed, name);
+  }
+
+  private Feed started(Feed feed, String name) {
+    // A test's crowd stands on one point, which would otherwise be taken for a cell's.
+    feed.setDefaultAccuracy(1);
     machines.put(feed, name);
     world.runFor(100);
     return feed;

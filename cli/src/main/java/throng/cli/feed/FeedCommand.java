@@ -18,6 +18,7 @@ import picocli.CommandLine.Spec;
 import throng.cli.ClusterCommand;
 import throng.cli.Inputs;
 import throng.cli.OutputOption;
+import throng.client.cells.CellPlan;
 import throng.cluster.folder.FolderResolver;
 import throng.kafka.TopicSettings;
 import throng.model.Role;
@@ -30,9 +31,10 @@ import throng.net.tls.Credentials;
     description = "Send reports from a CSV or a Kafka topic, and print their verdicts' totals.",
     footer = {
       "%nThe CSV's header names the fields: phone,time,lat,lon and, if they are known,",
-      "speed,heading,accuracy. The exit code is 2 if no row could be read, and 1 if",
-      "good rows were lost, most phones could not be counted, or the input could not",
-      "be read to its end. With --kafka, it is 0 after SIGTERM or Ctrl-C."
+      "speed,heading,accuracy. With --cells, phone,time,cell will do. The exit code",
+      "is 2 if no row could be read, and 1 if good rows were lost, most phones could",
+      "not be counted, or the input could not be read to its end. With --kafka, it is",
+      "0 after SIGTERM or Ctrl-C."
     })
 public final class FeedCommand extends ClusterCommand {
   @Parameters(
@@ -63,6 +65,7 @@ public final class FeedCommand extends ClusterCommand {
   @Mixin private OutputOption output;
 
   @Override
+  @SuppressWarnings("try") // The options hand the plan on.
   public void run() throws IOException, InterruptedException {
     options.check();
     Path file = kafka == null ? csv : kafka;
@@ -82,15 +85,15 @@ public final class FeedCommand extends ClusterCommand {
     }
     boolean standardInput = file.toString().equals("-");
     if (verdicts != null
-        && !standardInput
         && Files.exists(verdicts)
-        && Files.isSameFile(file, verdicts)) {
+        && ((!standardInput && Files.isSameFile(file, verdicts)) || options.isPlan(verdicts))) {
       throw new IllegalArgumentException("--verdicts would overwrite the input");
     }
     Totals totals = new Totals();
     Losses losses = null;
     SourceWatcher source = new SourceWatcher(OutputOption::note);
-    try (InputStream in = standardInput ? System.in : Inputs.open(file)) {
+    try (InputStream in = standardInput ? System.in : Inputs.open(file);
+        CellPlan unused = options.openPlan()) {
       if (kafka != null) {
         TopicSettings settings = new TopicSettings(file, in);
         try (VerdictFile out = verdictFile(folder)) {

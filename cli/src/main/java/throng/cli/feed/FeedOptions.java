@@ -1,20 +1,24 @@
 package throng.cli.feed;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import throng.cli.OutputOption;
 import throng.client.Feed;
 import throng.client.FeedSource;
+import throng.client.cells.CellPlan;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout.Choices;
 import throng.client.input.SpeedUnit;
@@ -44,6 +48,12 @@ final class FeedOptions {
       paramLabel = "METRES",
       description = "The worst accuracy to take (default: 25000).")
   @Nullable Double maxError;
+
+  @Option(
+      names = "--accuracy",
+      paramLabel = "METRES",
+      description = "The accuracy of positions that give none, or 0.")
+  private @Nullable Double accuracy;
 
   @Option(
       names = "--from",
@@ -83,6 +93,36 @@ final class FeedOptions {
       description = "Phones that are never sent, one a line. It is read again when it changes.")
   private List<Path> optOuts = new ArrayList<>();
 
+  @Option(
+      names = "--cells",
+      paramLabel = "PLAN",
+      description = "A CSV of the network's cells, by which rows may name a cell for a position.")
+  private @Nullable Path cells;
+
+  @Option(
+      names = "--cell-range",
+      paramLabel = "METRES",
+      description = "The range of cells for which the plan gives none.")
+  private @Nullable Double cellRange;
+
+  private @Nullable CellPlan plan;
+
+  /** Reads the cell plan, and follows it until the result is closed. Null if there is none. */
+  @Nullable CellPlan openPlan() throws IOException {
+    if (cells != null) {
+      CellPlan.Options open =
+          new CellPlan.Options(
+              Objects.requireNonNullElse(zone(), ZoneOffset.UTC),
+              Objects.requireNonNullElse(cellRange, Double.NaN));
+      plan = CellPlan.watch(cells, open, OutputOption::note);
+    }
+    return plan;
+  }
+
+  boolean isPlan(Path file) throws IOException {
+    return cells != null && Files.exists(cells) && Files.isSameFile(cells, file);
+  }
+
   FeedSource source() {
     FeedSource whole = source == null ? FeedSource.DEFAULT : FeedSource.named(source);
     return part == null ? whole : whole.part(part);
@@ -92,6 +132,9 @@ final class FeedOptions {
   void apply(Feed feed) throws IOException {
     if (maxError != null) {
       feed.setMaxError(maxError);
+    }
+    if (accuracy != null) {
+      feed.setDefaultAccuracy(accuracy);
     }
     for (Path list : optOuts) {
       feed.optOut(list, OutputOption::note);
@@ -103,11 +146,17 @@ final class FeedOptions {
     if (from != null && to != null && !from.isBefore(to)) {
       throw new IllegalArgumentException("--to must be after --from");
     }
+    if (cellRange != null && cells == null) {
+      throw new IllegalArgumentException("--cell-range needs --cells");
+    }
     if (rows != null && rows < 1) {
       throw new IllegalArgumentException("--rows must be at least 1");
     }
     if (maxError != null && (maxError.isNaN() || maxError <= 0)) {
       throw new IllegalArgumentException("--max-error must be more than 0 metres");
+    }
+    if (accuracy != null && (accuracy.isNaN() || accuracy <= 0)) {
+      throw new IllegalArgumentException("--accuracy must be more than 0 metres");
     }
   }
 
@@ -158,11 +207,14 @@ final class FeedOptions {
                       new IllegalArgumentException(
                           "--column '%s' is not FIELD=NAME, with a FIELD from %s"
                               .formatted(column, List.of(ReportField.values()))));
+      if (field.namesACell() && cells == null) {
+        throw new IllegalArgumentException("--column " + field + " needs --cells");
+      }
       if (names.put(field, parts[1].strip()) != null) {
         throw new IllegalArgumentException("--column names " + field + " twice");
       }
     }
-    return new Choices(names, speedUnit == null ? null : unit(speedUnit));
+    return new Choices(names, speedUnit == null ? null : unit(speedUnit), plan);
   }
 
   private static SpeedUnit unit(String name) {

@@ -14,12 +14,10 @@ import throng.client.input.ColumnAdvice;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout;
 import throng.client.input.ReportLayout.Choices;
+import throng.client.input.RowParser;
 
 /** The line of a report CSV that names its columns. A title or blank lines may come before it. */
 final class Header {
-  /** A phone, a time, and two numbers for a position. */
-  static final int REQUIRED = 4;
-
   private static final int MAX_LINE = 20;
 
   /** The parser takes no more in one line. */
@@ -109,9 +107,21 @@ final class Header {
     return best;
   }
 
-  /** Whether a line has room for a phone and a time, and two numbers for a position. */
+  /** How many values a row needs: a phone, a time, and a cell or two numbers for a position. */
+  int required() {
+    return choices.cells() == null ? 4 : 3;
+  }
+
+  /** Whether a line has room for a phone, and the other values that a row needs. */
   private boolean looksLikeRow() {
-    return width >= REQUIRED && names.stream().filter(Header::isNumber).count() >= 2;
+    return width >= required()
+        && (names.stream().filter(Header::isNumber).count() >= 2
+            || (choices.cells() != null && names.stream().anyMatch(RowParser::isTime)));
+  }
+
+  static boolean startsLikeATime(String text) {
+    String time = text.stripLeading();
+    return !time.isEmpty() && DIGIT.matches(time.charAt(0));
   }
 
   /** Whether a text is made of what numbers are. */

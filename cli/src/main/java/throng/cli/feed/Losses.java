@@ -92,12 +92,14 @@ final class Losses {
     if (inaccurate > 0 && rows == inaccurate + totals.of(Verdict.INVALID)) {
       throw new IllegalArgumentException(
           "no row has a usable position: each has an accuracy that is negative or over the limit,"
-              + " or is at 0,0. If the accuracy is unknown, leave it empty");
+              + " or is at 0,0. If the accuracy is unknown, leave it empty. If it is 0, or a cell has"
+              + " no range, state it with --accuracy or --cell-range");
     }
     if (2 * inaccurate > rows - totals.sum(Verdict.INVALID, Verdict.OUTSIDE, Verdict.EXCLUDED)) {
       throw new IOException(
           ("most rows could not be counted: %s of %s have no fix, or too"
-                  + " coarse a one. Raise --max-error to take coarse fixes")
+                  + " coarse a one. Raise --max-error to take coarse fixes. If their accuracy is 0, or"
+                  + " they share a point and give none, state it with --accuracy")
               .formatted(inaccurate, rows));
     }
     if (withoutZone >= MANY_ROWS) {

@@ -59,12 +59,19 @@ final class ReportCsv {
     /** Whether it is a row that has no fix. No header has blanks there. */
     boolean lacksPosition() {
       return problem == null
+          && IdText.isNoValue(text(ReportField.CELL).strip())
           && IdText.isNoValue(text(ReportField.LAT).strip())
           && IdText.isNoValue(text(ReportField.LON).strip());
     }
 
     boolean hasPosition() {
-      return problem == null && hasNumber(ReportField.LAT) && hasNumber(ReportField.LON);
+      return problem == null
+          && (hasCell() || (hasNumber(ReportField.LAT) && hasNumber(ReportField.LON)));
+    }
+
+    /** A cell's id may be any word, so its time is what tells a row from a header. */
+    boolean hasCell() {
+      return !text(ReportField.CELL).isEmpty() && Header.startsLikeATime(text(ReportField.TIME));
     }
   }
 
@@ -162,8 +169,9 @@ final class ReportCsv {
         row.getFieldCount() == 1
             ? Header.of(fields.line, row.getField(0), choices)
             : new Header(fields.line, first.separator, row.getFields(), choices);
-    boolean hasValue = fields.hasNumber(ReportField.LAT) || fields.hasNumber(ReportField.LON);
-    if (hasValue && fields.problem != null && names.layout.size() >= Header.REQUIRED - 1) {
+    boolean hasValue =
+        fields.hasCell() || fields.hasNumber(ReportField.LAT) || fields.hasNumber(ReportField.LON);
+    if (hasValue && fields.problem != null && names.layout.size() >= header.required() - 1) {
       // The header's first name is fused with the row's last value.
       String cause = "it runs into the header of another file, with no line break";
       if (!String.join("\n", names.names).endsWith(String.join("\n", header.names))) {
@@ -206,11 +214,11 @@ final class ReportCsv {
     }
   }
 
-  /** Whether a line has a time, and two numbers for a position. */
+  /** Whether a line has a time, and room for a cell or two numbers for a position. */
   private boolean looksLikeRow(String line) {
     List<String> values = Splitter.on(first.separator).trimResults().splitToList(line);
     return values.size() >= header.width
-        && values.stream().filter(Header::isNumber).count() >= 2
+        && (header.layout.cells() != null || values.stream().filter(Header::isNumber).count() >= 2)
         && values.stream().anyMatch(RowParser::isTime);
   }
 
@@ -248,7 +256,7 @@ final class ReportCsv {
   private static boolean isWords(Header line) {
     return line.names.stream().noneMatch(name -> Header.isNumber(name) || RowParser.isTime(name))
         && line.names.stream().filter(name -> !IdText.isNoValue(name)).distinct().count()
-            >= Header.REQUIRED;
+            >= line.required();
   }
 
   private void follow(Header next) {

@@ -29,7 +29,16 @@ final class PlaceTable {
   private static final List<String> LONGITUDES =
       List.of("stop_lon", "lon", "lng", "long", "longitude", "x");
   private static final List<String> OUTLINES =
-      List.of("wkt", "geom", "the_geom", "geometry", "wkb_geometry");
+      List.of(
+          "wkt",
+          "geom",
+          "the_geom",
+          "geometry",
+          "wkb_geometry",
+          "shape",
+          "geo shape",
+          "geo_shape",
+          "geojson");
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int MAX_TITLE_LINES = 20;
 

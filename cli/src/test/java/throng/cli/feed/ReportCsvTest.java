@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import throng.client.Report;
+import throng.client.cells.CellPlan;
 import throng.client.ids.PhoneHash;
 import throng.client.input.RowParser;
 import throng.model.IdKind;
@@ -405,13 +407,14 @@ class ReportCsvTest {
     return read(csv.getBytes(UTF_8));
   }
 
-  private static List<Object> read(byte[] csv, String... args) throws IOException {
+  static List<Object> read(byte[] csv, String... args) throws IOException {
     return read(new ByteArrayInputStream(csv), args);
   }
 
   private static List<Object> read(InputStream in, String... args) throws IOException {
     FeedOptions options = CommandLine.populateCommand(new FeedOptions(), args);
     List<ReportCsv.Fields> records = new ArrayList<>();
+    Optional.ofNullable(options.openPlan()).ifPresent(CellPlan::close);
     new ReportCsv(Gzip.unpack(in), options.choices()).split(records::add);
     List<Object> rows = new ArrayList<>();
     for (RowParser.Parsed row :

@@ -347,7 +347,8 @@ class PlaceFileTest {
     String wkb = WKBWriter.toHex(new WKBWriter(2, ByteOrderValues.LITTLE_ENDIAN).write(shape(wkt)));
     Path file = folder.resolve("park.csv");
     for (String cell : List.of(wkt, "SRID=4326;" + wkt.toLowerCase(Locale.ROOT), json, wkb)) {
-      for (String table : List.of("name,lat,lon,any\nPark,45,10,", "name,WKT\nPark,")) {
+      for (String table :
+          List.of("name,lat,lon,any\nPark,45,10,", "name,WKT\nPark,", "name,Geo Shape\nPark,")) {
         Files.writeString(file, table + '"' + cell + "\"\n");
         assertThat(shape(read(file).values().iterator().next().shape()).equalsTopo(shape(wkt)))
             .isTrue();

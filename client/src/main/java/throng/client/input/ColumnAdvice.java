@@ -15,11 +15,12 @@ public final class ColumnAdvice {
   public static String missing(ReportLayout layout, Collection<String> names) {
     List<ReportField> missing = layout.missing();
     String found = names.stream().map(ReportLayout::quoted).collect(Collectors.joining(", "));
-    return "%s, and has %s. Name each with --column, as in --column %s=NAME"
+    return "%s, and has %s. Name each with --column, as in --column %s=NAME%s"
         .formatted(
             missing,
             found.isEmpty() ? "none" : Ascii.truncate(found, MAX_LISTED_CHARS, "..."),
-            missing.get(0));
+            missing.get(0),
+            layout.lacksOnlyAPlan() ? ". To place phones by their cells, give --cells PLAN" : "");
   }
 
   public static String doubt(ReportLayout.Doubt doubt) {

@@ -23,7 +23,15 @@ public enum ReportField {
   LON("lon", "longitude", "lng", "long"),
   SPEED("speed", "velocity", "groundspeed", "gpsspeed"),
   HEADING("heading", "course", "bearing", "cog"),
-  ACCURACY("accuracy", "horizontalaccuracy", "hacc");
+  ACCURACY("accuracy", "horizontalaccuracy", "hacc"),
+  CELL("cell", "cellid", "cgi", "ecgi", "eci", "ci", "cid"),
+  MCC("mcc"),
+  NET("net", "mnc"),
+  AREA("area", "lac", "tac");
+
+  /** Those that are read when there is no cell plan. */
+  public static final List<ReportField> OF_A_FIX =
+      List.of(PHONE, TIME, LAT, LON, SPEED, HEADING, ACCURACY);
 
   private static final Splitter WORDS =
       Splitter.on(Pattern.compile("[^\\p{L}\\p{N}]+|(?<=\\p{Ll})(?=\\p{Lu})")).omitEmptyStrings();
@@ -46,12 +54,12 @@ public enum ReportField {
           Pattern.compile("heading|course|bearing|azimuth|\\b(direction|dir|hdg|angle)\\b|^track$"),
           ACCURACY,
           Pattern.compile(
-              "accura|uncertain|precision|acc\\b|\\b(eph|e?hpe|hpa|cep\\d*|radius\\w*|range|err|error)\\b"));
+              "accura|uncertain|precision|acc\\b|\\b(eph|e?hpe|hpa|cep\\d*|radius\\w*|(cell|max)?range|err|error|sigma)\\b"));
 
   /** Words that make a name such as {@code speed_accuracy} one of another quantity's accuracy. */
   private static final Pattern NOT_OF_POSITION =
       Pattern.compile(
-          "\\b(vert|alt|elevation|speed|vel|head|course|bearing|time|clock|date|age|[vstz]\\b)\\w* ?(acc|unc|prec|err|range)"
+          "\\b(vert|alt|elevation|speed|vel|head|course|bearing|time|clock|date|age|battery|fuel|[vstz]\\b)\\w* ?(acc|unc|prec|err|range|sigma)"
               + "|\\b[vst]acc\\b|(acc|err)\\w* (vertical|[xyz]|code|message|msg|text|flag|count)\\b");
 
   /** The last word of a unit that is not read, as in {@code cm/s} or {@code ft per min}. */
@@ -87,13 +95,23 @@ public enum ReportField {
     this.names = List.of(names);
   }
 
-  /** Whether every report needs it. */
+  /** Whether it is a number that may have a unit, and that a report can do without. */
+  public boolean isMeasure() {
+    return this == SPEED || this == HEADING || this == ACCURACY;
+  }
+
+  /** Whether it is a part of a cell's id. */
+  public boolean namesACell() {
+    return compareTo(CELL) >= 0;
+  }
+
+  /** Whether every report needs it, unless a cell gives its position. */
   public boolean required() {
     return compareTo(LON) <= 0;
   }
 
   /** Whether a name is one of this field's usual ones, alone or with a unit. */
-  boolean isNamed(List<String> words) {
+  public boolean isNamed(List<String> words) {
     return IntStream.rangeClosed(1, words.size())
         .anyMatch(
             end ->
@@ -121,6 +139,12 @@ public enum ReportField {
         && !(this == ACCURACY && NOT_OF_POSITION.matcher(name).find());
   }
 
+  /** Whether an accuracy inside a member of this name, such as {@code altitude}, is its own. */
+  public static boolean isOtherQuantity(List<String> words) {
+    return !words.isEmpty()
+        && NOT_OF_POSITION.matcher(words.get(words.size() - 1) + " accuracy").lookingAt();
+  }
+
   public static boolean isHemisphere(List<String> words) {
     return HEMISPHERE.matcher(String.join(" ", words)).matches();
   }
@@ -128,7 +152,7 @@ public enum ReportField {
   /** Whether a name, such as {@code speed_unit}, is of a column that holds this field's unit. */
   public boolean isUnitColumn(List<String> words) {
     int last = words.size() - 1;
-    return !required()
+    return isMeasure()
         && last > 0
         && Set.of("unit", "units", "uom").contains(words.get(last))
         && isNamed(words.subList(0, last));
@@ -154,7 +178,7 @@ public enum ReportField {
 
   /** Whether a text by itself may be a unit of this field, known or not. */
   public boolean looksLikeUnit(String text) {
-    return unit(text).isPresent() || (!required() && UNIT_MARK.matchesAnyOf(text));
+    return unit(text).isPresent() || (isMeasure() && UNIT_MARK.matchesAnyOf(text));
   }
 
   /** The size of the unit that a text such as {@code [km/h]} names. */
@@ -173,7 +197,7 @@ public enum ReportField {
   private Optional<Double> unitFrom(List<String> words, int first) {
     String unit = String.join("", words.subList(first, words.size()));
     return switch (this) {
-      case PHONE, TIME -> Optional.empty();
+      case PHONE, TIME, CELL, MCC, NET, AREA -> Optional.empty();
       case LAT, LON -> Optional.ofNullable(DEGREES.get(unit));
       case SPEED -> SpeedUnit.named(unit).map(SpeedUnit::metresASecond);
       case HEADING -> Optional.ofNullable(ANGLES.get(unit));

@@ -3,7 +3,6 @@ package throng.client.input;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.client.Report;
 
@@ -23,14 +23,34 @@ public final class ReportLayout {
 
   private static final int MAX_SHOWN_CHARS = 40;
 
+  /** They are multimno's. */
+  private static final Map<String, ReportField> NAMES_IN_EVENTS =
+      Map.of("userid", ReportField.PHONE, "locerror", ReportField.ACCURACY);
+
   /**
    * What the user says of the names.
    *
    * @param names the name that holds a field, in place of its usual ones; empty if none does
    * @param speedUnit the unit of a speed whose name gives none
+   * @param cells the plan by which a row may name a cell in place of a position
    */
-  public record Choices(Map<ReportField, String> names, @Nullable SpeedUnit speedUnit) {
+  public record Choices(
+      Map<ReportField, String> names, @Nullable SpeedUnit speedUnit, @Nullable Cells cells) {
     public static final Choices NONE = new Choices(Map.of(), null);
+
+    public Choices(Map<ReportField, String> names, @Nullable SpeedUnit speedUnit) {
+      this(names, speedUnit, null);
+    }
+
+    /** Those that a row may have. */
+    public List<ReportField> fields() {
+      return cells == null ? ReportField.OF_A_FIX : List.of(ReportField.values());
+    }
+
+    /** The field that a name holds in a network's events, if no usual name does; else null. */
+    private @Nullable ReportField inEvents(List<String> words) {
+      return cells == null ? null : NAMES_IN_EVENTS.get(String.join("", words));
+    }
   }
 
   /**
@@ -42,6 +62,7 @@ public final class ReportLayout {
 
   private record Source(int index, double unit) {}
 
+  private final @Nullable Cells cells;
   private final List<String> names;
   private final List<List<String>> words;
   private final Map<ReportField, Source> sources = new EnumMap<>(ReportField.class);
@@ -49,12 +70,17 @@ public final class ReportLayout {
 
   public ReportLayout(List<String> names, Choices choices) {
     this.names = List.copyOf(names);
+    cells = choices.cells;
     words = names.stream().map(ReportField::words).toList();
     choices.names.forEach((field, name) -> choose(field, name, choices));
     List<ReportField> open =
-        Arrays.stream(ReportField.values()).filter(f -> !choices.names.containsKey(f)).toList();
+        choices.fields().stream().filter(f -> !choices.names.containsKey(f)).toList();
     for (ReportField field : open) {
-      place(field, unusedWhere(i -> field.isNamed(words.get(i))), choices);
+      List<Integer> usual = unusedWhere(i -> field.isNamed(words.get(i)));
+      place(
+          field,
+          usual.isEmpty() ? unusedWhere(i -> choices.inEvents(words.get(i)) == field) : usual,
+          choices);
     }
     if (open.contains(ReportField.ACCURACY) && !has(ReportField.ACCURACY)) {
       place(
@@ -72,7 +98,8 @@ public final class ReportLayout {
         doubt(field, "%s may hold the unit of the %s, which is not read", listed(units), field);
       }
     }
-    for (ReportField field : open) {
+    // A cell gives the accuracy itself, and its phones count as still.
+    for (ReportField field : hasOnlyCells() ? List.<ReportField>of() : open) {
       List<Integer> alike =
           unusedWhere(i -> field.isSuggestedBy(words.get(i)) && !hemispheres.contains(i));
       if (!has(field) && !alike.isEmpty()) {
@@ -89,7 +116,8 @@ public final class ReportLayout {
     List<String> words = ReportField.words(name);
     return choices.names.values().stream().anyMatch(name::equalsIgnoreCase)
         || ReportField.isHemisphere(words)
-        || Arrays.stream(ReportField.values())
+        || choices.inEvents(words) != null
+        || choices.fields().stream()
             .anyMatch(f -> f.isNamed(words) || f.isUnitColumn(words) || f.isSuggestedBy(words));
   }
 
@@ -168,7 +196,29 @@ public final class ReportLayout {
 
   /** The required fields that were not found. */
   public List<ReportField> missing() {
-    return Arrays.stream(ReportField.values()).filter(f -> f.required() && !has(f)).toList();
+    Stream<ReportField> needed =
+        cells == null
+            ? ReportField.OF_A_FIX.stream().filter(ReportField::required)
+            : Stream.of(ReportField.PHONE, ReportField.TIME, ReportField.CELL);
+    boolean hasFix = has(ReportField.LAT) && has(ReportField.LON);
+    return needed.filter(f -> !has(f) && !(f == ReportField.CELL && hasFix)).toList();
+  }
+
+  /** The plan that places its rows; null if they name no cell. */
+  public @Nullable Cells cells() {
+    return has(ReportField.CELL) ? cells : null;
+  }
+
+  /** Whether its rows name a cell, and can have no position of their own. */
+  public boolean hasOnlyCells() {
+    return has(ReportField.CELL) && !has(ReportField.LAT);
+  }
+
+  /** Whether it names cells in place of positions, and no cell plan is given. */
+  boolean lacksOnlyAPlan() {
+    return cells == null
+        && !has(ReportField.LAT)
+        && words.stream().anyMatch(ReportField.CELL::isNamed);
   }
 
   /** The indexes of the names that hold no field. */

@@ -1,6 +1,5 @@
 package throng.client.input;
 
-import com.fasterxml.jackson.core.io.NumberInput;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -95,6 +94,10 @@ public final class RowParser {
 
   /** Takes each phone's id from {@code phoneId}, which is as {@link Feed#parsePhone}. */
   public List<Parsed> parse(List<? extends Fields> rows, ToLongFunction<String> phoneId) {
+    Cells cells = rows.isEmpty() ? null : rows.get(0).layout().cells();
+    if (cells != null) {
+      cells.prefetch(rows);
+    }
     return rows.stream().map(row -> parse(row, phoneId)).toList();
   }
 
@@ -105,10 +108,15 @@ public final class RowParser {
         throw new BadRow(Flaw.UNREADABLE, row.problem());
       }
       long id = phoneId(row, phone, phoneId);
+      long time = time(row);
+      Cells cells = row.layout().cells();
+      if (cells != null && goesByCell(row)) {
+        return new Valid(atCell(row, phone, time, cells), id);
+      }
       return new Valid(
           new Report(
               phone,
-              time(row),
+              time,
               coordinate(row, ReportField.LAT, 90),
               coordinate(row, ReportField.LON, 180),
               measure(row, ReportField.SPEED),
@@ -117,6 +125,29 @@ public final class RowParser {
           id);
     } catch (BadRow e) {
       return new Invalid(phone, row.line(), String.valueOf(e.getMessage()), e.flaw);
+    }
+  }
+
+  /** A position with no accuracy may be the mast's, so the cell says more. */
+  private static boolean goesByCell(Fields row) throws BadRow {
+    if (!row.layout().has(ReportField.LAT)) {
+      return true;
+    }
+    double lat = number(row, ReportField.LAT);
+    boolean hasFix =
+        !Double.isNaN(lat)
+            && measure(row, ReportField.ACCURACY) > 0
+            && (lat != 0 || number(row, ReportField.LON) != 0);
+    return !hasFix && !IdText.isNoValue(row.text(ReportField.CELL).strip());
+  }
+
+  private static Report atCell(Fields row, String phone, long time, Cells cells) throws BadRow {
+    try {
+      Cells.Site site = cells.locate(row, time);
+      return new Report(
+          phone, time, site.lat(), site.lon(), Double.NaN, Double.NaN, site.accuracy());
+    } catch (Cells.UnknownCellException e) {
+      throw new BadRow(row, ReportField.CELL, String.valueOf(e.getMessage()));
     }
   }
 
@@ -184,21 +215,11 @@ public final class RowParser {
     if (!Double.isNaN(row.number(field))) {
       return row.number(field);
     }
-    String text = row.text(field).strip().replace(',', '.').replace('−', '-');
-    char last = text.isEmpty() ? ' ' : text.charAt(text.length() - 1);
-    // The parser would also take NaN, Infinity, and suffixes as in 3d.
-    if (Character.isDigit(last) || last == '.') {
-      try {
-        double number = NumberInput.parseDouble(text, true);
-        if (Double.isFinite(number)) {
-          return number;
-        }
-      } catch (NumberFormatException e) {
-        // Refused below, like any other text.
-      }
-    } else if (IdText.isNoValue(text)) {
-      return Double.NaN;
+    String text = row.text(field).strip();
+    double number = Numbers.parse(text);
+    if (Double.isNaN(number) && !IdText.isNoValue(text)) {
+      throw new BadRow(row, field, "is not a number");
     }
-    throw new BadRow(row, field, "is not a number");
+    return number;
   }
 }

@@ -1,8 +1,11 @@
 package throng.kafka.format;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Doubles;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import throng.client.input.ColumnAdvice;
 import throng.client.input.ReportField;
@@ -22,6 +25,9 @@ record AccuracyLookAlike(String problem, double unit) {
 
   private static final Set<String> MEASURES =
       Set.of("value", "m", "meters", "metres", "horizontal", "major");
+
+  private static final Pattern LENGTH =
+      Pattern.compile("[ ±~<>=+/-]{0,4}(\\d[\\d,. eE+]{0,20}+)(\\p{L}{0,10}) *");
 
   /** Takes a member's own name, since those around it may be phones'. */
   static @Nullable AccuracyLookAlike named(String name, Choices choices) {
@@ -45,6 +51,19 @@ record AccuracyLookAlike(String problem, double unit) {
   static double measure(String name) {
     List<String> words = ReportField.words(name);
     return words.contains("km") ? 1000 : words.stream().anyMatch(MEASURES::contains) ? 1 : 0;
+  }
+
+  /** Takes a text such as {@code 2,500 m} or {@code ±2.5km}. */
+  boolean isCoarse(String text, double factor) {
+    Matcher length = LENGTH.matcher(text);
+    if (!length.matches()) {
+      return false;
+    }
+    String digits = length.group(1).strip().replaceAll("[, ](?=\\d{3}\\b)", "").replace(',', '.');
+    Double value = Doubles.tryParse(digits);
+    String named = length.group(2);
+    double size = named.isEmpty() ? factor : ReportField.ACCURACY.unit(named).orElse(0.0) / unit;
+    return value != null && isCoarse(value * size);
   }
 
   boolean isCoarse(double value) {

@@ -35,7 +35,8 @@ final class CsvDecoder implements Decoder {
   /** With no header, a line's width says which of the usual columns it has. */
   CsvDecoder(@Nullable String header, Choices choices, Values values, Consumer<String> notes) {
     this.values = values;
-    List<String> headers = header == null ? DEFAULT_HEADERS : List.of(header);
+    List<String> usual = choices.cells() == null ? DEFAULT_HEADERS : List.of("phone,time,cell");
+    List<String> headers = header == null ? usual : List.of(header);
     char separator =
         Collections.max(
             ReportLayout.SEPARATORS,

@@ -81,6 +81,17 @@ final class JsonDecoder implements Decoder {
     /** See {@link AccuracyLookAlike#measure}. */
     double measure;
 
+    /** See {@link ReportField#isOtherQuantity}. */
+    boolean otherQuantity;
+
+    /** Whether its own name is one that the phone, or the latitude, may have. */
+    boolean likePhone;
+
+    boolean likeLatitude;
+
+    /** Whether it is numbered like an array's item, and no {@code --column} names it. */
+    boolean furtherItem;
+
     /** If it is an array: what is wrong with a second item. */
     @Nullable String ofSeveralItems;
 
@@ -125,9 +136,13 @@ final class JsonDecoder implements Decoder {
       return;
     }
     flaws.values().forEach(values::fail);
-    values.finish(shapes.computeIfAbsent(shape, this::map));
+    Mapping mapping = shapes.computeIfAbsent(shape, this::map);
+    values.finish(mapping);
     qualifiers.forEach(each -> each.check(values, choices));
-    if (coarse != null && values.problem() == null && values.text(ReportField.ACCURACY).isBlank()) {
+    if (coarse != null
+        && !mapping.layout.hasOnlyCells()
+        && values.problem() == null
+        && values.text(ReportField.ACCURACY).isBlank()) {
       values.fail(coarse.problem());
     }
   }
@@ -135,7 +150,11 @@ final class JsonDecoder implements Decoder {
   private void readObject(JsonParser json, Member parent) throws IOException {
     for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
       json.nextToken();
-      read(json, member(parent, name));
+      Member member = member(parent, name);
+      if (member.furtherItem && parent.ofSeveralItems != null) {
+        values.fail(parent.ofSeveralItems);
+      }
+      read(json, member);
     }
   }
 
@@ -169,26 +188,36 @@ final class JsonDecoder implements Decoder {
   /** Reads through a value that holds no field, at any depth. */
   private void seekAccuracy(JsonParser json, Member member) throws IOException {
     check(json, member.lookAlike, 1);
+    boolean listsPhones = false;
+    boolean hasPositions = false;
     for (int open = json.currentToken().isStructStart() ? 1 : 0; open > 0; ) {
       JsonToken token = json.nextToken();
       open += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
       if (token.isScalarValue()) {
         String name = json.currentName();
         Member inner = name == null ? null : member(unread, name);
-        if (inner != null) {
+        String outer = json.getParsingContext().getParent().getCurrentName();
+        if (inner != null && (outer == null || !member(unread, outer).otherQuantity)) {
           check(json, inner.lookAlike, 1);
         }
-        String outer = json.getParsingContext().getParent().getCurrentName();
+        listsPhones |= inner != null && inner.likePhone && outer == null;
+        hasPositions |= inner != null && inner.likeLatitude;
         if (outer != null && (inner == null || inner.measure > 0)) {
           check(json, member(unread, outer).lookAlike, inner == null ? 1 : inner.measure);
         }
       }
     }
+    if (listsPhones && hasPositions) {
+      values.fail("one of its members lists further reports; a record holds one report");
+    }
   }
 
   private void check(JsonParser json, @Nullable AccuracyLookAlike lookAlike, double factor)
       throws IOException {
-    if (lookAlike != null && lookAlike.isCoarse(json.getValueAsDouble() * factor)) {
+    if (lookAlike != null
+        && (json.hasToken(JsonToken.VALUE_STRING)
+            ? lookAlike.isCoarse(json.getText(), factor)
+            : lookAlike.isCoarse(json.getValueAsDouble() * factor))) {
       coarse = lookAlike;
     }
   }
@@ -226,10 +255,21 @@ final class JsonDecoder implements Decoder {
       member = parent.entered ? newMember(Mapping.path(parent.path, name)) : new Member("", false);
       member.lookAlike = AccuracyLookAlike.named(name, choices);
       member.measure = AccuracyLookAlike.measure(name);
+      List<String> words = ReportField.words(name);
+      member.otherQuantity = ReportField.isOtherQuantity(words);
+      member.likePhone = mayHold(ReportField.PHONE, name, words);
+      member.likeLatitude = mayHold(ReportField.LAT, name, words);
+      member.furtherItem = !member.entered && member.field == null && name.matches("\\d+");
       parent.members.put(name, member);
       known++;
     }
     return member;
+  }
+
+  private boolean mayHold(ReportField field, String name, List<String> words) {
+    String chosen = choices.names().getOrDefault(field, "");
+    return field.isNamed(words)
+        || chosen.substring(chosen.lastIndexOf('.') + 1).equalsIgnoreCase(name);
   }
 
   private Member newMember(String path) {

@@ -1,14 +1,16 @@
 package throng.kafka.format;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.hash.Hashing;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.header.Header;
@@ -23,6 +25,7 @@ final class SchemaHeaders {
   private static final Pattern NAMES_A_SCHEMA =
       Pattern.compile(
           "(?i)(?!.*key).*(schema.?(id|version|fingerprint|hash)|dataschema"
+              + "|^(avro.|value.)?schema(.literal)?$"
               + "|apicurio.value.(globalId|contentId|contentHash)).*");
 
   /** Azure's and Spring's serializers add the id, or the version, to the type. */
@@ -54,6 +57,7 @@ final class SchemaHeaders {
 
   @Nullable Found find(Iterable<Header> headers) {
     Found found = null;
+    Map<String, String> ids = null;
     for (Header header : headers) {
       byte[] value = header.value();
       Kind kind = value == null || value.length == 0 ? Kind.OTHER : kindOf(header.key());
@@ -62,7 +66,11 @@ final class SchemaHeaders {
       } else if (kind != Kind.OTHER && (found == null || found.indexes == null)) {
         String text = new String(value, StandardCharsets.ISO_8859_1);
         if (kind == Kind.ID || TYPE_WITH_ID.matcher(text).matches()) {
-          found = new Found(header.key(), id(text, value), null);
+          ids = ids == null ? new TreeMap<>() : ids;
+          ids.put(header.key(), id(text, value));
+          // A schema may be named by an id and a version, and neither alone would do.
+          found =
+              new Found(header.key(), String.join("-", new LinkedHashSet<>(ids.values())), null);
         }
       }
     }
@@ -91,12 +99,16 @@ final class SchemaHeaders {
   }
 
   private static String id(String text, byte[] value) {
+    if (value.length > MAX_ID_CHARS) {
+      // It may be a whole schema, whose versions all start alike.
+      return Hashing.farmHashFingerprint64().hashBytes(value).toString();
+    }
     if (PRINTABLE.matchesAllOf(text)) {
-      return Format.schemaId(Ascii.truncate(text, MAX_ID_CHARS, ""));
+      return Format.schemaId(text);
     }
     return value.length <= Long.BYTES
         ? number(value, 0, value.length)
-        : HexFormat.of().formatHex(value, 0, Math.min(value.length, MAX_ID_CHARS / 2));
+        : HexFormat.of().formatHex(value);
   }
 
   static String number(byte[] bytes, int from, int length) {

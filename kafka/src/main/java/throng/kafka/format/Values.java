@@ -24,7 +24,7 @@ final class Values implements RowParser.Fields {
 
   /** Takes one field's value, of whichever type the format gives. */
   static final class Slot {
-    /** A phone or a time is judged by its digits, which a double may not hold. */
+    /** A phone, a time or a cell is judged by its digits, which a double may not hold. */
     final boolean textual;
 
     private @Nullable String text;
@@ -33,8 +33,12 @@ final class Values implements RowParser.Fields {
     /** Whether the number is a 0 that the record does not hold. */
     private boolean implied;
 
+    /** An accuracy of 0 has a meaning of its own, which an unset one must not take. */
+    private final boolean mayBeImplied;
+
     private Slot(ReportField field) {
-      textual = field == ReportField.PHONE || field == ReportField.TIME;
+      mayBeImplied = field != ReportField.ACCURACY;
+      textual = field == ReportField.PHONE || field == ReportField.TIME || field.namesACell();
     }
 
     void clear() {
@@ -84,7 +88,7 @@ final class Values implements RowParser.Fields {
     }
 
     void zeroIfUnset() {
-      if (text == null && Double.isNaN(number)) {
+      if (mayBeImplied && text == null && Double.isNaN(number)) {
         number = 0;
         implied = true;
       }

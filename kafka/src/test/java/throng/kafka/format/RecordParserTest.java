@@ -36,6 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Report;
+import throng.client.cells.CellPlan;
 import throng.client.ids.PhoneHash;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout.Choices;
@@ -281,6 +282,13 @@ class RecordParserTest {
   }
 
   @Test
+  void anUnsetAccuracyIsNotOneOfZero() throws IOException {
+    RecordParser parser = parser(Kind.PROTOBUF, PROTO, NESTED + " accuracy=heading heading=");
+
+    assertThat(read(parser, protobuf(Map.of()))).isEqualTo(BARE);
+  }
+
+  @Test
   void inProto3ACoordinateThatIsLeftOutIsMissing() throws IOException {
     RecordParser parser = parser(Kind.PROTOBUF, PROTO, NESTED);
 
@@ -370,6 +378,21 @@ class RecordParserTest {
   }
 
   @Test
+  void everyHeaderThatNamesTheSchemaIsPartOfItsId() throws IOException {
+    RecordParser parser = parser(Kind.AVRO, AVRO, NESTED);
+    byte[] value = avro(AVRO, AVRO_RECORD);
+    Header id = new RecordHeader("schemaId", json("7"));
+    Header version = new RecordHeader("schemaVersion", json("2"));
+
+    assertThat(read(parser, value, id)).isEqualTo(MOVING);
+    assertThat(read(parser, value, version, id)).asString().contains("'schema.7-2'");
+    assertThat(read(parser, value, new RecordHeader("avro.schema", json(AVRO))))
+        .asString()
+        .contains("'avro.schema'")
+        .isNotEqualTo(read(parser, value, new RecordHeader("avro.schema", json(AVRO + " "))));
+  }
+
+  @Test
   void aHeaderAlsoNamesTheMessage() throws IOException {
     RecordParser parser = parser(Kind.PROTOBUF, PROTO, NESTED);
     byte[] value = protobuf(Map.of("speed", 10f, "heading", 90));
@@ -414,6 +437,7 @@ class RecordParserTest {
           """
       lat=a.0.lat lon=a.0.lon | 'phone':15550100,'a':[{'lat':45.5,'lon':10.25}%s] | ,{'lat':1,'lon':1}
       lat=a.0.1 lon=a.0.0 | 'phone':15550100,'a':[[10.25,45.5,7]%s] | ,[1,1]
+      lat=a.0.lat lon=a.0.lon | 'phone':15550100,'a':{'0':{'lat':45.5,'lon':10.25}%s} | ,'1':{'lat':1,'lon':1}
       phone=a.0 | 'lat':45.5,'lon':10.25,'a':[15550100%s] | ,15550101
       """)
   void aBatchInJsonIsRefusedByName(String columns, String members, String more) throws IOException {
@@ -424,6 +448,16 @@ class RecordParserTest {
         .asString()
         .contains("'a' has several items");
     assertThat(read(parser, json(record.formatted("")))).isEqualTo(BARE);
+  }
+
+  @Test
+  void soAreReportsInAMemberThatIsNotRead() throws IOException {
+    RecordParser parser = parser(Kind.JSON, null, "");
+
+    assertThat(read(parser, json("{" + PLAIN + ",'more':[{" + PLAIN + "}]}")))
+        .asString()
+        .contains("further reports");
+    assertThat(read(parser, json("{" + PLAIN + ",'masts':[{'lat':45,'lon':10}]}"))).isEqualTo(BARE);
   }
 
   @Test
@@ -465,6 +499,11 @@ class RecordParserTest {
         "'uncertaintyEllipse':{'semiMajor':2500}",
         "'gps':{'accuracy':{'value':2500}}",
         "'radius':{'km':2.5}",
+        "'range':'2500 m'",
+        "'range':'±2.5km'",
+        "'range':'2,500'",
+        "'cellrange':2500",
+        "'sigma':900",
         "'range':[2500]"
       })
   void aCoarseAccuracyThatIsNotReadIsRefusedByName(String member) throws IOException {
@@ -485,10 +524,55 @@ class RecordParserTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"'error':{'status':503}", "'radius':{'value':20}", "'cell':{'value':2500}"})
+      strings = {
+        "'altitude':{'accuracy':300}",
+        "'battery':{'range':9000}",
+        "'range':'50 m'",
+        "'error':'404 lost'",
+        "'error':{'status':503}",
+        "'radius':{'value':20}",
+        "'cell':{'value':2500}"
+      })
   void otherNestedNumbersAreNoAccuracy(String member) throws IOException {
     assertThat(read(parser(Kind.JSON, null, ""), json("{" + member + "," + PLAIN + "}")))
         .isEqualTo(BARE);
+  }
+
+  @Test
+  void aRecordOfAnyFormatMayNameItsCell() throws IOException {
+    Path file = file("plan.csv", "cell_id,lat,lon,range\n22201000000001,45.5,10.25,1000\n");
+    String avro =
+        "{'type':'record','name':'E','fields':[{'name':'user_id','type':'string'},"
+            + "{'name':'timestamp','type':'long'},{'name':'cell_id','type':'long'}]}";
+    avro = avro.replace('\'', '"');
+    String event = "{'user_id':'15550100','timestamp':" + TIME + ",'cell_id':22201000000001}";
+    file(
+        "event.proto",
+        "syntax = \"proto3\"; message E { string user_id = 1; int64 timestamp = 2; uint64 cell_id = 3; }");
+    byte[] protobuf =
+        ProtoSchema.load(folder.resolve("event.proto"), "E")
+            .types()
+            .protoAdapter("E", false)
+            .encode(Map.of("user_id", "15550100", "timestamp", TIME, "cell_id", 22201000000001L));
+    Report atCell = new Report("15550100", TIME, 45.5, 10.25, NONE, NONE, 820);
+
+    try (CellPlan plan = CellPlan.watch(file, CellPlan.Options.DEFAULT, note -> {})) {
+      RecordParser json = parser(Kind.JSON, null, plan);
+      assertThat(read(json, json(event.replace("{", "{'range':900,")))).isEqualTo(atCell);
+      assertThat(read(json, json(event.replace("222", "223"))))
+          .isEqualTo("cell is not in the plan");
+      assertThat(read(parser(Kind.CSV, null, plan), json("15550100," + TIME + ",22201000000001")))
+          .isEqualTo(atCell);
+      assertThat(read(parser(Kind.AVRO, file("e.avsc", avro), plan), avro(avro, event)))
+          .isEqualTo(atCell);
+      assertThat(read(parser(Kind.PROTOBUF, folder.resolve("event.proto"), plan), protobuf))
+          .isEqualTo(atCell);
+    }
+  }
+
+  private RecordParser parser(Kind kind, Path schema, CellPlan plan) throws IOException {
+    Format format = new Format(kind, schema, Map.of(), null, null, null);
+    return new RecordParser(format, new Choices(Map.of(), null, plan), null, notes::add);
   }
 
   private RecordParser parser(Kind kind, String schema, String columns) throws IOException {

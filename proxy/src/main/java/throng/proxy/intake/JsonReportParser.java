@@ -162,8 +162,7 @@ final class JsonReportParser {
       throw new IllegalArgumentException(
           "unknown member %s; a report has %s"
               .formatted(
-                  ReportLayout.quoted(names.get(layout.unused().get(0))),
-                  List.of(ReportField.values())));
+                  ReportLayout.quoted(names.get(layout.unused().get(0))), ReportField.OF_A_FIX));
     }
     return layout;
   }

@@ -14,6 +14,7 @@ import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
 import throng.model.ClockSource;
+import throng.model.Parameters;
 import throng.proxy.ProxyCluster;
 import throng.proxy.ProxyCluster.Sent;
 
@@ -80,6 +81,8 @@ class ReportValuesTest {
     "45.005, 10.025, 300, OUTSIDE, 0",
     "41.9, 12.5, 300, OUTSIDE, 0",
     "41.9, 12.5, 500000, INACCURATE, 0",
+    "45.005, 10.01, 0, INACCURATE, 30",
+    "41.9, 12.5, 0, OUTSIDE, 0",
     "0, 0, 5, INACCURATE, 0",
     "45.005, 10.01, -1, INACCURATE, 0"
   })
@@ -89,6 +92,7 @@ class ReportValuesTest {
     Feed feed = cluster.feed("a");
     long now = cluster.world.nowMillis();
     feed.setMaxError(200);
+    feed.setDefaultAccuracy(Double.NaN);
     long epoch = cluster.sendCrowd(feed, 20, now).get(0).epoch;
     for (int phone = 0; phone < 30; phone++) {
       cluster.send(feed, new Report("rough" + phone, now, lat, lon, 0, 0, accuracy));
@@ -100,6 +104,24 @@ class ReportValuesTest {
         .filteredOn(manifest -> manifest.epoch() == epoch)
         .map(cluster.archive::weight)
         .containsExactly(20 + added);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NaN, NaN, false", "0, NaN, false", "NaN, 10, true", "0, 10, true", "10, NaN, true"})
+  void aCellsPointMakesNoGroupUnlessItsAccuracyIsStated(
+      double own, double stated, boolean counted) {
+    ProxyCluster cluster = new ProxyCluster(1, 3, 10_000, ClockSource.WALL);
+    Feed feed = cluster.feed("a");
+    feed.setDefaultAccuracy(stated);
+    long now = cluster.world.nowMillis();
+    for (int phone = 0; phone < 300; phone++) {
+      cluster.send(feed, new Report("p" + phone, now, 45.0005123, 10.0005456, 0, 0, own));
+    }
+    cluster.finish(feed);
+
+    long placed = 300 - cluster.totals().getOrDefault(Verdict.INACCURATE, 0L);
+    assertThat(placed).isBetween(counted ? 300L : 0L, counted ? 300L : Parameters.DEFAULT_K - 1);
+    assertThat(cluster.archive.manifests()).map(cluster.archive::weight).contains(300);
   }
 
   @Test

@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.city.Fix;
 import throng.city.NetworkEvents;
+import throng.client.Report;
+import throng.client.cells.CellPlan;
 import throng.client.wire.CoarseFix;
 import throng.client.wire.Parcel;
 import throng.client.wire.Rows;
@@ -51,6 +53,7 @@ public final class NetworkRun {
   private final BufferPool pool = new BufferPool(Runnable::run);
   private final EpochScanner scanner = new EpochScanner(pool);
   private final @Nullable PhoneTable[] tables = new PhoneTable[Shards.COUNT];
+  private final @Nullable CellPlan plan;
   private long epoch;
 
   /**
@@ -58,6 +61,17 @@ public final class NetworkRun {
    * look is at {@code firstEpoch}.
    */
   public NetworkRun(NetworkEvents events, int[] phones, Parameters parameters, long firstEpoch) {
+    this(events, null, phones, parameters, firstEpoch);
+  }
+
+  /** With a plan, every event names only its cell. */
+  NetworkRun(
+      NetworkEvents events,
+      @Nullable CellPlan plan,
+      int[] phones,
+      Parameters parameters,
+      long firstEpoch) {
+    this.plan = plan;
     this.phones = phones;
     this.parameters = parameters;
     Rules rules = parameters.withCarry(Parameters.MAX_CARRY_MILLIS).initialRules();
@@ -139,16 +153,16 @@ public final class NetworkRun {
       for (long tick = EPOCHS.at(from - events.maxTransitMillis()); tick <= epoch; tick++) {
         long arrival = events.arrivalMillis(phone, tick);
         if (arrival >= from && arrival < end) {
-          events.report(phone, tick, fix);
+          Report report = report(phone, tick, fix);
           int word =
-              fix.accuracy() > parameters.minCell()
-                  ? CoarseFix.word(fix.accuracy())
+              report.accuracy() > parameters.minCell()
+                  ? CoarseFix.word(report.accuracy())
                   : Rows.NO_VELOCITY;
           row.set(
               0,
               id(at),
-              Rows.units(fix.latitude()),
-              Rows.units(fix.longitude()),
+              Rows.units(report.lat()),
+              Rows.units(report.lon()),
               word >>> Short.SIZE,
               (char) word,
               (int) (fix.timeMillis() - EPOCHS.startMillis(epoch)));
@@ -157,6 +171,15 @@ public final class NetworkRun {
       }
     }
     return all.toByteArray();
+  }
+
+  private Report report(int phone, long tick, Fix fix) {
+    if (plan != null) {
+      String cell = events.cell(phone, tick, fix);
+      return plan.report("", fix.timeMillis(), cell);
+    }
+    events.report(phone, tick, fix);
+    return new Report("", fix.timeMillis(), fix.latitude(), fix.longitude(), 0, 0, fix.accuracy());
   }
 
   private long id(int at) {

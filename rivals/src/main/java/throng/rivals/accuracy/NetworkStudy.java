@@ -43,7 +43,7 @@ public final class NetworkStudy {
   /** Nearer to the province's edge, in degrees, phones that are not followed may have come. */
   private static final double MARGIN = 0.15;
 
-  private enum Measure {
+  enum Measure {
     ERROR,
     HELD,
     BELOW,
@@ -198,7 +198,7 @@ public final class NetworkStudy {
     }
   }
 
-  private static int[] truth(NetworkRun.Look look, Zones zones) {
+  static int[] truth(NetworkRun.Look look, Zones zones) {
     int[] truth = new int[zones.size()];
     for (int i = 0; i < look.longitudes().length; i++) {
       for (int zone : zones.near(look.longitudes()[i], look.latitudes()[i])) {
@@ -208,9 +208,13 @@ public final class NetworkStudy {
     return truth;
   }
 
-  /** An answer with no estimate is 100% off, and has no range to judge. */
   private void add(String row, Estimate estimate, int truth) {
     rows.add(row);
+    add(samples, row, estimate, truth);
+  }
+
+  /** An answer with no estimate is 100% off, and has no range to judge. */
+  static void add(Samples<Measure> samples, String row, Estimate estimate, int truth) {
     samples.add(
         row,
         Measure.ERROR,

@@ -1,0 +1,54 @@
+package throng.client.cells;
+
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * Hashes a cell's id, so that its usual spellings are one. An id is a row of groups of letters and
+ * digits. Their case, their leading zeros and what stands between them make no difference, and nor
+ * does the {@code .0} that a number may end in: {@code 222-01-0A} is {@code 222:1:a}, and {@code
+ * 17.0} is {@code 17}.
+ */
+final class CellIds {
+  /** The state before the first group. */
+  static final long START = 1;
+
+  private static final long ODD = 0x9e3779b97f4a7c15L;
+  private static final int SHIFT = 29;
+  private static final int LOWER_CASE = 0x20;
+
+  private CellIds() {}
+
+  static long key(String id) {
+    return key(START, id);
+  }
+
+  /** The key of an id that follows some groups. It is even, and never 0. */
+  static long key(long groups, String id) {
+    long key = HashCommon.murmurHash3(add(groups, id)) & ~1;
+    return key == 0 ? 2 : key;
+  }
+
+  static long add(long groups, String text) {
+    int end = text.endsWith(".0") ? text.length() - 2 : text.length();
+    long state = groups;
+    boolean inGroup = false;
+    boolean leading = true;
+    for (int i = 0; i < end; i++) {
+      char c = text.charAt(i);
+      if ((c >= '0' && c <= '9') || Character.isLetter(c)) {
+        inGroup = true;
+        leading &= c == '0';
+        state = leading ? state : step(state, c <= 'Z' ? c | LOWER_CASE : c);
+      } else if (inGroup) {
+        state = step(state, '-');
+        inGroup = false;
+        leading = true;
+      }
+    }
+    return inGroup ? step(state, '-') : state;
+  }
+
+  private static long step(long state, int c) {
+    return Long.rotateLeft((state ^ c) * ODD, SHIFT);
+  }
+}

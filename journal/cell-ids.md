@@ -1,0 +1,50 @@
+# Events that name only their cell
+
+Operators without GPS have `user_id,timestamp,cell_id`, which `feed` refused. A study joined such rows by hand. With masts' positions, circles of 1 km were 19 to 26% off, and with sectors' middles 8%.
+On Kafka the join needed a stream job. The targets were a plan of two million cells in 10 s, 100 ns more for a row, and a median error of 8%.
+
+## Where the join is made
+
+| Option | Why not, or why |
+|---|---|
+| In the proxies | The plan would be in the catalog, a lookup would be on the cluster's critical path, and the wire would change. |
+| A command that rewrites a CSV | It does nothing for Kafka. |
+| **In the feed's parser, for CSV and Kafka alike** | Chosen. What follows sees an ordinary coarse fix, so spreading, witnesses and ranges needed no change. |
+
+## What the formats say
+
+multimno's columns were read in its source (`BronzeNetworkDataObject`, `BronzeEventDataObject` and its network cleaning). Only the id and the position are mandatory. `directionality` 0 leaves the azimuth empty, and dates have no offset.
+Its events' `mcc` and `mnc` stand beside a whole cell id, so an event's columns are joined to its cell only if the plan has all the same ones.
+OpenCelliD's were read in its wiki and its maintainers' answer on the forum. Its position is a mean of measurements, and has no azimuth, so such a cell is a disc. `created` and `updated` are when it was seen, and are not read as its life.
+
+## A sector's middle
+
+Phones are taken to be spread evenly over the sector. Its middle is then 2R sin(a) / 3a from the mast, for a half angle a, and the accuracy is 1.155 times the root of their mean squared distance from there.
+That radius holds 67% of a disc, and 75% of a sector of 120°. A first test allowed 74%; the formula stayed, since it errs on the wide side.
+
+A plan gives the width at half power, usually 65°, for an antenna that serves 120°. Taken as it stands, that would put the middle 15% further out and make the accuracy a quarter too fine. So a narrow beam is doubled, up to 120°.
+
+| For a cell with no range | Why not, or why |
+|---|---|
+| The distance to the next mast | Good for one operator's whole plan. In OpenCelliD's scattered points of all operators it is metres, and the cell would pass for GPS. |
+| multimno's default, 10 km | It would blur a city away without a word. |
+| **`inaccurate`, unless `--cell-range` states one** | Chosen. 14% of one real plan's cells have a range of 0. |
+
+Cutting sectors by their neighbours was not tried. It would help a plan whose ranges say how far a cell can be heard.
+
+The first run of `SectorStudy`, on a seed that nothing was tuned on, gave 2.7 to 4.5% for 1 km, and every range held. The simulator's range is derived from its cells' true spread, so a real plan will do worse.
+
+## A lookup
+
+The floor is one wait for memory, since two million cells fit no cache that a feed can count on. So a slot of 24 bytes has the id's hash, the site and the period, and the id itself is not kept.
+The guess was that the wait is 80 ns. On this virtual machine, under others' load, it is over 200.
+
+| Nanoseconds, with two million cells | A lookup | A row by cell | A row with a position |
+|---|---|---|---|
+| 2,000 cells, for the work alone | 55 | 85 | 132 |
+| One at a time | 250 to 340 | 320 to 400 | 132 to 149 |
+| With transparent huge pages | 180 to 270 | 210 to 340 | 139 to 146 |
+| **A batch's slots are touched first** | | 181 to 229, once 265 | 132 to 149 |
+
+So a CSV meets the target in eleven runs of twelve. Kafka's records are parsed one at a time into one set of values, and the library is called so. There a plan of this size misses it, by about 100 ns.
+Huge pages were left off, since they would swell a small feed's memory.
