@@ -12,6 +12,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import throng.cluster.partner.GatewayClient;
+import throng.cluster.partner.ResumingWatch;
 import throng.cluster.partner.WatchStream;
 import throng.model.Json;
 
@@ -22,8 +23,6 @@ import throng.model.Json;
     footer =
         "%nA time is RFC 3339, now, or relative to now, such as -1h or +15m. With --time-zone, it may be a local time or a date.")
 final class CountCommand implements Callable<Integer> {
-  private static final long RECONNECT_MILLIS = 1000;
-
   @Mixin private PartnerOptions partner;
   @Mixin private QuestionOptions question;
 
@@ -64,7 +63,11 @@ final class CountCommand implements Callable<Integer> {
     ObjectNode body = question.body();
     try {
       if (watching) {
-        watch(body.put("above", above).removeNulls());
+        ResumingWatch.run(
+            partner::connect,
+            body.put("above", above).removeNulls(),
+            /* proved= */ false,
+            new Printing());
       } else {
         ask(body);
       }
@@ -99,33 +102,20 @@ final class CountCommand implements Callable<Integer> {
     return name;
   }
 
-  /** Once it has begun, only a mistake or a closed output ends it. */
-  private void watch(JsonNode body) throws IOException, InterruptedException {
-    String lastId = after;
-    boolean begun = false;
-    boolean connected = false;
-    while (!System.out.checkError()) {
-      try (WatchStream events = partner.connect().watch(body, lastId)) {
-        begun = true;
-        connected = true;
-        OutputOption.note("watching" + (lastId.isEmpty() ? "" : ", after " + lastId));
-        while (!System.out.checkError()) {
-          WatchStream.Event event = events.next();
-          if (event.answer() != null) {
-            output.print(event.answer(), BatchText.lines(event.id(), event.answer()));
-          }
-          lastId = event.id();
-        }
-      } catch (IOException e) {
-        if (!begun || (e instanceof GatewayClient.Refusal refusal && refusal.mistake())) {
-          throw e;
-        }
-        if (connected) {
-          OutputOption.note("no counts for now, trying again: " + e.getMessage());
-        }
-        connected = false;
-        Thread.sleep(RECONNECT_MILLIS);
+  private final class Printing extends WatchProgress {
+    private String lastId = after;
+
+    @Override
+    public String lastId() {
+      return lastId;
+    }
+
+    @Override
+    public void event(WatchStream.Event event) {
+      if (event.answer() != null) {
+        output.print(event.answer(), BatchText.lines(event.id(), event.answer()));
       }
+      lastId = event.id();
     }
   }
 }

@@ -42,6 +42,11 @@ final class PartnerOptions {
         && Settings.read(FolderResolver.operator(dir)).parameters().holdback() > 0;
   }
 
+  /** The same whenever the same cluster is meant in the same way. */
+  String cluster() {
+    return url != null || dir == null ? String.valueOf(url) : dir.toAbsolutePath().normalize() + "";
+  }
+
   GatewayClient connect() throws IOException {
     String secret = key != null ? key : System.getenv(KEY_VARIABLE);
     if (secret == null && dir != null) {

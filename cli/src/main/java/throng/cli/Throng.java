@@ -48,6 +48,7 @@ import throng.model.LocalPaths;
       FeedCommand.class,
       SimulateCommand.class,
       CountCommand.class,
+      WatchCommand.class,
       DumpCommand.class,
       SetCommand.class,
       SourceCommands.class,

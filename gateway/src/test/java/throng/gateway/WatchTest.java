@@ -155,9 +155,20 @@ class WatchTest {
             time(START + 30) + " unknown",
             time(START + 31) + " below",
             time(START + 40) + " incomplete",
-            time(START + 42) + " below",
-            time(START + 60) + " withheld");
+            time(START + 42) + " below");
     assertThat(client.lastId).isEqualTo(time(START + 64));
+  }
+
+  @Test
+  void withheldGroundIsCalmUnlessItsBoundPassesTheThreshold() {
+    publish(60, 70);
+    JsonNode peak = cluster.count("{'place':'Quay Station'}").json().get("peak");
+    int max = peak.get("max").asInt();
+
+    assertThat(peak.get("estimate").isNull()).isTrue();
+    assertThat(List.of(max - 1, max))
+        .map(this::firstStates)
+        .containsExactly(List.of("withheld"), List.of());
   }
 
   @Test
@@ -292,6 +303,10 @@ class WatchTest {
           {'place':'Quay Station','places':'*'}             | ``                   | 400 | places
           {'place':'Quay Station','above':'many'}           | ``                   | 400 | above
           {'places':'*','above':9,'above_by_id':{'Quai':1}} | ``                   | 400 | above_by_id
+          {'places':'*','clear':5}                          | ``                   | 400 | above
+          {'places':'*','above':9,'clear':10}               | ``                   | 400 | clear
+          {'places':'*','above':9,'for':'soon'}             | ``                   | 400 | for
+          {'places':'*','above':9,'hold':'31m'}             | ``                   | 400 | hold
           {'place':'Quay Station'}                          | 17                   | 400 | Last-Event-ID
           {'place':'Quay Station'}                          | 2020-01-01T00:00:00Z | 410 | Last-Event-ID
           {'place':'Quay Station'}                          | 2027-01-05T16:00:10Z | 503 | Last-Event-ID

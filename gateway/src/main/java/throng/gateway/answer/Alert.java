@@ -33,21 +33,21 @@ public record Alert(
     return new Alert(above, unknown, withForecast ? unknown : null, true);
   }
 
-  /** Only {@link #BELOW} is calm. */
+  /** From the most urgent. Only {@link #BELOW} is calm. */
   public enum State {
     ABOVE,
     /** The estimate is not above the threshold, but its range reaches over it. */
     POSSIBLE,
-    /** Everyone is known to be counted, and all of the range is at or under the threshold. */
-    BELOW,
-    /** Too few are there for an estimate. */
-    WITHHELD,
-    /** The estimate is not above the threshold, but phones may be missing from it. */
-    INCOMPLETE,
     /** Some or all of the ground is excluded, and any number may be on it. */
     EXCLUDED,
     /** There is no data, or nothing can be said from it. */
-    UNKNOWN;
+    UNKNOWN,
+    /** The estimate is not above the threshold, but phones may be missing from it. */
+    INCOMPLETE,
+    /** Too few are there for an estimate, but they may still pass so low a threshold. */
+    WITHHELD,
+    /** Everyone is known to be counted, and the range or bound is at or under the threshold. */
+    BELOW;
 
     @JsonValue
     String word() {
@@ -58,36 +58,86 @@ public record Alert(
   /** The highest estimate of some epochs, and its time if that is known. */
   public record Level(State state, Estimate estimate, @Nullable Instant time) {
     public static Level of(Answer answer, BigDecimal threshold) {
-      Estimate peak = requireNonNullElse(answer.peak().estimate(), Estimate.UNKNOWN);
+      Figure figure = Figure.of(answer);
       Answer.Outlook forecast = answer.forecast();
       return new Level(
-          state(answer, peak, threshold),
-          peak,
+          figure.state(threshold),
+          figure.estimate,
           forecast == null ? answer.from() : forecast.peakTime());
     }
 
-    private static State state(Answer answer, Estimate peak, BigDecimal threshold) {
-      if (passes(peak.statedValue(), threshold)) {
+    public Level in(State debounced) {
+      return new Level(debounced, estimate, time);
+    }
+  }
+
+  /**
+   * What a state goes by.
+   *
+   * @param max bounds those who are too few for an estimate
+   * @param unforeseen whether it is a forecast with no past to go on, and so only the present
+   */
+  public record Figure(
+      Estimate estimate,
+      @Nullable BigDecimal max,
+      boolean complete,
+      boolean clipped,
+      boolean excluded,
+      boolean unforeseen) {
+    /** Of an answer's peak. */
+    public static Figure of(Answer answer) {
+      Answer.Outlook forecast = answer.forecast();
+      return new Figure(
+          requireNonNullElse(answer.peak().estimate(), Estimate.UNKNOWN),
+          answer.peak().max(),
+          Boolean.TRUE.equals(answer.complete()),
+          answer.clipped(),
+          answer.excluded() != null,
+          forecast != null && forecast.peak() == null);
+    }
+
+    /** Of a point that is one stored epoch. */
+    public static Figure of(Answer.Point point, boolean clipped) {
+      return new Figure(
+          requireNonNullElse(point.estimate(), Estimate.UNKNOWN),
+          point.max(),
+          Boolean.TRUE.equals(point.complete()),
+          clipped,
+          point.excluded() != null,
+          false);
+    }
+
+    public State state(BigDecimal threshold) {
+      if (isOver(threshold)) {
         return State.ABOVE;
       }
-      if (passes(peak.statedHigh(), threshold)) {
+      if (passes(estimate.statedHigh(), threshold)) {
         return State.POSSIBLE;
       }
-      if (answer.excluded() != null) {
+      if (excluded) {
         return State.EXCLUDED;
       }
-      if (peak.equals(Estimate.UNKNOWN)) {
+      if (estimate.equals(Estimate.UNKNOWN)) {
         return State.UNKNOWN;
       }
-      if (!Boolean.TRUE.equals(answer.complete()) || answer.clipped()) {
+      if (!complete || clipped) {
         return State.INCOMPLETE;
       }
-      if (!peak.known()) {
+      if (!isAtMost(threshold)) {
         return State.WITHHELD;
       }
-      // With no past to go on, the estimate is only that of the present.
-      Answer.Outlook forecast = answer.forecast();
-      return forecast != null && forecast.peak() == null ? State.UNKNOWN : State.BELOW;
+      return unforeseen ? State.UNKNOWN : State.BELOW;
+    }
+
+    public boolean isOver(BigDecimal level) {
+      return passes(estimate.statedValue(), level);
+    }
+
+    /** By its estimate, or by its bound if too few are there for one. */
+    public boolean isAtMost(BigDecimal level) {
+      return estimate.known()
+          ? !isOver(level)
+          : estimate.equals(Estimate.TOO_FEW) && max != null && !passes(max, level);
     }
 
     private static boolean passes(@Nullable BigDecimal people, BigDecimal threshold) {

@@ -150,6 +150,15 @@ public final class Fields {
 
   /** A positive length of time, as {@code "10s"} or a number of seconds; 0 if it is absent. */
   public long millis(String field) {
+    long millis = millisOrZero(field);
+    if (millis == 0 && get(field) != null) {
+      throw Problem.invalid(prefix + field, "must be longer than zero");
+    }
+    return millis;
+  }
+
+  /** The same, where no time at all has a meaning. */
+  long millisOrZero(String field) {
     JsonNode value = get(field);
     if (value == null) {
       return 0;
@@ -159,7 +168,7 @@ public final class Fields {
     }
     long millis =
         value.isNumber() ? Math.round(value.doubleValue() * 1000) : length(field, value.asText());
-    if (millis <= 0) {
+    if (millis < 0) {
       throw Problem.invalid(prefix + field, "must be longer than zero");
     }
     return millis;

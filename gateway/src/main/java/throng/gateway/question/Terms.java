@@ -66,6 +66,11 @@ public record Terms(
     return new Terms(when, 0, false, true, events, null, false, false);
   }
 
+  /** The same with a series. */
+  public Terms inSteps(long millis) {
+    return new Terms(when, millis, false, forecast, events, zone, usual, people);
+  }
+
   /** The zone that the answer's times are written in. */
   public ZoneId answerZone() {
     return zone == null ? ZoneOffset.UTC : zone;

@@ -16,13 +16,18 @@ import throng.index.zones.TimeZones;
  * @param single whether it was asked as of {@code /v1/count}, and so is the batch's only item
  * @param above the threshold, if only its crossings are wanted
  * @param aboveById the items that have a threshold of their own
+ * @param debounce null if every change is sent at once
  */
 public record Watch(
-    Batch batch, boolean single, @Nullable BigDecimal above, Map<String, BigDecimal> aboveById) {
+    Batch batch,
+    boolean single,
+    @Nullable BigDecimal above,
+    Map<String, BigDecimal> aboveById,
+    @Nullable Debounce debounce) {
   public static final String BY_ID = "above_by_id";
   private static final List<String> GROUNDS = List.of("place", "area", "places", "areas");
   private static final List<String> FIELDS =
-      Terms.fieldsWith("place", "area", "places", "areas", "above", BY_ID);
+      Terms.fieldsWith("place", "area", "places", "areas", "above", BY_ID, "clear", "for", "hold");
 
   /** Reads the body of {@code POST /v1/watch}, in the newest frame. */
   public static Watch read(ReferenceFrame frame, TimeZones zones, byte[] body) {
@@ -40,11 +45,13 @@ public record Watch(
           "above", "is needed beside '" + BY_ID + "', for those that it leaves out");
     }
     boolean single = given.contains("place") || given.contains("area");
+    BigDecimal threshold = above == null ? null : threshold("above", above);
     return new Watch(
         single ? single(frame, fields, given.get(0)) : Batch.read(frame, fields),
         single,
-        above == null ? null : threshold("above", above),
-        byId);
+        threshold,
+        byId,
+        Debounce.read(fields, threshold));
   }
 
   private static Batch single(ReferenceFrame frame, Fields fields, String field) {
@@ -71,7 +78,7 @@ public record Watch(
     return all;
   }
 
-  private static BigDecimal threshold(String field, JsonNode value) {
+  static BigDecimal threshold(String field, JsonNode value) {
     if (!value.isNumber() || !Double.isFinite(value.doubleValue()) || value.doubleValue() < 0) {
       throw Problem.invalid(field, "must be a number of phones, 0 or more");
     }

@@ -20,6 +20,10 @@ public record Window(long first, long end, long newest) {
     return (int) (end - split());
   }
 
+  public Window predictedPart() {
+    return new Window(split(), end, newest);
+  }
+
   /** The end of the stored epochs and the start of the predicted ones; either part may be empty. */
   public long split() {
     return Math.max(first, Math.min(end, newest + 1));

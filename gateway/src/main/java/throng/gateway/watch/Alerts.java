@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import throng.gateway.BatchExecutor;
@@ -26,13 +27,20 @@ record Alerts(BatchExecutor batches, Caller caller, Watch watch, Window present,
   record Found(Batch.Item item, String id, Alert alert) {
     /** The same item's in every epoch, whatever places are added. */
     String key() {
+      return key(item, id);
+    }
+
+    static String key(Batch.Item item, String id) {
       return item.path() + " " + id;
     }
   }
 
-  CompletableFuture<List<Found>> of(WatchedItems items) {
+  /** {@code judge} takes an item and its present count. */
+  CompletableFuture<List<Found>> of(
+      WatchedItems items, BiFunction<Batch.Item, ItemAnswer, CompletableFuture<Found>> judge) {
     return batches
-        .each(items.current(), item -> ask(item, present).thenCompose(now -> of(item, now)))
+        .each(
+            items.current(), item -> ask(item, present).thenCompose(now -> judge.apply(item, now)))
         .thenApply(
             found ->
                 Stream.concat(found.stream(), items.ended().stream().map(this::ended)).toList());
@@ -42,26 +50,35 @@ record Alerts(BatchExecutor batches, Caller caller, Watch watch, Window present,
     return new Found(item, item.id(), Alert.ofEnded(threshold(item.id()), !window.closed()));
   }
 
-  private BigDecimal threshold(String id) {
+  BigDecimal threshold(String id) {
     return watch.aboveById().getOrDefault(id, requireNonNull(watch.above()));
   }
 
-  private CompletableFuture<Found> of(Batch.Item item, ItemAnswer now) {
+  CompletableFuture<Found> atOnce(Batch.Item item, ItemAnswer now) {
     String id = requireNonNull(now.id());
     BigDecimal above = threshold(id);
     Alert.Level level = Alert.Level.of(now.answer(), above);
     return window.closed()
         ? completedFuture(new Found(item, id, new Alert(above, level, null)))
-        : ask(item, new Window(window.split(), window.end(), window.newest()))
+        : ask(item, window.predictedPart())
             .thenApply(
                 later ->
                     new Found(
                         item, id, new Alert(above, level, Alert.Level.of(later.answer(), above))));
   }
 
-  private CompletableFuture<ItemAnswer> ask(Batch.Item item, Window epochs) {
+  CompletableFuture<ItemAnswer> ask(Batch.Item item, Window epochs) {
+    return batches.count(caller, item, totals(), epochs, Function.identity());
+  }
+
+  /** With a point for each epoch. */
+  CompletableFuture<ItemAnswer> askByEpoch(Batch.Item item, Window epochs) {
+    Terms series = totals().inSteps(caller.scope().clock().epochs().lengthMillis());
+    return batches.count(caller, item, series, epochs, Function.identity());
+  }
+
+  private Terms totals() {
     Terms asked = watch.batch().terms();
-    return batches.count(
-        caller, item, Terms.of(asked.when(), asked.events()), epochs, Function.identity());
+    return Terms.of(asked.when(), asked.events());
   }
 }

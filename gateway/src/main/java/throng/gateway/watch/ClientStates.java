@@ -9,14 +9,14 @@ import throng.gateway.answer.Alert;
  *
  * @param notCalm by {@link Alerts.Found#key}
  */
-record ClientStates(Kind kind, Map<String, List<Alert.State>> notCalm) {
+record ClientStates(Kind kind, Map<String, List<Alert.State>> notCalm, Recent recent) {
   static final List<Alert.State> CALM = List.of(Alert.State.BELOW, Alert.State.BELOW);
 
   /** A client that has been told nothing, and takes every item to be calm. */
-  static final ClientStates NEW = new ClientStates(Kind.NEW, Map.of());
+  static final ClientStates NEW = new ClientStates(Kind.NEW, Map.of(), Recent.NONE);
 
   /** A client that may hold anything. */
-  static final ClientStates UNKNOWN = new ClientStates(Kind.UNKNOWN, Map.of());
+  static final ClientStates UNKNOWN = new ClientStates(Kind.UNKNOWN, Map.of(), Recent.NONE);
 
   enum Kind {
     NEW,
@@ -24,8 +24,13 @@ record ClientStates(Kind kind, Map<String, List<Alert.State>> notCalm) {
     UNKNOWN
   }
 
-  static ClientStates of(Map<String, List<Alert.State>> notCalm) {
-    return new ClientStates(Kind.KNOWN, notCalm);
+  static ClientStates of(Map<String, List<Alert.State>> notCalm, Recent recent) {
+    return new ClientStates(Kind.KNOWN, notCalm, recent);
+  }
+
+  /** All that the next event depends on. */
+  ClientStates withoutReadings() {
+    return new ClientStates(kind, notCalm, Recent.NONE);
   }
 
   boolean lacks(Alerts.Found found) {

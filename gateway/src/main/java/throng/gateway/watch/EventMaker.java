@@ -20,6 +20,7 @@ import throng.gateway.answer.ItemAnswer;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.AnswerFormat;
 import throng.gateway.question.Batch;
+import throng.gateway.question.Debounce;
 import throng.gateway.question.Fields;
 import throng.gateway.question.Problem;
 import throng.gateway.question.Terms;
@@ -27,16 +28,18 @@ import throng.gateway.question.Watch;
 import throng.gateway.question.WatchedItems;
 import throng.gateway.question.When;
 import throng.gateway.question.Window;
+import throng.gateway.read.StorageReaders;
 import throng.gateway.read.WindowResolver;
 import throng.model.Epochs;
 import throng.model.KeyScope;
 import throng.net.MemoryBudget.Reservation;
 
 /** Works out what a watch sends for one epoch. Use it on the loop. */
-record EventMaker(Epochs epochs, WindowResolver resolver, BatchExecutor batches) {
+record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) {
   CompletableFuture<WatchEvent> make(
       Caller caller, Subscription asked, long epoch, ClientStates before) {
     Watch watch = asked.watch();
+    WindowResolver resolver = readers.resolver();
     KeyScope scope = caller.key().scope();
     Window window =
         caller
@@ -59,8 +62,24 @@ record EventMaker(Epochs epochs, WindowResolver resolver, BatchExecutor batches)
         .checked(caller, watch.batch(), watched.current(), window)
         // Otherwise a calm watch would be refused only when it had its first alert to send.
         .thenCompose(items -> batches.checkTimes(caller, items, asked.terms(), window))
-        .thenCompose(items -> alerts.of(watched))
-        .thenCompose(found -> changes(caller, asked, window, found, before));
+        .thenCompose(items -> changes(asked, alerts, watched, before));
+  }
+
+  private CompletableFuture<WatchEvent> changes(
+      Subscription asked, Alerts alerts, WatchedItems watched, ClientStates before) {
+    Caller caller = alerts.caller();
+    Window window = alerts.window();
+    Debounce debounce = asked.watch().debounce();
+    if (debounce == null) {
+      return alerts
+          .of(watched, alerts::atOnce)
+          .thenCompose(found -> changes(caller, asked, window, found, before, Recent.NONE));
+    }
+    DebouncedAlerts debounced =
+        new DebouncedAlerts(alerts, debounce, readers, watched.current(), before);
+    return alerts
+        .of(watched, debounced::of)
+        .thenCompose(found -> changes(caller, asked, window, found, before, debounced.recent()));
   }
 
   private CompletableFuture<WatchEvent> changes(
@@ -68,7 +87,8 @@ record EventMaker(Epochs epochs, WindowResolver resolver, BatchExecutor batches)
       Subscription asked,
       Window window,
       List<Alerts.Found> alerts,
-      ClientStates before) {
+      ClientStates before,
+      Recent recent) {
     requireKnownIds(caller, asked.watch(), alerts);
     Map<String, List<Alert.State>> states = new HashMap<>();
     Map<Batch.Item, Alert> changed = new LinkedHashMap<>();
@@ -86,7 +106,7 @@ record EventMaker(Epochs epochs, WindowResolver resolver, BatchExecutor batches)
             ? completedFuture(WatchEvent.text(epochs.start(window.newest()), null))
             : text(caller, asked, window, List.copyOf(changed.keySet()), changed);
     return text.thenApply(
-        written -> new WatchEvent(window.newest(), written, ClientStates.of(states)));
+        written -> new WatchEvent(window.newest(), written, ClientStates.of(states, recent)));
   }
 
   /** A mistyped id would leave its place with the wrong threshold. */
@@ -118,7 +138,7 @@ record EventMaker(Epochs epochs, WindowResolver resolver, BatchExecutor batches)
             .collect(partitioningBy(item -> alerts.containsKey(item) && alerts.get(item).ended()));
     Reservation memory = asked.request().memory();
     // Any number of places may have ended, so each gets only its present count.
-    Window present = resolver.asOf(caller.key().scope(), When.NEWEST, window.newest());
+    Window present = readers.resolver().asOf(caller.key().scope(), When.NEWEST, window.newest());
     return batches
         .write(caller, requireNonNull(byEnded.get(false)), asked.terms(), window, memory, write)
         .thenCombine(

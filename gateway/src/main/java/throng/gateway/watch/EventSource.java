@@ -65,14 +65,14 @@ final class EventSource {
     this.route = route;
     this.readers = readers;
     this.pipeline = pipeline;
-    maker = new EventMaker(readers.follower().frames().epochs(), readers.resolver(), batches);
+    maker = new EventMaker(readers.follower().frames().epochs(), readers, batches);
   }
 
   /** The event that a watch begins with, as part of its request. */
   CompletableFuture<WatchEvent> first(
       Caller caller, Subscription asked, long epoch, ClientStates before) {
     Key key = key(caller.key(), asked, epoch, before);
-    return shared(key, () -> make(caller, asked, key), caller.extent()::add);
+    return shared(key, () -> make(caller, asked, epoch, before), caller.extent()::add);
   }
 
   /**
@@ -96,7 +96,7 @@ final class EventSource {
       return completedFuture(ClientStates.NEW);
     }
     CompletableFuture<ClientStates> unknown = completedFuture(ClientStates.UNKNOWN);
-    return new ReplayCheck(readers, clock, asked.terms(), had)
+    return new ReplayCheck(readers, clock, asked.watch(), had)
         .isExact()
         .thenCompose(
             exact ->
@@ -134,8 +134,7 @@ final class EventSource {
     KeyClock clock = new KeyClock(maker.epochs(), key.scope());
     boolean alerts = asked.watch().above() != null;
     long earliest = alerts ? Math.min(newest, clock.earliest(readers.resolver().newest())) : had;
-    Function<Long, CompletableFuture<WatchEvent>> of =
-        epoch -> later(key, key(key, asked, epoch, states), asked);
+    Function<Long, CompletableFuture<WatchEvent>> of = epoch -> later(key, asked, epoch, states);
     return following(had, had, newest)
         .thenApply(epoch -> clock.lastOfStep(Math.max(epoch, earliest)))
         .thenCompose(of)
@@ -146,16 +145,19 @@ final class EventSource {
                     : failedFuture(failure));
   }
 
-  private CompletableFuture<WatchEvent> later(PartnerKey partner, Key key, Subscription asked) {
+  private CompletableFuture<WatchEvent> later(
+      PartnerKey partner, Subscription asked, long epoch, ClientStates before) {
     return shared(
-        key,
-        () -> pipeline.onStream(asked.request(), route, caller -> make(caller, asked, key)),
+        key(partner, asked, epoch, before),
+        () ->
+            pipeline.onStream(asked.request(), route, caller -> make(caller, asked, epoch, before)),
         extent -> pipeline.onSharedEvent(partner, asked.request(), route, extent));
   }
 
-  private CompletableFuture<Made> make(Caller caller, Subscription asked, Key key) {
+  private CompletableFuture<Made> make(
+      Caller caller, Subscription asked, long epoch, ClientStates before) {
     return maker
-        .make(caller, asked, key.epoch, key.before)
+        .make(caller, asked, epoch, before)
         .thenApply(event -> new Made(event, caller.extent()));
   }
 
@@ -194,7 +196,7 @@ final class EventSource {
         asked.digest(),
         epoch,
         key.scope().historyMillis() > 0 ? readers.resolver().newest() : 0,
-        before);
+        before.withoutReadings());
   }
 
   private CompletableFuture<WatchEvent> shared(
@@ -220,6 +222,10 @@ final class EventSource {
       return bytes;
     }
     WatchEvent event = made.join().event;
-    return bytes + event.text().length + BYTES_PER_STATE * event.states().notCalm().size();
+    Recent recent = event.states().recent();
+    return bytes
+        + event.text().length
+        + BYTES_PER_STATE * (event.states().notCalm().size() + recent.items())
+        + Integer.BYTES * recent.readings();
   }
 }

@@ -5,8 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import throng.gateway.question.Debounce;
 import throng.gateway.question.KeyClock;
-import throng.gateway.question.Terms;
+import throng.gateway.question.Watch;
 import throng.gateway.read.StorageReaders;
 import throng.gateway.read.StoredRange;
 import throng.index.forecast.Precedents;
@@ -21,9 +22,13 @@ import throng.protocol.EpochSummary;
  * Tells whether an earlier epoch's alerts come out now as they did when a client got them. A client
  * that resumes names only the epoch, so nothing else says what it holds.
  */
-record ReplayCheck(StorageReaders readers, KeyClock clock, Terms terms, long epoch) {
+record ReplayCheck(StorageReaders readers, KeyClock clock, Watch watch, long epoch) {
   CompletableFuture<Boolean> isExact() {
-    boolean forecasts = !terms.when().window(clock.epochs(), epoch, "from", "to").closed();
+    if (watch.debounce() != null && hasLostReadings()) {
+      return completedFuture(false);
+    }
+    boolean forecasts =
+        !watch.batch().terms().when().window(clock.epochs(), epoch, "from", "to").closed();
     if (forecasts && (keyHasLostADay() || learnedHourHasExpired() || catalogChangesLater())) {
       return completedFuture(false);
     }
@@ -34,8 +39,21 @@ record ReplayCheck(StorageReaders readers, KeyClock clock, Terms terms, long epo
         .thenApply(found -> found.stream().anyMatch(this::noGapWasDeclaredSince));
   }
 
+  /** The first epoch that the states went by. */
+  private long since() {
+    return watch.debounce() == null
+        ? epoch
+        : epoch - Debounce.MEMORY_MILLIS / clock.epochs().lengthMillis();
+  }
+
+  private boolean hasLostReadings() {
+    return since() < readers.follower().range().expiredBefore()
+        || since() < clock.earliest(readers.resolver().newest());
+  }
+
   private boolean keyHasLostADay() {
-    return clock.daysBefore(epoch, epoch) != clock.daysBefore(epoch, readers.resolver().newest());
+    return clock.daysBefore(since(), since())
+        != clock.daysBefore(since(), readers.resolver().newest());
   }
 
   private boolean learnedHourHasExpired() {
@@ -45,7 +63,7 @@ record ReplayCheck(StorageReaders readers, KeyClock clock, Terms terms, long epo
     long mark = range.expiredBefore() - 1;
     boolean learned =
         mark >= epochs.at(epochs.start(epoch).minus(reach).toEpochMilli())
-            || !terms.events().at(epochs, epoch).isEmpty();
+            || !watch.batch().terms().events().at(epochs, epoch).isEmpty();
     // The mark keeps pace with the newest epoch, and may leap when that begins an hour.
     return range.expiredBefore() != Epochs.NONE
         && learned

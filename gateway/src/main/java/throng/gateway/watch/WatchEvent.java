@@ -24,9 +24,15 @@ record WatchEvent(long epoch, byte[] text, ClientStates states) {
     return new WatchEvent(epoch, KEEP_ALIVE, states);
   }
 
-  /** With no data, it only tells the client how far the watch has come. */
+  /**
+   * With no answer, it only tells the client how far the watch has come. Some clients keep an id
+   * only from an event that has a data field, so it has an empty one. That has no colon and the
+   * event has a name, so that neither a reader of "data:" lines nor {@code onmessage} sees it.
+   */
   static byte[] text(Instant id, byte @Nullable [] json) {
-    return json == null ? ("id: " + id + "\n\n").getBytes(UTF_8) : withData("id: " + id, json);
+    return json == null
+        ? ("id: " + id + "\nevent: unchanged\ndata\n\n").getBytes(UTF_8)
+        : withData("id: " + id, json);
   }
 
   /** The last event of a stream that can't go on. */

@@ -1,0 +1,56 @@
+package throng.cli.alerts;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.JsonNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An alert or its all-clear, field for field as a webhook gets it.
+ *
+ * @param id the same for both
+ * @param epoch the id of the watch's event that it follows from
+ * @param place the id of a crowd's place or area
+ * @param alert as the gateway gave it
+ * @param text for a person
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Notice(
+    String id,
+    Kind kind,
+    Status status,
+    String epoch,
+    @Nullable String place,
+    @Nullable JsonNode alert,
+    String text) {
+  /** What it is about. */
+  public enum Kind {
+    /** One place is over its limit, or is expected to be. */
+    @JsonProperty("crowd")
+    CROWD,
+    /** Some places' counts may lack phones. */
+    @JsonProperty("incomplete")
+    INCOMPLETE,
+    /** No gateway gives counts. */
+    @JsonProperty("no_data")
+    NO_DATA,
+    @JsonProperty("test")
+    TEST
+  }
+
+  /** In Alertmanager's words. */
+  public enum Status {
+    @JsonProperty("firing")
+    FIRING,
+    @JsonProperty("resolved")
+    RESOLVED
+  }
+
+  public Notice resolved(String inEpoch, @Nullable JsonNode itsAlert, String itsText) {
+    return new Notice(id, kind, Status.RESOLVED, inEpoch, place, itsAlert, itsText);
+  }
+
+  Notice withText(String other) {
+    return new Notice(id, kind, status, epoch, place, alert, other);
+  }
+}

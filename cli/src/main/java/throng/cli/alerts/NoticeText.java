@@ -1,0 +1,63 @@
+package throng.cli.alerts;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
+import java.text.NumberFormat;
+import java.util.Collection;
+import java.util.Locale;
+
+/** The sentence that a person is paged with. */
+final class NoticeText {
+  private static final int MAX_NAMES = 10;
+
+  private NoticeText() {}
+
+  static String crowd(String name, JsonNode answer) {
+    JsonNode alert = answer.path("alert");
+    boolean there = alert.at("/present/state").asText().equals("above");
+    JsonNode level = alert.path(there ? "present" : "forecast");
+    return "%s is %s its limit of %s%s%s."
+        .formatted(
+            name,
+            there ? "over" : "expected to pass",
+            limit(answer),
+            figure(level),
+            there || !level.hasNonNull("time") ? "" : " at " + level.get("time").asText());
+  }
+
+  static String gone(String name, JsonNode answer) {
+    JsonNode present = answer.at("/alert/present");
+    if (answer.at("/alert/ended").asBoolean()) {
+      return name + " is no longer watched: it was retired, or redrawn outside the key's area.";
+    }
+    if (!answer.path("complete").asBoolean()) {
+      return "The alert for " + name + " has ended, but its count may lack phones.";
+    }
+    return "All clear: %s is under its limit of %s%s."
+        .formatted(name, limit(answer), figure(present));
+  }
+
+  static String goneMeanwhile(String place) {
+    return "All clear: " + place + " fell under its limit while nothing was watching.";
+  }
+
+  static String incomplete(Collection<String> names) {
+    return "Counts may lack phones, so a crowd may go unseen at: %s%s."
+        .formatted(
+            String.join(", ", Iterables.limit(names, MAX_NAMES)),
+            names.size() > MAX_NAMES ? ", and " + (names.size() - MAX_NAMES) + " more" : "");
+  }
+
+  private static String limit(JsonNode answer) {
+    return number(answer.at("/alert/above")) + " " + answer.path("unit").asText("phones");
+  }
+
+  private static String figure(JsonNode level) {
+    JsonNode value = level.at("/estimate/value");
+    return value.isNumber() ? ", with about " + number(value) : "";
+  }
+
+  private static String number(JsonNode value) {
+    return NumberFormat.getInstance(Locale.ROOT).format(value.decimalValue());
+  }
+}

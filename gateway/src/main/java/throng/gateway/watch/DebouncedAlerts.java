@@ -1,0 +1,172 @@
+package throng.gateway.watch;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.collect.Lists;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import throng.gateway.answer.Alert;
+import throng.gateway.answer.Answer;
+import throng.gateway.answer.Estimate;
+import throng.gateway.answer.ItemAnswer;
+import throng.gateway.question.Batch;
+import throng.gateway.question.Debounce;
+import throng.gateway.question.KeyClock;
+import throng.gateway.question.Problem;
+import throng.gateway.question.When;
+import throng.gateway.question.Window;
+import throng.gateway.read.StorageReaders;
+
+/** One event's alerts, for a watch that has {@code clear}, {@code for} or {@code hold}. */
+final class DebouncedAlerts {
+  /** A forecast changes little in an epoch, and a new watch has to make its earlier ones again. */
+  private static final long FORECAST_STRIDE_MILLIS = Duration.ofMinutes(1).toMillis();
+
+  private final Alerts alerts;
+  private final Debounce debounce;
+  private final StorageReaders readers;
+  private final KeyClock clock;
+  private final ClientStates before;
+  private final Recent recent;
+  private final Track present;
+  private final Track forecast;
+
+  DebouncedAlerts(
+      Alerts alerts,
+      Debounce debounce,
+      StorageReaders readers,
+      List<Batch.Item> items,
+      ClientStates before) {
+    this.alerts = alerts;
+    this.debounce = debounce;
+    this.readers = readers;
+    this.before = before;
+    clock = alerts.caller().scope().clock();
+    recent = before.recent().validFor(readers.follower(), items);
+    long epoch = alerts.window().newest();
+    long earliest =
+        Math.max(
+            clock.earliest(alerts.caller().scope().newest()),
+            readers.follower().range().expiredBefore());
+    present = new Track(debounce, clock, 0, epoch, earliest, recent.present());
+    forecast =
+        new Track(debounce, clock, FORECAST_STRIDE_MILLIS, epoch, earliest, recent.forecast());
+  }
+
+  /** Once every item has its alert. */
+  Recent recent() {
+    return new Recent(
+        recent.stamp(),
+        present.kept(),
+        alerts.window().closed() ? Track.Kept.NONE : forecast.kept());
+  }
+
+  CompletableFuture<Alerts.Found> of(Batch.Item item, ItemAnswer now) {
+    return new Item(item, now).alert();
+  }
+
+  private final class Item {
+    final Batch.Item item;
+    final Answer now;
+    final String id;
+    final BigDecimal above;
+    final BigDecimal clear;
+
+    Item(Batch.Item item, ItemAnswer now) {
+      this.item = item;
+      this.now = now.answer();
+      id = Objects.requireNonNull(now.id());
+      above = alerts.threshold(id);
+      clear = debounce.clearOf(above);
+    }
+
+    CompletableFuture<Alerts.Found> alert() {
+      String key = Alerts.Found.key(item, id);
+      return present
+          .state(key, this::counts)
+          .thenApply(state -> Alert.Level.of(now, above).in(state))
+          .thenCompose(
+              level ->
+                  alerts.window().closed()
+                      ? completedFuture(new Alerts.Found(item, id, new Alert(above, level, null)))
+                      : forecast
+                          .state(key, (epoch, most) -> forecastAsOf(epoch))
+                          .thenCompose(state -> withForecast(level, state)));
+    }
+
+    /** Only an alert that is sent needs the newest forecast's figure. */
+    CompletableFuture<Alerts.Found> withForecast(Alert.Level level, Alert.State state) {
+      Function<Alert.Level, Alerts.Found> found =
+          later -> new Alerts.Found(item, id, new Alert(above, level, later));
+      Alerts.Found bare = found.apply(new Alert.Level(state, Estimate.UNKNOWN, null));
+      return before.lacks(bare)
+          ? alerts
+              .ask(item, alerts.window().predictedPart())
+              .thenApply(later -> found.apply(Alert.Level.of(later.answer(), above).in(state)))
+          : completedFuture(bare);
+    }
+
+    CompletableFuture<List<Reading>> counts(long epoch, int most) {
+      if (epoch == alerts.window().newest()) {
+        return completedFuture(reading(now));
+      }
+      // A step's point has its mean, and an alert goes by its peak.
+      if (clock.isCoarse()) {
+        return asOf(When.NEWEST, epoch, 1, step -> one(step));
+      }
+      return asOf(
+          When.NEWEST,
+          epoch,
+          most,
+          last ->
+              alerts
+                  .askByEpoch(item, new Window(epoch + 1 - most, epoch + 1, epoch))
+                  .thenApply(series -> readings(series.answer())));
+    }
+
+    CompletableFuture<List<Reading>> forecastAsOf(long epoch) {
+      return asOf(
+          alerts.watch().batch().terms().when(),
+          epoch,
+          1,
+          window ->
+              window.closed()
+                  ? completedFuture(List.of(Reading.CALM))
+                  : one(window.predictedPart()));
+    }
+
+    /** Where the question could not have been asked then, it raised nothing. */
+    CompletableFuture<List<Reading>> asOf(
+        When when, long epoch, int count, Function<Window, CompletableFuture<List<Reading>>> ask) {
+      return completedFuture(when)
+          .thenCompose(same -> ask.apply(readers.resolver().asOf(clock.scope(), when, epoch)))
+          .exceptionallyCompose(
+              failure ->
+                  switch (Problem.of(failure).kind()) {
+                    case INVALID, OUTSIDE, FORBIDDEN, EXPIRED ->
+                        completedFuture(Collections.nCopies(count, Reading.CALM));
+                    default -> failedFuture(failure);
+                  });
+    }
+
+    CompletableFuture<List<Reading>> one(Window window) {
+      return alerts.ask(item, window).thenApply(asked -> reading(asked.answer()));
+    }
+
+    List<Reading> reading(Answer answer) {
+      return List.of(Reading.of(Alert.Figure.of(answer), above, clear));
+    }
+
+    List<Reading> readings(Answer series) {
+      return Lists.reverse(Objects.requireNonNull(series.series())).stream()
+          .map(point -> Reading.of(Alert.Figure.of(point, series.clipped()), above, clear))
+          .toList();
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package throng.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static throng.gateway.GatewayCluster.KEY;
+import static throng.gateway.GatewayCluster.START;
+import static throng.gateway.GatewayCluster.time;
+import static throng.gateway.StationCrowds.ALWAYS;
+
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import throng.model.Completeness;
+import throng.model.KeyScope;
+import throng.model.PartnerKey;
+
+/** A watch with {@code clear}, {@code for} and {@code hold}. */
+class DebouncedWatchTest {
+  private final StationCrowds station = new StationCrowds(1, 0).stay("staff", 500, -ALWAYS, ALWAYS);
+  private final GatewayCluster cluster = station.cluster;
+
+  @BeforeEach
+  void sourcesDeclareTheirRows() {
+    cluster.publisher.completeness = Completeness.COMPLETE;
+    station.publish(-12, 0);
+    cluster.world.runFor(2000);
+  }
+
+  @Test
+  void aCrowdThatHoversAtTheLimitAlertsOnceAndABlipNever() {
+    station.stay("a train", 2000, 2, 4).stay("fans", 1400, 10, 40);
+    for (int epoch = 10; epoch < 40; epoch += 6) {
+      station.stay("more " + epoch, 300, epoch, epoch + 3);
+    }
+    WatchClient plain = watch(0, "{'place':'Quay Station','above':2000}", "");
+    WatchClient once = watch(0, "{'place':'Quay Station','above':2000,'clear':1700,'for':30}", "");
+
+    publish(0, 50);
+
+    assertThat(changes(plain)).filteredOn(change -> change.endsWith("above")).hasSize(6);
+    assertThat(changes(once)).containsExactly(at(12, "above"), at(42, "below"));
+  }
+
+  @Test
+  void holdBridgesTheTimeBetweenTrains() {
+    station.stay("first", 2000, 2, 4).stay("second", 2000, 9, 11).stay("third", 2000, 20, 21);
+    WatchClient client = watch(0, "{'place':'Quay Station','above':2000,'hold':'1m'}", "");
+
+    publish(0, 30);
+
+    assertThat(changes(client))
+        .containsExactly(at(2, "above"), at(16, "below"), at(20, "above"), at(26, "below"));
+  }
+
+  @Test
+  void aPlaceWithItsOwnLimitClearsAtTheSameShareOfIt() {
+    station.stay("fans", 1200, 2, 5).stay("who linger", 700, 2, 9);
+    WatchClient client =
+        watch(
+            0, "{'places':'*','above':9000,'clear':4500,'above_by_id':{'Quay Station':2000}}", "");
+
+    publish(0, 12);
+
+    assertThat(changes(client)).containsExactly(at(2, "above"), at(9, "below"));
+  }
+
+  @Test
+  void aFeedThatDiesInACrowdGivesNoAllClear() {
+    station.stay("fans", 2000, 2, 6);
+    WatchClient client = watch(0, "{'place':'Quay Station','above':2000,'for':'20s'}", "");
+
+    publish(0, 6);
+    cluster.publisher.completeness = null;
+    publish(6, 12);
+    cluster.publisher.publishGap(START + 12);
+    cluster.publisher.completeness = Completeness.COMPLETE;
+    publish(13, 20);
+
+    assertThat(changes(client)).containsExactly(at(3, "above"), at(14, "below"));
+  }
+
+  @Test
+  void anAlertLapsesAnHourAfterThePlaceWasLastOver() {
+    station.stay("fans", 1500, 2, 5).stay("who stay", 700, 2, ALWAYS);
+    WatchClient client = watch(0, "{'place':'Quay Station','above':2000,'clear':1000}", "");
+
+    publish(0, 360);
+    assertThat(changes(watch(1, "{'place':'Quay Station','above':2000,'clear':1000}", "")))
+        .containsExactly(at(359, "above"));
+    publish(360, 370);
+
+    assertThat(changes(client)).containsExactly(at(2, "above"), at(364, "below"));
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aSteadyWatchAResumedOneAndANewOneAgree(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    KeyScope scope =
+        new KeyScope(
+            "", List.of(), seed % 4 == 2 ? 90_000 : 0, seed % 4 == 3 ? 30_000 : 0, 0, List.of());
+    cluster.publisher.change(
+        List.of(station.named),
+        List.of(new PartnerKey("harborline", PartnerKey.hashOf(KEY), 1e6, 1e9, false, scope)));
+    for (int first = 0; first < 90; first += 1 + random.nextInt(14)) {
+      station.stay("at " + first, 400 + random.nextInt(1300), first, first + 1 + random.nextInt(9));
+    }
+    String question =
+        "{'places':'*',%s'above':1500,'clear':%d,'for':%d,'hold':%d}"
+            .formatted(
+                seed % 2 == 1 ? "'to':'+5m'," : "",
+                900 + random.nextInt(600),
+                10 * random.nextInt(4),
+                10 * random.nextInt(10));
+    publish(0, 3);
+    WatchClient steady = watch(0, question, "");
+    WatchClient broken = watch(1, question, "");
+    List<WatchClient.Event> heard = new ArrayList<>();
+
+    for (int epoch = 3; epoch < 99; epoch += 6) {
+      heard.addAll(broken.events);
+      broken.abort();
+      cluster.publisher.completeness = random.nextInt(8) == 0 ? null : Completeness.COMPLETE;
+      publish(epoch, epoch + 6);
+      broken = watch(random.nextInt(2), question, broken.lastId);
+      WatchClient fresh = watch(1, question, "");
+      fresh.abort();
+      cluster.world.runFor(2000);
+
+      assertThat(states(steady.events))
+          .as("%s at %d", question, epoch)
+          .isEqualTo(states(fresh.events));
+      assertThat(states(Iterables.concat(heard, broken.events))).isEqualTo(states(fresh.events));
+    }
+    assertThat(steady.events).isNotEmpty();
+    if (scope.historyMillis() == 0) {
+      assertThat(Iterables.concat(heard, broken.events)).containsExactlyElementsOf(steady.events);
+    }
+  }
+
+  private static List<String> states(Iterable<WatchClient.Event> events) {
+    WatchClient.Event last = Iterables.getLast(events, null);
+    List<String> states = last == null ? List.of() : last.data().findValuesAsText("state");
+    return states.stream().allMatch("below"::equals) ? List.of() : states;
+  }
+
+  private static List<String> changes(WatchClient client) {
+    return client.events.stream()
+        .map(event -> event.id() + " " + event.data().findValuesAsText("state").get(0))
+        .toList();
+  }
+
+  private static String at(int epoch, String state) {
+    return time(START + epoch) + " " + state;
+  }
+
+  private void publish(long first, long end) {
+    station.publish(first, end);
+    cluster.world.runFor(2000);
+  }
+
+  private WatchClient watch(int gateway, String body, String lastId) {
+    WatchClient client = new WatchClient(cluster, gateway, KEY, body, lastId);
+    assertThat(client.reply.status()).as(client.reply.text()).isEqualTo(200);
+    return client;
+  }
+}
