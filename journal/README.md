@@ -122,6 +122,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Running dozens of nodes on one machine](node-processes.md)
 - [A simulator with no state, and a benchmark that can't flatter](simulator.md)
 - [How peak load grows with machines](scaling.md)
+- [Where the time goes, on 15 proxies](where-the-time-goes.md)
 - [Fault testing](fault-testing.md)
 - [Running the tests side by side](tests-side-by-side.md)
 - [How `chaos` checks the promises](how-chaos-checks.md)
