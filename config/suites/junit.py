@@ -10,23 +10,20 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from xml.etree import ElementTree
 
+import cores
 from plan import ROOT, Lane, timed_as
 
 REPORTS = ROOT / "target" / "tests"
 LONGEST_SECONDS = 3600
 
-# A cluster is at its busiest as it starts.
-SECONDS_BETWEEN_CLUSTERS = 4
+FIRST_COMPILER = "-XX:TieredStopAtLevel=1"
 
-JVM_OPTIONS = {
-    # The tests' own JVM shares the cores with the cluster that it drives.
-    Lane.CLUSTER: ["-XX:TieredStopAtLevel=1"],
-    Lane.TIMED: [],
-    Lane.PATIENT: ["-Xmx6g", "-XX:+UseParallelGC", "-XX:ParallelGCThreads=2"],
-}
-NICENESS = {Lane.CLUSTER: 0, Lane.TIMED: 0, Lane.PATIENT: 19}
+# The optimizing compiler pays for itself only in a longer job.
+OPTIMIZED_SECONDS = 100
 
-starting = threading.Lock()
+# How many scans a proxy runs at once follows the cores, and would change what a seed does.
+PATIENT_OPTIONS = ["-XX:+UseSerialGC", "-Xmx6g", "-Xmn256m", "-XX:ActiveProcessorCount=4"]
+
 ended = threading.Event()
 running = set()
 
@@ -35,45 +32,58 @@ running = set()
 class Result:
     log: Path
     seconds: float = 0
+    load: str = ""
     passed: int = 0
     skipped: int = 0
     failures: list = field(default_factory=list)
     times: Counter = field(default_factory=Counter)
 
 
-def run(job, properties):
+def run(job, properties, own_cores):
     folder = REPORTS / job.module / job.name
     folder.mkdir(parents=True)
-    result = Result(folder / "output.log")
-    if job.lane == Lane.CLUSTER:
-        with starting:
-            if ended.wait(SECONDS_BETWEEN_CLUSTERS):
-                return result
-    started = time.monotonic()
-    with result.log.open("wb") as log:
-        process = subprocess.Popen(
-            command(job, properties, folder),
-            cwd=ROOT / job.module,
-            stdin=subprocess.DEVNULL,
-            stdout=log,
-            stderr=log,
-            # Linux shares busy cores among sessions, so all the patient jobs weigh as one other.
-            start_new_session=job.lane != Lane.PATIENT,
-        )
-    running.add(process)
-    try:
-        code = process.wait(LONGEST_SECONDS)
-    except subprocess.TimeoutExpired:
-        process.kill()
-        code = "no end"
-    running.discard(process)
-    result.seconds = time.monotonic() - started
+    words = command(job, properties, folder, len(own_cores))
+    result, code = execute(words, ROOT / job.module, folder / "output.log", own_cores)
     report = folder / "TEST-junit-jupiter.xml"
     if report.exists():
         read(report, result)
     if not result.failures and (code != 0 or not report.exists()):
         result.failures.append(f"{job.name}: the JVM did not finish its tests ({code})")
+    # Cases may overlap, so their times say only how to share out the job's.
+    spent = result.seconds * (len(own_cores) if job.lane == Lane.PATIENT else 1)
+    scale = spent / max(sum(result.times.values()), 0.001)
+    result.times = Counter({name: seconds * scale for name, seconds in result.times.items()})
     return result
+
+
+def execute(words, folder, log, own_cores):
+    result = Result(log)
+    started = time.monotonic()
+    before = cores.seconds_spent(own_cores)
+    with log.open("wb") as output:
+        process = subprocess.Popen(
+            [*cores.pinned(own_cores), *words],
+            cwd=folder,
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=output,
+            # Linux shares a busy core evenly among sessions, and each node has one.
+            start_new_session=True,
+        )
+    running.add(process)
+    try:
+        code = process.wait(0 if ended.is_set() else LONGEST_SECONDS)
+    except subprocess.TimeoutExpired:
+        process.kill()
+        code = "no end"
+    running.discard(process)
+    result.seconds = time.monotonic() - started
+    worked, stolen = (
+        (now - then) / result.seconds / len(own_cores)
+        for now, then in zip(cores.seconds_spent(own_cores), before)
+    )
+    result.load = f"{len(own_cores):2} cores {worked:4.0%} busy {stolen:3.0%} stolen"
+    return result, code
 
 
 def end_all():
@@ -83,13 +93,23 @@ def end_all():
         process.kill()
 
 
-def command(job, properties, folder):
+def jvm_options(job, core_count):
+    if job.lane == Lane.CLUSTER:
+        return [FIRST_COMPILER]  # it shares the cores with the cluster that it drives
+    if job.lane == Lane.TIMED:
+        return []
+    workers = f"-Djava.util.concurrent.ForkJoinPool.common.parallelism={max(1, core_count - 1)}"
+    short = job.seconds < OPTIMIZED_SECONDS and core_count == 1
+    return [*PATIENT_OPTIONS, workers, *([FIRST_COMPILER] if short else [])]
+
+
+def command(job, properties, folder, core_count):
     target = ROOT / job.module / "target"
     libraries = (target / "test-classpath").read_text()
     class_path = os.pathsep.join([str(target / "test-classes"), str(target / "classes"), libraries])
     home = os.environ.get("JAVA_HOME")
-    words = ["nice", "-n", str(NICENESS[job.lane]), f"{home}/bin/java" if home else "java", "-ea"]
-    words += [*JVM_OPTIONS[job.lane], *(f"-D{each}" for each in properties), "-cp", class_path]
+    words = [f"{home}/bin/java" if home else "java", "-ea", *jvm_options(job, core_count)]
+    words += [*(f"-D{each}" for each in properties), "-cp", class_path]
     words += ["org.junit.platform.console.ConsoleLauncher", "execute", "--disable-banner"]
     words += ["--disable-ansi-colors", "--details=summary", f"--reports-dir={folder}"]
     for suite in job.suites:

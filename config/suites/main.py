@@ -1,53 +1,50 @@
 """Packages Throng once, and then runs its tests side by side, the longest first."""
 
 import argparse
-import os
 import shutil
-import subprocess
 import sys
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor, as_completed
 from xml.etree import ElementTree
 
+import cores
 import junit
 import plan
 from plan import ROOT, Lane
 
-# A lane runs one job for so many cores.
-CORES_A_JOB = {Lane.TIMED: 8, Lane.PATIENT: 1.5, Lane.CLUSTER: 5}
 FAILURE_LINES = 40
+
+# The end of the output, which is all that some CI systems show, repeats the failures.
+SUMMARY_LINES = 22
+SUMMARY_COLUMNS = 400
+
+LINT = plan.Job((plan.Suite("all", "lint", Lane.PATIENT, seconds=0, cores=4),))
 STARTED = time.monotonic()
 
 
 def main():
     options = parse_options()
     suites = choose(options)
-    cores = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count()
     shutil.rmtree(junit.REPORTS, ignore_errors=True)
     junit.REPORTS.mkdir(parents=True)
-    if not options.no_build and not package(suites):
-        return 1
+    try:
+        return 1 if not options.no_build and not package(suites) else test(suites, options)
+    finally:
+        junit.end_all()
 
+
+def test(suites, options):
     version = ElementTree.parse(ROOT / "pom.xml").find("{*}version").text
     properties = [f"throng.archive={ROOT}/cli/target/throng-{version}.tar.gz", *options.properties]
     whole = not options.names and not options.quick
-    jobs = plan.into_jobs(suites)
-    results = []
-    # Real time-outs are missed on a full machine, whatever its priorities, so lanes take turns.
-    for lane, cores_a_job in CORES_A_JOB.items():
-        pool = ThreadPoolExecutor(max(1, int(cores / cores_a_job)))
-        running = {pool.submit(lint): "lint"} if whole and lane == Lane.PATIENT else {}
-        for job in jobs:
-            if job.lane == lane:
-                running[pool.submit(junit.run, job, properties)] = f"{job.module} {job.name}"
-        try:
-            results += [tell(running[each], each.result()) for each in as_completed(running)]
-        except BaseException:
-            pool.shutdown(wait=False, cancel_futures=True)
-            junit.end_all()
-            raise
+    jobs = ([LINT] if whole else []) + plan.into_jobs(suites, len(cores.ALL))
 
+    def work(job, own_cores):
+        if job is LINT:
+            return maven("lint", own_cores, "-Plint", "compile")
+        return junit.run(job, properties, own_cores)
+
+    results = [tell(f"{job.module} {job.name}", done) for job, done in cores.run(jobs, work)]
     if options.record:
         times = sum((result.times for result in results), Counter())
         plan.write_times(times if whole else {**plan.read_times(), **times})
@@ -82,21 +79,13 @@ def choose(options):
 
 def package(suites):
     modules = ",".join(sorted({suite.module for suite in suites}))
-    result = maven("build", 0, "-Psuites", "-DskipTests", "-pl", modules, "-am", "package")
+    result = maven("build", cores.ALL, "-Psuites", "-DskipTests", "-pl", modules, "-am", "package")
     return not tell("build", result).failures
 
 
-def lint():
-    return maven("lint", 10, "-Plint", "compile")
-
-
-def maven(name, niceness, *arguments):
-    result = junit.Result(junit.REPORTS / f"{name}.log")
-    started = time.monotonic()
-    with result.log.open("wb") as log:
-        words = ["nice", "-n", str(niceness), "mvn", "-B", "-T1C", *arguments]
-        code = subprocess.call(words, cwd=ROOT, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
-    result.seconds = time.monotonic() - started
+def maven(name, own_cores, *arguments):
+    words = ["mvn", "-B", "-T1C", *arguments]
+    result, code = junit.execute(words, ROOT, junit.REPORTS / f"{name}.log", own_cores)
     if code != 0:
         lines = result.log.read_text(errors="replace").splitlines()
         result.failures.append("\n".join([name, *(x for x in lines if not x.startswith("[INFO]"))]))
@@ -106,7 +95,7 @@ def maven(name, niceness, *arguments):
 def tell(name, result):
     minutes, seconds = divmod(round(time.monotonic() - STARTED), 60)
     outcome = "FAILED" if result.failures else "ok"
-    print(f"{minutes:2}:{seconds:02} {outcome:6} {result.seconds:4.0f} s  {name}")
+    print(f"{minutes:2}:{seconds:02} {outcome:6} {result.seconds:4.0f} s {result.load}  {name}")
     for failure in result.failures:
         print("\n".join(f"    {line}" for line in failure.splitlines()[:FAILURE_LINES]))
     if result.failures:
@@ -115,13 +104,26 @@ def tell(name, result):
     return result
 
 
+def is_frame(line):
+    return line.startswith(("\tat ", "\t... "))
+
+
 def conclude(results):
     failures = [failure for result in results for failure in result.failures]
-    for failure in failures:
-        print("FAILED", failure.splitlines()[0])
+    for result in results:
+        for failure in result.failures:
+            name, *lines = failure.splitlines()
+            message = [line.strip() for line in lines if line.strip() and not is_frame(line)]
+            most = max(1, SUMMARY_LINES // len(failures))
+            print(
+                f"FAILED {name} ({' '.join(result.load.split())})", end=": " if most == 1 else "\n"
+            )
+            kept = [" ".join(message)] if most <= 2 else message[: most - 1]
+            print("\n".join(f"    {line[:SUMMARY_COLUMNS]}" for line in kept))
     passed = sum(result.passed for result in results)
     skipped = sum(result.skipped for result in results)
-    print(f"{passed} passed, {len(failures)} failed, {skipped} skipped")
+    minutes = (time.monotonic() - STARTED) / 60
+    print(f"{passed} passed, {len(failures)} failed, {skipped} skipped, in {minutes:.1f} minutes")
     return 1 if failures else 0
 
 

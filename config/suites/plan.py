@@ -2,6 +2,7 @@
 
 import enum
 import fnmatch
+import math
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,14 +16,27 @@ CLUSTER_NAMES = ("IT*", "*IT", "*ITCase")
 # Each method of these starts its own cluster, and together they would outlast all other tests.
 BY_METHOD = {"throng.cli.PromisesIT"}
 
-# These hold real processes to 15 s, so they start last, when the heavier clusters are over.
-LAST = ("PromisesIT*",)
-
 # Their tests run in virtual time or only compute, so a busy machine can't change a result.
 PATIENT_MODULES = {"model", "testkit", "cloak", "index", "proxy", "gateway", "city", "rivals"}
 
-# Short classes share a JVM, up to so many seconds.
-BATCH_SECONDS = 40
+# Up to this many, 'up' runs nodes without the optimizing compiler, which would double their CPU.
+CLUSTER_CORES = 4
+
+# The ledger's tests run six groups of Raft at once.
+TIMED_CORES = {"ledger": 4, "cluster": 4}
+USUAL_TIMED_CORES = 2
+
+# A patient class with one of these words runs its cases side by side, and gets a core for each so
+# many seconds of work.
+PARALLEL_WORDS = (".parallel()", "ExecutionMode.CONCURRENT")
+SECONDS_A_CORE = 400
+MOST_PATIENT_CORES = 8
+
+# Short classes share a JVM, since each JVM spends about a minute on compiling the same code.
+SHORTEST_BATCH_SECONDS = 30
+LONGEST_BATCH_SECONDS = 240
+BATCHES_A_CORE = 3
+
 QUICK_SECONDS = 30
 UNTIMED_SECONDS = 10
 UNTIMED_CLUSTER_SECONDS = 300
@@ -33,7 +47,7 @@ class Lane(enum.Enum):
 
     CLUSTER = "real processes"
     TIMED = "one JVM, with real time-outs"
-    PATIENT = "whatever CPU the others leave"
+    PATIENT = "no time-outs, so its seconds are those of one core"
 
 
 @dataclass(frozen=True)
@@ -44,6 +58,7 @@ class Suite:
     name: str
     lane: Lane
     seconds: float
+    cores: int
     without: tuple = ()
 
 
@@ -64,6 +79,14 @@ class Job:
     @property
     def seconds(self):
         return sum(suite.seconds for suite in self.suites)
+
+    @property
+    def cores(self):
+        return self.suites[0].cores
+
+    @property
+    def duration(self):
+        return self.seconds / self.cores if self.lane == Lane.PATIENT else self.seconds
 
     @property
     def name(self):
@@ -97,12 +120,19 @@ def find_suites():
                 if each.startswith(name + "#") and f" {each.partition('#')[2]}(" in text
             ]
             for method in methods:
-                yield Suite(module, method, Lane.CLUSTER, times[method])
+                yield Suite(module, method, Lane.CLUSTER, times[method], CLUSTER_CORES)
             seconds = times.get(name, UNTIMED_CLUSTER_SECONDS)
-            yield Suite(module, name, Lane.CLUSTER, seconds, tuple(methods))
+            yield Suite(module, name, Lane.CLUSTER, seconds, CLUSTER_CORES, tuple(methods))
         elif matches(source.stem, UNIT_NAMES):
-            lane = Lane.PATIENT if module in PATIENT_MODULES else Lane.TIMED
-            yield Suite(module, name, lane, times.get(name, UNTIMED_SECONDS))
+            yield unit_suite(module, name, times.get(name, UNTIMED_SECONDS), source.read_text())
+
+
+def unit_suite(module, name, seconds, text):
+    if module not in PATIENT_MODULES:
+        return Suite(module, name, Lane.TIMED, seconds, TIMED_CORES.get(module, USUAL_TIMED_CORES))
+    parallel = any(word in text for word in PARALLEL_WORDS)
+    cores = math.ceil(seconds / SECONDS_A_CORE) if parallel else 1
+    return Suite(module, name, Lane.PATIENT, seconds, max(1, min(cores, MOST_PATIENT_CORES)))
 
 
 def matches(name, patterns):
@@ -118,16 +148,18 @@ def is_named(suite, patterns):
     return any(matches(name, patterns) for name in (suite.module, short, short.partition("#")[0]))
 
 
-def into_jobs(suites):
+def into_jobs(suites, cores):
     """In the order in which they start."""
+    even = sum(suite.seconds for suite in suites) / cores / BATCHES_A_CORE
+    batch_seconds = max(SHORTEST_BATCH_SECONDS, min(even, LONGEST_BATCH_SECONDS))
     jobs = []
     for suite in sorted(suites, key=lambda suite: -suite.seconds):
         for index, job in enumerate(jobs):
             alike = (job.module, job.lane) == (suite.module, suite.lane)
-            room = job.seconds + suite.seconds <= BATCH_SECONDS
+            room = job.seconds + suite.seconds <= batch_seconds
             if alike and room and suite.lane != Lane.CLUSTER:
                 jobs[index] = Job((*job.suites, suite))
                 break
         else:
             jobs.append(Job((suite,)))
-    return sorted(jobs, key=lambda job: (matches(job.name, LAST), -job.seconds))
+    return sorted(jobs, key=lambda job: -job.duration)
