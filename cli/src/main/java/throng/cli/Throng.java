@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -39,39 +40,40 @@ import throng.model.LocalPaths;
     mixinStandardHelpOptions = true,
     versionProvider = Throng.Version.class,
     sortOptions = false,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      DemoCommand.class,
-      UpCommand.class,
-      DownCommand.class,
-      StatusCommand.class,
-      FeedCommand.class,
-      SimulateCommand.class,
-      CountCommand.class,
-      WatchCommand.class,
-      DumpCommand.class,
-      SetCommand.class,
-      SourceCommands.class,
-      PlaceCommands.class,
-      ExclusionCommands.class,
-      KeyCommands.class,
-      AuditCommand.class,
-      NodeCommands.class,
-      UpgradeCommands.class,
-      GapCommands.class,
-      CertCommands.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      ReopenCommand.class,
-      ClockCommands.class,
-      InitCommand.class,
-      ServeCommand.class,
-      BenchCommand.class,
-      HistoryCommand.class,
-      ChaosCommand.class,
-      CommandLine.HelpCommand.class
-    })
+    scope = ScopeType.INHERIT)
 public final class Throng {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          UpCommand.class,
+          DownCommand.class,
+          StatusCommand.class,
+          FeedCommand.class,
+          SimulateCommand.class,
+          CountCommand.class,
+          WatchCommand.class,
+          DumpCommand.class,
+          SetCommand.class,
+          SourceCommands.class,
+          PlaceCommands.class,
+          ExclusionCommands.class,
+          KeyCommands.class,
+          AuditCommand.class,
+          NodeCommands.class,
+          UpgradeCommands.class,
+          GapCommands.class,
+          CertCommands.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          ReopenCommand.class,
+          ClockCommands.class,
+          InitCommand.class,
+          ServeCommand.class,
+          BenchCommand.class,
+          HistoryCommand.class,
+          ChaosCommand.class,
+          CommandLine.HelpCommand.class);
+
   private Throng() {}
 
   public static void main(String[] args) {
@@ -82,7 +84,7 @@ public final class Throng {
     StandardOutput out = new StandardOutput();
     System.setOut(utf8(out));
     System.setErr(utf8(new FileOutputStream(FileDescriptor.err)));
-    int code = commandLine().execute(args);
+    int code = commandLine(args).execute(args);
     IOException unwritten = out.failure().orElse(null);
     if (unwritten != null && !readerLeft(unwritten)) {
       OutputOption.note(
@@ -101,8 +103,17 @@ public final class Throng {
     return ErrorMessages.describe(failure).equals("Broken pipe");
   }
 
-  static CommandLine commandLine() {
-    return new CommandLine(new Throng())
+  /** Picocli is slow to read a command's options, so it gets only the one named, if one is. */
+  static CommandLine commandLine(String... args) {
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(
+                each -> args.length > 0 && each.getAnnotation(Command.class).name().equals(args[0]))
+            .filter(each -> each != CommandLine.HelpCommand.class)
+            .toList();
+    CommandLine throng = new CommandLine(new Throng());
+    (named.isEmpty() ? COMMANDS : named).forEach(throng::addSubcommand);
+    return throng
         .registerConverter(Duration.class, converter(Durations::parse))
         .registerConverter(Instant.class, converter(Values::instant))
         .registerConverter(LocalTime.class, converter(Values::timeOfDay))
@@ -112,7 +123,7 @@ public final class Throng {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setUsageHelpAutoWidth(true)
-        .setParameterExceptionHandler((mistake, args) -> misused(mistake))
+        .setParameterExceptionHandler((mistake, typed) -> misused(mistake))
         .setExecutionExceptionHandler((failure, command, parsed) -> failed(failure, command));
   }
 
