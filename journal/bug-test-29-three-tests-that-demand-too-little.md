@@ -1,9 +1,9 @@
-# test-29: three tests demand too little
+# test-29: three tests demanded too little
 
-**Open.** [A review](review-of-stalls-ranges-and-forecasts.md) found them less strict than they were.
+[A review](review-of-stalls-ranges-and-forecasts.md) found them less strict than they were. All three pass with these demands.
 
-| Test | What to restore |
+| Test | It now demands |
 |---|---|
-| `RandomStallsTest` | The audit for faults within the budget, `StorageAudit.check`. All ten seeds pass it. |
-| `SlowStorageTest` | A bound on verdicts, and on the publishers after a kill |
-| `QuietSquaresTest` | A bound on the width of quiet squares' ranges |
+| `RandomStallsTest` | The audit for faults within the budget |
+| `SlowStorageTest` | Every verdict within 15 s, where the slowest takes 14.9. At most three publishers after a kill. |
+| `QuietSquaresTest` | Median widths of quiet squares' ranges within 3% of today's, for six sizes and densities |

@@ -105,7 +105,7 @@ class RandomStallsTest {
     String what = "%s, with syncs of %d ms".formatted(stalls, syncMillis);
     assertThat(late).as("late epochs after %s", what).isEmpty();
     assertThat(checked).as(what).extracting(each -> each.verdict).containsOnly(Verdict.COUNTED);
-    StorageAudit.checkBeyondBudget(cluster);
+    StorageAudit.check(cluster);
   }
 
   private void start(long seed) {

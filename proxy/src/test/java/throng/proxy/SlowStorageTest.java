@@ -76,9 +76,8 @@ class SlowStorageTest {
 
     assertCountedInTime();
     // A death also brings a new leader, which waits for no stand-in.
-    if (!fault.equals("kill")) {
-      assertThat(publishers.asMap().values()).allMatch(all -> all.size() <= 2);
-    }
+    int most = fault.equals("kill") ? 3 : 2;
+    assertThat(publishers.asMap().values()).allMatch(all -> all.size() <= most);
   }
 
   @Test
@@ -153,5 +152,6 @@ class SlowStorageTest {
     world.runFor(5000);
     assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
     assertThat(late).as("P2").isEmpty();
+    assertThat(cluster.sent).allMatch(each -> each.answeredAt - each.sentAt <= 15_000);
   }
 }

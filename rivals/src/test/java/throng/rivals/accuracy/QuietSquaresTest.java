@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,22 @@ class QuietSquaresTest {
   private static final int NOW = EpochTotals.CURRENT_ESTIMATOR;
   private static final int PHONES = 256;
 
+  /** Median widths in percent of the truth, by a square's width and its fewest people. */
+  private static final Map<String, Integer> WIDEST =
+      Map.of(
+          "250 m, 1",
+          880,
+          "250 m, 100",
+          235,
+          "500 m, 1",
+          860,
+          "500 m, 100",
+          88,
+          "1000 m, 1",
+          900,
+          "1000 m, 100",
+          78);
+
   private final Pipeline pipeline = new Pipeline(new Population(City.HALVERN, 1, 1));
   private final Grid grid = pipeline.frame.grid();
   private final Box tile = grid.tileBox(grid.tileOfCell(grid.cell(320, 320)));
@@ -37,6 +54,9 @@ class QuietSquaresTest {
       for (int people : List.of(1, 100)) {
         String group = SquareTrial.group(NOW, across, people);
         assertThat(AccuracyMeasure.inRange(samples, group)).as(group).isGreaterThanOrEqualTo(90);
+        assertThat(samples.median(group, AccuracyMeasure.WIDTH))
+            .as(group)
+            .isLessThan(WIDEST.get(across + " m, " + people));
       }
     }
     assertThat(samples.median(SquareTrial.group(NOW, 1000, 3000), AccuracyMeasure.WIDTH))
