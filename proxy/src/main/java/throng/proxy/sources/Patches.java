@@ -193,7 +193,7 @@ public record Patches(Grid grid, SourceNoise noise) {
         new PatchLevel[] {PatchLevel.WHOLE, PatchLevel.DISTRICT, PatchLevel.SQUARE}) {
       for (PatchId key : all.keySet().stream().filter(each -> each.level == level).toList()) {
         double rest = all.getOrDefault(key, 0.0) - total(listed.get(key), shown);
-        if (any || !shown.containsKey(key) || beyondNoise(rest, listed.get(key).size())) {
+        if (any || listed.get(key).isEmpty() || beyondNoise(rest, listed.get(key).size())) {
           List<PatchId> blank =
               peopled.get(key).stream().filter(each -> !shown.containsKey(each)).toList();
           double people =
