@@ -274,7 +274,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [feed-54: a large joined file lost a town, and read complete](bug-feed-54-a-joined-file-loses-a-town.md)
 - [feed-55: a sound file that was out of order had false holes](bug-feed-55-false-holes-in-a-shuffled-file.md)
 - [feed-56: a feed that can't fetch a longer opt-out list loses other phones](bug-feed-56-a-feed-that-cannot-fetch-the-list.md)
-- [feed-57: a feed that has stalled can take an old time](bug-feed-57-a-stalled-feed-takes-an-old-time.md)
+- [feed-57: a feed that had stalled took an old time](bug-feed-57-a-stalled-feed-takes-an-old-time.md)
 
 ### The operator's tools
 
@@ -350,6 +350,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-6: a wide heat map got 400 while any phone was missing](bug-cover-6-wide-heat-map-refused.md)
 - [cover-7: raising `carry` made a dead feed's town read empty at coverage 1](bug-cover-7-raising-the-carry-forgets-the-missing.md)
 - [cover-8: a phone whose last report was `inaccurate` was never missed](bug-cover-8-poor-fixes-never-missed.md)
+- [cover-80: a small loss was put on empty ground](bug-cover-80-a-small-loss-went-to-empty-ground.md)
 - [cover-9: a live feed whose rows were all `future` or `invalid` read as an empty town at coverage 1](bug-cover-9-a-feed-of-refused-rows-reads-empty.md)
 - [cover-10: an overload made the proxies forget a dead feed's phones](bug-cover-10-an-overload-forgets-the-missing.md)
 - [cover-11: coverage climbed to 1 while a tenth of the shards stayed cut off](bug-cover-11-cut-off-shards-fade-from-coverage.md)
@@ -549,4 +550,4 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [test-26: the checker lacks rules and loads](bug-test-26-missing-rules-and-loads.md)
 - [test-27: tests that can fail with no bug](bug-test-27-tests-that-fail-with-no-bug.md)
 - [test-28: the manual contradicts itself](bug-test-28-the-manual-contradicts-itself.md)
-- [test-29: three tests demand too little](bug-test-29-three-tests-that-demand-too-little.md)
+- [test-29: three tests demanded too little](bug-test-29-three-tests-that-demand-too-little.md)

@@ -1,13 +1,18 @@
-# feed-57: a feed that has stalled can take an old time
+# feed-57: a feed that had stalled took an old time
 
-**Open.** On starved cores, sound reports have been refused as `future`, and others were counted an epoch early.
-`OperationsIT` and `FreshnessIT` each showed it once, while the machine's host took half of its CPU. `PromisesIT` showed it twice at a load of about 200, on the branch `complete`.
-In each, the feed's clock was some seconds behind. The same run of `FreshnessIT` also had an epoch that stored seven phones more than its verdicts explain.
+**Found by** `OperationsIT`, `FreshnessIT` and `PromisesIT`, on starved cores. Sound reports were refused as `future`, and others were counted an epoch early. Release 0.6.0 has it too.
+One such run of `FreshnessIT` also had an epoch that stored seven phones more than its verdicts explain. That was not traced.
 
-**Release 0.6.0 has it too.** In virtual time, with 2 s epochs, a feed was paused for 2.5 s on a link of 2.4 s each way. On both releases, 8 of 600 punctual reports were `future`. With no pause, none was.
+**Cause.** After its loop has stalled, a feed forgets the cluster's time, and takes that of the next answer, which is as old as the link is slow.
+[feed-32](bug-feed-32-punctual-reports-called-future.md) allowed for that in one of three places, and took a second off for a wait that such an answer does not have.
+The first guess was an answer that had waited all through the stall. Those were already passed over.
 
-**Likely cause, from reading.** After its loop has stalled, a feed forgets the cluster's time, and takes that of the next answer, which is as old as the link is slow.
-`ProxyMetadata` knows how long an answer may have been held up, but `Sender.dispatch` and `FeedSession.early` don't allow for it.
-The first guess was an answer that had waited all through the stall. Those are already passed over.
+| Option | Verdict |
+|---|---|
+| Use feed-32's leeway in all three places | It goes by the last answer alone, and may be a second short. |
+| Add the last call's round trip | Most calls wait at the proxy for a second, so a healthy feed would hold early reports past 15 s. |
+| **Keep the latest that the time can be** | Chosen. No answer is older than its question, or than the end of its wait. The earliest such limit wins, and fades as the time does. |
 
-No fix has been tried.
+**Fix.** A report is `future`, or goes into the epoch before its own, only if that is right at the latest time too. Three cases in `LateReportsTest` failed before.
+
+**Cost.** A fast clock has as much more leeway as a question takes to reach a proxy.

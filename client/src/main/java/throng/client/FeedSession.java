@@ -177,12 +177,18 @@ final class FeedSession {
     if (feedClock || (closedThrough != Epochs.NONE && epoch <= closedThrough + 2)) {
       return false;
     }
-    long now = proxies.nowMillis();
-    return now != View.NO_TIME && epoch > epochs.at(now + proxies.heldUpMillis) + 1;
+    long last = lastNotFuture();
+    return last != Epochs.NONE && epoch > last;
+  }
+
+  /** The last epoch that may be no further ahead than the next, or {@link Epochs#NONE}. */
+  private long lastNotFuture() {
+    long latest = proxies.latestMillis();
+    return latest == View.NO_TIME ? Epochs.NONE : epochs.at(latest) + 1;
   }
 
   private boolean early(long epoch) {
-    long now = feedClock ? View.NO_TIME : proxies.nowMillis();
+    long now = feedClock ? View.NO_TIME : proxies.latestMillis();
     return now != View.NO_TIME && epochs.startMillis(epoch) - now > EARLY_MILLIS;
   }
 
@@ -285,8 +291,7 @@ final class FeedSession {
     if (!feedClock && followed != View.NO_TIME) {
       sentCounts.advance(epochs.at(followed));
     }
-    long now = clockEpoch();
-    sender.send(parcels, closed, feedClock ? Long.MAX_VALUE : now == Epochs.NONE ? now : now + 1);
+    sender.send(parcels, closed, feedClock ? Long.MAX_VALUE : lastNotFuture());
     fetcher.collect(closed);
     review();
   }

@@ -14,6 +14,9 @@ final class ProxyLink {
   /** Its last answer, while it answers. */
   @Nullable View view;
 
+  /** The earliest that the proxy can have made that answer, by the loop's elapsed time. */
+  long viewNotBefore;
+
   boolean believed;
   int owed;
   int batches;

@@ -89,8 +89,8 @@ final class ProxyMetadata {
 
   private volatile long stalledWhenTimeHeard;
 
-  /** For how long the last answer was held up. The cluster's time may be later by as much. */
-  volatile long heldUpMillis;
+  /** By how much the wall clock's {@link #time} may be behind, since answers take time to come. */
+  private volatile long doubtMillis;
 
   /** A name alone is not enough: a false membership may give a proxy another address. */
   private record Address(String name, String host, int port) {
@@ -208,6 +208,12 @@ final class ProxyMetadata {
     return stalledSince(stalledWhenTimeHeard) ? View.NO_TIME : known + loop.elapsedMillis();
   }
 
+  /** The latest that the cluster's time can be, or {@link View#NO_TIME}. Any thread may ask. */
+  long latestMillis() {
+    long now = nowMillis();
+    return now == View.NO_TIME ? now : now + doubtMillis;
+  }
+
   private boolean stalledSince(long stalledMillis) {
     return loop.stalledMillis() - stalledMillis >= LEAP_MILLIS;
   }
@@ -293,7 +299,7 @@ final class ProxyMetadata {
       return;
     }
     long stalledBefore = loop.stalledMillis();
-    long due = loop.elapsedMillis() + FeedProtocol.WATCH_MILLIS;
+    long askedAt = loop.elapsedMillis();
     loop.when(
         network.call(
             proxy, FeedProtocol.WATCH, new Watch(seen, immediately, source.name()), CALL_MILLIS),
@@ -301,7 +307,8 @@ final class ProxyMetadata {
           // An answer that waited through a pause tells a time that is long past.
           boolean stale = stalledSince(stalledBefore);
           if (!stale) {
-            heldUpMillis = Math.max(0, loop.elapsedMillis() - due);
+            boolean waitedOut = !immediately && view.published() <= seen;
+            link.viewNotBefore = askedAt + (waitedOut ? FeedProtocol.WATCH_MILLIS : 0);
             noteIfFormer(proxy);
             learn(link, view);
           }
@@ -348,7 +355,15 @@ final class ProxyMetadata {
       long now = loop.elapsedMillis();
       long reported = view.nowMillis() - (feedClock ? 0 : now);
       long faded = feedClock || time == View.NO_TIME ? 0 : 1 + (now - timeHeardAt) / DRIFT_ONE_IN;
-      time = nowMillis() == View.NO_TIME ? reported : Math.max(time - faded, reported);
+      boolean anew = nowMillis() == View.NO_TIME;
+      long next = anew ? reported : Math.max(time - faded, reported);
+      if (!feedClock) {
+        // No answer is older than its question, so the earliest of those limits wins.
+        long limit = view.nowMillis() - link.viewNotBefore;
+        long kept = anew ? limit : time + doubtMillis + faded;
+        doubtMillis = Math.max(0, (kept < reported ? limit : Math.min(kept, limit)) - next);
+      }
+      time = next;
       stalledWhenTimeHeard = loop.stalledMillis();
       timeHeardAt = now;
     }

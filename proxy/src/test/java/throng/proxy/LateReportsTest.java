@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -75,6 +77,48 @@ class LateReportsTest {
     List<Sent> fast = brisk.sendCrowd(feed, 1, brisk.world.nowMillis() + 10_000);
     brisk.world.runFor(0);
     assertThat(fast).allMatch(each -> each.verdict == Verdict.FUTURE);
+  }
+
+  /** The first answer after the pause is as old as the link is slow. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 500, 1000, 1500})
+  void aFeedThatHasStalledCallsNoPunctualReportFuture(long pauseAt) {
+    ProxyCluster slow = ProxyCluster.withDefaults(1, 3, 2000, ClockSource.WALL);
+    Feed feed = slow.feed("a");
+    SimMachine<?> machine = slow.world.machine("a");
+    slow.world.runFor(START + pauseAt - slow.world.nowMillis());
+    slow.world.delay("a", 2400);
+    machine.pause();
+    slow.world.runFor(2500);
+    machine.resume();
+    for (int step = 0; step < 300; step++) {
+      slow.send(feed, new Report("p" + step, slow.world.nowMillis(), 45.0005, 10.0005, 0, 0));
+      slow.world.runFor(100);
+    }
+    slow.world.delay("a", 0);
+    slow.finish(feed);
+
+    assertThat(slow.totals()).containsKey(Verdict.COUNTED).doesNotContainKey(Verdict.FUTURE);
+  }
+
+  @Test
+  void aFeedThatHasStalledCountsNoPunctualReportAnEpochEarly() {
+    Feed feed = cluster.feed("a");
+    SimMachine<?> machine = cluster.world.machine("a");
+    runTo(START - 5400);
+    machine.pause();
+    runTo(START - 2900);
+    machine.resume();
+    cluster.world.runFor(0);
+    // It has asked for the time anew, and only the answers are slow.
+    cluster.world.delay("a", 2900);
+    cluster.world.runFor(50);
+    cluster.world.delay("a", 0);
+    runTo(START + 100);
+    List<Sent> punctual = cluster.sendCrowd(feed, CROWD, START + 100);
+    cluster.finish(feed);
+
+    assertThat(punctual).allMatch(each -> each.verdict == Verdict.COUNTED && each.epoch == EPOCH);
   }
 
   @Test
