@@ -19,10 +19,10 @@ LONGEST_SECONDS = 3600
 FIRST_COMPILER = "-XX:TieredStopAtLevel=1"
 
 # The optimizing compiler pays for itself only in a longer job.
-OPTIMIZED_SECONDS = 100
+OPTIMIZED_SECONDS = 45
 
 # How many scans a proxy runs at once follows the cores, and would change what a seed does.
-PATIENT_OPTIONS = ["-XX:+UseSerialGC", "-Xmx6g", "-Xmn256m", "-XX:ActiveProcessorCount=4"]
+PATIENT_OPTIONS = ["-Xmx6g", "-XX:+UseParallelGC", "-XX:ActiveProcessorCount=4"]
 
 ended = threading.Event()
 running = set()
@@ -32,6 +32,7 @@ running = set()
 class Result:
     log: Path
     seconds: float = 0
+    core_seconds: float = 0
     load: str = ""
     passed: int = 0
     skipped: int = 0
@@ -50,7 +51,7 @@ def run(job, properties, own_cores):
     if not result.failures and (code != 0 or not report.exists()):
         result.failures.append(f"{job.name}: the JVM did not finish its tests ({code})")
     # Cases may overlap, so their times say only how to share out the job's.
-    spent = result.seconds * (len(own_cores) if job.lane == Lane.PATIENT else 1)
+    spent = result.core_seconds if job.lane == Lane.PATIENT and cores.LINUX else result.seconds
     scale = spent / max(sum(result.times.values()), 0.001)
     result.times = Counter({name: seconds * scale for name, seconds in result.times.items()})
     return result
@@ -78,11 +79,10 @@ def execute(words, folder, log, own_cores):
         code = "no end"
     running.discard(process)
     result.seconds = time.monotonic() - started
-    worked, stolen = (
-        (now - then) / result.seconds / len(own_cores)
-        for now, then in zip(cores.seconds_spent(own_cores), before)
-    )
-    result.load = f"{len(own_cores):2} cores {worked:4.0%} busy {stolen:3.0%} stolen"
+    worked, stolen = (now - then for now, then in zip(cores.seconds_spent(own_cores), before))
+    held = result.seconds * len(own_cores)
+    result.core_seconds = worked
+    result.load = f"{worked / held:4.0%} of {len(own_cores):2} cores, {stolen / held:3.0%} stolen"
     return result, code
 
 
@@ -98,9 +98,12 @@ def jvm_options(job, core_count):
         return [FIRST_COMPILER]  # it shares the cores with the cluster that it drives
     if job.lane == Lane.TIMED:
         return []
-    workers = f"-Djava.util.concurrent.ForkJoinPool.common.parallelism={max(1, core_count - 1)}"
-    short = job.seconds < OPTIMIZED_SECONDS and core_count == 1
-    return [*PATIENT_OPTIONS, workers, *([FIRST_COMPILER] if short else [])]
+    return [
+        *PATIENT_OPTIONS,
+        f"-XX:ParallelGCThreads={core_count}",
+        f"-Djava.util.concurrent.ForkJoinPool.common.parallelism={max(1, core_count - 1)}",
+        *([FIRST_COMPILER] if job.seconds < OPTIMIZED_SECONDS and core_count == 1 else []),
+    ]
 
 
 def command(job, properties, folder, core_count):

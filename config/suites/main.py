@@ -2,6 +2,7 @@
 
 import argparse
 import shutil
+import signal
 import sys
 import time
 from collections import Counter
@@ -27,6 +28,9 @@ def main():
     suites = choose(options)
     shutil.rmtree(junit.REPORTS, ignore_errors=True)
     junit.REPORTS.mkdir(parents=True)
+    # Jobs have sessions of their own, so no signal reaches them.
+    for number in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, lambda *_: sys.exit(1))
     try:
         return 1 if not options.no_build and not package(suites) else test(suites, options)
     finally:

@@ -29,7 +29,7 @@ USUAL_TIMED_CORES = 2
 # A patient class with one of these words runs its cases side by side, and gets a core for each so
 # many seconds of work.
 PARALLEL_WORDS = (".parallel()", "ExecutionMode.CONCURRENT")
-SECONDS_A_CORE = 400
+SECONDS_A_CORE = 250
 MOST_PATIENT_CORES = 8
 
 # Short classes share a JVM, since each JVM spends about a minute on compiling the same code.
