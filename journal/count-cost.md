@@ -146,7 +146,7 @@ prediction, what remains is the shares that are really partial, at 30 to 45 ns e
 | Each hour of earlier days that the gateway has yet to read, for a forecast or `usual` | 0.2 for each partition + the outline in smallest cells × 12 / 10,000; at a named place, 0.2. A first forecast reads up to 420 hours, and the first in each later hour 84. Drawn areas on the same tiles share them. |
 | Learning a forecast, until the gateway keeps it for the hour | Those hours × (0.01 + the outline in smallest cells / 10,000): 4 to 15 |
 | A count that the key keeps asking, while its epochs are the same | 1 |
-| A batch, an event, or a period's heat map | The sum of its counts. A batch that is asked again in the same epoch costs 1 for each. |
+| A batch, an event, or the heat map of a period that is not [summed by tile](heat-maps-by-tile.md) | The sum of its counts. A batch that is asked again in the same epoch costs 1 for each. |
 | One epoch's heat map | 1.25 for each partition that it meets, at least 20, and 12 times that if it is predicted, + 1 and the unread hours of each cell that is forecast in full; + cells / 100, and 200 more with `regions` |
 | Reading a body | Bytes / 512, or the area's vertices / 25 if that is more |
 

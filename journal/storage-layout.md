@@ -64,7 +64,8 @@ no longer check its summaries against the chain, or repair a block without first
 | 37 | `place-columns` | gateway | Up to 64 named places' own counts in each hour. |
 | 42 | `read-blocks` | gateway, operator, storage, proxy | The bytes that were published. |
 | 54 | `counts` | gateway | An area's sums for each epoch. |
-| 59 | `tile-weights` | gateway | Some tiles' weights at five-minute marks, for forecasts to learn from. |
+| 59 | `tile-weights` | gateway | Some tiles' weights at five-minute marks, for forecasts to learn from, or in every epoch of an hour. |
+| 66 | `tile-totals` | gateway | The same with no region smaller than a tile, for heat maps of a period. From version 7. |
 | 56 | `predict` | gateway | What one epoch's objects add to an open window, for each partition. |
 | 45 | `relay-manifest` | gateway | Nothing, once synced. It hands on a signed manifest that a failing proxy left on few servers. |
 | 49 | `last-closed` | gateway | Its newest epoch, once a proxy has sent it a manifest since its start. |

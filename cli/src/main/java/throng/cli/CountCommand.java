@@ -57,6 +57,9 @@ final class CountCommand implements Callable<Integer> {
     if (format != null && (output.json() || watching)) {
       throw new IllegalArgumentException("--format goes with neither --json nor a watch");
     }
+    if (question.isInColumns() && !output.json()) {
+      throw new IllegalArgumentException("--columns needs --json");
+    }
     if (watching && question.isGrid()) {
       throw new IllegalArgumentException("a --grid can't be watched");
     }

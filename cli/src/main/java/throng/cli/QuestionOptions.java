@@ -53,6 +53,12 @@ final class QuestionOptions {
   @Option(names = "--people", description = "Add each step's visitors.")
   private @Nullable Boolean people;
 
+  @Option(names = "--no-estimate", description = "Give only the exact numbers, which is cheaper.")
+  private boolean exactOnly;
+
+  @Option(names = "--columns", description = "In JSON, give the series as a list for each field.")
+  private @Nullable Boolean columns;
+
   @Option(names = "--cell", paramLabel = "METRES", description = "The side of a cell of --grid.")
   private @Nullable Integer cell;
 
@@ -135,7 +141,12 @@ final class QuestionOptions {
     }
     question.put("place", where.place).put("from", from).put("to", to).put("step", step);
     question.put("time_zone", timeZone).put("usual", usual).put("people", people).put("cell", cell);
+    question.put("estimate", exactOnly ? Boolean.FALSE : null).put("columns", columns);
     return question.put("forecast", forecast).removeNulls();
+  }
+
+  boolean isInColumns() {
+    return Boolean.TRUE.equals(columns);
   }
 
   /** A name that has a comma goes in double quotes. */

@@ -125,6 +125,7 @@ public final class BatchExecutor {
   /** Answers one item. */
   public <T> CompletableFuture<T> count(
       Caller caller, Batch.Item item, Terms terms, Window window, Function<ItemAnswer, T> finish) {
+    caller.asksMany();
     return withPlan(
         caller,
         item,
@@ -160,6 +161,9 @@ public final class BatchExecutor {
       List<Batch.Item> items, Function<Batch.Item, CompletableFuture<T>> work) {
     return Lanes.map(
         loop,
+        items.stream().anyMatch(Batch.Item::drawn)
+            ? Lanes.Width.NARROW
+            : Lanes.Width.inGroups(loop),
         items.size(),
         at ->
             completedFuture(items.get(at))

@@ -106,6 +106,6 @@ final class CountRoute implements RequestPipeline.Handler {
   private static Response write(Answer answer, Terms terms, boolean csv) {
     return csv
         ? AnswerFormat.CSV.response(new SeriesCsv(terms).write(answer))
-        : AnswerFormat.JSON.response(AnswerJson.write(answer, terms.answerZone()));
+        : AnswerFormat.JSON.response(AnswerJson.write(answer, terms));
   }
 }

@@ -69,7 +69,8 @@ public final class GatewayService implements Service {
     WatchRoute watches = new WatchRoute(context.loop(), readers, pipeline, batches);
     pipeline.on("POST", "/v1/watch", watches);
     gauge("watchers", "Streams of /v1/watch that are open.", watches::watchers);
-    pipeline.on("POST", "/v1/grid", new GridRoute(parameters, readers, forecasts, batches));
+    pipeline.on(
+        "POST", "/v1/grid", new GridRoute(context.loop(), parameters, readers, forecasts, batches));
     pipeline.on(
         "GET",
         "/v1/info",

@@ -30,10 +30,15 @@ import throng.model.Parameters;
 import throng.net.MemoryBudget.Reservation;
 import throng.net.http.Request;
 import throng.net.http.Response;
+import throng.net.loop.Loop;
 
 /** {@code POST /v1/grid}: a heat map of one epoch or of a period, stored or predicted. */
 record GridRoute(
-    Parameters parameters, StorageReaders readers, ForecastReader forecasts, BatchExecutor batches)
+    Loop loop,
+    Parameters parameters,
+    StorageReaders readers,
+    ForecastReader forecasts,
+    BatchExecutor batches)
     implements RequestPipeline.Handler {
   @Override
   public List<AnswerFormat> formats() {
@@ -88,7 +93,6 @@ record GridRoute(
                         worker -> answer(caller, question, window, worker, writer)));
   }
 
-  /** The history index gives a cell's epochs far quicker than their blocks could be fetched. */
   private CompletableFuture<Response> means(
       Caller caller,
       GridQuestion question,
@@ -97,7 +101,40 @@ record GridRoute(
       GridWriter writer,
       Reservation memory) {
     ExcludedShares shares = readers.excluded().get();
-    Terms terms = Terms.of(body.when(), body.events());
+    ExcludedGridMarks marks = new ExcludedGridMarks(question, window, shares);
+    Footprint.reserve(memory, Footprint.ofMeans(question.cells() - question.hidden().size()));
+    return (window.closed() && readers.tiles().readsHours() && PeriodMapReader.suits(question)
+            ? byTile(caller, question, window, marks)
+            : byCell(caller, question, Terms.of(body.when(), body.events()), window))
+        .thenCompose(
+            means ->
+                caller.readOn(
+                    () ->
+                        writer.response(
+                            question, marks.addTo(GridMeans.of(question, window, means)))));
+  }
+
+  private CompletableFuture<List<GridMeans.Cell>> byTile(
+      Caller caller, GridQuestion question, Window window, ExcludedGridMarks marks) {
+    return caller.spend(
+        Cost.ofMeans(question.cells() - question.hidden().size(), window.length()),
+        worker ->
+            new PeriodMapReader(loop, readers, question, worker)
+                .read(window)
+                .thenCompose(
+                    sums ->
+                        worker.compute(
+                            () ->
+                                question
+                                    .shown()
+                                    .mapToObj(
+                                        cell -> sums.apply(cell).in(window, marks.isAll(cell)))
+                                    .toList())));
+  }
+
+  /** Each cell is a count of its own, with its own forecast. */
+  private CompletableFuture<List<GridMeans.Cell>> byCell(
+      Caller caller, GridQuestion question, Terms terms, Window window) {
     List<Batch.Item> cells =
         question
             .shown()
@@ -106,21 +143,10 @@ record GridRoute(
                     new Batch.Item(
                         "bbox", "", null, () -> new Where.Drawn(question.area(cell)), false))
             .toList();
-    Footprint.reserve(memory, Footprint.ofMeans(cells.size()));
-    return batches
-        .each(
-            cells,
-            cell ->
-                batches.count(
-                    caller, cell, terms, window, item -> GridMeans.Cell.of(item.answer())))
-        .thenCompose(
-            means ->
-                caller.readOn(
-                    () ->
-                        writer.response(
-                            question,
-                            new ExcludedGridMarks(question, window, shares)
-                                .addTo(GridMeans.of(question, window, means)))));
+    return batches.each(
+        cells,
+        cell ->
+            batches.count(caller, cell, terms, window, item -> GridMeans.Cell.of(item.answer())));
   }
 
   private static double cost(GridQuestion question, Window window) {

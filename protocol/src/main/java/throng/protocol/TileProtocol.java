@@ -25,20 +25,29 @@ public final class TileProtocol {
 
   /** For each slice, what {@link TileWeights#read} takes, for one tile after another. */
   public static final RpcMethod<AnchoredRead<Question>, List<SliceResult<byte[]>>> WEIGHTS =
-      new RpcMethod<>(
-          59,
-          "tile-weights",
-          AnchoredRead.wire(
-              new VarintCodec<Question>(
-                  (question, out) -> {
-                    TILES.put(question.tiles, out);
-                    Slice.LIST.put(question.slices, out);
-                  },
-                  in -> new Question(TILES.get(in), Slice.LIST.get(in)))),
-          SliceResult.wire(VarintCodec.BYTES),
-          Set.of(Role.GATEWAY));
+      method(59, "tile-weights");
+
+  /** The same with no region but the tile itself, for slices of any length. From version 7. */
+  public static final RpcMethod<AnchoredRead<Question>, List<SliceResult<byte[]>>> TOTALS =
+      method(66, "tile-totals");
 
   private TileProtocol() {}
+
+  private static RpcMethod<AnchoredRead<Question>, List<SliceResult<byte[]>>> method(
+      int id, String name) {
+    return new RpcMethod<>(
+        id,
+        name,
+        AnchoredRead.wire(
+            new VarintCodec<Question>(
+                (question, out) -> {
+                  TILES.put(question.tiles, out);
+                  Slice.LIST.put(question.slices, out);
+                },
+                in -> new Question(TILES.get(in), Slice.LIST.get(in)))),
+        SliceResult.wire(VarintCodec.BYTES),
+        Set.of(Role.GATEWAY));
+  }
 
   /** The most epochs of each slice, in a call for so many tiles. */
   public static int maxEpochs(int tiles) {

@@ -247,6 +247,7 @@ public final class StorageService implements Service {
     onRead(router, early, CountProtocol.COUNTS, sums::counts);
     onRead(router, early, CountProtocol.COUNTS_WITHOUT_SPILLS, sums::counts);
     onRead(router, early, TileProtocol.WEIGHTS, tiles::weights);
+    onRead(router, early, TileProtocol.TOTALS, tiles::totals);
     onRead(router, early, PredictionProtocol.PREDICT, predictions::predict);
     onRead(router, early, PredictionProtocol.PREDICT_WITHOUT_SPILLS, predictions::predict);
     onRead(router, early, PlaceProtocol.COLUMNS, reads::columns);

@@ -37,8 +37,7 @@ public record BatchWriter(AnswerFormat format, Terms terms) {
               List.of(Strings.nullToEmpty(item.id()), Strings.nullToEmpty(item.name())),
               item.answer());
     }
-    return AnswerJson.write(
-        format == AnswerFormat.GEOJSON ? feature(item) : item, terms.answerZone());
+    return AnswerJson.write(format == AnswerFormat.GEOJSON ? feature(item) : item, terms);
   }
 
   private static Feature feature(ItemAnswer item) {

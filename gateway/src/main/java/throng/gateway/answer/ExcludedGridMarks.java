@@ -77,6 +77,11 @@ public final class ExcludedGridMarks {
         anyExcluded ? shares : null);
   }
 
+  /** Whether a cell, by its place in the rows, is excluded throughout. */
+  public boolean isAll(int cell) {
+    return ExcludedMarks.isAll(shareOfCell(cell % raster.columns(), cell / raster.columns()));
+  }
+
   private @Nullable BigDecimal shareOfShown() {
     int columns = raster.columns();
     double epochs =

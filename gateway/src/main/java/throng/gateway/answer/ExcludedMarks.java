@@ -54,9 +54,9 @@ public final class ExcludedMarks {
         answer.asOf(),
         all ? unknown(answer.people()) : answer.people(),
         all
-            ? new Answer.Peak(null, answer.peak().over(), null, null, null, Estimate.UNKNOWN)
+            ? new Answer.Peak(null, answer.peak().over(), null, null, null, noEstimate())
             : answer.peak(),
-        all ? new Answer.Mean(null, null, null, Estimate.UNKNOWN) : answer.mean(),
+        all ? new Answer.Mean(null, null, null, noEstimate()) : answer.mean(),
         usual(answer.usual(), plan.window()),
         series == null ? null : Streams.mapWithIndex(series.stream(), this::mark).toList(),
         all && forecast != null
@@ -90,14 +90,18 @@ public final class ExcludedMarks {
         point.coverage(),
         all ? null : point.withheldAtMost(),
         point.dataShare(),
-        all ? Estimate.UNKNOWN : point.estimate(),
+        all ? noEstimate() : point.estimate(),
         usual(point.usual(), step),
         all && people != null ? unknown(people) : people,
         share);
   }
 
-  private static Answer.People unknown(Answer.People people) {
-    return new Answer.People(null, null, null, people.method(), Estimate.UNKNOWN);
+  private @Nullable Estimate noEstimate() {
+    return plan.estimates() ? Estimate.UNKNOWN : null;
+  }
+
+  private Answer.People unknown(Answer.People people) {
+    return new Answer.People(null, null, null, people.method(), noEstimate());
   }
 
   /** Nothing is usual if all was excluded at this time of this week, or of one that it is from. */

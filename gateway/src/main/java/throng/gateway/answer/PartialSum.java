@@ -92,14 +92,17 @@ final class PartialSum {
     return peakMax;
   }
 
-  Answer.Mean mean() {
+  Answer.Mean mean(boolean estimated) {
     return isEmpty()
         ? new Answer.Mean(null, null, null, null)
         : new Answer.Mean(
             Decimals.of(total.count() / present),
             Decimals.of((double) total.min() / present),
             Decimals.of((double) total.max() / present),
-            estimates.statedMean((double) total.min() / present, (double) total.max() / present));
+            estimated
+                ? estimates.statedMean(
+                    (double) total.min() / present, (double) total.max() / present)
+                : null);
   }
 
   @Nullable Estimate peakEstimate() {

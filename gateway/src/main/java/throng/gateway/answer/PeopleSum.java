@@ -73,7 +73,9 @@ final class PeopleSum {
       }
       lastCells = its.last();
       cells = cells.plus(sums.sum().total());
-      entries.add(its.entries());
+      if (plan.estimates()) {
+        entries.add(its.entries());
+      }
     }
   }
 
@@ -118,7 +120,8 @@ final class PeopleSum {
       return new Answer.People(null, null, null, method, null);
     }
     return switch (method) {
-      case SNAPSHOT -> of(whole.total(), method).with(whole.peakEstimate());
+      case SNAPSHOT ->
+          of(whole.total(), method).with(plan.estimates() ? whole.peakEstimate() : null);
       case PREDICTED -> of(passers, method).with(estimate(whole, passers.min(), passers.max()));
       case DISTINCT -> distinct.orElseGet(() -> visitors(whole, method));
       case DISTINCT_BY_PART, VISITS -> visitors(whole, method);
@@ -172,6 +175,9 @@ final class PeopleSum {
 
   /** No fewer than were there at once. */
   private @Nullable Estimate estimate(PartialSum whole, long min, long max) {
+    if (!plan.estimates()) {
+      return null;
+    }
     Grounds grounds = whole.estimates().grounds();
     Approximation visits = startsWithCells() ? requireNonNull(firstEstimate) : Approximation.NOBODY;
     Approximation came = entries.entries();

@@ -69,6 +69,15 @@ final class PointWriter extends JsonSerializer<Answer.Point> {
   private static void write(JsonGenerator json, SerializableString name, @Nullable BigDecimal value)
       throws IOException {
     json.writeFieldName(name);
-    json.writeNumber(value);
+    write(json, value);
+  }
+
+  /** Most numbers are whole, and need no text in between. */
+  static void write(JsonGenerator json, @Nullable BigDecimal value) throws IOException {
+    if (value != null && value.scale() == 0) {
+      json.writeNumber(value.longValue());
+    } else {
+      json.writeNumber(value);
+    }
   }
 }

@@ -90,7 +90,7 @@ public final class ForecastReader {
 
   /** What a plan is charged for the earlier days or events that this gateway has yet to read. */
   public double cost(QuestionPlan plan) {
-    if (plan.window().closed()) {
+    if (plan.window().closed() || !plan.estimates()) {
       return 0;
     }
     return cost(

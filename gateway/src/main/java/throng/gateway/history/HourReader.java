@@ -175,7 +175,9 @@ final class HourReader {
         : worker.offLoop().compute(make);
   }
 
-  private Ground ground(Area area) {
+  private Ground ground(Area asked) {
+    // All questions share the sums of the whole service area, and those have estimates.
+    Area area = asked.isEverywhere() ? asked.withEstimates() : asked;
     area.cover();
     Place place = part.place();
     return new Ground(

@@ -85,7 +85,11 @@ public final class SumCache {
           .putDouble(area.figure().outlineMetres())
           .putDouble(area.figure().squareMetres());
     } else {
-      ground.putInt(key.length()).putString(key, UTF_8).putBytes(area.encode());
+      ground
+          .putInt(key.length())
+          .putString(key, UTF_8)
+          .putBytes(area.encode())
+          .putBoolean(area.hasEstimates());
     }
     return new Subject(history, ground.hash());
   }

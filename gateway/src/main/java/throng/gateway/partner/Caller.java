@@ -18,6 +18,7 @@ public final class Caller {
   private final KeyGround ground;
   private final Extent extent = new Extent();
   private double cost;
+  private @Nullable FairQueue dearItems;
   private @Nullable ScopeCheck scope;
 
   Caller(Partners partners, PartnerKey key, KeyGround ground) {
@@ -69,9 +70,21 @@ public final class Caller {
   /** The same for work that knows about how many bytes it holds. */
   public <T> CompletableFuture<T> spend(
       double cost, long bytes, Function<QuestionWorker, CompletableFuture<T>> work) {
-    CompletableFuture<T> result = partners.scheduler().run(key.hash(), cost, bytes, work);
+    QuestionScheduler scheduler = partners.scheduler();
+    CompletableFuture<T> result =
+        dearItems == null
+            ? scheduler.run(key.hash(), cost, bytes, work)
+            : scheduler.runItem(key.hash(), dearItems, cost, bytes, work);
     charge(cost);
     return result;
+  }
+
+  /** From now on, its work is that of a batch's many items. */
+  public void asksMany() {
+    if (dearItems == null) {
+      dearItems =
+          new FairQueue(QuestionScheduler.DEAR_ITEMS_AT_ONCE, QuestionScheduler.DEAR_ITEMS_AT_ONCE);
+    }
   }
 
   /** Waits for its turn, or throws a {@link Problem}, where a body needs no {@link #read}. */

@@ -1,5 +1,7 @@
 package throng.gateway.partner;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -12,17 +14,25 @@ import throng.net.loop.Loop;
 
 /**
  * Shares a gateway among keys. A light question is worked out on the loop, where that costs less
- * than handing it over would, but for what it gives to {@link QuestionWorker#offLoop}. Any other
- * does its arithmetic on a few threads that the keys take in turn, and holds none while it waits
- * for storage. A heavy one also waits for its turn to start, which bounds what one key can ask of
- * storage. Any question waits while those under way fill the memory for them.
+ * than handing it over would, but for what it gives to {@link QuestionWorker#offLoop}. But where
+ * many come at once, from a batch or a backlog, the loop alone is too slow, and they go to the
+ * threads in groups. Any other does its arithmetic on a few threads that the keys take in turn, and
+ * holds none while it waits for storage. A heavy one also waits for its turn to start, which bounds
+ * what one key can ask of storage. Any question waits while those under way fill the memory for
+ * them.
  *
  * <p>A body's size says little of the work in it, so every body is read off the loop. A key's next
  * is read only when there is room to hold what the last ones came to. Reading also waits behind the
  * key's arithmetic, so an overload queues there, before any work is spent on it. That wait, and
  * that of heavy questions, is a {@link BoundedWait}.
  */
-final class QuestionScheduler {
+public final class QuestionScheduler {
+  /** So many light steps go to a thread together. */
+  public static final int GROUP = 8;
+
+  /** Of one request's items that are not light. */
+  public static final int DEAR_ITEMS_AT_ONCE = 16;
+
   static final double MAX_LIGHT_COST = 16;
   static final double MIN_HEAVY_COST = 200;
   static final int MAX_HEAVY_WAITING_PER_KEY = 64;
@@ -56,17 +66,22 @@ final class QuestionScheduler {
   private final FairQueue memory = new FairQueue(MAX_WORKING_BYTES, MAX_WORKING_BYTES / 2);
 
   private final BoundedWait reading;
+  private final Map<String, GroupingWorker> grouping = new HashMap<>();
   private final BoundedWait repeats;
   private final FairQueue shapes = new FairQueue(MAX_SHAPE_BYTES, MAX_SHAPE_BYTES / 4);
 
   QuestionScheduler(Loop loop) {
     this.loop = loop;
-    threads = new FairQueue(loop.workers() - 2, loop.workers() - 4);
+    threads = new FairQueue(loop.workers() - 2, threadsPerKey(loop));
     repeats = new BoundedWait(loop::runningMillis, new FairQueue(Partners.MAX_IN_FLIGHT, 1));
     heavy = new BoundedWait(loop::runningMillis, new FairQueue(4, 2));
     reading =
         new BoundedWait(
             loop::runningMillis, new FairQueue(Partners.MAX_IN_FLIGHT, MAX_READING_PER_KEY));
+  }
+
+  public static int threadsPerKey(Loop loop) {
+    return loop.workers() - 4;
   }
 
   /** Completes once the key's earlier arithmetic has started, for a body that needs no reading. */
@@ -85,7 +100,7 @@ final class QuestionScheduler {
         .run(
             key,
             () ->
-                run(key, cost, Footprint.ofOther(cost), worker -> worker.offLoop().compute(parser))
+                run(key, cost, Footprint.ofOther(cost), worker -> offloaded(key).compute(parser))
                     .thenCompose(read -> hold(key, bytes.applyAsLong(read), () -> use.apply(read))))
         .thenCompose(Function.identity());
   }
@@ -105,27 +120,25 @@ final class QuestionScheduler {
     return started.thenApply(now -> result);
   }
 
+  /** As {@link #run}, for one of a request's many items. Those that are not light share a queue. */
+  <T> CompletableFuture<T> runItem(
+      String key,
+      FairQueue dear,
+      double cost,
+      long bytes,
+      Function<QuestionWorker, CompletableFuture<T>> work) {
+    return cost <= MAX_LIGHT_COST
+        ? memory.run(key, bytes, () -> work.apply(grouped(key)))
+        : dear.run(key, () -> run(key, cost, bytes, work));
+  }
+
   <T> CompletableFuture<T> run(
       String key, double cost, long bytes, Function<QuestionWorker, CompletableFuture<T>> work) {
-    QuestionWorker offloaded =
-        new QuestionWorker() {
-          @Override
-          public String key() {
-            return key;
-          }
-
-          @Override
-          public <R> CompletableFuture<R> compute(Supplier<R> step) {
-            return inTurn(() -> loop.offload(step::get));
-          }
-
-          @Override
-          public <R> CompletableFuture<R> inTurn(Supplier<CompletableFuture<R>> step) {
-            return threads.run(key, step);
-          }
-        };
+    QuestionWorker offloaded = offloaded(key);
     if (cost <= MAX_LIGHT_COST) {
-      return memory.run(key, bytes, () -> work.apply(new Inline(offloaded)));
+      boolean behind = reading.waiting(key) + repeats.waiting(key) >= GROUP;
+      return memory.run(
+          key, bytes, () -> work.apply(behind ? grouped(key) : new Inline(offloaded)));
     }
     if (cost < MIN_HEAVY_COST) {
       return memory.run(key, bytes, () -> work.apply(offloaded));
@@ -135,6 +148,29 @@ final class QuestionScheduler {
           "this key already has " + MAX_HEAVY_WAITING_PER_KEY + " heavy questions waiting", 1);
     }
     return heavy.run(key, () -> memory.run(key, bytes, () -> work.apply(offloaded)));
+  }
+
+  private QuestionWorker grouped(String key) {
+    return grouping.computeIfAbsent(key, absent -> new GroupingWorker(loop, offloaded(key), GROUP));
+  }
+
+  private QuestionWorker offloaded(String key) {
+    return new QuestionWorker() {
+      @Override
+      public String key() {
+        return key;
+      }
+
+      @Override
+      public <R> CompletableFuture<R> compute(Supplier<R> step) {
+        return inTurn(() -> loop.offload(step::get));
+      }
+
+      @Override
+      public <R> CompletableFuture<R> inTurn(Supplier<CompletableFuture<R>> step) {
+        return threads.run(key, step);
+      }
+    };
   }
 
   /** The heavy questions that have yet to start. */

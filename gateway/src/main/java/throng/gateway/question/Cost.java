@@ -17,6 +17,8 @@ public final class Cost {
   private static final double READ_VERTICES_PER_UNIT = 25;
   private static final double BODY_BYTES_PER_UNIT = 512;
   private static final double GRID_CELLS_PER_UNIT = 100;
+  private static final double MEANS_PER_UNIT = 10;
+  private static final double CELL_EPOCHS_PER_UNIT = 1000;
 
   /** A predicted epoch is read once for each motion class, though most of them quickly. */
   private static final int READS_PER_PREDICTED_EPOCH = 16;
@@ -78,6 +80,12 @@ public final class Cost {
   /** Fitting a forecast to so many hours that the gateway has read. */
   public static double ofLearning(int hours, int outlineCells) {
     return hours * (1 / LEARNED_HOURS_PER_UNIT + outlineCells / CELL_READS_PER_UNIT);
+  }
+
+  /** Summing a heat map's stored epochs by tile. */
+  public static double ofMeans(int cells, long epochs) {
+    return PARTITION * MIN_PARTITIONS
+        + cells * (1 / MEANS_PER_UNIT + epochs / CELL_EPOCHS_PER_UNIT);
   }
 
   public static double ofGrid(int partitions, long cells, boolean regions, boolean predicted) {

@@ -31,7 +31,11 @@ public record QuestionPlan(
     List<Event> events,
     List<Integer> daysAgo) {
   /** The epochs {@code [first, end)} of the window, and the shape that they are counted in. */
-  public record Part(long first, long end, Area area, @Nullable Place place) {}
+  public record Part(long first, long end, Area area, @Nullable Place place) {
+    private Part withoutEstimates() {
+      return new Part(first, end, area.withoutEstimates(), place);
+    }
+  }
 
   /**
    * A plan for an area's totals. It learns from a few days, which suits a request that makes a plan
@@ -48,7 +52,7 @@ public record QuestionPlan(
       Epochs epochs, List<Part> parts, Window window, Terms terms, List<Integer> daysAgo) {
     return new QuestionPlan(
         epochs,
-        parts,
+        terms.estimate() ? parts : parts.stream().map(Part::withoutEstimates).toList(),
         window,
         Series.of(terms, epochs, window),
         terms.forecast() && !window.closed(),
@@ -118,6 +122,11 @@ public record QuestionPlan(
   /** The named place, if it is the same one throughout. */
   public @Nullable Place place() {
     return parts.size() == 1 ? parts.get(0).place : null;
+  }
+
+  /** False if only the exact numbers are wanted. */
+  public boolean estimates() {
+    return area().hasEstimates();
   }
 
   public boolean clipped() {

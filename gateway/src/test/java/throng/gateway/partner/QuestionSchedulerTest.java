@@ -42,6 +42,46 @@ class QuestionSchedulerTest {
     assertThat(large).map(world::await).containsOnly("many");
   }
 
+  /** A cold gateway's loop can't count a city's questions alone, and would have to refuse some. */
+  @Test
+  void aLightQuestionLeavesTheLoopOnlyWhileItsKeyHasABacklog() {
+    assertThat(light("key")).isDone();
+
+    for (int i = 0; i < QuestionScheduler.MAX_READING_PER_KEY + QuestionScheduler.GROUP; i++) {
+      read("key", 0, counted);
+    }
+    CompletableFuture<Integer> behind = light("key");
+
+    assertThat(behind).isNotDone();
+    assertThat(light("another")).isDone();
+    assertThat(world.await(behind)).isOne();
+    world.runFor(1000);
+    assertThat(light("key")).isDone();
+  }
+
+  @Test
+  void anItemThatFailsFailsNoOtherOfItsGroup() {
+    FairQueue dear = new FairQueue(1, 1);
+    List<CompletableFuture<Integer>> items =
+        IntStream.range(0, 20)
+            .mapToObj(
+                i ->
+                    scheduler.runItem(
+                        "key", dear, 1, 0, worker -> worker.compute(() -> 60 / (i - 3))))
+            .toList();
+    world.runFor(1000);
+
+    assertThat(items.get(3)).isCompletedExceptionally();
+    assertThat(items.get(4)).isCompletedWithValue(60);
+    assertThat(items)
+        .filteredOn(item -> item.isDone() && !item.isCompletedExceptionally())
+        .hasSize(19);
+  }
+
+  private CompletableFuture<Integer> light(String key) {
+    return scheduler.run(key, 1, 0, worker -> worker.compute(() -> 1));
+  }
+
   private CompletableFuture<String> read(String key, long bytes, CompletableFuture<String> answer) {
     return scheduler.read(key, 1, parsed::incrementAndGet, shape -> bytes, shape -> answer);
   }

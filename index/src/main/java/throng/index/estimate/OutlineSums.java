@@ -1,39 +1,62 @@
 package throng.index.estimate;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every {@link OutlineSum} for each of some rows, which are epochs or a heat map's cells. They are
  * in {@link TileEstimator#PARTS}.
  */
 public final class OutlineSums {
-  private final long[][] columns;
+  private final int rows;
+
+  /** None until one is needed: predicted epochs, whole tiles and exact counts have no such sums. */
+  private long @Nullable [][] columns;
 
   /** All zero. */
   public OutlineSums(int rows) {
-    columns = new long[OutlineSum.ALL.size()][rows];
+    this.rows = rows;
+  }
+
+  /** True only if all are zero. */
+  public boolean isUnused() {
+    return columns == null;
   }
 
   /** The array itself, by row. */
   @SuppressWarnings("EnumOrdinal") // It is only an index here.
   public long[] column(OutlineSum sum) {
-    return columns[sum.ordinal()];
+    return columns()[sum.ordinal()];
   }
 
   /** Adds a row of other sums to one of these. */
   public void add(int row, OutlineSums other, int itsRow) {
-    for (int sum = 0; sum < columns.length; sum++) {
-      columns[sum][row] += other.columns[sum][itsRow];
+    long[][] theirs = other.columns;
+    if (theirs != null) {
+      long[][] own = columns();
+      for (int sum = 0; sum < own.length; sum++) {
+        own[sum][row] += theirs[sum][itsRow];
+      }
     }
   }
 
   public void clear() {
-    for (long[] column : columns) {
+    for (long[] column : columns()) {
       Arrays.fill(column, 0);
     }
   }
 
   double get(OutlineSum sum, int row) {
-    return column(sum)[row] / TileEstimator.PARTS;
+    return columns == null ? 0 : column(sum)[row] / TileEstimator.PARTS;
+  }
+
+  private long[][] columns() {
+    if (columns == null) {
+      // The JVM makes an array of arrays at once by a slow call.
+      long[][] all = new long[OutlineSum.ALL.size()][];
+      Arrays.setAll(all, sum -> new long[rows]);
+      columns = all;
+    }
+    return columns;
   }
 }

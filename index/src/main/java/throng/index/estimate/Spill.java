@@ -104,6 +104,9 @@ public record Spill(
    */
   double mayBeInside(double metres, double inBlankTiles, double chance, Arithmetic by) {
     double outside = outerUsers > 0 ? outerUsers + inBlankTiles : 0;
+    if (outside == 0) {
+      return 0;
+    }
     double contrast =
         outerCompared > 0 ? Doubles.constrainToRange(outerExcess / outerCompared, 0, 1) : 1;
     double ifAlone =

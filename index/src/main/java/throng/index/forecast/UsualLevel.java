@@ -4,7 +4,9 @@ import com.google.common.collect.Range;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.time.zone.ZoneOffsetTransition;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -64,25 +66,29 @@ public record UsualLevel(Epochs epochs, ZoneId zone, boolean byMarks) {
   private double ofEveryEpoch(long first, long end, LongToDoubleFunction people) {
     long parts = parts(first, end);
     double sum = 0;
+    double[] weeks = new double[DAYS_AGO.size()];
     for (long part = 0; part < parts; part++) {
       long from = first + (end - first) * part / parts;
       long length = first + (end - first) * (part + 1) / parts - from;
-      DoubleStream weeks =
-          weeksBefore(epochs.startMillis(from))
-              .map(epochs::at)
-              .mapToDouble(then -> meanOfMost(then, length, people));
-      sum += length * Rows.medianOfKnown(weeks);
+      int known = 0;
+      for (long millis : weeksBefore(epochs.startMillis(from))) {
+        weeks[known] = meanOfMost(epochs.at(millis), length, people);
+        known += Double.isFinite(weeks[known]) ? 1 : 0;
+      }
+      sum += length * Rows.median(weeks, known);
     }
     return sum / (end - first);
   }
 
   /** NaN unless at least half of the epochs are known. */
   private static double meanOfMost(long first, long length, LongToDoubleFunction people) {
-    DoubleSummaryStatistics known =
-        LongStream.range(first, first + length)
-            .mapToDouble(people)
-            .filter(Double::isFinite)
-            .summaryStatistics();
+    DoubleSummaryStatistics known = new DoubleSummaryStatistics();
+    for (long epoch = first; epoch < first + length; epoch++) {
+      double then = people.applyAsDouble(epoch);
+      if (Double.isFinite(then)) {
+        known.accept(then);
+      }
+    }
     return 2 * known.getCount() >= length ? known.getAverage() : Double.NaN;
   }
 
@@ -107,7 +113,8 @@ public record UsualLevel(Epochs epochs, ZoneId zone, boolean byMarks) {
   private double at(long unixMillis, LongToDoubleFunction bySlot) {
     return Rows.square(
         Rows.medianOfKnown(
-            weeksBefore(unixMillis).mapToDouble(millis -> Experience.rootAt(bySlot, millis))));
+            Arrays.stream(weeksBefore(unixMillis))
+                .mapToDouble(millis -> Experience.rootAt(bySlot, millis))));
   }
 
   /** The middle epochs of equal parts of at most a slot each, in milliseconds. */
@@ -117,8 +124,10 @@ public record UsualLevel(Epochs epochs, ZoneId zone, boolean byMarks) {
         .map(part -> epochs.startMillis(first + (end - first) * (2 * part + 1) / (2 * parts)));
   }
 
-  private LongStream weeksBefore(long unixMillis) {
-    return Precedents.days(Instant.ofEpochMilli(unixMillis), zone, DAYS_AGO).all().stream()
-        .mapToLong(week -> unixMillis - week.millisAgo());
+  private long[] weeksBefore(long unixMillis) {
+    ZonedDateTime local = Instant.ofEpochMilli(unixMillis).atZone(zone);
+    long[] weeks = new long[DAYS_AGO.size()];
+    Arrays.setAll(weeks, week -> local.minusDays(DAYS_AGO.get(week)).toInstant().toEpochMilli());
+    return weeks;
   }
 }

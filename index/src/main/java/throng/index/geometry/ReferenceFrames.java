@@ -3,6 +3,7 @@ package throng.index.geometry;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import org.jspecify.annotations.Nullable;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Parameters;
@@ -17,6 +18,9 @@ public final class ReferenceFrames {
   private final Parameters parameters;
   private final LoadingCache<Rules, ReferenceFrame> frames;
 
+  /** Nearly every epoch has the rules of the one before, and threads contend for the cache. */
+  private volatile @Nullable ReferenceFrame last;
+
   public ReferenceFrames(Parameters parameters) {
     this.parameters = parameters;
     frames =
@@ -27,7 +31,12 @@ public final class ReferenceFrames {
   }
 
   public ReferenceFrame of(Rules rules) {
-    return frames.getUnchecked(rules);
+    ReferenceFrame frame = last;
+    if (frame == null || !frame.rules().equals(rules)) {
+      frame = frames.getUnchecked(rules);
+      last = frame;
+    }
+    return frame;
   }
 
   /** The frame of a stored epoch. */

@@ -1,5 +1,6 @@
 package throng.index.history;
 
+import java.util.List;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.model.Output;
@@ -14,4 +15,7 @@ public sealed interface History permits LiveHistory, Segment {
 
   /** Writes a tile in some rising epochs, for {@link TileWeights#read}. One not held has zeros. */
   void writeWeights(int tile, long[] wanted, Output out);
+
+  /** The same for some tiles, one after another, but with no region smaller than the tile. */
+  void writeTotals(List<Integer> tiles, long[] wanted, Output out);
 }

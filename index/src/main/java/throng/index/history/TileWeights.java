@@ -10,11 +10,7 @@ import throng.index.area.TileCover;
 import throng.index.counts.OpenGroundRest;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.series.PackedTable;
-import throng.index.series.SeriesTable;
-import throng.index.series.TileRollup;
 import throng.model.Input;
-import throng.model.Motions;
-import throng.model.Output;
 
 /** A tile in epochs that may lie far apart, as storage sends it. Share it once it is filled. */
 public final class TileWeights extends SampledTile {
@@ -32,41 +28,7 @@ public final class TileWeights extends SampledTile {
     digits = new byte[frame.grid().regionsPerTile()][][];
   }
 
-  /**
-   * Writes a tile's weights in some rising epochs, for {@link #read}.
-   *
-   * @param epochs of each of the table's first {@code held} slots
-   */
-  static void write(SeriesTable detail, long[] epochs, int held, long[] wanted, Output out) {
-    int[] slots = new int[wanted.length];
-    int[] positions = new int[wanted.length];
-    int found = 0;
-    for (int slot = 0; slot < held && detail.size() > 0; slot++) {
-      int position = Arrays.binarySearch(wanted, epochs[slot]);
-      if (position >= 0) {
-        slots[found] = slot;
-        positions[found++] = position;
-      }
-    }
-    slots = Arrays.copyOf(slots, found);
-    int[] weights = new int[wanted.length];
-    int[] none = new int[wanted.length];
-    for (int entry = 0; entry < detail.size(); entry++) {
-      int node = detail.key(entry) >> Motions.BITS;
-      if (detail.key(entry) == TileRollup.key(node, TileRollup.SUBTREE)) {
-        detail.reader(entry).valuesAt(slots, positions, weights);
-        if (!Arrays.equals(weights, none)) {
-          out.unsigned(node + 1L);
-          for (int weight : weights) {
-            out.unsigned(weight);
-          }
-        }
-      }
-    }
-    out.unsigned(0);
-  }
-
-  /** Fills in some positions. */
+  /** Fills in some positions, from what a {@link WeightsWriter} wrote. */
   public void read(Input in, int[] positions) {
     for (int node = in.upTo(digits.length) - 1; node >= 0; node = in.upTo(digits.length) - 1) {
       for (int position : positions) {

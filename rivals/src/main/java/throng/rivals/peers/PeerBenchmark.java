@@ -36,7 +36,7 @@ public final class PeerBenchmark {
         say.accept("Loading %,d objects into each".formatted(workload.hour.objects()));
         List<Contender> contenders = new ArrayList<>();
         throng.load();
-        contenders.addAll(List.of(throng.newest(), throng.compacted()));
+        contenders.addAll(List.of(throng.newest(false), throng.newest(true), throng.compacted()));
         rows.write();
         Postgres postgres = new Postgres(server, rows);
         postgres.load();

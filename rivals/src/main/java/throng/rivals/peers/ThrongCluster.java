@@ -1,6 +1,5 @@
 package throng.rivals.peers;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Closeable;
 import java.io.IOException;
@@ -59,12 +58,17 @@ final class ThrongCluster implements Closeable {
     waiter.start(cluster.nodes(Role.GATEWAY));
   }
 
-  Contender newest() throws IOException {
-    return new AboutHours("Throng, newest hour", cluster.partner(), workload.hours);
+  /** Takes whether its answers have estimates too, which no other database gives. */
+  Contender newest(boolean estimates) throws IOException {
+    return new AboutHours(
+        estimates ? "Throng, newest hour, with estimates" : "Throng, newest hour",
+        cluster.partner(),
+        workload.hours,
+        estimates);
   }
 
   Contender compacted() throws IOException {
-    return new AboutHours("Throng, compacted", cluster.partner(), 0);
+    return new AboutHours("Throng, compacted", cluster.partner(), 0, false);
   }
 
   private long start(int hour) {
@@ -80,8 +84,10 @@ final class ThrongCluster implements Closeable {
     private final String name;
     private final GatewayClient gateway;
     private final int firstHour;
+    private final boolean estimates;
 
-    AboutHours(String name, GatewayClient gateway, int firstHour) {
+    AboutHours(String name, GatewayClient gateway, int firstHour, boolean estimates) {
+      this.estimates = estimates;
       this.name = name;
       this.gateway = gateway;
       this.firstHour = firstHour;
@@ -117,17 +123,20 @@ final class ThrongCluster implements Closeable {
     public double[] ask(PeerQuestion question) throws IOException {
       ObjectNode body =
           Json.MAPPER.createObjectNode().set("area", workload.geoJson(question.box()));
+      body.put("estimate", estimates);
       if (question.kind().predicted()) {
         body.put("from", "now").put("to", "+15m");
         return new double[] {gateway.count(body).at("/people/max").asDouble(Double.NaN)};
       }
       body.put("from", time(question, question.first()))
           .put("to", time(question, question.end()))
-          .put("step", "10s");
-      JsonNode series = gateway.count(body).path("series");
-      return series
+          .put("step", "10s")
+          .put("columns", true);
+      return gateway
+          .count(body)
+          .at("/columns/count")
           .valueStream()
-          .mapToDouble(at -> at.path("count").asDouble(Double.NaN))
+          .mapToDouble(count -> count.asDouble(Double.NaN))
           .toArray();
     }
 

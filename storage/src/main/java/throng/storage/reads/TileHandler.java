@@ -14,7 +14,7 @@ import throng.protocol.TileProtocol;
 import throng.storage.common.BoundedExecutor;
 import throng.storage.common.StorageErrors;
 
-/** Gives the weights of tiles, which gateways learn their forecasts from. */
+/** Gives the weights of tiles, which gateways learn their forecasts from and sum heat maps by. */
 public final class TileHandler {
   /** An answer stops growing once it holds so many bytes. */
   private static final int ENOUGH_BYTES = 1 << 20;
@@ -37,18 +37,30 @@ public final class TileHandler {
     if (question.slices().stream().anyMatch(slice -> slice.epochs().cardinality() > most)) {
       throw StorageErrors.invalid("a slice has too many epochs");
     }
+    return read(anchor, question, /* totals= */ false);
+  }
+
+  public CompletableFuture<List<SliceResult<byte[]>>> totals(
+      ManifestId anchor, TileProtocol.Question question) {
+    return read(anchor, question, /* totals= */ true);
+  }
+
+  private CompletableFuture<List<SliceResult<byte[]>>> read(
+      ManifestId anchor, TileProtocol.Question question, boolean totals) {
     List<ReadHandler.Part> parts = reads.parts(anchor, question.slices());
     ReadHandler.frameOf(parts);
     return workers.run(
-        () -> reads.readEach(parts, slice -> new byte[0], new Collector(question.tiles())));
+        () -> reads.readEach(parts, slice -> new byte[0], new Collector(question.tiles(), totals)));
   }
 
   /** Gathers weights for one call, until there are enough. */
   private final class Collector implements ReadHandler.Reader<byte[]> {
     private final List<Integer> tiles;
+    private final boolean totals;
     private int bytes;
 
-    Collector(List<Integer> tiles) {
+    Collector(List<Integer> tiles, boolean totals) {
+      this.totals = totals;
       this.tiles = tiles;
     }
 
@@ -62,7 +74,11 @@ public final class TileHandler {
       long[] epochs =
           slice.epochs().stream().mapToLong(at -> slice.span() * epochsPerSpan + at).toArray();
       Output out = new Output();
-      tiles.forEach(tile -> history.writeWeights(tile, epochs, out));
+      if (totals) {
+        history.writeTotals(tiles, epochs, out);
+      } else {
+        tiles.forEach(tile -> history.writeWeights(tile, epochs, out));
+      }
       byte[] written = out.toByteArray();
       bytes += written.length;
       return new SliceResult<>(slice, written);
