@@ -108,6 +108,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [An independent try of scopes, exclusions, opt-outs and the audit](privacy-controls-tried.md)
 - [Places from real files, and their ids](place-ids.md)
 - [Batches, watches and periods through the single question](batches-and-watches.md)
+- [Alerts that page once](paging-once.md)
 - [The board, and the rest of a control room's page](the-board.md)
 - [Place counts apart from summaries](many-places.md)
 - [Reading one place's own counts](place-columns.md)

@@ -28,7 +28,7 @@ The states could have gone in the id, but that breaks when `"*"` gains a place. 
 
 - **Every epoch sends its id**, with or without data. Otherwise a watch that had been quiet for five hours would replay 1,800 epochs when its gateway died.
 - **A watcher pulls.** It asks for an event only when its client has taken the last. Writes go in pieces of 16 KB, since Netty copies what it is given.
-- **No hysteresis.** A client could not check it against the counts. An estimate that hovers at the threshold gives many events.
+- **No hysteresis.** A client could not check it against the counts. An estimate that hovers at the threshold gives many events. It [came later](paging-once.md), for those who ask.
 - **States go by the estimate's value.** The old example also refused to call a place calm while its range passed the threshold. An event still has the range.
 
 The one thing that can differ between gateways is a forecast made before storage gave the past, which says `earlier_days: null`. An alert asks five times before it goes by one.

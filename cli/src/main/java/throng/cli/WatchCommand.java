@@ -88,9 +88,7 @@ final class WatchCommand implements Callable<Integer> {
       description = "Where it keeps its place. Default with --webhook: in ~/.local/state/throng.")
   private @Nullable Path state;
 
-  @Option(
-      names = "--test",
-      description = "Send the webhook a test alert and its all-clear, and end.")
+  @Option(names = "--test", description = "Send the webhook a test alert, and end.")
   private boolean test;
 
   @Mixin private OutputOption output;
@@ -154,8 +152,7 @@ final class WatchCommand implements Callable<Integer> {
             null,
             "This is a test of throng watch.");
     webhook.sendOnce(notice);
-    webhook.sendOnce(notice.resolved(now, null, "All clear: the test is over."));
-    OutputOption.note("the webhook took a test alert and its all-clear");
+    OutputOption.note("the webhook took a test alert");
   }
 
   private static Path defaultState(String watch) throws IOException {

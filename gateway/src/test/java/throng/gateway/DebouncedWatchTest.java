@@ -6,6 +6,7 @@ import static throng.gateway.GatewayCluster.START;
 import static throng.gateway.GatewayCluster.time;
 import static throng.gateway.StationCrowds.ALWAYS;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import throng.model.Completeness;
 import throng.model.KeyScope;
 import throng.model.PartnerKey;
+import throng.model.Place;
 
 /** A watch with {@code clear}, {@code for} and {@code hold}. */
 class DebouncedWatchTest {
@@ -95,6 +97,50 @@ class DebouncedWatchTest {
     publish(360, 370);
 
     assertThat(changes(client)).containsExactly(at(2, "above"), at(364, "below"));
+  }
+
+  @Test
+  void aNewPlaceIsNotJudgedByItsGroundBeforeItWasCounted() {
+    Place named = station.named;
+    Place late =
+        new Place(1, named.name(), named.shape(), START / StationCrowds.SLOT + 1, Place.FOREVER);
+    StationCrowds young = new StationCrowds(1, 0).stay("staff", 1500, -ALWAYS, ALWAYS);
+    young.cluster.publisher.completeness = Completeness.COMPLETE;
+    young.cluster.publisher.change(List.of(late), young.cluster.world.catalog().keys());
+    young.standing = 3000;
+    var blocks = young.cluster.publisher.placeBlocks;
+    young.cluster.publisher.placeBlocks =
+        epoch -> epoch < START + 30 ? List.of() : blocks.apply(epoch);
+    young.publish(20, 36);
+    young.cluster.world.runFor(2000);
+
+    assertThat(young.ask(29, 30).at("/peak/estimate/value").asInt())
+        .as("%s", young.ask(29, 30))
+        .isGreaterThan(2000);
+    String limits = "'above':2000,'clear':1000}";
+    assertThat(
+            changes(
+                new WatchClient(young.cluster, 0, KEY, "{'places':['Quay Station']," + limits, "")))
+        .containsExactly(at(35, "above"));
+    assertThat(new WatchClient(young.cluster, 0, KEY, "{'places':'*'," + limits, "").events)
+        .isEmpty();
+  }
+
+  @Test
+  void aForecastOfTooFewIsCalmHoweverManyAreInTheCellsAround() {
+    StationCrowds halt = new StationCrowds(1, 0).stay("staff", 5, -ALWAYS, ALWAYS);
+    halt.cluster.publisher.completeness = Completeness.COMPLETE;
+    halt.standing = 600;
+    halt.standingLevel = 4;
+    halt.publish(-40, 0);
+    halt.cluster.world.runFor(2000);
+
+    int max = halt.ask(-1, 0).at("/peak/max").asInt();
+    JsonNode ahead = halt.nextQuarter().get("peak");
+    assertThat(ahead.get("estimate").isNull()).as("%s", ahead).isTrue();
+    assertThat(ahead.get("max").asInt()).isGreaterThan(max);
+    String question = "{'places':'*','to':'+15m','above':%d}".formatted(max);
+    assertThat(new WatchClient(halt.cluster, 0, KEY, question, "").events).isEmpty();
   }
 
   static IntStream seeds() {

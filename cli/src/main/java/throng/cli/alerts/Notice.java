@@ -46,7 +46,7 @@ public record Notice(
     RESOLVED
   }
 
-  public Notice resolved(String inEpoch, @Nullable JsonNode itsAlert, String itsText) {
+  Notice resolved(String inEpoch, @Nullable JsonNode itsAlert, String itsText) {
     return new Notice(id, kind, Status.RESOLVED, inEpoch, place, itsAlert, itsText);
   }
 

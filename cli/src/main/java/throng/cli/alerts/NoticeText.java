@@ -16,6 +16,10 @@ final class NoticeText {
     JsonNode alert = answer.path("alert");
     boolean there = alert.at("/present/state").asText().equals("above");
     JsonNode level = alert.path(there ? "present" : "forecast");
+    if (level.at("/estimate/value").asDouble() <= alert.path("above").asDouble()) {
+      return "%s was %s its limit of %s within the hour, and has not cleared%s."
+          .formatted(name, there ? "over" : "expected to pass", limit(answer), figure(level));
+    }
     return "%s is %s its limit of %s%s%s."
         .formatted(
             name,

@@ -38,6 +38,9 @@ public final class Webhook implements Receiver {
   /** Alertmanager sends an all-clear for an alert that lapses, as it would if this command died. */
   private static final Duration ALERT_LIFE = Duration.ofDays(1);
 
+  /** Longer than Alertmanager usually waits before it pages. */
+  private static final Duration TEST_LIFE = Duration.ofMinutes(2);
+
   /** Slack reads these as markup, so a place's name could page a whole channel. */
   private static final Escaper SLACK =
       Escapers.builder()
@@ -115,8 +118,9 @@ public final class Webhook implements Receiver {
           .put("summary", notice.text())
           .put("id", notice.id())
           .put("epoch", notice.epoch());
+      Duration life = notice.kind() == Notice.Kind.TEST ? TEST_LIFE : ALERT_LIFE;
       boolean firing = notice.status() == Notice.Status.FIRING;
-      alert.put("endsAt", (firing ? now.plus(ALERT_LIFE) : now).toString());
+      alert.put("endsAt", (firing ? now.plus(life) : now).toString());
       alert.put("startsAt", now.toString());
     }
     return Json.write(alerts);

@@ -84,16 +84,21 @@ public record Alert(
       boolean clipped,
       boolean excluded,
       boolean unforeseen) {
-    /** Of an answer's peak. */
+    /**
+     * Of an answer's peak. A prediction's {@code max} takes in all who could come by, and is no
+     * bound on a forecast of too few. That is calm, and the present shows if the threshold is
+     * lower.
+     */
     public static Figure of(Answer answer) {
+      Estimate peak = requireNonNullElse(answer.peak().estimate(), Estimate.UNKNOWN);
       Answer.Outlook forecast = answer.forecast();
       return new Figure(
-          requireNonNullElse(answer.peak().estimate(), Estimate.UNKNOWN),
-          answer.peak().max(),
+          peak,
+          answer.closed() ? answer.peak().max() : BigDecimal.ZERO,
           Boolean.TRUE.equals(answer.complete()),
           answer.clipped(),
           answer.excluded() != null,
-          forecast != null && forecast.peak() == null);
+          peak.known() && forecast != null && forecast.peak() == null);
     }
 
     /** Of a point that is one stored epoch. */

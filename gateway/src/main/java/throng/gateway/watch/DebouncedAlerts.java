@@ -2,15 +2,19 @@ package throng.gateway.watch;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.stream.Collectors.toMap;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import throng.gateway.answer.Alert;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.Estimate;
@@ -22,6 +26,7 @@ import throng.gateway.question.Problem;
 import throng.gateway.question.When;
 import throng.gateway.question.Window;
 import throng.gateway.read.StorageReaders;
+import throng.model.Place;
 
 /** One event's alerts, for a watch that has {@code clear}, {@code for} or {@code hold}. */
 final class DebouncedAlerts {
@@ -36,6 +41,7 @@ final class DebouncedAlerts {
   private final Recent recent;
   private final Track present;
   private final Track forecast;
+  private final Supplier<Map<String, Long>> firstSlots = Suppliers.memoize(this::firstSlots);
 
   DebouncedAlerts(
       Alerts alerts,
@@ -69,6 +75,14 @@ final class DebouncedAlerts {
 
   CompletableFuture<Alerts.Found> of(Batch.Item item, ItemAnswer now) {
     return new Item(item, now).alert();
+  }
+
+  /** When each place joined {@code "*"}. Its ground's earlier counts are far less exact. */
+  private Map<String, Long> firstSlots() {
+    return alerts.watch().batch().listed() != null
+        ? Map.of()
+        : readers.follower().catalog().places().stream()
+            .collect(toMap(Place::publicId, Place::fromSlot, Math::min));
   }
 
   private final class Item {
@@ -112,10 +126,16 @@ final class DebouncedAlerts {
           : completedFuture(bare);
     }
 
-    CompletableFuture<List<Reading>> counts(long epoch, int most) {
+    /** The epochs, up to and with this one, for which it has been watched. */
+    long watchedEpochs(long epoch) {
+      return epoch + 1 - firstSlots.get().getOrDefault(id, Place.ALWAYS) * clock.epochs().perSlot();
+    }
+
+    CompletableFuture<List<Reading>> counts(long epoch, int wanted) {
       if (epoch == alerts.window().newest()) {
         return completedFuture(reading(now));
       }
+      int most = (int) Math.max(1, Math.min(wanted, watchedEpochs(epoch)));
       // A step's point has its mean, and an alert goes by its peak.
       if (clock.isCoarse()) {
         return asOf(When.NEWEST, epoch, 1, step -> one(step));
@@ -141,16 +161,22 @@ final class DebouncedAlerts {
                   : one(window.predictedPart()));
     }
 
-    /** Where the question could not have been asked then, it raised nothing. */
+    /**
+     * Where it was not yet watched, or the question could not have been asked, it raised nothing.
+     */
     CompletableFuture<List<Reading>> asOf(
         When when, long epoch, int count, Function<Window, CompletableFuture<List<Reading>>> ask) {
+      CompletableFuture<List<Reading>> calm =
+          completedFuture(Collections.nCopies(count, Reading.CALM));
+      if (epoch < alerts.window().newest() && watchedEpochs(epoch) <= 0) {
+        return calm;
+      }
       return completedFuture(when)
           .thenCompose(same -> ask.apply(readers.resolver().asOf(clock.scope(), when, epoch)))
           .exceptionallyCompose(
               failure ->
                   switch (Problem.of(failure).kind()) {
-                    case INVALID, OUTSIDE, FORBIDDEN, EXPIRED ->
-                        completedFuture(Collections.nCopies(count, Reading.CALM));
+                    case INVALID, OUTSIDE, FORBIDDEN, EXPIRED -> calm;
                     default -> failedFuture(failure);
                   });
     }
