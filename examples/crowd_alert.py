@@ -75,12 +75,12 @@ def verdict(answer):
         return "CALM: no crowd is there or expected"
     now, ahead = answer["alert"]["present"], answer["alert"]["forecast"]
     if now["state"] == "above":
-        return f"CROWD: about {now['estimate']['value']:,} people are there"
+        return f"CROWD: about {now['estimate']['value']:,} phones are there"
     if ahead["state"] == "above":
-        return f"CROWD: about {ahead['estimate']['value']:,} people are expected"
+        return f"CROWD: about {ahead['estimate']['value']:,} phones are expected"
     for level, verb in (now, "be there"), (ahead, "come"):
         if level["state"] == "possible":
-            return f"UNKNOWN: up to {level['estimate']['high']:,} people may {verb}"
+            return f"UNKNOWN: up to {level['estimate']['high']:,} phones may {verb}"
     states = {now["state"], ahead["state"]} - {"below"}
     if not states:
         return verdict(None)
@@ -118,7 +118,7 @@ def main():
     parser.add_argument("--lon", type=float, required=True)
     parser.add_argument("--lat", type=float, required=True)
     parser.add_argument("--radius", type=float, default=500, help="in metres (default: 500)")
-    parser.add_argument("--over", type=int, required=True, help="how many people make a crowd")
+    parser.add_argument("--over", type=int, required=True, help="how many phones make a crowd")
     parser.add_argument("--once", action="store_true", help="stop after the first line")
     args = parser.parse_args()
     urls, key = os.environ.get("THRONG_URL", "").split(), os.environ.get("THRONG_KEY")

@@ -22,6 +22,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [The formulas behind the counts](count-formulas.md)
 - [Clients that are generated from the OpenAPI document](generated-clients.md)
 - [One meaning for each field](one-meaning-for-a-field.md)
+- [People, reports and live layers](people.md)
 - [Time zone rules that no Java and no release can change](time-zone-rules.md)
 - [The page where counts are thin, short or dead](the-page-in-a-control-room.md)
 - [CAMARA's hours, and its release 1.0.0](camara-hours.md)

@@ -61,4 +61,7 @@ function servedName(this: object, name: string, value: unknown) {
   const served = name.replace(/[A-Z]/g, (capital) => `_${capital.toLowerCase()}`);
   return served !== name && served in this ? undefined : value;
 }
-console.log(JSON.stringify({ answers, places: await api.places() }, servedName));
+const places = await api.places();
+const fetched = await api.getCounts({ places: ["Quay", "Quay"], to: "+5m", unit: "people" });
+const metrics = await api.metrics({ unit: "people" });
+console.log(JSON.stringify({ answers, places, fetched, metrics }, servedName));

@@ -11,6 +11,11 @@ import java.util.Optional;
 /** A gateway's answer, for a person to read. */
 final class AnswerText {
   private static final int MAX_GAPS_SHOWN = 5;
+  private static final MathContext COARSE = new MathContext(2, RoundingMode.DOWN);
+
+  /** One hour of a month shows in these. */
+  private static final MathContext FINE = new MathContext(4, RoundingMode.DOWN);
+
   private static final String TRIAL_ADVICE =
       "for a trial with a small crowd, a cluster made with --holdback 0 has fewer held back";
 
@@ -33,8 +38,14 @@ final class AnswerText {
       table.add("peak", figure(peak) + suffix(" at ", peak, "time"));
       table.add("mean", figure(answer.path("mean")));
     }
+    if (answer.has("arrivals")) {
+      table.add("arrivals", arrivals(answer));
+    }
     if (answer.has("usual")) {
       table.add("usual", usual(answer));
+    }
+    if (answer.has("scale")) {
+      table.add("scale", text(answer, "scale") + " people for each phone; each count is of phones");
     }
 
     JsonNode gaps = answer.path("gaps");
@@ -96,11 +107,11 @@ final class AnswerText {
     }
     String what =
         switch (text(people, "method")) {
-          case "snapshot" -> "people present";
-          case "distinct" -> "different people";
-          case "distinct_by_part" -> "visitors";
-          case "predicted" -> "people expected";
-          default -> "visits";
+          case "snapshot" -> unit(answer) + " present";
+          case "distinct" -> "different " + unit(answer);
+          case "distinct_by_part" -> "visitors, in " + unit(answer);
+          case "predicted" -> unit(answer) + " expected";
+          default -> "visits, in " + unit(answer);
         };
     JsonNode estimate = people.path("estimate");
     String lead =
@@ -109,6 +120,16 @@ final class AnswerText {
             : "No estimate of " + what + ": " + best(people);
     String remarks = remarks(answer, people);
     return remarks.isEmpty() ? lead : lead + "; " + remarks;
+  }
+
+  /** An answer that names none is in phones. */
+  static String unit(JsonNode answer) {
+    return answer.path("unit").asText("phones");
+  }
+
+  /** Nothing unless they were asked for. */
+  static String arrivals(JsonNode answer) {
+    return answer.has("arrivals") ? estimate(answer.at("/arrivals/estimate")).orElse("-") : "";
   }
 
   /** A figure's estimate, or else what bounds it. */
@@ -120,7 +141,7 @@ final class AnswerText {
         .orElse(
             (figure.path("min").asLong() == 0 ? "at most " : min(figure) + " to ")
                 + max(figure)
-                + " counted");
+                + " phones counted");
   }
 
   /** Nothing unless it was asked for. */
@@ -138,7 +159,8 @@ final class AnswerText {
             "TIME",
             "ESTIMATE",
             points.path(0).has("usual") ? "USUAL" : "",
-            people ? "PEOPLE" : "",
+            people ? "VISITORS" : "",
+            points.path(0).has("arrivals") ? "ARRIVALS" : "",
             "COUNT",
             "MIN",
             "MAX",
@@ -150,6 +172,7 @@ final class AnswerText {
           estimate(point.path("estimate")).orElse("-"),
           usual(point),
           people ? best(point.path("people")) : "",
+          arrivals(point),
           number(point.path("count")),
           min(point),
           max(point),
@@ -171,6 +194,10 @@ final class AnswerText {
     }
     if (isShort(point, figure)) {
       remarks.add("not complete, coverage " + coverage(point));
+      BigDecimal complete = point.path("complete_share").decimalValue();
+      if (complete.signum() > 0) {
+        remarks.add("complete in " + percent(complete, FINE) + " of its epochs");
+      }
     }
     if (point.path("clipped").asBoolean()) {
       remarks.add("partly outside the service area");
@@ -195,8 +222,11 @@ final class AnswerText {
   }
 
   private static String percent(BigDecimal share) {
-    return share.movePointRight(2).round(new MathContext(2, RoundingMode.DOWN)).toPlainString()
-        + "%";
+    return percent(share, COARSE);
+  }
+
+  private static String percent(BigDecimal share, MathContext digits) {
+    return share.movePointRight(2).round(digits).toPlainString() + "%";
   }
 
   /** Coverage is 1 only if no epoch is known to lack phones, whatever release stored it. */

@@ -1,6 +1,7 @@
 package throng.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
@@ -15,7 +16,15 @@ final class BatchText {
   /** A batch's answers, and then any series. */
   static String table(JsonNode batch) {
     boolean usual = batch.at("/answers/0").has("usual");
-    Table table = new Table("PLACE", "PEOPLE", "PEAK", "MEAN", usual ? "USUAL" : "", "");
+    Table table =
+        new Table(
+            "PLACE",
+            Ascii.toUpperCase(AnswerText.unit(batch.at("/answers/0"))),
+            "PEAK",
+            "MEAN",
+            batch.at("/answers/0").has("arrivals") ? "ARRIVALS" : "",
+            usual ? "USUAL" : "",
+            "");
     StringBuilder series = new StringBuilder();
     for (JsonNode answer : batch.path("answers")) {
       table.add(
@@ -23,6 +32,7 @@ final class BatchText {
           AnswerText.best(answer.path("people")),
           AnswerText.best(answer.path("peak")),
           AnswerText.best(answer.path("mean")),
+          AnswerText.arrivals(answer),
           AnswerText.usual(answer),
           AnswerText.remarks(answer, answer.path("people")));
       if (answer.has("series")) {
@@ -44,19 +54,22 @@ final class BatchText {
           OffsetDateTime.parse(answer.path("as_of").asText(answer.path("to").asText())).getOffset();
       String time =
           DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(Instant.parse(id).atOffset(offset));
-      String news = answer.has("alert") ? alert(answer.get("alert")) : AnswerText.headline(answer);
+      String news = answer.has("alert") ? alert(answer) : AnswerText.headline(answer);
       lines.add(new Table(time, label(answer), news).toString());
     }
     return String.join("\n", lines);
   }
 
-  private static String alert(JsonNode alert) {
+  private static String alert(JsonNode answer) {
+    JsonNode alert = answer.get("alert");
     if (alert.path("ended").asBoolean()) {
       return "no longer watched: retired, or redrawn outside the key's area";
     }
     return "now "
         + level(alert, "present")
-        + (alert.has("forecast") ? "; forecast " + level(alert, "forecast") : "");
+        + (alert.has("forecast") ? "; forecast " + level(alert, "forecast") : "")
+        + "; in "
+        + AnswerText.unit(answer);
   }
 
   private static String level(JsonNode alert, String which) {

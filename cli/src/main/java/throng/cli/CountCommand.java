@@ -21,7 +21,7 @@ import throng.model.Json;
     name = "count",
     description = "Ask a gateway how many people were, or will be, in an area.",
     footer =
-        "%nA time is RFC 3339, now, or relative to now, such as -1h or +15m. With --time-zone, it may be a local time or a date.")
+        "%nA time is RFC 3339, now, or relative to now, such as -1h or +15m. A local time or a date is in the cluster's time zone, or in --time-zone.")
 final class CountCommand implements Callable<Integer> {
   @Mixin private PartnerOptions partner;
   @Mixin private QuestionOptions question;

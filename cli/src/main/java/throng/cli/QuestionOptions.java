@@ -2,15 +2,13 @@ package throng.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
+import throng.gateway.question.Batch;
 import throng.model.Json;
 
 /** The options of {@code throng count} that make the body of its question. */
@@ -27,7 +25,10 @@ final class QuestionOptions {
   @Option(names = "--to", paramLabel = "T", description = "Default: the one epoch at --from.")
   private @Nullable String to;
 
-  @Option(names = "--step", paramLabel = "S", description = "Add a series, such as by 1m.")
+  @Option(
+      names = "--step",
+      paramLabel = "S",
+      description = "Add a series, such as by 1m, 1h, 1d, 1w or 1mo.")
   private @Nullable String step;
 
   @Option(
@@ -44,7 +45,8 @@ final class QuestionOptions {
   @Option(
       names = "--time-zone",
       paramLabel = "ZONE",
-      description = "For times and days, such as Europe/Rome. Default: UTC.")
+      description =
+          "For times and days, such as Europe/Rome. Default: the cluster's for dates, weeks and months, and otherwise UTC.")
   private @Nullable String timeZone;
 
   @Option(names = "--usual", description = "Add the level that is usual for the weekday and time.")
@@ -52,6 +54,21 @@ final class QuestionOptions {
 
   @Option(names = "--people", description = "Add each step's visitors.")
   private @Nullable Boolean people;
+
+  @Option(
+      names = "--unit",
+      paramLabel = "phones|people",
+      description =
+          "Of the estimates, and of a limit. People need the operator's scale. Default: phones.")
+  private @Nullable String unit;
+
+  @Option(names = "--arrivals", description = "Add the visits that began at a named place.")
+  private @Nullable Boolean arrivals;
+
+  @Option(
+      names = "--flat",
+      description = "In GeoJSON of many places, give a Feature for each step.")
+  private @Nullable Boolean flat;
 
   @Option(names = "--no-estimate", description = "Give only the exact numbers, which is cheaper.")
   private boolean exactOnly;
@@ -140,6 +157,7 @@ final class QuestionOptions {
           .put("end", times.get(1));
     }
     question.put("place", where.place).put("from", from).put("to", to).put("step", step);
+    question.put("unit", unit).put("arrivals", arrivals).put("flat", flat);
     question.put("time_zone", timeZone).put("usual", usual).put("people", people).put("cell", cell);
     question.put("estimate", exactOnly ? Boolean.FALSE : null).put("columns", columns);
     return question.put("forecast", forecast).removeNulls();
@@ -149,14 +167,11 @@ final class QuestionOptions {
     return Boolean.TRUE.equals(columns);
   }
 
-  /** A name that has a comma goes in double quotes. */
-  private static List<String> names(String row) throws IOException {
-    try (CsvReader<CsvRecord> csv =
-        CsvReader.builder().trimWhitespacesAroundQuotes(true).ofCsvRecord(row)) {
-      return csv.stream().flatMap(line -> line.getFields().stream()).map(String::strip).toList();
-    } catch (CsvParseException e) {
-      throw new IllegalArgumentException(
-          "--places: put a name that has a comma in double quotes", e);
+  private static List<String> names(String row) {
+    try {
+      return Batch.names(row);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("--places: " + e.getMessage(), e);
     }
   }
 }

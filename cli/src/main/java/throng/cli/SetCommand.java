@@ -2,6 +2,9 @@ package throng.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.time.Instant;
@@ -12,6 +15,7 @@ import java.util.Set;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
+import throng.cli.places.ScaleFile;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.ParameterAdmin;
 import throng.gateway.map.BaseMap;
@@ -23,8 +27,10 @@ import throng.model.CatalogPart;
 import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.IdKind;
+import throng.model.LocalPaths;
 import throng.model.Place;
 import throng.model.RuleChange;
+import throng.model.ScaleChange;
 import throng.proxy.intake.ClusterOptOuts;
 
 /** {@code throng set}. */
@@ -32,7 +38,7 @@ import throng.proxy.intake.ClusterOptOuts;
     name = "set",
     description =
         "Change carry or retention, raise k, or widen bbox, from the next hour of the cluster's"
-            + " time. Stored epochs keep their own rules. A time-zone begins with a coming five minutes. time-zone-rules=java takes this Java's rules for all zones, from a day later. The kind of ids, with its country or id-pattern, an opt-out list, a base-map and a base-map-credit are in force at once.",
+            + " time. Stored epochs keep their own rules. A time-zone or a scale begins with a coming five minutes. A scale is the people for each phone: a number, or a GeoJSON file of zones that each have one. The first scale also serves all earlier times, for good. time-zone-rules=java takes this Java's rules for all zones, from a day later. The kind of ids, with its country or id-pattern, an opt-out list, a base-map and a base-map-credit are in force at once.",
     footer = "%nUntil that hour begins, setting a name again replaces its new value.")
 final class SetCommand extends ClusterCommand {
   private static final String NONE = "none";
@@ -40,6 +46,7 @@ final class SetCommand extends ClusterCommand {
   private static final Set<String> ID_SETTINGS = Set.of("ids", "country", "id-pattern");
   private static final Set<String> NOT_HOURLY =
       Set.of(
+          "scale",
           "time-zone",
           "time-zone-rules",
           "ids",
@@ -54,7 +61,7 @@ final class SetCommand extends ClusterCommand {
       paramLabel = "NAME=VALUE",
       arity = "1..*",
       description =
-          "Such as carry=45s, retention=30d, k=30, bbox=9,44,11,46, time-zone=Europe/Rome, ids=imsi or opt-out=/etc/throng/opt-outs.txt.")
+          "Such as carry=45s, retention=30d, k=30, bbox=9,44,11,46, scale=2.6, scale=zones.geojson, time-zone=Europe/Rome, ids=imsi or opt-out=/etc/throng/opt-outs.txt.")
   private List<String> assignments = List.of();
 
   @Override
@@ -89,6 +96,9 @@ final class SetCommand extends ClusterCommand {
     optOut.ifPresent(path -> ClusterOptOuts.checkPath(path.equals(NONE) ? "" : path));
     try (AdminClient admin = AdminClient.open(dir())) {
       ParameterAdmin parameters = new ParameterAdmin(admin);
+      Optional<String> typedScale = last(all, "scale");
+      Optional<ScaleChange> scale =
+          typedScale.isEmpty() ? Optional.empty() : Optional.of(scale(typedScale.get(), admin));
       if (edit.isPresent()) {
         RuleChange change = parameters.set(edit.get()::apply);
         System.out.printf(
@@ -114,6 +124,9 @@ final class SetCommand extends ClusterCommand {
                 : Instant.ofEpochMilli(slot * Epochs.SLOT_MILLIS),
             zone.get());
       }
+      if (scale.isPresent()) {
+        print(parameters.setScale(scale.get().factors(), scale.get().zones()));
+      }
       if (ids.isStated()) {
         IdKind before = parameters.setIds(ids);
         System.out.println("From now: ids=" + ids);
@@ -137,6 +150,38 @@ final class SetCommand extends ClusterCommand {
         System.out.println("From now: base-map-credit=" + credit.get());
       }
     }
+  }
+
+  private static void print(List<ScaleChange> scales) {
+    ScaleChange newest = Iterables.getLast(scales);
+    System.out.printf(
+        "From %s: scale=%s%n",
+        PlaceCommands.start(newest.fromSlot()).orElse("the first epoch"), newest.text());
+    ScaleChange first = scales.get(0);
+    PlaceCommands.start(first.fromSlot())
+        .map(start -> "Times before %s go by the first scale, %s.".formatted(start, first.text()))
+        .ifPresent(OutputOption::note);
+  }
+
+  /** A number or a file's name, as a change that has no slot yet. */
+  private static ScaleChange scale(String typed, AdminClient admin) throws IOException {
+    checkArgument(
+        !typed.equals(NONE),
+        "a scale can't be taken back; scale=1 makes people the same as phones");
+    if (CharMatcher.anyOf("0123456789.,+-% ").matchesAllOf(typed)) {
+      return ScaleChange.everywhere(Place.ALWAYS, ScaleFile.factor(typed));
+    }
+    List<ScaleFile.Zone> zones =
+        ScaleFile.read(
+            LocalPaths.parse(typed),
+            admin.catalog().rulesAt(admin.parameters(), Long.MAX_VALUE).bounds(),
+            OutputOption::note);
+    return zones.size() == 1
+        ? ScaleChange.everywhere(Place.ALWAYS, zones.get(0).factor())
+        : new ScaleChange(
+            Place.ALWAYS,
+            Lists.transform(zones, ScaleFile.Zone::factor),
+            Lists.transform(zones, zone -> zone.shape().toText()));
   }
 
   private static String zoneRulesOf(Catalog catalog) {
@@ -195,7 +240,7 @@ final class SetCommand extends ClusterCommand {
           throw new IllegalArgumentException(
               "'"
                   + name
-                  + "' can't be set: only carry, retention, k, bbox, time-zone, time-zone-rules, ids, country, id-pattern, opt-out, base-map and base-map-credit can");
+                  + "' can't be set: only carry, retention, k, bbox, scale, time-zone, time-zone-rules, ids, country, id-pattern, opt-out, base-map and base-map-credit can");
     };
   }
 }

@@ -187,6 +187,15 @@ final class StatusCommand extends ClusterCommand {
                       + ": "
                       + SetCommand.text(change))
           .forEach(notes::add);
+      catalog.get(CatalogPart.SCALES).stream()
+          .filter(scale -> scale.fromSlot() > parameters.epochs().slot(next))
+          .map(
+              scale ->
+                  "from %s: scale=%s"
+                      .formatted(
+                          Instant.ofEpochMilli(scale.fromSlot() * Epochs.SLOT_MILLIS),
+                          scale.text()))
+          .forEach(notes::add);
       long countsFrom = RestoreNotes.countsFrom(catalog);
       if (countsFrom > parameters.epochs().slot(next)) {
         notes.add(

@@ -37,7 +37,7 @@ abstract class ControlRoomChecks extends DailyWorkChecks {
     assertThat(browser.awaitText("#moment", "Too few", "0 to 199")).doesNotContain("present");
     browser.find(".heat" + DRAWN);
     browser.click("#map", 30, 30);
-    assertThat(browser.awaitText("#readout", "too few to show")).doesNotContain("people");
+    assertThat(browser.awaitText("#readout", "too few to show")).doesNotContain("people", "phones");
   }
 
   @ParameterizedTest

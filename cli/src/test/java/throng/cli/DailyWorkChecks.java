@@ -115,7 +115,7 @@ abstract class DailyWorkChecks extends HonestPageChecks {
 
   @Test
   void aWindowInLocalTimeIsCountedSharedAndSaved() throws Exception {
-    String visitors = value(reference.place(0, 30, "").get("people")) + "\ndifferent people";
+    String visitors = value(reference.place(0, 30, "").get("people")) + "\ndifferent phones";
     browser.open(url + "/#zone=Asia/Kolkata&key=" + key);
     browser.awaitText("#area-name", PLACE);
 

@@ -42,15 +42,17 @@ abstract class MapPageChecks {
   void open() throws Exception {
     if (browser == null) {
       browser = new Browser();
-      // The feed stands still between tests, for however long they take.
+      // The feed stands still between tests, for however long they take. The page is in
+      // phones, as if there were no scale, unless its address has "scaled".
       browser.runFirst(
           """
           {
             const real = fetch;
+            const plain = location.hash.includes('scaled') ? {} : {units: ['phones']};
             fetch = async (path, request) => {
               const response = await real(path, request);
               return path === 'v1/info' && response.ok
-                ? Response.json({...await response.json(), unchanged_for: '0s'}) : response;
+                ? Response.json({...await response.json(), ...plain, unchanged_for: '0s'}) : response;
             };
           }""");
     }
@@ -98,7 +100,7 @@ abstract class MapPageChecks {
     JsonNode future = reference.place(now, now + HORIZON, "10s");
     browser.awaitText(
         "#future",
-        value(future.get("peak")) + "\nexpected at the busiest",
+        value(future.get("peak")) + "\nphones expected at the busiest",
         value(future.get("people")) + " will be here");
     browser.click("#chart .u-over", 100, 0);
     assertThat(browser.awaitText("#chart-readout", "At "))
@@ -126,7 +128,7 @@ abstract class MapPageChecks {
     browser.awaitText("#map-note", "A forecast, from the counts of " + clock(now - 1));
     String expected = value(reference.place(now - 1 + HORIZON, now + HORIZON, "").get("mean"));
     browser.awaitText(
-        "#moment", "At " + clock(now - 1 + HORIZON), expected + " expected to be present");
+        "#moment", "At " + clock(now - 1 + HORIZON), expected + " phones expected to be present");
 
     browser.find("#go-live").click();
     browser.awaitText("#moment", "At " + clock(now - 1), present(now - 1));
@@ -152,7 +154,7 @@ abstract class MapPageChecks {
     JsonNode people = Json.MAPPER.readTree((String) browser.run("return drawn")).get("people");
     Reference.assertHoldsTheCrowd(people);
     browser.awaitText("#area-name", "Drawn polygon");
-    browser.awaitText("#moment", value(people) + " present", "Likely " + range(people));
+    browser.awaitText("#moment", value(people) + " phones present", "Likely " + range(people));
 
     browser.find(".heat-withheld" + DRAWN);
     browser.find("#draw-circle").click();
@@ -264,7 +266,7 @@ abstract class MapPageChecks {
         "name === 'withheld_at_most' && !value?.map ? 0 : value?.estimate && 'min' in value"
             + " && !value.min.map ? {...value, estimate: null, count: 12, min: 0} : value");
 
-    assertThat(browser.awaitText("#moment", "Withheld")).doesNotContain("12 present");
+    assertThat(browser.awaitText("#moment", "Withheld")).doesNotContain("12 phones present");
     assertThat(browser.awaitText("#future", "Withheld")).doesNotContain("expected", "peak");
     browser.click("#chart .u-over", 100, 0);
     browser.awaitText("#chart-readout", ": withheld");
@@ -299,7 +301,7 @@ abstract class MapPageChecks {
         "value?.peak?.over ? {...value, complete: true, coverage: 1,"
             + " peak: {...value.peak, estimate: null, count: 0, min: 0}} : value");
 
-    browser.awaitText("#past", "different people", "Peak withheld");
+    browser.awaitText("#past", "different phones", "Peak withheld");
   }
 
   @Test

@@ -2,6 +2,7 @@ package throng.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static throng.cli.Reference.range;
 import static throng.cli.Reference.value;
 
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -51,6 +53,7 @@ class PartnerIT {
     key = Files.readString(home.resolve(DIR).resolve("partner.key")).strip();
     reference =
         new Reference(url, throng.ok("key", "create", "reference", "--dir", DIR).out().strip());
+    throng.ok("set", "scale=3", "--dir", DIR);
     feed(8 * EPOCHS_A_MINUTE);
     now += EPOCHS_A_MINUTE;
     feed(EPOCHS_A_MINUTE);
@@ -79,7 +82,7 @@ class PartnerIT {
 
   /** What the page must say of the place in an epoch. */
   static String present(int epoch) throws Exception {
-    return value(reference.place(epoch, epoch + 1, "").get("people")) + " present";
+    return value(reference.place(epoch, epoch + 1, "").get("people")) + " phones present";
   }
 
   /** And of its peak so far. */
@@ -103,6 +106,19 @@ class PartnerIT {
 
   @Nested
   class MapPage extends ControlRoomChecks {
+    @Test
+    void withAScaleTheBoardAndItsLimitAreInPeopleUntilPhonesAreChosen() throws Exception {
+      int phones = reference.place(now - 1, now, "").at("/peak/estimate/value").asInt();
+      browser.open(url + "/#view=board&scaled=1&key=" + key);
+      browser.awaitText("#cards .now", String.format(Locale.ROOT, "%,d", 3 * phones));
+      browser.find("#limit").sendKeys(Integer.toString(2 * phones));
+      browser.awaitText("#board", "Limit for all, in people", "Over the limit");
+
+      browser.choose("#unit", "Phones");
+
+      browser.awaitText("#board", "Limit for all, in phones", "Under the limit");
+    }
+
     @Test
     void excludedGroundIsNamedAndNotShownAsEmpty() throws Exception {
       alterAnswers(
@@ -142,7 +158,7 @@ class PartnerIT {
       JsonNode present = reference.circle(now - 1, now, "").get("people");
 
       assertThat(alert(key, "10.2004", 200).out())
-          .contains(Crowd.epoch(now - 1) + "  CROWD: about %s people".formatted(value(present)));
+          .contains(Crowd.epoch(now - 1) + "  CROWD: about %s phones".formatted(value(present)));
       assertThat(alert(key, "10.2004", present.at("/estimate/high").asInt() - 1).out())
           .contains("UNKNOWN: up to ");
       assertThat(alert(key, "10.2004", 10_000).out()).contains("CALM");
@@ -158,7 +174,7 @@ class PartnerIT {
       String range = "(%s to %s)".formatted(people.get("low"), people.get("high"));
 
       assertThat(throng.ok("count", "--dir", DIR, "--place", PLACE).out())
-          .startsWith("About %s people present %s".formatted(people.get("value"), range));
+          .startsWith("About %s phones present %s".formatted(people.get("value"), range));
       assertThat(throng.ok("count", "--dir", DIR, "--places", "*", "--usual").out())
           .contains("USUAL", PLACE + "  " + people.get("value") + " " + range);
       assertThat(
@@ -199,6 +215,29 @@ class PartnerIT {
       } finally {
         alerts.destroyForcibly();
       }
+    }
+
+    @Test
+    void gdalReadsLiveLayersWithTheKeyInAHeader() throws Exception {
+      assumeTrue(
+          "true".equals(System.getenv("CI"))
+              || run(key, "sh", "-c", "command -v ogrinfo").code() == 0);
+      JsonNode mean = reference.place(now - 1, now, "").at("/mean/estimate/value");
+      String steps = "&from=-1m&to=now&step=30s&format=geojson";
+
+      assertThat(
+              layer(
+                  "GDAL_HTTP_HEADERS=Authorization: Bearer " + key,
+                  "counts?places=*&format=geojson"))
+          .contains("Feature Count: 1", "estimate (Integer) = " + mean, "POLYGON ((");
+      assertThat(layer("GDAL_HTTP_USERPWD=any:" + key, "counts?places=*&flat=true" + steps))
+          .contains("Feature Count: 2", "time: DateTime", "to: DateTime", "unit (String) = phones");
+      assertThat(layer("GDAL_HTTP_USERPWD=any:" + key, "grid?cell=25600" + steps))
+          .contains("time: DateTime", "to: DateTime", "estimate: Integer");
+    }
+
+    private String layer(String setting, String address) throws Exception {
+      return run(key, "env", setting, "ogrinfo", "-ro", "-al", url + "/v1/" + address).out();
     }
 
     @Test
@@ -254,8 +293,8 @@ class PartnerIT {
 
       assertThat(run(key, "python3", "-B", "-c", program).out().lines())
           .containsExactly(
-              "CROWD: about 2,100 people are expected",
-              "UNKNOWN: up to 2,500 people may come",
+              "CROWD: about 2,100 phones are expected",
+              "UNKNOWN: up to 2,500 phones may come",
               "UNKNOWN: there is no estimate");
     }
 

@@ -43,6 +43,12 @@ class SetIT {
     assertThat(throng.refused("up", "--time-zone=UTC", "--dir", DIR)).contains("has Europe/Rome");
     assertThat(throng.refused("set", "time-zone-rules=2099a", "--dir", DIR)).contains("'java'");
     throng.ok("set", "time-zone=Asia/Kolkata", "--dir", DIR);
+    assertThat(throng.refused("set", "scale=0.4", "--dir", DIR)).contains("40% of the market");
+    throng.ok("set", "scale=2.5", "--dir", DIR);
+    String people = inPeople(0);
+    assertThat(people).startsWith("About 100 people present");
+    assertThat(throng.ok("set", "scale=3", "--dir", DIR).out())
+        .contains(Crowd.epoch(30) + ": scale=3");
     throng.ok("set", "k=300", "carry=0s", "--dir", DIR);
     assertThat(throng.ok("set", "k=25", "bbox=9,44,12,46", "--dir", DIR).out())
         .contains(Crowd.epoch(HOUR) + ": bbox=9,44,12,46 k=25 carry=0s retention=92d");
@@ -78,6 +84,8 @@ class SetIT {
     throng.ok("up", "--dir", DIR, "--k", "20", "--time-zone=Asia/Kolkata");
     assertThat(count(Crowd.CIRCLE, 0, 1)).isEqualTo(before);
     assertThat(count(FAR, HOUR - 1, HOUR + 1)).isEqualTo(far);
+    assertThat(inPeople(0)).isEqualTo(people);
+    assertThat(inPeople(HOUR)).contains("3 people for each phone");
 
     throng.ok("reopen", "--after", Crowd.epoch(HOUR + 1), "--dir", DIR);
     assertThat(feedBothCrowds(HOUR + 30).at("/reasons/excluded").asInt()).isEqualTo(Crowd.SIZE);
@@ -99,6 +107,10 @@ class SetIT {
     return throng
         .ok("count", "--dir", DIR, area, from(from), to(to), "--step=10s", "--json")
         .json();
+  }
+
+  private String inPeople(int epoch) throws Exception {
+    return throng.ok("count", "--dir", DIR, Crowd.CIRCLE, from(epoch), "--unit=people").out();
   }
 
   private String status() throws Exception {

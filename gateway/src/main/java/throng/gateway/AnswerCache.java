@@ -27,9 +27,10 @@ final class AnswerCache {
    * With the partner's key in it, how fast an answer comes says nothing of what others ask.
    *
    * @param history the gateway's when it was asked, so that no answer outlives a restore
-   * @param zoneChanges how many the catalog had, since a question holds its time zone's rules
+   * @param changes of time zone and scale in the catalog, since a question holds its zone's rules
+   *     and an open answer the coming scale
    */
-  record Asking(int history, int zoneChanges, String keyHash, boolean csv, ByteBuffer body) {}
+  record Asking(int history, int changes, String keyHash, boolean csv, ByteBuffer body) {}
 
   /**
    * A question, with its last plan and the answer to that.

@@ -17,6 +17,7 @@ import throng.gateway.question.AnswerFormat;
 import throng.gateway.question.Batch;
 import throng.gateway.question.Cost;
 import throng.gateway.question.Footprint;
+import throng.gateway.question.Problem;
 import throng.gateway.question.Window;
 import throng.gateway.read.ManifestFollower;
 import throng.gateway.read.StorageReaders;
@@ -25,7 +26,7 @@ import throng.net.MemoryBudget;
 import throng.net.http.Request;
 import throng.net.http.Response;
 
-/** {@code POST /v1/counts}: many places or areas at once, as JSON, one long CSV or GeoJSON. */
+/** {@code /v1/counts}: many places or areas at once, as JSON, one long CSV or GeoJSON. */
 final class BatchRoute implements RequestPipeline.Handler {
   private static final int BYTES_PER_ENTRY = 1000;
 
@@ -85,6 +86,9 @@ final class BatchRoute implements RequestPipeline.Handler {
   private CompletableFuture<Response> answer(
       Caller caller, Request request, Batch batch, Window window) {
     AnswerFormat format = AnswerFormat.of(request, formats());
+    if (batch.terms().additions().flat() && format != AnswerFormat.GEOJSON) {
+      throw Problem.invalid("flat", "is a form of GeoJSON, so ask with format=geojson");
+    }
     ManifestFollower follower = readers.follower();
     Asking asking =
         new Asking(

@@ -24,7 +24,7 @@ import throng.model.Epochs;
 import throng.net.http.Request;
 import throng.net.http.Response;
 
-/** {@code POST /v1/count}, answered as JSON or, on request, as a series in CSV. */
+/** {@code /v1/count}, answered as JSON or, on request, as a series in CSV. */
 final class CountRoute implements RequestPipeline.Handler {
   private static final List<AnswerFormat> FORMATS = List.of(AnswerFormat.JSON, AnswerFormat.CSV);
 
@@ -50,7 +50,8 @@ final class CountRoute implements RequestPipeline.Handler {
     AnswerCache.Asking asking =
         new AnswerCache.Asking(
             follower.history(),
-            follower.catalog().get(CatalogPart.ZONE_CHANGES).size(),
+            follower.catalog().get(CatalogPart.ZONE_CHANGES).size()
+                + follower.catalog().get(CatalogPart.SCALES).size(),
             caller.key().hash(),
             csv,
             ByteBuffer.wrap(request.body()));

@@ -58,19 +58,22 @@ public final class GatewayService implements Service {
     ForecastReader forecasts = new ForecastReader(context.loop(), readers);
     SumCache sums = new SumCache(follower);
     CountExecutor countExecutor =
-        new CountExecutor(readers, sums, places, forecasts, Precedents.ALL_DAYS);
+        new CountExecutor(context.loop(), readers, sums, places, forecasts, Precedents.ALL_DAYS);
 
     RequestPipeline pipeline = new RequestPipeline(context, http, follower, partners, audit);
     CountRoute counts = new CountRoute(readers, countExecutor);
-    pipeline.on("POST", "/v1/count", counts);
+    pipeline.onQuestion("/v1/count", counts);
     BatchExecutor batches =
         new BatchExecutor(context.loop(), parameters.epochs(), places, countExecutor);
-    pipeline.on("POST", "/v1/counts", new BatchRoute(readers, batches));
+    pipeline.onQuestion("/v1/counts", new BatchRoute(readers, batches));
     WatchRoute watches = new WatchRoute(context.loop(), readers, pipeline, batches);
     pipeline.on("POST", "/v1/watch", watches);
     gauge("watchers", "Streams of /v1/watch that are open.", watches::watchers);
-    pipeline.on(
-        "POST", "/v1/grid", new GridRoute(context.loop(), parameters, readers, forecasts, batches));
+    pipeline.onQuestion(
+        "/v1/grid",
+        new GridRoute(
+            context.loop(), parameters, readers, forecasts, batches, countExecutor::scales));
+    pipeline.onAddress("/v1/metrics", new MetricsRoute(readers, batches));
     pipeline.on(
         "GET",
         "/v1/info",
@@ -99,7 +102,8 @@ public final class GatewayService implements Service {
         .callback(counter -> counter.call((double) forecasts.estimated()))
         .register(context.metrics());
     // Only its last few made-up areas learn from earlier days.
-    CountExecutor withoutDays = new CountExecutor(readers, sums, places, forecasts, List.of());
+    CountExecutor withoutDays =
+        new CountExecutor(context.loop(), readers, sums, places, forecasts, List.of());
     warmUp =
         new WarmUp(
             context.loop(),

@@ -1,9 +1,16 @@
 package throng.gateway;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import throng.gateway.answer.ExcludedGridMarks;
 import throng.gateway.answer.GridAnswer;
+import throng.gateway.answer.GridInUnit;
 import throng.gateway.answer.GridMeans;
 import throng.gateway.answer.GridPast;
 import throng.gateway.answer.GridSums;
@@ -24,6 +31,7 @@ import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.ExcludedShares;
 import throng.gateway.read.StorageReaders;
+import throng.gateway.scale.Scales;
 import throng.index.prediction.DualSpaceIndex;
 import throng.index.zones.TimeZones;
 import throng.model.Parameters;
@@ -32,13 +40,17 @@ import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.loop.Loop;
 
-/** {@code POST /v1/grid}: a heat map of one epoch or of a period, stored or predicted. */
+/**
+ * {@code /v1/grid}: a heat map of one epoch, of a period or of each of its steps, stored or
+ * predicted.
+ */
 record GridRoute(
     Loop loop,
     Parameters parameters,
     StorageReaders readers,
     ForecastReader forecasts,
-    BatchExecutor batches)
+    BatchExecutor batches,
+    Supplier<Scales> scales)
     implements RequestPipeline.Handler {
   @Override
   public List<AnswerFormat> formats() {
@@ -61,7 +73,7 @@ record GridRoute(
                                 caller,
                                 body,
                                 window,
-                                new GridWriter(format, body.zone()),
+                                new GridWriter(format, body.terms()),
                                 request.memory())));
   }
 
@@ -85,37 +97,86 @@ record GridRoute(
                 caller.readOn(
                     () -> scope.check(in.firstServing(frame -> body.in(frame, window)), window)))
         .thenCompose(
-            question ->
-                window.length() > 1
-                    ? means(caller, question, body, window, writer, memory)
-                    : caller.spend(
-                        cost(question, window),
-                        worker -> answer(caller, question, window, worker, writer)));
+            question -> {
+              GridUnits units =
+                  new GridUnits(readers, scales.get(), question, body.terms().additions());
+              List<Window> steps = body.steps(parameters.epochs(), window);
+              return steps.isEmpty()
+                  ? whole(caller, question, body, window, memory)
+                      .thenCompose(
+                          grid ->
+                              units.write(
+                                  caller, window, grid, map -> writer.response(question, map)))
+                  : inSteps(caller, question, body, window, units, writer, memory);
+            });
   }
 
-  private CompletableFuture<Response> means(
+  private CompletableFuture<GridAnswer> whole(
       Caller caller,
       GridQuestion question,
       GridQuestion.Body body,
       Window window,
+      Reservation memory) {
+    return window.length() > 1
+        ? means(caller, question, body, window, memory)
+        : caller.spend(cost(question, window), worker -> answer(caller, question, window, worker));
+  }
+
+  /** Each step is the map of its own period. Only JSON has that of the whole too. */
+  private CompletableFuture<Response> inSteps(
+      Caller caller,
+      GridQuestion question,
+      GridQuestion.Body body,
+      Window window,
+      GridUnits units,
       GridWriter writer,
+      Reservation memory) {
+    List<Window> steps = body.steps(parameters.epochs(), window);
+    steps.forEach(step -> caller.scope().clock().requireWholeSteps("step", step.first()));
+    boolean json = writer.format() == AnswerFormat.JSON;
+    Reservation held = memory.another();
+    List<GridInUnit> maps = new ArrayList<>();
+    CompletableFuture<?> counted =
+        completedFuture(Footprint.ofSteps(question.cells() * steps.size()))
+            .thenAccept(bytes -> Footprint.reserve(held, bytes));
+    for (Window each : json ? Iterables.concat(steps, List.of(window)) : steps) {
+      counted =
+          counted
+              .thenCompose(done -> means(caller, question, body, each, memory))
+              .thenCompose(grid -> units.write(caller, each, grid, Function.identity()))
+              .thenAccept(maps::add);
+    }
+    return counted
+        .thenCompose(
+            done ->
+                caller.readOn(
+                    () ->
+                        json
+                            ? writer.response(
+                                question,
+                                maps.get(steps.size()).with(maps.subList(0, steps.size())))
+                            : writer.table(question, maps)))
+        .whenComplete((response, failure) -> held.release());
+  }
+
+  private CompletableFuture<GridAnswer> means(
+      Caller caller,
+      GridQuestion question,
+      GridQuestion.Body body,
+      Window window,
       Reservation memory) {
     ExcludedShares shares = readers.excluded().get();
     ExcludedGridMarks marks = new ExcludedGridMarks(question, window, shares);
     Footprint.reserve(memory, Footprint.ofMeans(question.cells() - question.hidden().size()));
     return (window.closed() && readers.tiles().readsHours() && PeriodMapReader.suits(question)
-            ? byTile(caller, question, window, marks)
-            : byCell(caller, question, Terms.of(body.when(), body.events()), window))
+            ? byTile(caller, question, body.terms(), window, marks)
+            : byCell(caller, question, body.terms().ofCell(), window))
         .thenCompose(
-            means ->
-                caller.readOn(
-                    () ->
-                        writer.response(
-                            question, marks.addTo(GridMeans.of(question, window, means)))));
+            means -> caller.readOn(() -> marks.addTo(GridMeans.of(question, window, means))));
   }
 
   private CompletableFuture<List<GridMeans.Cell>> byTile(
-      Caller caller, GridQuestion question, Window window, ExcludedGridMarks marks) {
+      Caller caller, GridQuestion question, Terms terms, Window window, ExcludedGridMarks marks) {
     return caller.spend(
         Cost.ofMeans(question.cells() - question.hidden().size(), window.length()),
         worker ->
@@ -128,7 +189,9 @@ record GridRoute(
                                 question
                                     .shown()
                                     .mapToObj(
-                                        cell -> sums.apply(cell).in(window, marks.isAll(cell)))
+                                        cell ->
+                                            sums.apply(cell)
+                                                .in(window, marks.isAll(cell), terms.additions()))
                                     .toList())));
   }
 
@@ -154,12 +217,8 @@ record GridRoute(
     return Cost.ofGrid(partitions, question.cells(), question.regions(), !window.closed());
   }
 
-  private CompletableFuture<Response> answer(
-      Caller caller,
-      GridQuestion question,
-      Window window,
-      QuestionWorker worker,
-      GridWriter writer) {
+  private CompletableFuture<GridAnswer> answer(
+      Caller caller, GridQuestion question, Window window, QuestionWorker worker) {
     ExcludedShares shares = readers.excluded().get();
     return readers
         .snapshots()
@@ -172,10 +231,7 @@ record GridRoute(
         .thenCompose(
             answer ->
                 worker.compute(
-                    () ->
-                        writer.response(
-                            question,
-                            new ExcludedGridMarks(question, window, shares).addTo(answer))));
+                    () -> new ExcludedGridMarks(question, window, shares).addTo(answer)));
   }
 
   private CompletableFuture<GridAnswer> answer(

@@ -10,11 +10,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Limits;
+import throng.gateway.question.Unit;
 import throng.gateway.read.StorageReaders;
 import throng.gateway.read.StoredRange;
 import throng.index.area.Area;
 import throng.index.area.GeoJson;
 import throng.model.Bounds;
+import throng.model.CatalogPart;
 import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.KeyScope;
@@ -27,6 +29,7 @@ import throng.net.http.Request;
  * The answer to {@code GET /v1/info}.
  *
  * @param serviceArea west, south, east and north
+ * @param units those that a question may ask for
  * @param oldest the start of the oldest stored epoch
  * @param newest the start of the newest
  * @param now its end, from which relative times count
@@ -48,6 +51,7 @@ record InfoAnswer(
     String retention,
     String clock,
     String timeZone,
+    List<Unit> units,
     @Nullable Instant oldest,
     @Nullable Instant newest,
     @Nullable Instant now,
@@ -88,6 +92,7 @@ record InfoAnswer(
       String horizon,
       int seriesPoints,
       int batchItems,
+      int batchPlaces,
       int batchPoints,
       long batchEpochs,
       int watches,
@@ -117,6 +122,9 @@ record InfoAnswer(
         Durations.text(inForce.retentionMillis()),
         Ascii.toLowerCase(parameters.clock().name()),
         readers.follower().catalog().timeZone(),
+        readers.follower().catalog().get(CatalogPart.SCALES).isEmpty()
+            ? List.of(Unit.PHONES)
+            : List.of(Unit.values()),
         range.isEmpty() ? null : epochs.start(range.oldest()),
         range.isEmpty() ? null : epochs.start(newest),
         range.isEmpty() ? null : Instant.ofEpochMilli(epochs.endMillis(newest)),
@@ -131,6 +139,7 @@ record InfoAnswer(
             Durations.text(Limits.HORIZON_MILLIS),
             Limits.MAX_SERIES_POINTS,
             Limits.MAX_BATCH_ITEMS,
+            Limits.MAX_BATCH_PLACES,
             Limits.MAX_BATCH_POINTS,
             Limits.MAX_BATCH_EPOCHS,
             Limits.MAX_WATCHES_PER_KEY,

@@ -122,6 +122,36 @@ public final class RequestPipeline {
     routes.on("OPTIONS", path, request -> completedFuture(crossOrigin.preflight(request)));
   }
 
+  /** Adds a question that may come in the body of a POST, or in the address of a GET. */
+  void onQuestion(String path, Handler handler) {
+    onAddress(path, handler);
+    on(
+        "POST",
+        path,
+        request -> partners.authenticate(request.header("Authorization")),
+        handler,
+        (request, problem) -> details(problem));
+  }
+
+  /** Adds a question that comes in the address of a GET. */
+  void onAddress(String path, Handler handler) {
+    on(
+        "GET",
+        path,
+        request -> partners.authenticate(request.header("Authorization")),
+        new GetRoute(handler),
+        RequestPipeline::detailsOrChallenge);
+    routes.on("OPTIONS", path, request -> completedFuture(crossOrigin.preflight(request)));
+  }
+
+  /** A spreadsheet asks its user for a password only if it is challenged to. A page must not. */
+  private static Response detailsOrChallenge(Request request, Problem problem) {
+    return problem.kind() == Problem.Kind.UNAUTHORIZED
+            && Partners.bearer(request.header("Authorization")).isEmpty()
+        ? details(problem).withHeader("WWW-Authenticate", "Basic realm=\"throng\", Bearer")
+        : details(problem);
+  }
+
   /** Adds a route that has its own way of finding the key, and its own form of errors. */
   public void on(
       String method,

@@ -262,7 +262,7 @@ class BatchTest {
       quoteCharacter = '`',
       textBlock =
           """
-          1001 | 'to':'+1m'                         | the limit is 1000
+          10001 | 'to':'+1m'                        | the limit is 10000
           1000 | 'from':'-7d','to':'now','step':'1h' | 168000 points
           1000 | 'from':'-30d','to':'now'           | at most 385 places
           """)

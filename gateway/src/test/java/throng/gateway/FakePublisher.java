@@ -42,6 +42,7 @@ import throng.model.PositionDoubt;
 import throng.model.Rest;
 import throng.model.Role;
 import throng.model.Rules;
+import throng.model.ScaleChange;
 import throng.model.Signed;
 import throng.model.VaguePhones;
 import throng.model.ZoneChange;
@@ -222,6 +223,12 @@ public final class FakePublisher {
   void changeTimeZone(ZoneChange change) {
     publish(
         catalog.withVersion(catalog.version() + 1).with(CatalogPart.ZONE_CHANGES, List.of(change)));
+  }
+
+  public void addScale(ScaleChange change) {
+    List<ScaleChange> all = new ArrayList<>(catalog.get(CatalogPart.SCALES));
+    all.add(change);
+    publish(catalog.withVersion(catalog.version() + 1).with(CatalogPart.SCALES, List.copyOf(all)));
   }
 
   void add(Node node) {

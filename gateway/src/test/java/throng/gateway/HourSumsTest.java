@@ -23,6 +23,7 @@ import throng.gateway.answer.AnswerBuilder;
 import throng.gateway.answer.AnswerJson;
 import throng.gateway.history.StoredEpochReader;
 import throng.gateway.history.SumCache;
+import throng.gateway.question.Additions;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.QuestionWorker;
 import throng.gateway.question.Series;
@@ -226,7 +227,7 @@ class HourSumsTest {
         EPOCHS,
         List.of(new QuestionPlan.Part(first, end, area, place)),
         window,
-        new Series(step, List.of(), null, false, step > 0 && random.nextBoolean()),
+        new Series(step, List.of(), Additions.NONE, null, false, step > 0 && random.nextBoolean()),
         false,
         List.of(),
         List.of());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.QueryStringEncoder;
 import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -35,10 +36,28 @@ class OpenApiTest {
         String method = operation.getKey().toUpperCase(Locale.ROOT);
         Request request =
             GatewayCluster.request(
-                GatewayCluster.KEY, method, path.getKey(), body.path("example").toString());
+                GatewayCluster.KEY,
+                method,
+                path.getKey() + examples(operation.getValue()),
+                body.path("example").toString());
         assertThat(cluster.call(request).status()).as(path.getKey()).isEqualTo(200);
       }
     }
+  }
+
+  /** The query of an operation's parameters that have an example. */
+  private static String examples(JsonNode operation) {
+    QueryStringEncoder query = new QueryStringEncoder("");
+    for (JsonNode each : operation.path("parameters")) {
+      JsonNode parameter = OpenApi.DOCUMENT.at(each.path("$ref").asText("#").substring(1));
+      JsonNode example = parameter.path("example");
+      if (!example.isMissingNode()) {
+        query.addParam(
+            parameter.get("name").asText(),
+            (example.isArray() ? example.get(0) : example).asText());
+      }
+    }
+    return query.toString();
   }
 
   @Test

@@ -33,9 +33,9 @@ class RefusalTest {
       quoteCharacter = '"',
       textBlock =
           """
-          'from':'2027-01-05T15:00:00'      | 400 | from          | needs an offset
+          'from':'2027-01-05T25:00:00'      | 400 | from          | is not an RFC 3339 time
           'from':'2027-02-30T15:00:00Z'     | 400 | from          | is not an RFC 3339 time
-          'from':'2027-01-05'               | 400 | from          | is not an RFC 3339 time
+          'from':'2027-01-05'               | 400 | from          | the start of its day
           'from':'yesterday'                | 400 | from          | is not an RFC 3339 time
           'from':1799164800                 | 400 | from          | must be a string
           'from':'-15'                      | 400 | from          | length of time

@@ -10,6 +10,7 @@ import static throng.gateway.GatewayCluster.polygon;
 import static throng.gateway.GatewayCluster.time;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.QueryStringEncoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -50,10 +51,10 @@ class ScopeTest {
           .formatted(box.west(), box.south(), box.east(), box.north());
     }
 
-    /** Null for a route that gives no count. */
+    /** Null for a route that gives no count of ground and time that it is given. */
     String body(String path, long now) {
       return switch (path) {
-        case "/v1/info", "/v1/places", "/oauth2/token" -> null;
+        case "/v1/info", "/v1/places", "/v1/metrics", "/oauth2/token" -> null;
         case "/v1/count" -> GatewayCluster.question(box, first, end, "");
         case "/v1/counts" ->
             "{'areas':{'type':'FeatureCollection','features':[{'type':'Feature','geometry':%s}]},%s}"
@@ -383,13 +384,32 @@ class ScopeTest {
     for (String path : counting()) {
       Reply reply = post(path, ask.body(path, keysNow));
       assertThat(reply.status()).as("%s %s: %s", path, ask, reply.text()).isEqualTo(status);
+      if (keyed().contains("GET " + path)) {
+        Request get =
+            GatewayCluster.request(key, "GET", address(path, ask.body(path, keysNow)), "");
+        assertThat(cluster.call(get).status()).as("GET %s %s", path, ask).isEqualTo(status);
+      }
     }
+  }
+
+  /** A body's fields as parameters. */
+  private static String address(String path, String body) {
+    QueryStringEncoder address = new QueryStringEncoder(path);
+    Json.read(body.replace('\'', '"').getBytes(UTF_8), JsonNode.class)
+        .properties()
+        .forEach(
+            field ->
+                address.addParam(
+                    field.getKey(),
+                    field.getValue().toString().replaceAll("^[\"\\[]|[\"\\]]$", "")));
+    return address.toString();
   }
 
   private void assertSeesOnly(String own, String other) {
     assertThat(ask("GET /v1/places", null).json().findValuesAsText("id")).containsExactly(own);
     assertThat(post("/v1/counts", "{'places':'*'}").json().findValuesAsText("id"))
         .containsExactly(own);
+    assertThat(ask("GET /v1/metrics", null).text()).doesNotContain(other);
     for (String name : List.of(other, "Nowhere")) {
       assertThat(post("/v1/count", "{'place':'" + name + "'}").status()).isEqualTo(403);
       for (String path : List.of("/v1/counts", "/v1/watch")) {
@@ -413,6 +433,10 @@ class ScopeTest {
   private Reply ask(String route, String origin) {
     String[] parts = route.split(" ", 2);
     String body = allowed.body(parts[1], NOW);
+    if (body != null && parts[0].equals("GET")) {
+      parts[1] = address(parts[1], body);
+      body = null;
+    }
     Request request =
         parts[1].equals("/oauth2/token")
             ? Request.of(

@@ -9,6 +9,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -162,6 +163,7 @@ public record Catalog(
         && earlier.nodes.stream().allMatch(this::hasOrRemoved)
         && keepsAll(earlier.places)
         && get(CatalogPart.ZONE_CHANGES).containsAll(earlier.get(CatalogPart.ZONE_CHANGES))
+        && Collections.indexOfSubList(get(CatalogPart.SCALES), earlier.get(CatalogPart.SCALES)) == 0
         && earlier.get(CatalogPart.EXCLUSIONS).stream().allMatch(this::keeps);
   }
 
@@ -210,10 +212,15 @@ public record Catalog(
     return get(CatalogPart.ZONE_CHANGES).stream().filter(each -> each.fromSlot() <= slot).toList();
   }
 
+  List<ScaleChange> scalesThrough(long slot) {
+    return get(CatalogPart.SCALES).stream().filter(each -> each.fromSlot() <= slot).toList();
+  }
+
   /** This with the places, the exclusions and the changes of another. */
   public Catalog withRulesOf(Catalog other) {
     return new Catalog(version, nodes, other.places, keys, revoked, gaps, other.changes, parts)
         .with(CatalogPart.ZONE_CHANGES, other.get(CatalogPart.ZONE_CHANGES))
+        .with(CatalogPart.SCALES, other.get(CatalogPart.SCALES))
         .with(CatalogPart.EXCLUSIONS, other.get(CatalogPart.EXCLUSIONS));
   }
 
@@ -228,17 +235,19 @@ public record Catalog(
         ? this
         : new Catalog(FIRST_VERSION, nodes, first, keys, revoked, List.of(), List.of(), parts)
             .with(CatalogPart.ZONE_CHANGES, List.of())
+            .with(CatalogPart.SCALES, List.of())
             .with(CatalogPart.EXCLUSIONS, List.of());
   }
 
   /**
-   * Whether this gives an epoch up to {@code last} other rules, places, exclusions or time zones
-   * than another does.
+   * Whether this gives an epoch up to {@code last} other rules, places, exclusions, time zones or
+   * scales than another does.
    */
   public boolean backdates(Catalog other, Epochs epochs, long last) {
     return last != Epochs.NONE
         && !(changesThrough(last).equals(other.changesThrough(last))
             && zonesThrough(epochs.slot(last)).equals(other.zonesThrough(epochs.slot(last)))
+            && scalesThrough(epochs.slot(last)).equals(other.scalesThrough(epochs.slot(last)))
             && placesThrough(epochs.slot(last)).equals(other.placesThrough(epochs.slot(last)))
             && exclusionsThrough(epochs.slot(last))
                 .equals(other.exclusionsThrough(epochs.slot(last))));

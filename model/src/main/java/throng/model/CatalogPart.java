@@ -35,6 +35,13 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
   public static final CatalogPart<List<ZoneChange>> ZONE_CHANGES =
       new CatalogPart<>("timeZoneChanges", new TypeReference<>() {}, List.of());
 
+  /**
+   * From cluster version 7, in order of time. None is ever taken back, and the last of a slot
+   * stands.
+   */
+  public static final CatalogPart<List<ScaleChange>> SCALES =
+      new CatalogPart<>("scales", new TypeReference<>() {}, List.of());
+
   /** All ground that was ever excluded, in the order in which it was added. */
   public static final CatalogPart<List<Exclusion>> EXCLUSIONS =
       new CatalogPart<>("exclusions", new TypeReference<>() {}, List.of());
@@ -83,6 +90,7 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
           BASE_MAP_CREDIT,
           CLUSTER_VERSION,
           COUNTS_FROM_SLOT,
+          SCALES,
           SOURCES,
           SUPERSEDED,
           TIME_ZONE,

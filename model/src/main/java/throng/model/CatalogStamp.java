@@ -8,7 +8,7 @@ import java.util.List;
  * Names the catalog that an epoch was made under.
  *
  * @param version of that catalog
- * @param digest of its places, parameters, exclusions and changes of time zone up to the epoch. A
+ * @param digest of its places, parameters, exclusions, time zones and scales up to the epoch. A
  *     change only takes effect later, so every catalog that came from that one gives the epoch the
  *     same digest.
  */
@@ -39,6 +39,7 @@ public record CatalogStamp(long version, Digest digest) {
         change.rules().write(out);
       }
     }
+    catalog.scalesThrough(epochs.slot(epoch)).forEach(change -> change.write(out));
     return new CatalogStamp(catalog.version(), Digest.of(out.toByteArray()));
   }
 

@@ -48,6 +48,7 @@ public final class Times {
   private static final Pattern LEAP_SECOND = Pattern.compile("(?<=[Tt ]\\d\\d:\\d\\d:)60");
 
   private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+  private static final Pattern LOCAL = Pattern.compile(DATE + "([Tt ]+[\\d:.]+ ?)?");
   private static final int UNIX_DIGITS = 10;
   private static final Pattern UNIX = Pattern.compile("[1-3]\\d{9}(?:\\d{3}){0,3}(?:[.,]\\d+)?");
   private static final Pattern RELATIVE = Pattern.compile("(?i:now)|(?i:now)?([+-])(.+)");
@@ -112,6 +113,11 @@ public final class Times {
   /** Whether a text has the form of a date alone. */
   public static boolean isDate(String text) {
     return DATE.matcher(text).matches();
+  }
+
+  /** Whether a text has the form of a date, or of a time with no offset. */
+  public static boolean isLocal(String text) {
+    return LOCAL.matcher(text).matches();
   }
 
   private static Instant inZone(LocalDateTime time, @Nullable ZoneId zone) {

@@ -31,10 +31,13 @@ import org.openapitools.client.model.DensityQuestionV1;
 import org.openapitools.client.model.DeviceCountQuestion;
 import org.openapitools.client.model.GridQuestion;
 import org.openapitools.client.model.Question;
+import org.openapitools.client.model.Unit;
 import org.openapitools.client.model.WatchQuestion;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.cluster.LocalCluster;
+import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.ParameterAdmin;
 import throng.cluster.folder.ClusterSpec;
 import throng.cluster.folder.PlaceDefinition;
 import throng.model.ClockSource;
@@ -64,6 +67,9 @@ class GeneratedClientsTest {
                 .withPlaces(Map.of("Quay", new PlaceDefinition("Quay", QUAY, 0))));
     cluster.tether();
     cluster.start(progress -> {});
+    try (AdminClient admin = AdminClient.open(home.resolve("c"))) {
+      new ParameterAdmin(admin).setScale(List.of(2.5), List.of());
+    }
     try (Feed feed = Feed.connect(cluster.feedFolder(), (tag, epoch, verdict, sent, at) -> {})) {
       for (long time = START; time < START + 120_000; time += 10_000) {
         feed.advanceTo(parameters.epochs().at(time));
@@ -91,6 +97,7 @@ class GeneratedClientsTest {
       assertSame(question, Json.MAPPER.readTree(JSON.getGson().toJson(answer)));
     }
     assertOutline(Json.MAPPER.readTree(api.places().toJson()));
+    assertThat(api.metrics(List.of("Quay"), Unit.PEOPLE, null)).contains("unit=\"people\"");
     assertThat(api.info().getK()).isEqualTo(Parameters.DEFAULT_K);
   }
 
@@ -173,6 +180,8 @@ class GeneratedClientsTest {
       assertSame(questions().get(i), answers.get("answers").get(i));
     }
     assertOutline(answers.get("places"));
+    assertThat(answers.get("fetched").findValuesAsText("scale")).containsExactly("2.5", "2.5");
+    assertThat(answers.get("metrics").asText()).contains("throng_place_present{");
   }
 
   private static String run(Path folder, List<String> command) throws Exception {

@@ -22,6 +22,7 @@ import throng.model.Place;
 import throng.model.Placement;
 import throng.model.Role;
 import throng.model.RuleChange;
+import throng.model.ScaleChange;
 import throng.model.ZoneChange;
 
 /** Changes parameters from an hour that has not begun, so that no stored epoch changes meaning. */
@@ -111,6 +112,31 @@ public final class ParameterAdmin {
             });
     awaitSpread(catalog);
     return catalog;
+  }
+
+  /** Takes one factor, or one for each zone, and gives all the cluster's scales. */
+  public List<ScaleChange> setScale(List<Double> factors, List<String> zones) throws IOException {
+    Catalog catalog =
+        admin.change(
+            current -> {
+              CatalogDraft draft = CatalogDraft.after(current.catalog());
+              checkArgument(
+                  draft.get(CatalogPart.CLUSTER_VERSION) >= ScaleChange.FIRST_VERSION,
+                  "scale can't be set until 'throng upgrade finish' has been run");
+              List<ScaleChange> all = new ArrayList<>(draft.get(CatalogPart.SCALES));
+              List<String> drawn = zones.equals(ScaleChange.zonesAfter(all)) ? List.of() : zones;
+              ScaleChange last =
+                  Iterables.getLast(all, new ScaleChange(Place.ALWAYS, List.of(), drawn));
+              if (!last.factors().equals(factors) || !drawn.isEmpty()) {
+                all.add(
+                    new ScaleChange(
+                        Math.max(last.fromSlot(), current.firstFreeSlot()), factors, drawn));
+                draft.set(CatalogPart.SCALES, List.copyOf(all));
+              }
+              return draft;
+            });
+    awaitSpread(catalog);
+    return catalog.get(CatalogPart.SCALES);
   }
 
   private static long lastSlot(List<ZoneChange> all) {

@@ -94,7 +94,7 @@ public record Alert(
       Answer.Outlook forecast = answer.forecast();
       return new Figure(
           peak,
-          answer.closed() ? answer.peak().max() : BigDecimal.ZERO,
+          answer.closed() ? Extras.inUnit(answer.peak().max(), answer.extras()) : BigDecimal.ZERO,
           Boolean.TRUE.equals(answer.complete()),
           answer.clipped(),
           answer.excluded() != null,
@@ -105,7 +105,7 @@ public record Alert(
     public static Figure of(Answer.Point point, boolean clipped) {
       return new Figure(
           requireNonNullElse(point.estimate(), Estimate.UNKNOWN),
-          point.max(),
+          Extras.inUnit(point.max(), point.extras()),
           Boolean.TRUE.equals(point.complete()),
           clipped,
           point.excluded() != null,

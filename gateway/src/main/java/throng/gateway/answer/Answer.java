@@ -46,7 +46,8 @@ public record Answer(
     boolean clipped,
     @JsonInclude(Include.NON_NULL) @Nullable Integer blur,
     @JsonInclude(Include.NON_DEFAULT) boolean uncounted,
-    @JsonInclude(Include.NON_NULL) @Nullable BigDecimal excluded) {
+    @JsonInclude(Include.NON_NULL) @Nullable BigDecimal excluded,
+    @JsonUnwrapped @Nullable Extras extras) {
 
   /**
    * For epochs that don't say if they are complete. A smaller loss is within an estimate's error.
@@ -102,7 +103,8 @@ public record Answer(
         mean.estimate,
         usual,
         people,
-        excluded);
+        excluded,
+        extras);
   }
 
   Answer with(Outlook outlook, @Nullable List<Point> points) {
@@ -129,7 +131,8 @@ public record Answer(
         clipped,
         blur,
         uncounted,
-        excluded);
+        excluded,
+        extras);
   }
 
   /** How {@link People} were counted. */
@@ -205,7 +208,8 @@ public record Answer(
       @Nullable Estimate estimate,
       @Nullable Usual usual,
       @Nullable People people,
-      @Nullable BigDecimal excluded) {
+      @Nullable BigDecimal excluded,
+      @Nullable Extras extras) {
 
     /** As {@link Answer#mayBeShort}. */
     public boolean mayBeShort() {
@@ -228,7 +232,8 @@ public record Answer(
           estimate,
           usual,
           people,
-          excluded);
+          excluded,
+          extras);
     }
   }
 

@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.AnswerFormat;
 import throng.gateway.question.Terms;
@@ -30,14 +33,41 @@ public record BatchWriter(AnswerFormat format, Terms terms) {
 
   record Feature(String type, @Nullable String id, Properties properties, JsonNode geometry) {}
 
+  record FlatFeature(String type, Map<String, @Nullable Object> properties, RawValue geometry) {}
+
   public byte[] write(ItemAnswer item) {
     if (format == AnswerFormat.CSV) {
-      return new SeriesCsv(terms)
-          .rows(
-              List.of(Strings.nullToEmpty(item.id()), Strings.nullToEmpty(item.name())),
-              item.answer());
+      return new SeriesCsv(terms).rows(labels(item), item.answer());
+    }
+    if (terms.additions().flat()) {
+      return join(new byte[0], flat(item), ",", "");
     }
     return AnswerJson.write(format == AnswerFormat.GEOJSON ? feature(item) : item, terms);
+  }
+
+  /** A map's time slider needs a Feature for each step, with its start and end. */
+  private List<byte[]> flat(ItemAnswer item) {
+    SeriesCsv table = new SeriesCsv(terms);
+    List<String> columns = table.columns(List.of("id", "name"));
+    RawValue outline = new RawValue(GeoJson.write(item.area().geometry()).toString());
+    List<Answer.Point> points = SeriesCsv.points(item.answer());
+    List<byte[]> features = new ArrayList<>();
+    for (Answer.Point point : points) {
+      int next = features.size() + 1;
+      List<@Nullable Object> row = table.row(labels(item), point);
+      Map<String, @Nullable Object> properties = new LinkedHashMap<>();
+      for (int i = 0; i < columns.size(); i++) {
+        properties.put(columns.get(i), row.get(i));
+      }
+      properties.put("to", next < points.size() ? points.get(next).time() : item.answer().to());
+      features.add(
+          AnswerJson.write(new FlatFeature("Feature", properties, outline), terms.answerZone()));
+    }
+    return features;
+  }
+
+  private static List<String> labels(ItemAnswer item) {
+    return List.of(Strings.nullToEmpty(item.id()), Strings.nullToEmpty(item.name()));
   }
 
   private static Feature feature(ItemAnswer item) {

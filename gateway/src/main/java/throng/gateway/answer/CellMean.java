@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import throng.gateway.question.Additions;
 import throng.gateway.question.Window;
 import throng.gateway.read.RulesRun;
 import throng.index.area.Area;
@@ -79,7 +80,7 @@ public final class CellMean {
   }
 
   /** Once all of a window's epochs have been added. Takes whether it was excluded throughout. */
-  public GridMeans.Cell in(Window window, boolean excluded) {
+  public GridMeans.Cell in(Window window, boolean excluded, Additions asked) {
     return new GridMeans.Cell(
         excluded
             ? new Answer.Mean(null, null, null, Estimate.UNKNOWN)
@@ -88,6 +89,7 @@ public final class CellMean {
         new Coverage(sum.complete(window.length()), requireNonNullElse(sum.coverage(), Double.NaN)),
         excluded ? null : sum.estimates().blur(),
         sum.dataShare(window.length()),
+        Extras.areStated(asked, sum) ? sum.completeShare(window.length()) : null,
         0);
   }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Answer.People;
 import throng.gateway.answer.Answer.Point;
 import throng.gateway.answer.Answer.Usual;
+import throng.gateway.scale.Factor;
 
 /**
  * Writes a series as one list for each field, named as in CSV. A field that no point has is left
@@ -47,6 +48,10 @@ final class ColumnsWriter extends JsonSerializer<List<Point>> {
     people.write("people_max", People::max);
     people.write("people_method", People::method);
     write(people.of(People::estimate), "people", "people_");
+    Columns<Extras> extras = all.of(Point::extras);
+    write(extras.of(Extras::arrivals).of(Extras.Arrivals::estimate), "arrivals", "arrivals_");
+    extras.write("complete_share", Extras::completeShare);
+    extras.of(Extras::scale).write("scale", Factor::stated);
     json.writeEndObject();
   }
 

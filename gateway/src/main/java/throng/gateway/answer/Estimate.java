@@ -1,5 +1,7 @@
 package throng.gateway.answer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializerProvider;
@@ -7,6 +9,7 @@ import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import java.io.IOException;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
+import throng.gateway.scale.Factor;
 
 /**
  * The number to use. Nine times in ten the true one is from {@code low} to {@code high}. An answer
@@ -28,6 +31,18 @@ public record Estimate(double exactValue, double exactLow, double exactHigh, int
   /** The same value and lower end, with no upper limit. */
   Estimate unlimited() {
     return known() ? new Estimate(exactValue, exactLow, Double.POSITIVE_INFINITY, estimator) : this;
+  }
+
+  /** In people. It goes by the numbers that partners get in phones, so that they can check it. */
+  public Estimate times(Factor factor) {
+    BigDecimal high = statedHigh();
+    return known()
+        ? new Estimate(
+            requireNonNull(statedValue()).doubleValue() * factor.stated().doubleValue(),
+            requireNonNull(statedLow()).doubleValue() * factor.least(),
+            high == null ? exactHigh : high.doubleValue() * factor.most(),
+            estimator)
+        : this;
   }
 
   public boolean known() {

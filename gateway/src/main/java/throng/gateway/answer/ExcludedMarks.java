@@ -70,7 +70,8 @@ public final class ExcludedMarks {
         answer.clipped(),
         all ? null : answer.blur(),
         !all && answer.uncounted(),
-        share);
+        share,
+        extras(answer.extras(), all));
   }
 
   private Answer.Point mark(Answer.Point point, long index) {
@@ -93,7 +94,12 @@ public final class ExcludedMarks {
         all ? noEstimate() : point.estimate(),
         usual(point.usual(), step),
         all && people != null ? unknown(people) : people,
-        share);
+        share,
+        extras(point.extras(), all));
+  }
+
+  private static @Nullable Extras extras(@Nullable Extras extras, boolean all) {
+    return all && extras != null ? extras.withArrivals(Estimate.UNKNOWN) : extras;
   }
 
   private @Nullable Estimate noEstimate() {

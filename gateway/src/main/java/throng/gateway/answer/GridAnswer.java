@@ -1,5 +1,7 @@
 package throng.gateway.answer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -45,9 +47,16 @@ public record GridAnswer(
     @JsonInclude(Include.NON_NULL) @Nullable List<RegionList.Region> regions,
     @JsonInclude(Include.NON_NULL) @Nullable BigDecimal excluded) {
 
-  /** What the cells are the means of, and the least share of its epochs that had data in any. */
+  /**
+   * What the cells are the means of, and the least shares of its epochs that had data, and were
+   * complete, in any. The last is there as {@link Extras} are.
+   */
   public record Period(
-      Instant from, Instant to, @JsonProperty("data_share") BigDecimal dataShare) {}
+      Instant from,
+      Instant to,
+      @JsonProperty("data_share") BigDecimal dataShare,
+      @JsonProperty("complete_share") @JsonInclude(Include.NON_NULL)
+          @Nullable BigDecimal completeShare) {}
 
   /** Each number of a count, by row and then column. */
   public record Cells(
@@ -64,6 +73,26 @@ public record GridAnswer(
    * @param earlierDays how many days or events had data
    */
   public record Outlook(@JsonProperty("earlier_days") int earlierDays) {}
+
+  GridAnswer with(GridEstimate estimate) {
+    Cells old = requireNonNull(cells);
+    return new GridAnswer(
+        time,
+        period,
+        closed,
+        asOf,
+        predicted,
+        complete,
+        coverage,
+        blur,
+        cell,
+        longitudes,
+        latitudes,
+        new Cells(old.count, old.min, old.max, old.withheldAtMost, estimate, old.excluded),
+        forecast,
+        regions,
+        excluded);
+  }
 
   /** The answer for an epoch that is a gap. */
   public static GridAnswer ofGap(GridQuestion question, Window window) {

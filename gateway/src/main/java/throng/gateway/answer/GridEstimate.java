@@ -51,6 +51,19 @@ public record GridEstimate(
         rows(cells, raster, Estimate::statedHigh));
   }
 
+  /** One cell's, as it is stated. */
+  Estimate at(int column, int row) {
+    BigDecimal stated = value.get(row).get(column);
+    BigDecimal top = high.get(row).get(column);
+    return stated == null
+        ? Estimate.UNKNOWN
+        : new Estimate(
+            stated.doubleValue(),
+            requireNonNull(low.get(row).get(column)).doubleValue(),
+            top == null ? Double.POSITIVE_INFINITY : top.doubleValue(),
+            Extras.FIRST_ESTIMATOR);
+  }
+
   private static List<List<@Nullable BigDecimal>> rows(
       List<Estimate> cells, Raster raster, Function<Estimate, @Nullable BigDecimal> part) {
     return GridAnswer.rows(

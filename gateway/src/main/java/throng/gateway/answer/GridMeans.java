@@ -25,6 +25,7 @@ public final class GridMeans {
       Coverage coverage,
       @Nullable Integer blur,
       BigDecimal dataShare,
+      @Nullable BigDecimal completeShare,
       int earlierDays) {
     public static Cell of(Answer answer) {
       return new Cell(
@@ -33,6 +34,7 @@ public final class GridMeans {
           new Coverage(answer.complete(), requireNonNullElse(answer.coverage(), Double.NaN)),
           answer.blur(),
           answer.dataShare(),
+          answer.extras() == null ? null : answer.extras().completeShare(),
           answer.forecast() == null ? 0 : answer.forecast().earlierDays());
     }
   }
@@ -44,6 +46,7 @@ public final class GridMeans {
           Coverage.unstated(Double.NaN),
           null,
           BigDecimal.ZERO,
+          null,
           0);
 
   private GridMeans() {}
@@ -59,7 +62,11 @@ public final class GridMeans {
     return GridAnswer.of(
         question,
         window,
-        new GridAnswer.Period(epochs.start(window.first()), epochs.start(window.end()), dataShare),
+        new GridAnswer.Period(
+            epochs.start(window.first()),
+            epochs.start(window.end()),
+            dataShare,
+            completeShare(cells)),
         cells.stream().map(Cell::coverage).reduce(Coverage::and).orElseThrow(),
         cells.stream().map(Cell::blur).filter(Objects::nonNull).max(Integer::compare).orElse(null),
         cells.stream().allMatch(cell -> cell.dataShare.signum() == 0)
@@ -67,6 +74,14 @@ public final class GridMeans {
             : numbers(withHidden(question, cells), question.raster()),
         window.closed() ? null : new GridAnswer.Outlook(earlierDays),
         null);
+  }
+
+  private static @Nullable BigDecimal completeShare(List<Cell> cells) {
+    return cells.stream().allMatch(cell -> cell.completeShare == null)
+        ? null
+        : Collections.min(
+            Lists.transform(
+                cells, cell -> requireNonNullElse(cell.completeShare, BigDecimal.ZERO)));
   }
 
   private static List<Cell> withHidden(GridQuestion question, List<Cell> shown) {

@@ -1,38 +1,46 @@
 package throng.gateway.answer;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigDecimal;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.AnswerFormat;
 import throng.gateway.question.GridQuestion;
+import throng.gateway.question.Terms;
+import throng.gateway.question.Unit;
 import throng.net.http.Response;
 
-/** Writes a heat map as JSON, or as a row of CSV or a GeoJSON Feature for each cell. */
-public record GridWriter(AnswerFormat format, ZoneId zone) {
+/** Writes a heat map as JSON, or as a row of CSV or a GeoJSON Feature for each cell and step. */
+public record GridWriter(AnswerFormat format, Terms terms) {
   record Feature(String type, Map<String, @Nullable Object> properties, Square geometry) {}
 
   record Square(String type, List<List<List<BigDecimal>>> coordinates) {}
 
   record FeatureCollection(String type, Iterator<Feature> features) {}
 
-  private record Cell(GridAnswer grid, int row, int column) {
+  private record Cell(GridInUnit map, int row, int column) {
+    GridAnswer grid() {
+      return map.grid();
+    }
+
     /** West, south, east and north. */
     List<BigDecimal> bounds() {
       return List.of(
-          grid.longitudes().get(column),
-          grid.latitudes().get(row),
-          grid.longitudes().get(column + 1),
-          grid.latitudes().get(row + 1));
+          grid().longitudes().get(column),
+          grid().latitudes().get(row),
+          grid().longitudes().get(column + 1),
+          grid().latitudes().get(row + 1));
     }
 
     List<BigDecimal> corner(int east, int north) {
-      return List.of(grid.longitudes().get(column + east), grid.latitudes().get(row + north));
+      return List.of(grid().longitudes().get(column + east), grid().latitudes().get(row + north));
     }
 
     <T> @Nullable T in(List<List<@Nullable T>> rows) {
@@ -40,23 +48,33 @@ public record GridWriter(AnswerFormat format, ZoneId zone) {
     }
   }
 
-  public Response response(GridQuestion question, GridAnswer grid) {
-    int columns = grid.longitudes().size() - 1;
-    Stream<Cell> cells =
-        question.shown().mapToObj(at -> new Cell(grid, at / columns, at % columns));
-    return format.response(
-        switch (format) {
-          case CSV -> Csv.write(Stream.concat(Stream.of(header(grid)), cells.map(this::row)));
-          case GEOJSON ->
-              AnswerJson.write(
-                  new FeatureCollection("FeatureCollection", cells.map(this::feature).iterator()));
-          case JSON, EVENTS -> AnswerJson.write(grid, zone);
-        });
+  public Response response(GridQuestion question, GridInUnit map) {
+    return format == AnswerFormat.JSON
+        ? format.response(AnswerJson.write(map, terms.answerZone()))
+        : table(question, List.of(map));
   }
 
-  private List<@Nullable Object> header(GridAnswer grid) {
+  /** The cells of some maps, one after another, as CSV or GeoJSON. */
+  public Response table(GridQuestion question, List<GridInUnit> maps) {
+    int columns = question.raster().columns();
+    int[] shown = question.shown().toArray();
+    Stream<Cell> cells =
+        IntStream.range(0, maps.size() * shown.length)
+            .mapToObj(
+                at -> {
+                  int cell = shown[at % shown.length];
+                  return new Cell(maps.get(at / shown.length), cell / columns, cell % columns);
+                });
+    return format.response(
+        format == AnswerFormat.CSV
+            ? Csv.write(Stream.concat(Stream.of(header(maps.get(0))), cells.map(this::row)))
+            : AnswerJson.write(
+                new FeatureCollection("FeatureCollection", cells.map(this::feature).iterator())));
+  }
+
+  private List<@Nullable Object> header(GridInUnit map) {
     List<@Nullable Object> names = new ArrayList<>(List.of("west", "south", "east", "north"));
-    names.addAll(properties(new Cell(grid, 0, 0)).keySet());
+    names.addAll(properties(new Cell(map, 0, 0)).keySet());
     return names;
   }
 
@@ -78,11 +96,11 @@ public record GridWriter(AnswerFormat format, ZoneId zone) {
   }
 
   private Map<String, @Nullable Object> properties(Cell cell) {
-    GridAnswer grid = cell.grid;
+    GridAnswer grid = cell.grid();
     GridAnswer.Cells numbers = grid.cells();
     FlatFigure figure = figure(cell, numbers);
     Map<String, @Nullable Object> properties = new LinkedHashMap<>();
-    properties.put("time", TimeWriter.text(grid.time(), zone));
+    properties.put("time", TimeWriter.text(grid.time(), terms.answerZone()));
     properties.put("estimate", figure.estimate());
     properties.put("low", figure.low());
     properties.put("high", figure.high());
@@ -100,7 +118,32 @@ public record GridWriter(AnswerFormat format, ZoneId zone) {
             : grid.period().dataShare());
     List<List<@Nullable BigDecimal>> excluded = numbers == null ? null : numbers.excluded();
     properties.put("excluded", excluded == null ? null : FlatFigure.released(cell.in(excluded)));
+    // A table's columns depend on the question alone.
+    if (terms.additions().any() || format != AnswerFormat.CSV) {
+      addExtras(cell, properties);
+    }
     return properties;
+  }
+
+  private void addExtras(Cell cell, Map<String, @Nullable Object> properties) {
+    Unit unit = cell.map.unit();
+    if (unit == null) {
+      return;
+    }
+    GridAnswer.Period period = cell.grid().period();
+    if (terms.stepMillis() > 0) {
+      properties.put("to", TimeWriter.text(requireNonNull(period).to(), terms.answerZone()));
+    }
+    properties.put(
+        "complete_share",
+        period == null
+            ? BigDecimal.valueOf(Boolean.TRUE.equals(cell.grid().complete()) ? 1 : 0)
+            : period.completeShare());
+    properties.put("unit", unit.word());
+    if (terms.additions().any()) {
+      int at = cell.row * (cell.grid().longitudes().size() - 1) + cell.column;
+      properties.put("scale", unit == Unit.PEOPLE ? cell.map.factors().get(at).stated() : null);
+    }
   }
 
   private static FlatFigure figure(Cell cell, GridAnswer.@Nullable Cells numbers) {

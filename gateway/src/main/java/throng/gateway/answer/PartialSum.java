@@ -14,6 +14,7 @@ final class PartialSum {
   private final EstimateSum estimates = new EstimateSum();
   private Total total = Total.ZERO;
   private long present;
+  private long complete;
   private double peak = -1;
   private long peakEpoch;
   private long peakMin;
@@ -26,6 +27,7 @@ final class PartialSum {
       long epoch, Total numbers, EpochEstimate estimate, Coverage itsCoverage, long itsWithheld) {
     total = total.plus(numbers);
     present++;
+    complete += Boolean.TRUE.equals(itsCoverage.complete()) ? 1 : 0;
     estimates.add(estimate, itsCoverage);
     addExtremes(numbers.count(), epoch, numbers.min(), numbers.max(), itsCoverage, itsWithheld);
   }
@@ -34,6 +36,7 @@ final class PartialSum {
   void addAbridged(Total numbers, PresenceSum own, Grounds grounds, Coverage itsCoverage) {
     total = total.plus(numbers);
     present += own.epochs();
+    complete += Boolean.TRUE.equals(itsCoverage.complete()) ? own.epochs() : 0;
     estimates.addAbridged(own, grounds, itsCoverage);
   }
 
@@ -46,6 +49,7 @@ final class PartialSum {
   void add(PartialSum later) {
     total = total.plus(later.total);
     present += later.present;
+    complete += later.complete;
     estimates.add(later.estimates);
     addExtremes(
         later.peak, later.peakEpoch, later.peakMin, later.peakMax, later.coverage, later.withheld);
@@ -117,6 +121,11 @@ final class PartialSum {
   /** Of a window of so many epochs. Nobody knows who was there in a gap, so that is never true. */
   @Nullable Boolean complete(long epochs) {
     return (present == epochs || coverage.isIncomplete()) ? coverage.complete() : null;
+  }
+
+  /** The share of so many epochs that are known to be complete. */
+  BigDecimal completeShare(long epochs) {
+    return Decimals.share(complete, epochs);
   }
 
   @Nullable Long withheldAtMost() {

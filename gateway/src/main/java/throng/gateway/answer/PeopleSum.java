@@ -1,6 +1,7 @@
 package throng.gateway.answer;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,7 @@ final class PeopleSum {
   private Approximation coming = Approximation.NOBODY;
 
   private @Nullable Approximation firstEstimate;
+  private Approximation arrived = Approximation.NOBODY;
 
   PeopleSum(QuestionPlan plan) {
     this.plan = plan;
@@ -82,6 +84,28 @@ final class PeopleSum {
   /** Adds the visitors of a place with this outline. */
   void addPlace(Area outline, PlaceVisitors own) {
     places.add(new Own(outline, own.all(), own.first(), own.there(), own.left()));
+  }
+
+  void addArrivals(Approximation more) {
+    arrived = arrived.plusAlike(more);
+  }
+
+  /** Unknown unless the place was counted by its own outline in every epoch that has data. */
+  Estimate arrivals(PartialSum whole) {
+    if (places.isEmpty() || firstCellEpoch != Long.MAX_VALUE || !plan.window().closed()) {
+      return Estimate.UNKNOWN;
+    }
+    EstimateSum epochs = whole.estimates();
+    boolean blank = places.stream().allMatch(place -> place.visitors.blank());
+    Grounds grounds = blank ? epochs.grounds() : epochs.grounds().or(Basis.RELEASED);
+    Approximation number = withDoubt(arrived, Approximation.NOBODY, epochs.peak(), epochs);
+    if (!Boolean.TRUE.equals(whole.complete(plan.window().length()))) {
+      // Phones that a fault had silenced may seem to arrive again.
+      number = number.holding(number.low() - epochs.peak().value());
+    }
+    number = number.ofShare(epochs.reached() * grounds.admitted());
+    return requireNonNullElse(
+        epochs.state(grounds, number, 0, Double.POSITIVE_INFINITY), Estimate.UNKNOWN);
   }
 
   /**
@@ -200,7 +224,8 @@ final class PeopleSum {
     }
     // However many have lately come, it may be that nobody else does.
     visits = visits.plus(coming).holding(visits).max(least);
-    visits = withDoubt(visits, least, whole.estimates()).ofShare(whole.estimates().reached());
+    visits =
+        withDoubt(visits, least, least, whole.estimates()).ofShare(whole.estimates().reached());
     return whole.estimates().state(grounds, visits, (double) min, (double) max);
   }
 
@@ -208,7 +233,8 @@ final class PeopleSum {
    * Positions that are minutes apart miss those who pass, and coarse ones jump in and out. So as
    * far as they are such, the range is from nobody coming or going to everybody driving through.
    */
-  private Approximation withDoubt(Approximation visits, Approximation atOnce, EstimateSum epochs) {
+  private Approximation withDoubt(
+      Approximation visits, Approximation fewest, Approximation atOnce, EstimateSum epochs) {
     double worst = epochs.grounds().doubted();
     if (worst == 0) {
       return visits;
@@ -220,7 +246,7 @@ final class PeopleSum {
     return visits.plusAlike(
         new Approximation(
             0,
-            (visits.low() - atOnce.low()) * epochs.doubted(),
+            (visits.low() - fewest.low()) * epochs.doubted(),
             driving * (places.isEmpty() ? worst : epochs.doubted())));
   }
 

@@ -63,6 +63,16 @@ final class PointWriter extends JsonSerializer<Answer.Point> {
     if (point.people() != null) {
       others.defaultSerializeField("people", point.people(), json);
     }
+    Extras extras = point.extras();
+    if (extras != null) {
+      if (extras.scale() != null) {
+        json.writeNumberField("scale", extras.scale().stated());
+      }
+      json.writeNumberField("complete_share", extras.completeShare());
+      if (extras.arrivals() != null) {
+        others.defaultSerializeField("arrivals", extras.arrivals(), json);
+      }
+    }
     json.writeEndObject();
   }
 

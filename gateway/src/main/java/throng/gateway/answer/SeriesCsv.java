@@ -1,5 +1,7 @@
 package throng.gateway.answer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
@@ -7,6 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.Terms;
+import throng.gateway.question.Unit;
 import throng.model.FormulaEscaper;
 
 /** Writes a series as CSV, with the columns that its question asks for. */
@@ -37,6 +40,10 @@ public record SeriesCsv(Terms terms) {
 
   /** Takes the names of any columns that come first. */
   byte[] header(List<String> labels) {
+    return Csv.write(Stream.of(columns(labels)));
+  }
+
+  List<String> columns(List<String> labels) {
     List<String> names = new ArrayList<>(labels);
     names.addAll(COLUMNS);
     if (terms.usual()) {
@@ -45,18 +52,26 @@ public record SeriesCsv(Terms terms) {
     if (terms.people() || terms.stepMillis() == 0) {
       names.addAll(PEOPLE);
     }
-    return Csv.write(Stream.of(names));
+    if (terms.additions().arrivals()) {
+      names.addAll(List.of("arrivals", "arrivals_low", "arrivals_high"));
+    }
+    if (terms.additions().any()) {
+      names.addAll(List.of("complete_share", "unit", "scale"));
+    }
+    return names;
   }
 
   /** A row for each point or, with no series, one for the whole window. */
   byte[] rows(List<String> labels, Answer answer) {
     List<String> texts = labels.stream().map(FormulaEscaper::asText).toList();
-    List<Answer.Point> points =
-        answer.series() == null ? List.of(answer.asPoint()) : answer.series();
-    return Csv.write(points.stream().map(point -> row(texts, point)));
+    return Csv.write(points(answer).stream().map(point -> row(texts, point)));
   }
 
-  private List<@Nullable Object> row(List<String> labels, Answer.Point point) {
+  static List<Answer.Point> points(Answer answer) {
+    return answer.series() == null ? List.of(answer.asPoint()) : answer.series();
+  }
+
+  List<@Nullable Object> row(List<String> labels, Answer.Point point) {
     FlatFigure mean = FlatFigure.of(point);
     List<@Nullable Object> row = new ArrayList<>(labels);
     row.add(TimeWriter.text(point.time(), terms.answerZone()));
@@ -85,6 +100,19 @@ public record SeriesCsv(Terms terms) {
       row.add(visitors.low());
       row.add(visitors.high());
       row.add(Ascii.toLowerCase(people.method().name()));
+    }
+    Unit unit = terms.additions().unit();
+    if (unit != null) {
+      Extras extras = requireNonNull(point.extras());
+      if (extras.arrivals() != null) {
+        Estimate arrivals = extras.arrivals().estimate();
+        row.add(arrivals.statedValue());
+        row.add(arrivals.statedLow());
+        row.add(arrivals.statedHigh());
+      }
+      row.add(extras.completeShare());
+      row.add(unit.word());
+      row.add(extras.scale() == null ? null : extras.scale().stated());
     }
     return row;
   }

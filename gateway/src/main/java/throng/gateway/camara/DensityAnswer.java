@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.Estimate;
 import throng.gateway.answer.ExcludedMarks;
+import throng.gateway.scale.Factor;
 import throng.index.area.Area;
 
 /** The answer to a {@link DensityQuestion}, field for field as partners get it. */
@@ -65,14 +66,20 @@ record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
     }
 
     /** The estimate and its range. Version 1 has none: its withheld go into the maximum. */
-    static Value of(String geohash, Area served, Answer.Point hour, int k, DensityVersion version) {
+    static Value of(
+        String geohash,
+        Area served,
+        Answer.Point hour,
+        int k,
+        Factor factor,
+        DensityVersion version) {
       BigDecimal mean = hour.count();
       Estimate estimate = hour.estimate();
       if (mean == null || !CoverageThreshold.suffices(hour.mayBeShort(), estimate)) {
         return without(geohash, DataType.NO_DATA, hour);
       }
-      double people = estimate == null ? mean.doubleValue() : estimate.value();
-      if (people < k) {
+      double phones = estimate == null ? mean.doubleValue() : estimate.value();
+      if (phones < k) {
         return without(geohash, DataType.LOW_DENSITY, hour);
       }
       double per =
@@ -87,9 +94,9 @@ record DensityAnswer(Status status, List<Interval> timedPopulationDensityData) {
       return new Value(
           geohash,
           DataType.DENSITY_ESTIMATION,
-          Math.max(1, Math.round(people / per)),
-          (long) Math.floor(min / per),
-          (long) Math.ceil(max / per),
+          Math.max(1, Math.round(phones * factor.value() / per)),
+          (long) Math.floor(min * factor.least() / per),
+          (long) Math.ceil(max * factor.most() / per),
           hour.excluded());
     }
   }

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Geometry;
 import throng.gateway.CountExecutor;
@@ -28,10 +29,13 @@ import throng.gateway.question.Cost;
 import throng.gateway.question.Problem;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.QuestionWorker;
+import throng.gateway.question.Unit;
 import throng.gateway.question.When;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochFrames;
 import throng.gateway.read.WindowResolver;
+import throng.gateway.scale.Factor;
+import throng.gateway.scale.Scales;
 import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Epochs;
@@ -46,6 +50,8 @@ record DensityRoute(
     CountExecutor countExecutor)
     implements RequestPipeline.Handler {
   static final String SCOPE = "population-density-data:read";
+
+  private static final String UNIT = "Throng-Unit";
 
   /** How many of one request's counts are under way at once. */
   private static final int PARALLEL_COUNTS = 8;
@@ -109,7 +115,9 @@ record DensityRoute(
                     ? completedFuture(AnswerJson.response(DensityAnswer.OUTSIDE))
                     : caller.spend(
                         cost(cut.parts),
-                        worker -> answer(question, cut.status, cut.parts, worker)));
+                        worker ->
+                            answer(
+                                question, cut.status, cut.parts, countExecutor.scales(), worker)));
   }
 
   private static Cut cut(
@@ -186,20 +194,44 @@ record DensityRoute(
 
   /** Each count waits for an earlier one, so a failure stops those behind it. */
   private CompletableFuture<Response> answer(
-      DensityQuestion question, Status status, List<Part> parts, QuestionWorker worker) {
+      DensityQuestion question,
+      Status status,
+      List<Part> parts,
+      Scales scales,
+      QuestionWorker worker) {
     List<CompletableFuture<List<Value>>> values = new ArrayList<>();
     for (Part part : parts) {
       values.add(
           values.size() < PARALLEL_COUNTS
-              ? values(part, worker)
+              ? values(part, scales, worker)
               : values
                   .get(values.size() - PARALLEL_COUNTS)
-                  .thenCompose(earlier -> values(part, worker)));
+                  .thenCompose(earlier -> values(part, scales, worker)));
     }
     return CompletableFuture.allOf(values.toArray(CompletableFuture<?>[]::new))
         .thenApply(done -> values.stream().flatMap(some -> some.join().stream()).toList())
         .thenCompose(
-            all -> worker.compute(() -> AnswerJson.response(answer(question, status, all))));
+            all -> worker.compute(() -> AnswerJson.response(answer(question, status, all))))
+        .thenApply(response -> response.withHeader(UNIT, units(question, scales)));
+  }
+
+  /**
+   * The specification counts people, and has no field for a unit. An hour that began before the
+   * first scale stays in phones, since its answer may be closed.
+   */
+  private String units(DensityQuestion question, Scales scales) {
+    return question.period().hours().stream()
+        .map(
+            hour ->
+                scales.began(frames.newest().epochs().at(hour.start())) ? Unit.PEOPLE : Unit.PHONES)
+        .distinct()
+        .map(Unit::word)
+        .collect(Collectors.joining(", "));
+  }
+
+  private static Factor factor(Scales scales, Area cell, Window counted) {
+    long hour = counted.first() - Math.floorMod(counted.first(), cell.frame().epochsPerSpan());
+    return scales.began(hour) ? Scales.byGround(cell::geometry, scales.in(counted)) : Factor.of(1);
   }
 
   private static DensityAnswer answer(DensityQuestion question, Status status, List<Value> values) {
@@ -220,7 +252,7 @@ record DensityRoute(
         : new DensityAnswer(stated, intervals);
   }
 
-  private CompletableFuture<List<Value>> values(Part part, QuestionWorker worker) {
+  private CompletableFuture<List<Value>> values(Part part, Scales scales, QuestionWorker worker) {
     Value none = Value.without(part.geohash(), DataType.NO_DATA);
     if (part.plan().isEmpty()) {
       return completedFuture(Collections.nCopies(part.hours(), none));
@@ -248,6 +280,7 @@ record DensityRoute(
                                                     servedThen,
                                                     requireNonNull(answer.series()).get(i),
                                                     ks.get(i),
+                                                    factor(scales, servedThen, hours.get(i)),
                                                     version))
                                         .orElse(none))
                             .toList()));

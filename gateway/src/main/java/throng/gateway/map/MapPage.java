@@ -59,6 +59,7 @@ public final class MapPage {
           "sketch.js",
           "time.js",
           "timeline.js",
+          "unit.js",
           "verdict.js",
           "view.js",
           "views.js");

@@ -1,7 +1,10 @@
 package throng.gateway.partner;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Equivalence;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +29,7 @@ public final class Partners {
   static final int MAX_IN_FLIGHT = 2048;
 
   private static final String BEARER = "Bearer ";
+  private static final String BASIC = "Basic ";
 
   private static final class Usage {
     final TokenBucket requests = new TokenBucket();
@@ -61,7 +65,11 @@ public final class Partners {
   /** The key in an {@code Authorization} header; throws a {@link Problem} unless it is valid. */
   public PartnerKey authenticate(@Nullable String authorization) {
     String secret =
-        bearer(authorization).orElseThrow(() -> unauthorized("send your API key as 'Bearer KEY'"));
+        secretIn(authorization)
+            .orElseThrow(
+                () ->
+                    unauthorized(
+                        "send your API key as 'Bearer KEY', or as the password of HTTP Basic; never in the address, which logs keep"));
     PartnerKey key =
         withSecret(secret).orElseThrow(() -> unauthorized("this API key is not known"));
     if (key.revoked()) {
@@ -72,9 +80,27 @@ public final class Partners {
 
   /** The bearer token in an {@code Authorization} header. */
   public static Optional<String> bearer(@Nullable String authorization) {
+    return after(BEARER, authorization);
+  }
+
+  /** Many maps and spreadsheets can send only a password. The user's name may be any. */
+  private static Optional<String> secretIn(@Nullable String authorization) {
+    return bearer(authorization).or(() -> after(BASIC, authorization).flatMap(Partners::password));
+  }
+
+  private static Optional<String> password(String encoded) {
+    try {
+      String pair = new String(Base64.getDecoder().decode(encoded), UTF_8);
+      return Optional.of(pair.substring(pair.indexOf(':') + 1).strip());
+    } catch (IllegalArgumentException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static Optional<String> after(String scheme, @Nullable String authorization) {
     return Optional.ofNullable(authorization)
-        .filter(header -> header.regionMatches(true, 0, BEARER, 0, BEARER.length()))
-        .map(header -> header.substring(BEARER.length()).strip());
+        .filter(header -> header.regionMatches(true, 0, scheme, 0, scheme.length()))
+        .map(header -> header.substring(scheme.length()).strip());
   }
 
   /** The key that a secret belongs to, revoked or not. */
@@ -89,7 +115,7 @@ public final class Partners {
 
   /** For the audit log: the key in an {@code Authorization} header, even one that is refused. */
   public Optional<PartnerKey> shownIn(@Nullable String authorization) {
-    return bearer(authorization).map(secret -> keysByHash().get(PartnerKey.hashOf(secret)));
+    return secretIn(authorization).map(secret -> keysByHash().get(PartnerKey.hashOf(secret)));
   }
 
   /**

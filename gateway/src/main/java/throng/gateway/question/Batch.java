@@ -2,6 +2,10 @@ package throng.gateway.question;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,8 +21,13 @@ import throng.index.zones.TimeZones;
  *
  * @param listed null for {@code "*"}, which is every place
  */
-public record Batch(@Nullable List<Item> listed, Terms terms) {
-  private static final List<String> FIELDS = Terms.fieldsWith("places", "areas");
+public record Batch(@Nullable List<Item> listed, Terms terms, int mostPlaces) {
+  private static final List<String> FIELDS = Terms.fieldsWith("places", "areas", "flat");
+
+  /** One that is asked again in each epoch, or is of areas. */
+  public Batch(@Nullable List<Item> listed, Terms terms) {
+    this(listed, terms, Limits.MAX_BATCH_ITEMS);
+  }
 
   /**
    * One place or area.
@@ -36,10 +45,15 @@ public record Batch(@Nullable List<Item> listed, Terms terms) {
 
   /** Reads the body of {@code POST /v1/counts}, in the newest frame. */
   public static Batch read(ReferenceFrame frame, TimeZones zones, byte[] body) {
-    return read(frame, Fields.read(body, FIELDS, zones));
+    return read(frame, Fields.read(body, FIELDS, zones), Limits.MAX_BATCH_PLACES);
   }
 
+  /** That of a watch. */
   static Batch read(ReferenceFrame frame, Fields fields) {
+    return read(frame, fields, Limits.MAX_BATCH_ITEMS);
+  }
+
+  private static Batch read(ReferenceFrame frame, Fields fields, int mostPlaces) {
     Terms terms = Terms.read(fields);
     JsonNode places = fields.get("places");
     JsonNode areas = fields.get("areas");
@@ -47,7 +61,7 @@ public record Batch(@Nullable List<Item> listed, Terms terms) {
       throw Problem.invalid("areas", "give 'places' or 'areas', not both");
     }
     if (places != null) {
-      return new Batch(places(places), terms);
+      return new Batch(places(places, mostPlaces), terms, mostPlaces);
     }
     if (areas == null) {
       throw Problem.invalid(
@@ -57,15 +71,25 @@ public record Batch(@Nullable List<Item> listed, Terms terms) {
     return areas(frame, areas, terms);
   }
 
+  /** The names in a row of CSV, in which one that has a comma goes in double quotes. */
+  public static List<String> names(String row) {
+    try (CsvReader<CsvRecord> csv =
+        CsvReader.builder().trimWhitespacesAroundQuotes(true).ofCsvRecord(row)) {
+      return csv.stream().flatMap(line -> line.getFields().stream()).map(String::strip).toList();
+    } catch (CsvParseException | IOException e) {
+      throw new IllegalArgumentException("put a name that has a comma in double quotes", e);
+    }
+  }
+
   /** A generated client's field has one type, so a list of just the star is taken too. */
-  private static @Nullable List<Item> places(JsonNode places) {
+  private static @Nullable List<Item> places(JsonNode places, int most) {
     if ((places.size() == 1 ? places.path(0) : places).asText().equals("*")) {
       return null;
     }
     if (!places.isArray()) {
       throw Problem.invalid("places", "must be a list of names or ids, or \"*\" for all");
     }
-    requireFew("places", places.size());
+    requireFew("places", places.size(), most);
     List<Item> items = new ArrayList<>();
     for (JsonNode place : places) {
       String path = "places[" + items.size() + "]";
@@ -79,7 +103,7 @@ public record Batch(@Nullable List<Item> listed, Terms terms) {
 
   private static Batch areas(ReferenceFrame frame, JsonNode areas, Terms terms) {
     List<JsonNode> features = GeoJson.features(areas, "areas");
-    requireFew("areas.features", features.size());
+    requireFew("areas.features", features.size(), Limits.MAX_BATCH_ITEMS);
     List<Item> items = new ArrayList<>();
     int vertices = 0;
     for (JsonNode feature : features) {
@@ -132,12 +156,10 @@ public record Batch(@Nullable List<Item> listed, Terms terms) {
   }
 
   /** Refuses more items than a batch may have. */
-  public static void requireFew(String field, int items) {
-    if (items > Limits.MAX_BATCH_ITEMS) {
+  public static void requireFew(String field, int items, int most) {
+    if (items > most) {
       throw Problem.invalid(
-          field,
-          "there are %d, and the limit is %d; list fewer at a time"
-              .formatted(items, Limits.MAX_BATCH_ITEMS));
+          field, "there are %d, and the limit is %d; list fewer at a time".formatted(items, most));
     }
   }
 }

@@ -2,6 +2,7 @@ package throng.gateway.question;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -23,6 +24,8 @@ public final class Fields {
 
   private static final String TIME_ZONE = "time_zone";
 
+  private static final List<String> WINDOW = List.of("from", "time", "to");
+
   private static final int MAX_QUOTED = 60;
   private static final long MAX_SECONDS = 1_000_000_000;
 
@@ -33,10 +36,19 @@ public final class Fields {
 
   private final List<String> known;
 
-  /** The body's {@code time_zone}, in which a time with no offset is read. */
+  /** The body's {@code time_zone} or, if its window or step needs one, the cluster's. */
   private final @Nullable ZoneId zone;
 
-  private Fields(JsonNode json, String prefix, List<String> known, @Nullable ZoneId zone) {
+  /** Null for a body whose times all need an offset. */
+  private final @Nullable TimeZones zones;
+
+  private Fields(
+      JsonNode json,
+      String prefix,
+      List<String> known,
+      @Nullable ZoneId zone,
+      @Nullable TimeZones zones) {
+    this.zones = zones;
     this.known = known;
     this.zone = zone;
     this.prefix = prefix;
@@ -45,13 +57,15 @@ public final class Fields {
 
   /** Reads a JSON object that has no fields but the {@code known}. */
   public static Fields read(byte[] body, List<String> known) {
-    return new Fields(object(body, known), "", known, null);
+    return new Fields(object(body, known), "", known, null, null);
   }
 
   /** The same, for a body that may have a {@code time_zone}. */
   static Fields read(byte[] body, List<String> known, TimeZones zones) {
     JsonNode json = object(body, known);
-    return new Fields(json, "", known, zoneOf(json.path(TIME_ZONE), zones));
+    ZoneId zone =
+        json.hasNonNull(TIME_ZONE) ? named(json.get(TIME_ZONE), zones) : ofCluster(json, zones);
+    return new Fields(json, "", known, zone, zones);
   }
 
   private static JsonNode object(byte[] body, List<String> known) {
@@ -68,10 +82,23 @@ public final class Fields {
     return json;
   }
 
-  private static @Nullable ZoneId zoneOf(JsonNode name, TimeZones zones) {
-    if (name.isMissingNode() || name.isNull()) {
+  /** The zone that the cluster had at the window's start, so that a closed answer never changes. */
+  private static @Nullable ZoneId ofCluster(JsonNode json, TimeZones zones) {
+    List<String> times = Lists.transform(WINDOW, field -> json.path(field).asText());
+    if (times.stream().noneMatch(Times::isLocal) && !Step.isWeeksOrMonths(json.path(Step.FIELD))) {
       return null;
     }
+    for (String time : times) {
+      try {
+        return zones.ownAt(zone -> Times.parseLocal(time, zone));
+      } catch (DateTimeException e) {
+        // It is absent or relative, or it is refused when its field is read.
+      }
+    }
+    return zones.own();
+  }
+
+  private static ZoneId named(JsonNode name, TimeZones zones) {
     return zones
         .named(name.asText().strip())
         .orElseThrow(
@@ -100,7 +127,7 @@ public final class Fields {
       throw Problem.invalid(path, "must be an object with " + String.join(" and ", itsFields));
     }
     requireKnown(inner, path + ".", itsFields);
-    return new Fields(inner, path + ".", itsFields, zone);
+    return new Fields(inner, path + ".", itsFields, zone, zones);
   }
 
   /** Refuses any member of an object but the {@code known}. {@code prefix} starts its path. */
@@ -234,7 +261,8 @@ public final class Fields {
       throw Problem.invalid(prefix + field, "is needed");
     }
     try {
-      return zone == null ? Times.parse(text) : Times.parseLocal(text, zone);
+      ZoneId in = zone == null && zones != null && Times.isLocal(text) ? zones.own() : zone;
+      return in == null ? Times.parse(text) : Times.parseLocal(text, in);
     } catch (DateTimeException e) {
       throw Problem.invalid(prefix + field, quote(text) + " " + e.getMessage());
     }
@@ -244,7 +272,8 @@ public final class Fields {
     try {
       return Durations.parse(shorten(text)).toMillis();
     } catch (IllegalArgumentException e) {
-      throw Problem.invalid(prefix + field, String.valueOf(e.getMessage()));
+      String others = field.equals(Step.FIELD) ? ", or weeks or months such as 1w or 1mo" : "";
+      throw Problem.invalid(prefix + field, e.getMessage() + others);
     }
   }
 }

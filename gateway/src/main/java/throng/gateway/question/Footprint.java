@@ -9,6 +9,8 @@ public final class Footprint {
 
   private static final int BYTES_PER_POINT_WITH_PEOPLE = 2000;
 
+  private static final int BYTES_PER_CELL_OF_A_STEP = 400;
+
   /** The sums of a long window are read a page at a time, which bounds them. */
   public static final long PAGE_EPOCHS = 65_536;
 
@@ -57,6 +59,11 @@ public final class Footprint {
   /** The cells of a period's heat map, until all have been counted and written. */
   public static long ofMeans(int cells) {
     return (long) BYTES_PER_POINT * cells;
+  }
+
+  /** The cells of all of a heat map's steps, as numbers and as text. */
+  public static long ofSteps(int cells) {
+    return (long) BYTES_PER_CELL_OF_A_STEP * cells;
   }
 
   /** A request that keeps its head, and its body both as it came and as a tree. */

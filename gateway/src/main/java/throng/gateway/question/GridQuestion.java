@@ -1,11 +1,7 @@
 package throng.gateway.question;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -19,6 +15,7 @@ import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.Raster;
 import throng.index.zones.TimeZones;
 import throng.model.Bounds;
+import throng.model.Epochs;
 import throng.model.Parameters;
 
 /**
@@ -41,13 +38,26 @@ public record GridQuestion(
     Set<Integer> hidden) {
   private static final List<String> FIELDS =
       List.of(
-          "bbox", "cell", "time", "from", "to", "regions", "events", "time_zone", "max_staleness");
+          "bbox",
+          "cell",
+          "time",
+          "from",
+          "to",
+          "step",
+          "unit",
+          "regions",
+          "events",
+          "time_zone",
+          "max_staleness");
 
   /** With no {@code cell} given, cells double until there are no more than this. */
   private static final int DEFAULT_CELLS = 10_000;
 
   /** Nor are the cells times the epochs of a period more than this: a few seconds' work. */
   private static final long DEFAULT_CELL_EPOCHS = 10_000_000;
+
+  /** Of all the steps of a map together. */
+  private static final int MAX_PREDICTED_CELLS = 10_000;
 
   /** A cell of this level is wider than any service area is in cells. */
   private static final int MAX_LEVEL = 24;
@@ -59,14 +69,12 @@ public record GridQuestion(
    * @param level of the cells, if that is given
    */
   public record Body(
-      When when,
       String startField,
       @Nullable Bounds bbox,
       int minCell,
       @Nullable Integer level,
       boolean regions,
-      Events events,
-      ZoneId zone) {
+      Terms terms) {
 
     public static Body read(Parameters parameters, TimeZones zones, byte[] body) {
       Fields fields = Fields.read(body, FIELDS, zones);
@@ -76,24 +84,53 @@ public record GridQuestion(
       if (start.equals("from") && fields.get("time") != null) {
         throw Problem.invalid("time", "give 'time', or 'from' and 'to', not both");
       }
+      if (start.equals("time") && fields.get(Step.FIELD) != null) {
+        throw Problem.invalid(Step.FIELD, "cuts up a period, so give 'from' and 'to'");
+      }
       return new Body(
-          fields.when(start),
           start,
           bbox == null ? null : bounds(bbox),
           parameters.minCell(),
           cell == null ? null : levelOf(cell, parameters.minCell()),
           fields.flag("regions"),
-          Events.read(fields),
-          requireNonNullElse(fields.zone(), ZoneOffset.UTC));
+          Terms.ofMap(fields, start));
+    }
+
+    public When when() {
+      return terms.when();
+    }
+
+    public Events events() {
+      return terms.events();
+    }
+
+    /** The window of each step; none if it has no {@code step}. */
+    public List<Window> steps(Epochs epochs, Window window) {
+      Series series = Series.of(terms, epochs, window);
+      if (series.points(window) > Limits.MAX_GRID_STEPS) {
+        throw Problem.invalid(
+            Step.FIELD,
+            "gives %d maps, and the limit is %d; use a longer step or a shorter window"
+                .formatted(series.points(window), Limits.MAX_GRID_STEPS));
+      }
+      return IntStream.range(0, (int) series.points(window))
+          .mapToObj(point -> series.windowOf(window, point))
+          .toList();
     }
 
     public GridQuestion in(ReferenceFrame frame, Window window) {
-      if (regions && window.length() > 1) {
+      List<Window> steps = steps(frame.epochs(), window);
+      if (regions && (window.length() > 1 || !steps.isEmpty())) {
         throw Problem.invalid("regions", "are those of one epoch, so a period has none");
       }
       // Each cell of a period is a count of its own, and a forecast of its own if that is open.
       int limit =
           window.closed() || window.length() == 1 ? Limits.MAX_GRID_CELLS : Limits.MAX_BATCH_ITEMS;
+      if (!steps.isEmpty()) {
+        long open = steps.stream().filter(step -> !step.closed()).count();
+        limit = Math.min(limit, Limits.MAX_GRID_CELLS / steps.size());
+        limit = open == 0 ? limit : (int) Math.min(limit, MAX_PREDICTED_CELLS / open);
+      }
       long most =
           level == null
               ? Math.min(
@@ -109,7 +146,10 @@ public record GridQuestion(
               "cell",
               "gives more than %d cells%s; use a larger cell or a smaller bbox"
                   .formatted(
-                      most, most < Limits.MAX_GRID_CELLS ? ", the limit for this period" : ""));
+                      most,
+                      most < Limits.MAX_GRID_CELLS
+                          ? ", the limit for this period" + (steps.isEmpty() ? "" : " and step")
+                          : ""));
         }
         raster = rasterOf(frame, view, ++chosen, most);
       }
@@ -120,7 +160,7 @@ public record GridQuestion(
           (long) minCell << chosen,
           minCell,
           regions,
-          events,
+          events(),
           Long.MAX_VALUE,
           Set.of());
     }

@@ -12,8 +12,11 @@ public final class Limits {
   /** Enough for a day of 10-second epochs, or a year of hours. */
   public static final int MAX_SERIES_POINTS = 10_000;
 
-  /** The places or areas of one batch. */
+  /** The areas of one batch, or the places or areas of one watch. */
   public static final int MAX_BATCH_ITEMS = 1000;
+
+  /** The named places of one batch: all that a cluster can count at once. */
+  public static final int MAX_BATCH_PLACES = 10_000;
 
   /**
    * Of all its series together. It is enough for 300 places' day by 5 minutes, or week by hours.
@@ -35,7 +38,12 @@ public final class Limits {
   /** Some years of a busy arena. */
   public static final int MAX_EVENTS = 1000;
 
+  /** Of all its steps together. */
   public static final int MAX_GRID_CELLS = 65_536;
+
+  /** Enough for a month by the hour. */
+  public static final int MAX_GRID_STEPS = 1000;
+
   public static final int MAX_GRID_REGIONS = 20_000;
 
   private Limits() {}

@@ -66,7 +66,7 @@ public record QuestionPlan(
         epochs,
         parts,
         window,
-        new Series(step, List.of(), null, false, false),
+        new Series(step, List.of(), Additions.NONE, null, false, false),
         forecast,
         events,
         daysAgo);
@@ -149,8 +149,23 @@ public record QuestionPlan(
 
   /** The epochs of one point. */
   public Window windowOf(int point) {
-    return new Window(
-        series.start(window, point), series.start(window, point + 1), window.newest());
+    return series.windowOf(window, point);
+  }
+
+  /** A plan for the phones on other ground, in some of these epochs, which keep their points. */
+  public QuestionPlan within(Area other, Window some) {
+    List<Long> starts =
+        IntStream.rangeClosed(pointOf(some.first()), pointOf(some.end() - 1))
+            .mapToObj(point -> Math.max(some.first(), windowOf(point).first()))
+            .toList();
+    return new QuestionPlan(
+        epochs,
+        List.of(new Part(some.first(), some.end(), other, null)),
+        some,
+        new Series(some.length(), starts, Additions.NONE, null, false, false),
+        false,
+        List.of(),
+        List.of());
   }
 
   /** The plan of the same question about one point's step alone. */

@@ -1,12 +1,8 @@
 package throng.gateway.question;
 
-import java.time.Duration;
 import java.time.ZoneId;
-import java.time.ZonedDateTime;
-import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import throng.model.Durations;
 import throng.model.Epochs;
@@ -15,12 +11,17 @@ import throng.model.Epochs;
  * How a plan's window is cut into points, and what they are to have.
  *
  * @param step the epochs in each point, or 0 for no series
- * @param starts the first epoch of each point, if they are local days; otherwise empty
+ * @param starts the first epoch of each point, if they are not all equally long; otherwise empty
  * @param zone the question's {@code time_zone}
  */
 public record Series(
-    long step, List<Long> starts, @Nullable ZoneId zone, boolean usual, boolean people) {
-  static final Series NONE = new Series(0, List.of(), null, false, false);
+    long step,
+    List<Long> starts,
+    Additions additions,
+    @Nullable ZoneId zone,
+    boolean usual,
+    boolean people) {
+  static final Series NONE = new Series(0, List.of(), Additions.NONE, null, false, false);
 
   /** Throws a {@link Problem} if the step does not suit the epochs or the window. */
   public static Series of(Terms terms, Epochs epochs, Window window) {
@@ -29,9 +30,15 @@ public record Series(
           "step", "must be a multiple of the epoch, " + Durations.text(epochs.lengthMillis()));
     }
     long step = terms.stepMillis() / epochs.lengthMillis();
-    List<Long> starts = terms.localDays() ? days(terms, epochs, window) : List.of();
+    List<Long> starts = terms.step().calendar() == null ? List.of() : starts(terms, epochs, window);
     Series series =
-        new Series(step, starts, terms.zone(), terms.usual(), terms.people() && step > 0);
+        new Series(
+            step,
+            starts,
+            terms.additions(),
+            terms.zone(),
+            terms.usual(),
+            terms.people() && step > 0);
     if (series.points(window) > Limits.MAX_SERIES_POINTS) {
       throw Problem.invalid(
           "step",
@@ -41,14 +48,10 @@ public record Series(
     return series;
   }
 
-  /** Each starts at the window's local time of day. Some zones' days do not all have a 00:00. */
-  private static List<Long> days(Terms terms, Epochs epochs, Window window) {
-    ZonedDateTime first = epochs.start(window.first()).atZone(terms.answerZone());
-    boolean wholeDays = first.equals(first.truncatedTo(ChronoUnit.DAYS));
-    long days = Duration.ofMillis(terms.stepMillis()).toDays();
-    return LongStream.iterate(0, day -> day + days)
-        .mapToObj(first::plusDays)
-        .map(start -> wholeDays ? start.truncatedTo(ChronoUnit.DAYS) : start)
+  private static List<Long> starts(Terms terms, Epochs epochs, Window window) {
+    return terms
+        .step()
+        .startsFrom(epochs.start(window.first()).atZone(terms.answerZone()))
         .map(start -> epochs.at(start.toInstant().toEpochMilli()))
         .takeWhile(epoch -> epoch < window.end())
         .distinct()
@@ -60,6 +63,11 @@ public record Series(
       return starts.size();
     }
     return step == 0 ? 0 : (window.length() + step - 1) / step;
+  }
+
+  /** The epochs of one point. */
+  public Window windowOf(Window window, int point) {
+    return new Window(start(window, point), start(window, point + 1), window.newest());
   }
 
   int pointOf(Window window, long epoch) {

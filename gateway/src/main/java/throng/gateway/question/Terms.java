@@ -1,7 +1,5 @@
 package throng.gateway.question;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -11,10 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * All of a {@link Question} but its ground, and so what the items of a {@link Batch} share.
  *
- * @param stepMillis the length of each point of the series, or 0 for no series
- * @param localDays whether the step is in days of the zone, which are not all equally long
  * @param forecast whether an open window gets an estimate beside its exact numbers
- * @param zone the question's {@code time_zone}
+ * @param zone the question's {@code time_zone} or, if it needs one, the cluster's
  * @param usual whether the usual level is wanted
  * @param people whether each point has its step's visitors
  * @param estimate whether the exact numbers have estimates beside them
@@ -22,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Terms(
     When when,
-    long stepMillis,
-    boolean localDays,
+    Step step,
+    Additions additions,
     boolean forecast,
     Events events,
     @Nullable ZoneId zone,
@@ -36,6 +32,8 @@ public record Terms(
           "from",
           "to",
           "step",
+          "unit",
+          "arrivals",
           "forecast",
           "events",
           "time_zone",
@@ -52,24 +50,26 @@ public record Terms(
 
   static Terms read(Fields fields) {
     When when = fields.when("from");
-    long stepMillis = fields.millis("step");
-    JsonNode step = fields.get("step");
+    Step step = Step.read(fields);
+    Additions additions = Additions.read(fields, step);
     boolean estimate = fields.get("estimate") == null || fields.flag("estimate");
-    for (String estimated : List.of("forecast", "usual")) {
+    for (String estimated : List.of("forecast", "usual", "arrivals")) {
       if (!estimate && fields.flag(estimated)) {
         throw Problem.invalid(estimated, "is an estimate, so it can't go with \"estimate\": false");
       }
     }
-    if (stepMillis == 0 && fields.flag("columns")) {
+    if (!estimate && additions.inPeople()) {
+      throw Problem.invalid(
+          Unit.FIELD, "only estimates can be in people, so it can't go with \"estimate\": false");
+    }
+    if (step.millis() == 0 && fields.flag("columns")) {
       throw Problem.invalid("step", "is needed for 'columns', which hold the series");
     }
     return new Terms(
         when,
-        stepMillis,
-        fields.zone() != null
-            && step != null
-            && Ascii.toLowerCase(step.asText().strip()).endsWith("d"),
-        fields.get("forecast") == null ? estimate && stepMillis > 0 : fields.flag("forecast"),
+        step,
+        additions,
+        fields.get("forecast") == null ? estimate && step.millis() > 0 : fields.flag("forecast"),
         Events.read(fields),
         fields.zone(),
         fields.flag("usual"),
@@ -78,14 +78,55 @@ public record Terms(
         fields.flag("columns"));
   }
 
+  /** Those of a heat map, whose time may start in another field. */
+  static Terms ofMap(Fields fields, String start) {
+    When when = fields.when(start);
+    Step step = Step.read(fields);
+    Unit unit = Unit.read(fields);
+    Additions additions =
+        new Additions(unit == null && step.millis() > 0 ? Unit.PHONES : unit, false, false);
+    return new Terms(
+        when, step, additions, true, Events.read(fields), fields.zone(), false, false, true, false);
+  }
+
+  /** For the totals of one cell of a heat map, which is scaled as a whole. */
+  public Terms ofCell() {
+    return of(
+        when, events, additions.any() ? new Additions(Unit.PHONES, false, false) : Additions.NONE);
+  }
+
   /** For the totals of a window, with no series. */
   public static Terms of(When when, Events events) {
-    return new Terms(when, 0, false, true, events, null, false, false, true, false);
+    return of(when, events, Additions.NONE);
+  }
+
+  private static Terms of(When when, Events events, Additions additions) {
+    return new Terms(when, Step.NONE, additions, true, events, null, false, false, true, false);
+  }
+
+  /** For the totals of any window, with these events and in this unit. */
+  public Terms totals() {
+    return of(when, events, new Additions(additions.unit(), false, false));
+  }
+
+  /** The length of each point of the series, or 0 for no series. */
+  public long stepMillis() {
+    return step.millis();
   }
 
   /** The same with a series. */
   public Terms inSteps(long millis) {
-    return new Terms(when, millis, false, forecast, events, zone, usual, people, estimate, columns);
+    return new Terms(
+        when,
+        new Step(millis, null),
+        additions,
+        forecast,
+        events,
+        zone,
+        usual,
+        people,
+        estimate,
+        columns);
   }
 
   /** The zone that the answer's times are written in. */

@@ -80,7 +80,7 @@ public record Watch(
 
   static BigDecimal threshold(String field, JsonNode value) {
     if (!value.isNumber() || !Double.isFinite(value.doubleValue()) || value.doubleValue() < 0) {
-      throw Problem.invalid(field, "must be a number of phones, 0 or more");
+      throw Problem.invalid(field, "must be a number, 0 or more");
     }
     return value.decimalValue();
   }

@@ -78,7 +78,6 @@ record Alerts(BatchExecutor batches, Caller caller, Watch watch, Window present,
   }
 
   private Terms totals() {
-    Terms asked = watch.batch().terms();
-    return Terms.of(asked.when(), asked.events());
+    return watch.batch().terms().totals();
   }
 }

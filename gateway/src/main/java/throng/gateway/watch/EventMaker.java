@@ -23,7 +23,6 @@ import throng.gateway.question.Batch;
 import throng.gateway.question.Debounce;
 import throng.gateway.question.Fields;
 import throng.gateway.question.Problem;
-import throng.gateway.question.Terms;
 import throng.gateway.question.Watch;
 import throng.gateway.question.WatchedItems;
 import throng.gateway.question.When;
@@ -145,7 +144,7 @@ record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) 
             batches.write(
                 caller,
                 requireNonNull(byEnded.get(true)),
-                Terms.of(When.NEWEST, asked.terms().events()),
+                asked.terms().totals(),
                 present,
                 memory,
                 write),

@@ -82,6 +82,9 @@ record ReplayCheck(StorageReaders readers, KeyClock clock, Watch watch, long epo
             .anyMatch(each -> isLater(each.fromSlot(), each.untilSlot()))
         || catalog.get(CatalogPart.ZONE_CHANGES).stream()
             .anyMatch(each -> isLater(each.fromSlot(), Place.FOREVER))
+        || (watch.batch().terms().additions().inPeople()
+            && catalog.get(CatalogPart.SCALES).stream()
+                .anyMatch(each -> isLater(each.fromSlot(), Place.FOREVER)))
         || catalog.changes().stream().anyMatch(change -> change.from() > epoch);
   }
 

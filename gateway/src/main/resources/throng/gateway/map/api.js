@@ -1,6 +1,7 @@
 // The partner API. The key travels only in the Authorization header.
 
 import { explain } from "./problems.js";
+import { inUnit } from "./unit.js";
 
 const TIMEOUT_MILLIS = 30_000;
 
@@ -42,15 +43,15 @@ export class Api {
   }
 
   count(question) {
-    return this.#call("v1/count", question);
+    return this.#call("v1/count", inUnit(question));
   }
 
   csv(question) {
-    return this.#call("v1/count?format=csv", question);
+    return this.#call("v1/count?format=csv", inUnit(question));
   }
 
   counts(question) {
-    return this.#call("v1/counts", question);
+    return this.#call("v1/counts", inUnit(question));
   }
 
   baseMap() {
@@ -58,7 +59,7 @@ export class Api {
   }
 
   grid(question) {
-    return this.#call("v1/grid", question);
+    return this.#call("v1/grid", inUnit(question));
   }
 
   async #call(path, question, timeoutMillis = TIMEOUT_MILLIS, waits = WAITS) {

@@ -21,16 +21,17 @@ import {
 } from "./format.js";
 import { Refresher } from "./refresher.js";
 import { clock, during, local, parseDuration, shortClock, zone } from "./time.js";
+import { unit } from "./unit.js";
 
 /** What `people` counts, by its method. */
-const UNITS = {
-  snapshot: "present",
-  distinct: "different people",
-  distinct_by_part: "visitors",
-  visits: "visits",
-  busiest: "expected at the busiest",
-  expected: "expected to be present",
-};
+const counted = (noun) => ({
+  snapshot: `${noun} present`,
+  distinct: `different ${noun}`,
+  distinct_by_part: `visitors, in ${noun}`,
+  visits: `visits, in ${noun}`,
+  busiest: `${noun} expected at the busiest`,
+  expected: `${noun} expected to be present`,
+});
 
 /** In one predicted epoch, the figure to show is of those present, not of those who pass. */
 const asPresent = (answer) =>
@@ -54,14 +55,15 @@ function headline(answer, k) {
   const { people } = answer;
   const words = inPlaceOfPeople(answer, k);
   if (words) return [element("strong", words, "missing")];
-  return [element("strong", whole(best(people))), element("span", ` ${UNITS[people.method]}`)];
+  const what = counted(people.estimate ? unit : "phones")[people.method];
+  return [element("strong", whole(best(people))), element("span", ` ${what}`)];
 }
 
 /** The upper bound on visits lets everyone leave and return each epoch, and so says little. */
 function certainty(people) {
   if (people.estimate) return `Likely ${range(people)}`;
   return ["visits", "distinct_by_part"].includes(people.method)
-    ? `At least ${whole(people.min)}`
+    ? `At least ${whole(people.min)} phones`
     : `Bounds ${range(people)}`;
 }
 
@@ -80,7 +82,7 @@ function details(answer, k) {
   const { people, forecast, passing, series, withheld_at_most } = answer;
   if (answer.excluded === 1) return ["The operator counts nobody here, however many there are."];
   if (people.count === null) return ["This is a gap. It does not mean that nobody was there."];
-  if (isUnknown(answer)) return [UNKNOWN_COVERAGE, `At least ${whole(people.min)}`];
+  if (isUnknown(answer)) return [UNKNOWN_COVERAGE, `At least ${whole(people.min)} phones`];
   const words = inPlaceOfPeople(answer, k);
   const spansEpochs =
     Date.parse(answer.to) - Date.parse(answer.from) > parseDuration(answer.peak.over);
@@ -97,7 +99,7 @@ function details(answer, k) {
       `${whole(best(passing))} will be here at some time (${range(passing)})`,
     !words && passing && forecast?.earlier_days === 0 && "There is no earlier day to go by yet.",
     words === NO_FORECAST && "There are too few minutes of counts to go by yet.",
-    withheld_at_most > 0 && `Up to ${whole(withheld_at_most)} may be withheld for privacy.`,
+    withheld_at_most > 0 && `Up to ${whole(withheld_at_most)} phones may be withheld for privacy.`,
     words === WITHHELD && WHY_WITHHELD,
     answer.uncounted && "A crowd may be here that is not counted yet.",
     whyBlurred(answer),

@@ -2,6 +2,7 @@
 
 import { best, byId, element, isShort, isTrace, range, whole } from "./format.js";
 import * as L from "./lib/leaflet.js";
+import { unit } from "./unit.js";
 
 /** Where each band starts, in people per km². Fixed, so a colour means the same at any zoom. */
 const BANDS = [0, 10, 30, 100, 300, 1000, 3000, 10_000];
@@ -109,7 +110,9 @@ export class HeatLayer {
     if (cell.outsideKey) return "";
     const size = `${whole(this.#grid.cell)} m cell`;
     if (cell.excluded === 1) return `${size}: excluded, so nobody is counted`;
-    const number = isTrace(cell.count) ? "too few to show" : `${whole(cell.count)} people`;
+    const number = isTrace(cell.count)
+      ? "too few to show"
+      : `${whole(cell.count)} ${cell.estimate ? unit : "phones"}`;
     const people = cell.blank ? "withheld" : `${number} (${range(cell)})`;
     const lacks = [
       isShort(this.#grid) && "the map is not complete",

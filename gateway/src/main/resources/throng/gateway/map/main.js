@@ -7,6 +7,7 @@ import { Freshness } from "./freshness.js";
 import { signIn, signOut } from "./signin.js";
 import { chooseZone } from "./time.js";
 import { Timeline } from "./timeline.js";
+import { chooseUnit } from "./unit.js";
 import { Views } from "./views.js";
 
 const POLL_MILLIS = 2000;
@@ -28,6 +29,7 @@ function placesById(features) {
 /** Builds the page, and returns what to do with each answer of /v1/info, this one included. */
 function build(api, first) {
   chooseZone(first.time_zone);
+  chooseUnit(first.units);
   const timeline = new Timeline(first);
   const views = new Views({ api, info: first, timeline, freshness, events: new Events() });
   for (const button of document.querySelectorAll("[data-opens]")) {

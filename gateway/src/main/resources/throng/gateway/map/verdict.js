@@ -108,8 +108,9 @@ export function verdict(answers, limit, k, held = answers) {
  */
 export function unusualness({ present }, leastShown) {
   const { mean } = present;
-  const usual = present.usual_withheld ? leastShown / 2 : present.usual;
+  const scale = present.scale ?? 1;
+  const usual = present.usual_withheld ? (leastShown * scale) / 2 : present.usual;
   if (typeof usual !== "number" || mean.max === null) return -1;
-  const people = mean.estimate ? best(mean) : Math.min(mean.max, usual);
+  const people = mean.estimate ? best(mean) : Math.min(mean.max * scale, usual);
   return Math.abs(Math.sqrt(people) - Math.sqrt(usual));
 }

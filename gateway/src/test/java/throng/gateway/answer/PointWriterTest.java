@@ -35,6 +35,7 @@ class PointWriterTest {
             null,
             null,
             null,
+            null,
             null);
 
     assertThat(new String(AnswerJson.write(point), UTF_8))

@@ -8,8 +8,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.locationtech.jts.geom.Envelope;
 import org.locationtech.spatial4j.io.GeohashUtils;
+import throng.gateway.GatewayCluster;
 import throng.model.Bounds;
+import throng.model.ScaleChange;
 
 /** Release 1.0.0 has every scenario of 0.3, under other numbers, and these too. */
 class DensityV1Test extends DensityTest {
@@ -50,6 +53,29 @@ class DensityV1Test extends DensityTest {
     assertThat(answer.findValuesAsText("geohash")).isEqualTo(cells);
     assertThat(answer.findValuesAsText("dataType")).containsOnly("DENSITY_ESTIMATION");
     assertAgreesWithCounts(answer, START, NOW);
+  }
+
+  @Test
+  void hoursThatBeginUnderAScaleAreInPeopleAndEarlierOnesKeepTheirBytes() {
+    String area = "{'areaType':'GEOHASHLIST','geohashes':['%s']}".formatted(CROWD);
+    long hour = START + 360;
+    String before = send(GatewayCluster.KEY, body(area, START, NOW, "")).text();
+    cluster.publisher.addScale(ScaleChange.everywhere(START / 30 + 1, 3));
+    assertThat(send(GatewayCluster.KEY, body(area, START, NOW, "")).text()).isEqualTo(before);
+    cluster.publisher.publish(hour, crowds(NOW));
+    cluster.world.runFor(100);
+
+    GatewayCluster.Reply scaled = send(GatewayCluster.KEY, body(area, hour, hour + 1, ""));
+
+    assertThat(scaled.response().headers()).containsEntry("Throng-Unit", "people");
+    Envelope box = Geohashes.box(CROWD).getEnvelopeInternal();
+    Bounds cell = new Bounds(box.getMinX(), box.getMinY(), box.getMaxX(), box.getMaxY());
+    JsonNode phones = cluster.count(GatewayCluster.question(cell, hour, hour + 1, "")).json();
+    assertThat(scaled.json().findValue("pplDensity").asInt())
+        .isPositive()
+        .isEqualTo(3 * phones.at("/mean/estimate/value").asInt());
+    assertThat(send(GatewayCluster.KEY, body(area, START, NOW, "")).response().headers())
+        .containsEntry("Throng-Unit", "phones");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package throng.index.places;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -31,6 +32,27 @@ public record PlaceAnswers(Epochs epochs, PlaceHistory history, PlaceErrors erro
    */
   public PlaceAnswer visitors(long from, long to) {
     return join(parts(from, to).stream().map(this::count).toList());
+  }
+
+  /**
+   * The visits that began in the epochs {@code [from, to)}. Without a sample of the epoch before
+   * them, those of the first sample are not among them.
+   */
+  public Approximation arrivals(long from, long to) {
+    PlaceSample before = history.first(from - 1, to);
+    PlaceSample last = history.last(from, to);
+    if (before == null || last == null) {
+      return Approximation.NOBODY;
+    }
+    VisitFlow flow = new VisitFlow(epochs, history);
+    return errors.visitors(
+        flow.arrivals(before, last)
+            .plusAlike(new Approximation(0, 0, flow.unseenAtMidnight(before, last)))
+            .within(0, Double.POSITIVE_INFINITY),
+        1,
+        flow.shareAtEdge(before, last),
+        (double) (to - from) * epochs.lengthMillis() / Duration.ofHours(1).toMillis(),
+        Math.max(before.kept().value(), last.kept().value()));
   }
 
   /** Those parts, in order. Each can be counted on a thread of its own, and then all joined. */

@@ -1,7 +1,10 @@
 package throng.index.zones;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
@@ -10,9 +13,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
+import throng.model.Epochs;
 import throng.model.ZoneChange;
 import throng.model.ZoneRulesUpdate;
 import throng.model.ZoneRulesUpdate.Schedule;
@@ -20,8 +25,10 @@ import throng.model.ZoneRulesUpdate.Schedule;
 /**
  * A cluster's rules for every time zone: the {@link BuiltInRules}, and then each update in its
  * catalog from that update's own time on. A zone's id is not its name, so never show or store one.
+ *
+ * @param first the name of the cluster's own zone, until the first of its changes
  */
-public record TimeZones(List<ZoneRulesUpdate> updates) {
+public record TimeZones(String first, List<ZoneChange> changes) {
   private static final Map<String, String> BY_LOWER_CASE =
       Maps.uniqueIndex(BuiltInRules.NAMES, Ascii::toLowerCase);
 
@@ -41,19 +48,42 @@ public record TimeZones(List<ZoneRulesUpdate> updates) {
   }
 
   public static TimeZones of(Catalog catalog) {
-    return new TimeZones(
-        catalog.get(CatalogPart.ZONE_CHANGES).stream()
-            .map(ZoneChange::rules)
-            .filter(Objects::nonNull)
-            .toList());
+    return new TimeZones(catalog.get(CatalogPart.TIME_ZONE), catalog.get(CatalogPart.ZONE_CHANGES));
   }
 
   /** The cluster's own zone in a slot. */
   public static ZoneId ofCluster(Catalog catalog, long slot) {
-    String name = catalog.timeZoneIn(slot);
-    return of(catalog)
-        .named(name)
+    return of(catalog).known(catalog.timeZoneIn(slot));
+  }
+
+  /**
+   * The cluster's own zone at a time, which may be a local one. A change that is made after that
+   * time never alters it.
+   */
+  public ZoneId ownAt(Function<ZoneId, Instant> timeIn) {
+    ZoneId zone = known(first);
+    for (ZoneChange change : changes) {
+      if (Math.floorDiv(timeIn.apply(zone).toEpochMilli(), Epochs.SLOT_MILLIS)
+          < change.fromSlot()) {
+        break;
+      }
+      zone = known(change.zone());
+    }
+    return zone;
+  }
+
+  /** The cluster's own zone, once every change has begun. */
+  public ZoneId own() {
+    return known(Iterables.getLast(Lists.transform(changes, ZoneChange::zone), first));
+  }
+
+  private ZoneId known(String name) {
+    return named(name)
         .orElseThrow(() -> new IllegalStateException("there are no rules for the zone " + name));
+  }
+
+  public List<ZoneRulesUpdate> updates() {
+    return changes.stream().map(ZoneChange::rules).filter(Objects::nonNull).toList();
   }
 
   /** The zone with an IANA name, in any case. */
@@ -72,10 +102,11 @@ public record TimeZones(List<ZoneRulesUpdate> updates) {
 
   /** The newest release of IANA's database that these have. */
   public String version() {
+    List<ZoneRulesUpdate> updates = updates();
     return updates.isEmpty() ? BuiltInRules.VERSION : updates.get(updates.size() - 1).version();
   }
 
   private Stream<Schedule> schedules() {
-    return updates.stream().flatMap(update -> update.schedules().stream());
+    return updates().stream().flatMap(update -> update.schedules().stream());
   }
 }

@@ -28,6 +28,7 @@ import throng.model.Node;
 import throng.model.PartnerKey;
 import throng.model.Place;
 import throng.model.RuleChange;
+import throng.model.ScaleChange;
 import throng.model.Source;
 
 /**
@@ -39,6 +40,7 @@ public final class CatalogDiff {
       Set.of(
           CatalogPart.SOURCES.name(),
           CatalogPart.EXCLUSIONS.name(),
+          CatalogPart.SCALES.name(),
           CatalogPart.SUPERSEDED.name(),
           CatalogPart.JSON_OPT_OUT_CHOSEN.name(),
           CatalogPart.AUDIT.name());
@@ -75,6 +77,12 @@ public final class CatalogDiff {
     compare("source", Catalog::sources, Source::name, CatalogDiff::source);
     compare("setting", all -> Catalog.standing(all.changes()), RuleChange::from, this::rules);
     compare("gap", Catalog::gaps, gap -> gap, this::gap);
+    List<ScaleChange> scales = after.get(CatalogPart.SCALES);
+    say(
+        "added",
+        "scale",
+        scales.stream().skip(before.get(CatalogPart.SCALES).size()).toList(),
+        scale -> "%s (%s)".formatted(scale.text(), slots(scale.fromSlot(), Place.FOREVER)));
     compareOtherParts();
     compare("place", Catalog::places, Place::id, CatalogDiff::place);
     return phrases.isEmpty() ? "changed nothing" : String.join("; ", phrases);

@@ -146,6 +146,7 @@ public final class CatalogValidator {
     checkKeys(next.rulesAt(parameters, Long.MAX_VALUE).bounds(), current, next);
     ExclusionValidator.checkChange(parameters, current, next, slot);
     checkTimeZone(current, next, slot);
+    ScaleValidator.checkChange(current, next, slot);
     ClusterOptOuts.checkPath(next.get(CatalogPart.JSON_OPT_OUT));
     require(next.gaps().containsAll(current.gaps()), "a declared gap can't be taken back");
     require(
