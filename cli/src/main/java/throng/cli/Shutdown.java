@@ -30,7 +30,15 @@ public final class Shutdown {
       OutputOption.note(Throwables.getStackTraceAsString(e));
     } finally {
       EXIT_CODE.complete(ErrorMessages.FAILED);
+      endHttpClients();
       System.exit(EXIT_CODE.join());
     }
+  }
+
+  /** A JVM's exit waits 300 ms for a thread in a selector, and Java 17 can't close a client. */
+  private static void endHttpClients() {
+    Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().matches("HttpClient-\\d+-SelectorManager"))
+        .forEach(Thread::interrupt);
   }
 }

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -17,8 +18,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.TrustManager;
 import throng.model.Json;
 
 /** Asks a gateway, as a partner does. */
@@ -74,7 +77,7 @@ public final class GatewayClient {
 
   /** A partner that trusts this JVM's usual certificate authorities. */
   public GatewayClient(URI url, String key) {
-    this(url, key, HttpClient.newBuilder());
+    this(url, key, isPlain(url) ? withoutTrust() : HttpClient.newBuilder());
   }
 
   public GatewayClient(URI url, String key, SSLContext tls) {
@@ -92,6 +95,21 @@ public final class GatewayClient {
     this.url = url;
     this.key = key;
     this.http = http.version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIMEOUT).build();
+  }
+
+  static boolean isPlain(URI url) {
+    return "http".equals(url.getScheme());
+  }
+
+  /** A client would otherwise read all of the JVM's authorities, even if it has no use for them. */
+  private static HttpClient.Builder withoutTrust() {
+    try {
+      SSLContext none = SSLContext.getInstance("TLS");
+      none.init(new KeyManager[0], new TrustManager[0], null);
+      return HttpClient.newBuilder().sslContext(none);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JDK has no TLS", e);
+    }
   }
 
   public URI url() {
