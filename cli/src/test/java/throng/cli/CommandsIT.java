@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,22 @@ class CommandsIT {
     return throng
         .ok("count", "--dir", DIR, Crowd.CIRCLE, "--from", Crowd.epoch(epoch), "--json")
         .json();
+  }
+
+  /** The JDK's own archive lacks that class. Java 17 archives no jar from a path with a space. */
+  @Test
+  void aLaterCountLoadsItsClassesFromAnArchive() throws Exception {
+    JsonNode people = count(0).get("people");
+    Installed logging = throng.with(Map.of("THRONG_OPTS", "-Xlog:class+load:file=classes.log"));
+    Installed.await(
+        "the archive is used",
+        () -> {
+          Result again =
+              logging.ok("count", "--dir", DIR, Crowd.CIRCLE, "--from", Crowd.epoch(0), "--json");
+          assertThat(again.json().get("people")).isEqualTo(people);
+          return Files.readString(home.resolve("classes.log"))
+              .contains("java.net.http.HttpClient source: shared objects file");
+        });
   }
 
   @Test
