@@ -19,8 +19,9 @@ BY_METHOD = {"throng.cli.PromisesIT"}
 # Their tests run in virtual time or only compute, so a busy machine can't change a result.
 PATIENT_MODULES = {"model", "testkit", "cloak", "index", "proxy", "gateway", "city", "rivals"}
 
-# Up to this many, 'up' runs nodes without the optimizing compiler, which would double their CPU.
+# Most clusters use under half of these, on average. The night's 150,000 phones use nearly all.
 CLUSTER_CORES = 4
+LARGER_CLUSTERS = {"throng.cli.PromisesIT#atNightSparseReportsWaitAndAreThenRefused": 8}
 
 # The ledger's tests run six groups of Raft at once.
 TIMED_CORES = {"ledger": 4, "cluster": 4}
@@ -120,7 +121,8 @@ def find_suites():
                 if each.startswith(name + "#") and f" {each.partition('#')[2]}(" in text
             ]
             for method in methods:
-                yield Suite(module, method, Lane.CLUSTER, times[method], CLUSTER_CORES)
+                cores = LARGER_CLUSTERS.get(method, CLUSTER_CORES)
+                yield Suite(module, method, Lane.CLUSTER, times[method], cores)
             seconds = times.get(name, UNTIMED_CLUSTER_SECONDS)
             yield Suite(module, name, Lane.CLUSTER, seconds, CLUSTER_CORES, tuple(methods))
         elif matches(source.stem, UNIT_NAMES):
