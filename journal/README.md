@@ -128,6 +128,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Where the time goes, on 15 proxies](where-the-time-goes.md)
 - [Fault testing](fault-testing.md)
 - [Running the tests side by side](tests-side-by-side.md)
+- [Starting a command in 0.4 s](starting-commands.md)
 - [How `chaos` checks the promises](how-chaos-checks.md)
 - [Checking the limits, strict CSV and the changed fault tests](checking-the-limits.md)
 - [A review of the ledger's changes, changed tests, new limits and stored facts](review-of-ledger-tests-and-limits.md)
