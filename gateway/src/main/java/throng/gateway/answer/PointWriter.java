@@ -63,12 +63,31 @@ final class PointWriter extends JsonSerializer<Answer.Point> {
     if (point.people() != null) {
       others.defaultSerializeField("people", point.people(), json);
     }
+    Extras extras = point.extras();
+    if (extras != null) {
+      if (extras.scale() != null) {
+        json.writeNumberField("scale", extras.scale().stated());
+      }
+      json.writeNumberField("complete_share", extras.completeShare());
+      if (extras.arrivals() != null) {
+        others.defaultSerializeField("arrivals", extras.arrivals(), json);
+      }
+    }
     json.writeEndObject();
   }
 
   private static void write(JsonGenerator json, SerializableString name, @Nullable BigDecimal value)
       throws IOException {
     json.writeFieldName(name);
-    json.writeNumber(value);
+    write(json, value);
+  }
+
+  /** Most numbers are whole, and need no text in between. */
+  static void write(JsonGenerator json, @Nullable BigDecimal value) throws IOException {
+    if (value != null && value.scale() == 0) {
+      json.writeNumber(value.longValue());
+    } else {
+      json.writeNumber(value);
+    }
   }
 }
