@@ -83,7 +83,8 @@ final class SenderJudge {
     double fade = word.wentOn ? 1 - 1.0 / facts.carryEpochs() : 1;
     double moved = (double) (count.departed() - count.gained()) / facts.admittedShare();
     passedOn = Math.max(0, passedOn * fade + moved);
-    if (runs()) {
+    // Rows that are stamped a little ahead are tallied an epoch after their feed declares them.
+    if (runs() || (peak.phones() == 0 && count.reporting() > 0)) {
       peak = peakNow(peers.stream().allMatch(each -> each == this || each.closed));
       filling.noteNewcomers(count);
     } else if (!facts.shed() && standing() + out() + passedOn < (double) peak.phones() / 2) {

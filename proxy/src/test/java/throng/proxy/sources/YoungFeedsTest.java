@@ -8,7 +8,9 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.Feed;
 import throng.model.Coverage;
+import throng.proxy.ProxyCluster;
 
 /** A feed starts beside one that has been complete, as a run of its source or as another source. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -111,6 +113,23 @@ class YoungFeedsTest {
     towns.kill(towns.east);
     towns.run(90_000);
     assertThat(towns.now(towns.east).whole()).isFalse();
+  }
+
+  @Test
+  void oneWhoseFirstRowsAreStampedForTheNextEpochFillsToo() {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "   ", 4000);
+    cluster.world.runFor(30_000);
+    Feed feed = cluster.feed("a");
+    cluster.world.runFor(19_000 - cluster.world.nowMillis() % 10_000);
+    long next = cluster.world.nowMillis() / 10_000 + 1;
+
+    cluster.sendCrowd(feed, 12_000, next * 10_000);
+    cluster.finish(feed);
+
+    assertThat(cluster.archive.manifests())
+        .filteredOn(each -> each.epoch() == next)
+        .singleElement()
+        .matches(each -> each.totals().overall().equals(Coverage.incomplete(Double.NaN)));
   }
 
   private void startBeside(String source, int phones, long millis) {
