@@ -33,6 +33,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Keeping each phone's last report](phone-tables.md)
 - [Phone tables that are changed in place](tables-in-place.md)
 - [A phone's last sender in the tables](last-sender-in-the-tables.md)
+- [Warming up](warming-up.md)
 - [What a report costs its tallier](a-reports-cost.md)
 - [One loop for an entry](one-loop-for-an-entry.md)
 - [A standby that follows its tallier, which lost](following-standby.md)

@@ -1,0 +1,141 @@
+package throng.proxy.warming;
+
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import throng.client.Verdict;
+import throng.client.wire.Shedding;
+import throng.cloak.CellTally;
+import throng.cloak.CloakedPartition;
+import throng.cloak.Doubt;
+import throng.cloak.Holdback;
+import throng.cloak.PartitionCloak;
+import throng.model.Block;
+import throng.model.Grid;
+import throng.model.Parameters;
+import throng.model.Partitions;
+import throng.model.Rules;
+import throng.proxy.catalog.Geography;
+import throng.proxy.phones.BufferPool;
+import throng.proxy.phones.EpochScanner;
+import throng.proxy.phones.HeldParcel;
+import throng.proxy.phones.PhoneTable;
+import throng.proxy.phones.ScanContext;
+import throng.proxy.places.PlaceIndex;
+import throng.proxy.wire.Doubts;
+import throng.proxy.wire.PlotCounts;
+import throng.proxy.wire.ProxyProtocol.Terms;
+
+/**
+ * Takes one shard of {@link MadeUpPhones} through the epochs of a cold start. Compiled code is
+ * thrown away when it first meets a branch that it has not seen, so these have all the usual ones.
+ */
+final class Drill {
+  /** The share of each epoch of a round, and then of all its others. */
+  private static final int[] SHARES = {6000, 5000, 7000, 9000, Shedding.ALL};
+
+  private static final int EPOCHS_A_ROUND = 14;
+  private static final int CARRIED_EPOCHS = 3;
+  private static final int PASSES = 4;
+  private static final int EPOCHS_A_CLOAK = 4;
+
+  private final Parameters parameters;
+  private final Rules rules;
+  private final Geography geography;
+  private final MadeUpPhones phones;
+  private final BufferPool pool = new BufferPool(Runnable::run);
+  private final EpochScanner scanner = new EpochScanner(pool);
+  private final BitSet dense = new BitSet();
+  private long epoch;
+
+  Drill(Parameters parameters) {
+    this.parameters = parameters;
+    rules = parameters.initialRules();
+    phones = new MadeUpPhones(rules.bounds(), (int) parameters.epochMillis());
+    geography =
+        new Geography(
+            rules,
+            parameters.grid(rules),
+            parameters.motions(),
+            new PlaceIndex(parameters.epochs(), phones.places()));
+    dense.set(0, geography.grid().tiles() / 2);
+    epoch = parameters.epochs().at(1_800_000_000_000L);
+  }
+
+  /** Runs one round from an empty table, and gives how many rows got each verdict, by its code. */
+  long[] run() {
+    long[] verdicts = new long[Verdict.values().length];
+    PhoneTable table = scanner.emptyTable();
+    for (int turn = 0; turn < EPOCHS_A_ROUND; turn++) {
+      BufferPool.Arena arena = pool.arena();
+      PhoneTable next = scan(table, turn, phones.parcels(++epoch, arena), verdicts);
+      table.free();
+      table = next;
+      arena.release();
+    }
+    table.free();
+    return verdicts;
+  }
+
+  private PhoneTable scan(PhoneTable base, int turn, List<HeldParcel> parcels, long[] verdicts) {
+    // A first epoch's share falls after its early scans have begun.
+    ScanContext guess = turn == 0 ? context(Shedding.ALL, Shedding.ALL) : context(turn);
+    for (int pass = 1; pass <= PASSES; pass++) {
+      List<HeldParcel> some = parcels.subList(0, parcels.size() * pass / (PASSES + 1));
+      scanner.prepare(guess, List.of(new EpochScanner.Input(0, base, some)), 0, pass == PASSES);
+    }
+    EpochScanner.Output output =
+        scanner.scan(context(turn), List.of(new EpochScanner.Input(0, base, parcels)), true);
+    if (turn % EPOCHS_A_CLOAK == 0) {
+      cloak(output);
+    }
+    EpochScanner.Scanned made = output.shards().get(0);
+    made.table().keep();
+    made.outcomes().rule(dense, verdicts);
+    return made.table();
+  }
+
+  private ScanContext context(int turn) {
+    int least =
+        IntStream.rangeClosed(turn - CARRIED_EPOCHS, turn).map(Drill::share).min().orElseThrow();
+    return context(share(turn), least);
+  }
+
+  private static int share(int turn) {
+    return turn < 0 || turn >= SHARES.length ? Shedding.ALL : SHARES[turn];
+  }
+
+  private ScanContext context(int share, int least) {
+    Terms terms =
+        new Terms(epoch, rules, 1, share, new int[0], false, false, least, Doubts.NONE, 0);
+    return new ScanContext(terms, parameters.epochs(), geography);
+  }
+
+  /** As if three talliers had the same phones, so that some tiles are crowded. */
+  private void cloak(EpochScanner.Output output) {
+    Holdback holdback = new Holdback(new byte[1], rules.holdback());
+    Grid grid = geography.grid();
+    PlotCounts.Builder present = new PlotCounts.Builder();
+    output
+        .tallies()
+        .forEach(
+            (partition, bytes) -> {
+              if (!Partitions.holdsPlaces(partition)) {
+                CloakedPartition cloaked =
+                    PartitionCloak.apply(
+                        parameters,
+                        rules,
+                        grid,
+                        holdback,
+                        epoch,
+                        partition,
+                        Collections.nCopies(3, new CellTally(bytes)),
+                        (cell, motion, users) ->
+                            present.add(grid, cell, Doubt.isStill(motion), users));
+                new Block(epoch, partition, cloaked.objects()).encode(rules.k());
+              }
+            });
+    present.build();
+  }
+}
