@@ -57,6 +57,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Checking `complete` from the clients' record](checking-complete.md)
 - [The checker judges `complete` by outcomes](checking-outcomes.md)
 - [A review of the last sender's rule: where it promises less, which tests are looser, and what read `true` while short](review-of-the-last-senders-rule.md)
+- [A second review of the last sender's rule](second-review-of-the-last-senders-rule.md)
 - [An independent test of named sources](checking-sources.md)
 - [The last runs of named sources](running-the-sources-checks.md)
 - [What a proxy spends its time on](proxy-cost.md)

@@ -5,6 +5,8 @@ I am a model that didn't write [the change](last-sender.md). I compared a824837d
 **The new pages promise less than the old, and about thirty tests are looser.** Most of that is `coverage`'s number, or a needless `false`. In four cases on real processes a short count read `true`.
 The review took twenty minutes on a starved machine, so it is far from a full attempt.
 
+[A second review](second-review-of-the-last-senders-rule.md) says what became of each of these.
+
 ## Where the promises are less
 
 Each line compares `docs/promises.md` and `docs/coverage.md` with 0.6.0's.
