@@ -41,7 +41,11 @@ class HealthyLivesTest extends TwoTowns {
 
   static LongStream seeds() {
     Long seed = Long.getLong("seed");
-    return seed == null ? LongStream.range(0, Long.getLong("seeds", 8)) : LongStream.of(seed);
+    // In life 61, a run closes before any of the phones that it took is due again.
+    return seed == null
+        ? LongStream.concat(LongStream.range(0, Long.getLong("seeds", 8)), LongStream.of(61))
+            .distinct()
+        : LongStream.of(seed);
   }
 
   @ParameterizedTest
