@@ -83,7 +83,6 @@ final class Succession {
   /** Whether it has just closed for a later run, and none of its phones may have been due since. */
   private boolean awaitsReports(List<SenderJudge> others) {
     return sender.closed
-        && sender.handover == null
         && sender.word.silence() < Math.min(facts.carryMillis(), SenderCount.LATELY_MILLIS)
         && others.stream()
             .anyMatch(
