@@ -67,7 +67,7 @@ public final class BatchExecutor {
   /** Some items of a batch, once it is clear that they are within the limits and exist. */
   public CompletableFuture<List<Batch.Item>> checked(
       Caller caller, Batch batch, List<Batch.Item> items, Window window) {
-    Batch.requireFew("places", items.size());
+    Batch.requireFew("places", items.size(), batch.mostPlaces());
     long points = items.size() * Series.of(batch.terms(), epochs, window).points(window);
     if (points > Limits.MAX_BATCH_POINTS) {
       throw Problem.invalid(
@@ -125,6 +125,7 @@ public final class BatchExecutor {
   /** Answers one item. */
   public <T> CompletableFuture<T> count(
       Caller caller, Batch.Item item, Terms terms, Window window, Function<ItemAnswer, T> finish) {
+    caller.asksMany();
     return withPlan(
         caller,
         item,
@@ -160,6 +161,9 @@ public final class BatchExecutor {
       List<Batch.Item> items, Function<Batch.Item, CompletableFuture<T>> work) {
     return Lanes.map(
         loop,
+        items.stream().anyMatch(Batch.Item::drawn)
+            ? Lanes.Width.NARROW
+            : Lanes.Width.inGroups(loop),
         items.size(),
         at ->
             completedFuture(items.get(at))

@@ -31,7 +31,11 @@ public record QuestionPlan(
     List<Event> events,
     List<Integer> daysAgo) {
   /** The epochs {@code [first, end)} of the window, and the shape that they are counted in. */
-  public record Part(long first, long end, Area area, @Nullable Place place) {}
+  public record Part(long first, long end, Area area, @Nullable Place place) {
+    private Part withoutEstimates() {
+      return new Part(first, end, area.withoutEstimates(), place);
+    }
+  }
 
   /**
    * A plan for an area's totals. It learns from a few days, which suits a request that makes a plan
@@ -48,7 +52,7 @@ public record QuestionPlan(
       Epochs epochs, List<Part> parts, Window window, Terms terms, List<Integer> daysAgo) {
     return new QuestionPlan(
         epochs,
-        parts,
+        terms.estimate() ? parts : parts.stream().map(Part::withoutEstimates).toList(),
         window,
         Series.of(terms, epochs, window),
         terms.forecast() && !window.closed(),
@@ -62,7 +66,7 @@ public record QuestionPlan(
         epochs,
         parts,
         window,
-        new Series(step, List.of(), null, false, false),
+        new Series(step, List.of(), Additions.NONE, null, false, false),
         forecast,
         events,
         daysAgo);
@@ -120,6 +124,11 @@ public record QuestionPlan(
     return parts.size() == 1 ? parts.get(0).place : null;
   }
 
+  /** False if only the exact numbers are wanted. */
+  public boolean estimates() {
+    return area().hasEstimates();
+  }
+
   public boolean clipped() {
     return parts.stream().anyMatch(part -> part.area.clipped());
   }
@@ -140,8 +149,23 @@ public record QuestionPlan(
 
   /** The epochs of one point. */
   public Window windowOf(int point) {
-    return new Window(
-        series.start(window, point), series.start(window, point + 1), window.newest());
+    return series.windowOf(window, point);
+  }
+
+  /** A plan for the phones on other ground, in some of these epochs, which keep their points. */
+  public QuestionPlan within(Area other, Window some) {
+    List<Long> starts =
+        IntStream.rangeClosed(pointOf(some.first()), pointOf(some.end() - 1))
+            .mapToObj(point -> Math.max(some.first(), windowOf(point).first()))
+            .toList();
+    return new QuestionPlan(
+        epochs,
+        List.of(new Part(some.first(), some.end(), other, null)),
+        some,
+        new Series(some.length(), starts, Additions.NONE, null, false, false),
+        false,
+        List.of(),
+        List.of());
   }
 
   /** The plan of the same question about one point's step alone. */
