@@ -76,8 +76,19 @@ final class Succession {
             && !longCarry
             && isBrief(open)
             && grounds.deepestDent(source.before().name(), sender.last.group())
-                > slack(open) + sender.switchedOff / (double) Math.max(1, peak.phones());
+                > slack(open) + switchedOffInItsGroup();
     handover = open == null ? null : judged(open, ofATile);
+  }
+
+  /** As a share. The tables sum a group's missing phones together. */
+  private double switchedOffInItsGroup() {
+    double others =
+        source.before().senders().stream()
+            .filter(each -> each.group() == sender.last.group() && each.id() != sender.last.id())
+            .filter(each -> each.handover() != null)
+            .mapToDouble(Sender::switchedOff)
+            .sum();
+    return (sender.switchedOff + others) / (double) Math.max(1, peak.phones());
   }
 
   /** Whether it has just closed for a later run, and none of its phones may have been due since. */
