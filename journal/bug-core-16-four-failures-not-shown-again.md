@@ -116,3 +116,7 @@ In two more runs the machine was far slower, and lost about a fifth of its time 
 
 It is in time, but sheds while there is room. `LargeEpochsPaceTest` then counted 13% of the best rate in a leap's first epoch, where it demands 80%. And `norOneOfALeapFromFewPhones` still failed, with 10.6 s for 10.
 Only a timing of the open epoch's scans could tell those two tests' loads apart. That was not built.
+
+## Warming up
+
+A proxy now [warms up](warming-up.md) before a large load. In one cold start of 16 million phones on five cores, the slowest verdict took 17.4 s, from 28. That is still late, so this stays open.

@@ -57,3 +57,19 @@ The shedder hashed each row twice to sample 1% of them, and took 14 ns. It now m
 ## The price
 
 `PlainReports` and `PhoneEntries` now load and store by an entry's address, which `Pages` checks once. `SameBytesTest` holds the tables to plain maps, and `TallyChangesTest` the merge to the plain writer's bytes.
+
+## What stands in the way of 100 million
+
+`bench --rough --city country --storage 12 --server-cpus 0-7`, with the kill, ran once at each size on an AMD EPYC. The build also had resting standbys, and did not [warm up](warming-up.md). In the two larger runs the machine waited for its host for a sixth of its time.
+
+| Phones | Served, in the 40 s measured | The proxies' cores | The slowest report to be countable |
+|---|---|---|---|
+| 40 million, after 92 s | All, from the tenth epoch | 4.0 | 13.4 s |
+| 70 million, after 116 s | 36% | 5.3 | 20.4 s |
+| 100 million, after 140 s | 29% | 4.8 | 16.4 s |
+
+The two larger loads never got past the cold start, in which each rise of the share brings new phones at four times the cost. The gateway and storage took another core.
+A warm build has not been run at those sizes.
+
+Feeds cost far more than proxies. `feed` took 6.3 µs a row for a CSV of 6 million, in one run on a busy Xeon: 1.9 to split and parse it, 1.2 to follow each phone's silences, and 1.4 in the compilers and the collector.
+[From Kafka](../docs/kafka.md#measured) it takes 1.5 to 2 µs. Neither was improved, and the JSON route was not timed.
