@@ -10,7 +10,7 @@ If 300 phones all over a cell of 2,500 m report its point, they become a region 
 - One with an accuracy of 0. An accuracy that proto3 left unset is now absent, and no longer 0.
 - A still one with no accuracy, at a point of five decimals or more that about 13 phones have reported within a carry. That is under a square metre.
 
-`--accuracy` states the accuracy of both.
+`--accuracy` states the accuracy of both. A proxy's JSON requests share one table of points, since each may have only a few reports.
 
 | Option | Why not, or why |
 |---|---|

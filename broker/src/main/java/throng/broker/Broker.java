@@ -108,8 +108,12 @@ public final class Broker implements Closeable {
   }
 
   void createTopic(String name, int partitions) {
+    createTopic(name, partitions, Map.of());
+  }
+
+  void createTopic(String name, int partitions, Map<String, String> settings) {
     admin
-        .createTopics(List.of(new NewTopic(name, partitions, (short) 1)))
+        .createTopics(List.of(new NewTopic(name, partitions, (short) 1).configs(settings)))
         .all()
         .toCompletionStage()
         .toCompletableFuture()

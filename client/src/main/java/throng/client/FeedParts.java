@@ -5,6 +5,8 @@ import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import throng.client.wire.Account.Reread;
 
 /**
  * For a feed that reads a partitioned log, whose parts come and go. Its source is {@link
@@ -59,6 +61,27 @@ public final class FeedParts {
   /** Says which part the next reports and notes belong to. It must follow each {@link #hold}. */
   public void turnTo(int part) {
     session.accumulator.changeParts(held -> held.turnTo(part));
+  }
+
+  /**
+   * 0 unless the proxies have lost the tables of this source's phones. Each loss has a greater
+   * number. The reports of the last carry should then be sent again.
+   */
+  public long lostTables() {
+    return session.proxies.lostTables;
+  }
+
+  /**
+   * As {@link #turnTo}, for reports that are sent again. They say nothing of how the part's reports
+   * come now.
+   */
+  public void turnToPastOf(int part) {
+    session.accumulator.changeParts(held -> held.turnToPastOf(part));
+  }
+
+  /** Says what was sent again of a held part, once all of it has been counted; null for nothing. */
+  public void noteReread(int part, @Nullable Reread whole) {
+    session.accumulator.changeParts(held -> held.of(part).noteReread(whole));
   }
 
   /**

@@ -71,6 +71,11 @@ final class HeldParts {
     current = of(part);
   }
 
+  /** The next rows go into accounts that are never declared. */
+  void turnToPastOf(int part) {
+    current = new PartAccounts(of(part).part, epochs);
+  }
+
   PartAccounts of(int part) {
     PartAccounts accounts = held.get(part);
     Preconditions.checkArgument(accounts != null, "the feed does not hold part %s", part);

@@ -2,9 +2,11 @@ package throng.client;
 
 import com.google.common.math.LongMath;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
+import throng.client.wire.Account.Reread;
 import throng.client.wire.Account.Span;
 import throng.model.Epochs;
 import throng.model.Source;
@@ -44,6 +46,7 @@ final class PartAccounts {
   private boolean awaited;
   private boolean scattered;
   private boolean used;
+  private @Nullable Reread reread;
   private long maxDelayMillis = Source.DEFAULT_MAX_DELAY_MILLIS;
 
   private static final class Range {
@@ -77,6 +80,7 @@ final class PartAccounts {
     boolean used;
     long nameless;
     long unread;
+    @Nullable Reread reread;
 
     /** Null while it is out of date. The feed compares finished accounts many times a second. */
     @Nullable Account made;
@@ -101,7 +105,8 @@ final class PartAccounts {
                 used,
                 times.span(),
                 holeMillis,
-                silenceMillis);
+                silenceMillis,
+                reread);
       }
       return made;
     }
@@ -122,6 +127,7 @@ final class PartAccounts {
     newestGoodTime = NEVER;
     timedRows = 0;
     catchingUp = true;
+    reread = null;
   }
 
   /** Declares that the feed holds the part in an epoch, whether or not a row comes. */
@@ -146,8 +152,18 @@ final class PartAccounts {
     describe(awaited, scattered);
   }
 
+  /** Sets {@link Account#reread}, from the newest epoch on. */
+  void noteReread(@Nullable Reread whole) {
+    reread = whole;
+    describe(awaited, scattered);
+  }
+
   private Entry described(Entry entry) {
-    if (entry.awaited != awaited || entry.scattered != scattered || entry.used != used) {
+    if (entry.awaited != awaited
+        || entry.scattered != scattered
+        || entry.used != used
+        || !Objects.equals(entry.reread, reread)) {
+      entry.reread = reread;
       entry.used = used;
       entry.awaited = awaited;
       entry.scattered = scattered;

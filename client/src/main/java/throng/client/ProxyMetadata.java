@@ -94,6 +94,9 @@ final class ProxyMetadata {
   /** By how much the wall clock's {@link #time} may be behind, since answers take time to come. */
   private volatile long doubtMillis;
 
+  /** See {@link View#lostTables}. */
+  volatile long lostTables;
+
   /** A name alone is not enough: a false membership may give a proxy another address. */
   private record Address(String name, String host, int port) {
     Address(Node proxy) {
@@ -383,6 +386,7 @@ final class ProxyMetadata {
     if (view.source() != null && view.published() >= published) {
       boolean news = view.source().epoch() > source.epoch();
       source = view.source();
+      lostTables = view.lostTables();
       if (news) {
         onSource.accept(source);
       }

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -27,6 +28,7 @@ final class Checkpoints {
   private final Deque<Checkpoint> waiting = new ArrayDeque<>();
   private final Map<TopicPartition, OffsetAndMetadata> safe = new HashMap<>();
   private Map<TopicPartition, OffsetAndMetadata> moved = new HashMap<>();
+  private final AtomicLong lastLost = new AtomicLong();
   private long rows;
 
   /** All rows up to this one have their verdicts. */
@@ -40,6 +42,26 @@ final class Checkpoints {
 
   void answered(long row) {
     answered.accumulateAndGet(word(row - 1), 1L << (row - 1), (bits, bit) -> bits | bit);
+  }
+
+  /** Says, before it is {@link #answered}, that a row may not have reached the tables. */
+  void lost(long row) {
+    lastLost.accumulateAndGet(row, Math::max);
+  }
+
+  /** The last row that was {@link #lost}; 0 if none was. */
+  long lastLost() {
+    return lastLost.get();
+  }
+
+  /** How many have been numbered. */
+  long rows() {
+    return rows;
+  }
+
+  /** Whether all rows up to one had their verdicts, as of the last checkpoint. */
+  boolean areAnswered(long row) {
+    return row <= settled;
   }
 
   /** Notes that all of a partition before an offset has been numbered, or passed over. */

@@ -4,19 +4,22 @@ import com.google.common.util.concurrent.RateLimiter;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
 import throng.client.FeedParts;
 import throng.client.Report;
 import throng.client.Verdict;
 import throng.client.input.RowParser;
+import throng.client.wire.Account.Reread;
 import throng.kafka.format.RecordParser;
 import throng.model.Epochs;
 
 /** Turns records into a feed's reports, and declares those that are none. */
-final class FeedSink implements Sink {
+final class FeedSink implements Sink, Rereader.Target {
   private static final int MAX_NOTES_AT_ONCE = 20;
   static final double LATER_NOTES_A_SECOND = 0.1;
 
@@ -33,6 +36,7 @@ final class FeedSink implements Sink {
   private final RateLimiter laterGaps = RateLimiter.create(LATER_GAPS_A_SECOND);
   private long flawed;
   private long gaps;
+  private long futureMillis;
 
   FeedSink(Feed feed, RecordParser parser, KafkaFeed.Listener listener, Consumer<String> notes) {
     this.feed = feed;
@@ -115,6 +119,36 @@ final class FeedSink implements Sink {
     }
     feed.offer(row, valid.phoneId(), report);
     return report.timeMillis();
+  }
+
+  @Override
+  public long lostTables() {
+    return parts.lostTables();
+  }
+
+  @Override
+  public void turnToPastOf(int partition) {
+    parts.turnToPastOf(partition);
+    futureMillis = feed.parameters().epochs().endMillis(feed.clockEpoch());
+  }
+
+  @Override
+  public long resend(LongSupplier row, ConsumerRecord<byte[], byte[]> record, long oldestMillis) {
+    RowParser.Parsed parsed =
+        parser.parse(record.offset(), record.value(), record.headers(), phoneId);
+    if (!(parsed instanceof RowParser.Valid valid) || valid.report().timeMillis() > futureMillis) {
+      return NO_TIME;
+    }
+    if (valid.report().timeMillis() >= oldestMillis) {
+      listener.onRow(valid);
+      feed.offer(row.getAsLong(), valid.phoneId(), valid.report());
+    }
+    return valid.report().timeMillis();
+  }
+
+  @Override
+  public void noteReread(int partition, @Nullable Reread whole) {
+    parts.noteReread(partition, whole);
   }
 
   @Override

@@ -73,6 +73,7 @@ final class GroupMember implements ConsumerRebalanceListener {
   private long joiningSince;
   private boolean retired;
   private boolean paused;
+  private boolean hurried;
   private int partitionCount;
   private int remade;
 
@@ -148,6 +149,11 @@ final class GroupMember implements ConsumerRebalanceListener {
     return member;
   }
 
+  /** Gives a turn to one that sends the held partitions' past again. */
+  void lend(Rereader rereader) {
+    hurried = rereader.step(held.values(), status.lagMillis());
+  }
+
   private void join(long now) {
     checkpoints.clear();
     left = List.of();
@@ -198,7 +204,7 @@ final class GroupMember implements ConsumerRebalanceListener {
     paused = !wanted;
     ConsumerRecords<byte[], byte[]> records;
     try {
-      records = consumer.poll(wanted ? TICK : PAUSE);
+      records = consumer.poll(hurried ? Duration.ZERO : wanted ? TICK : PAUSE);
     } catch (RuntimeException e) {
       if (!LogProbe.mayBeDamage(e)) {
         throw e;
@@ -279,8 +285,7 @@ final class GroupMember implements ConsumerRebalanceListener {
     for (ConsumerRecord<byte[], byte[]> record : records) {
       long expected = partition.position;
       partition.position = record.offset() + 1;
-      if (record.value() == null && record.key() != null) {
-        // A tombstone deletes its key from a compacted topic, and was never a report.
+      if (isTombstone(record)) {
         if (record.timestamp() >= oldestMillis) {
           declareGap(partition, expected, record.offset());
         }
@@ -304,6 +309,11 @@ final class GroupMember implements ConsumerRebalanceListener {
       // The next tick searches all such partitions in one call.
       consumer.pause(List.of(partition.id));
     }
+  }
+
+  /** It deletes its key from a compacted topic, and was never a report. */
+  static boolean isTombstone(ConsumerRecord<?, ?> record) {
+    return record.value() == null && record.key() != null;
   }
 
   /**

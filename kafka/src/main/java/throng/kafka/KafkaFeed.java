@@ -60,6 +60,7 @@ public final class KafkaFeed implements AutoCloseable {
   private final Feed feed;
   private final TopicWatch watch;
   private final GroupMember member;
+  private final Rereader rereader;
   private final Set<String> toldProblems = new HashSet<>();
   private long troubledAt;
   private boolean found;
@@ -115,12 +116,16 @@ public final class KafkaFeed implements AutoCloseable {
       watch = resources.register(new TopicWatch(settings, admin, this::elapsedMillis));
       KafkaConsumer<byte[], byte[]> probing = settings.open(settings.probe());
       resources.register(() -> probing.close(CloseOptions.timeout(Duration.ZERO)));
+      KafkaConsumer<byte[], byte[]> rereading = settings.open(settings.rereading());
+      resources.register(() -> rereading.close(CloseOptions.timeout(Duration.ZERO)));
+      FeedSink sink = new FeedSink(feed, parser, counting, notes);
+      rereader = new Rereader(rereading, sink, sink, checkpoints, this::elapsedMillis);
       member =
           new GroupMember(
               consumer,
               new LogProbe(probing),
               settings.topic(),
-              new FeedSink(feed, parser, counting, notes),
+              sink,
               checkpoints,
               watch::ends,
               this::elapsedMillis);
@@ -177,6 +182,7 @@ public final class KafkaFeed implements AutoCloseable {
       if (!found() || !member.step()) {
         Thread.sleep(IDLE_MILLIS);
       }
+      member.lend(rereader);
       if (elapsedMillis() - toldAt >= IDLE_MILLIS) {
         toldAt = elapsedMillis();
         tellChanges();
@@ -275,6 +281,11 @@ public final class KafkaFeed implements AutoCloseable {
     public void onVerdict(long row, long epoch, Verdict verdict, long sent, long answered) {
       next.onVerdict(row, epoch, verdict, sent, answered);
       Objects.requireNonNull(verdicts.get(verdict)).increment();
+      if (verdict == Verdict.OVERLOADED
+          || verdict == Verdict.UNAVAILABLE
+          || verdict == Verdict.UNKNOWN) {
+        checkpoints.lost(row);
+      }
       checkpoints.answered(row);
     }
   }

@@ -189,6 +189,14 @@ public final class TopicSettings {
     return all;
   }
 
+  /** For a {@link Rereader}. */
+  Map<String, Object> rereading() {
+    Map<String, Object> all = withoutGroup();
+    all.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (name, id) -> id + "-reread");
+    all.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+    return all;
+  }
+
   KafkaConsumer<byte[], byte[]> open(Map<String, Object> consumer) throws IOException {
     return open(consumer, new ByteArrayDeserializer());
   }

@@ -120,7 +120,7 @@ abstract class MemberOnATopic {
         .collect(Collectors.toMap(index -> new TopicPartition("t", index), index -> offset));
   }
 
-  final class Topic extends MockConsumer<byte[], byte[]> {
+  class Topic extends MockConsumer<byte[], byte[]> {
     boolean evicted;
     private int fetches;
     private final Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();

@@ -191,8 +191,8 @@ class DeclarationsTest {
     assertThat(account("proxy-0"))
         .isEqualTo(
             new Account(
-                EPOCH, 0, 0, 0, 0, 0, 0, 0, null, List.of(), false, false, false, false, null, 0,
-                0));
+                EPOCH, 0, 0, 0, 0, 0, 0, 0, null, List.of(), false, false, false, false, null, 0, 0,
+                null));
     assertThat(heard.values()).allMatch(each -> each.origin().source().equals("edge"));
   }
 
@@ -242,7 +242,8 @@ class DeclarationsTest {
                 false,
                 times,
                 7000,
-                7000));
+                7000,
+                null));
   }
 
   @Test

@@ -255,6 +255,23 @@ class LateReportsTest {
     return proxy.service().jsonIntake(proxy.context(), new byte[16]);
   }
 
+  @Test
+  void smallJsonRequestsFindACellsPointTogether() {
+    JsonIntake json = intake(cluster.proxies.get(0));
+    String body =
+        "{\"reports\": [{\"phone\": \"p%d\", \"time\": %d, \"lat\": 45.000512, \"lon\": 10.000545}]}";
+    List<CompletableFuture<Response>> answers =
+        IntStream.range(0, 60)
+            .mapToObj(phone -> body.formatted(phone, cluster.world.nowMillis()))
+            .map(each -> json.handle(request("a", each)))
+            .toList();
+
+    assertThat(answers)
+        .map(each -> new String(cluster.world.await(each).body(), UTF_8))
+        .filteredOn(each -> each.contains("inaccurate"))
+        .hasSizeGreaterThan(40);
+  }
+
   static Request request(String certificate, String phones, long timeMillis) {
     return request(certificate, phones, 4 * CROWD, timeMillis);
   }

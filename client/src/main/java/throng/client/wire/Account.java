@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  *     sealer of 0.6.0 finds pauses by, until the cluster is upgraded.
  * @param holeMillis the most by which a row was newer than all before it
  * @param silenceMillis the longest time between two arrivals
+ * @param reread what was sent again of the part's log, and has been tallied; mostly null
  */
 @JsonInclude(NON_DEFAULT)
 public record Account(
@@ -55,7 +56,8 @@ public record Account(
     boolean used,
     @Nullable Span times,
     long holeMillis,
-    long silenceMillis) {
+    long silenceMillis,
+    @Nullable Reread reread) {
   public static final int MAX_STRETCHES = 9;
 
   /** From one time to another, both included, in Unix milliseconds. */
@@ -64,6 +66,14 @@ public record Account(
       Preconditions.checkArgument(first <= last, "a span ends before it starts");
     }
   }
+
+  /**
+   * Every row of a log's part between two times was sent again, after the tables were lost.
+   *
+   * @param loss as {@link FeedProtocol.View#lostTables} gave it before the first was sent
+   * @param pauseMillis the most by which a row was newer than all before it
+   */
+  public record Reread(long loss, Span times, long rows, long pauseMillis) {}
 
   public Account {
     Preconditions.checkArgument(

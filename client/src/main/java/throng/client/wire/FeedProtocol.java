@@ -71,6 +71,8 @@ public final class FeedProtocol {
    * @param ids the cluster's kind of id. Proxies of 0.6.0 don't say.
    * @param optOuts the version of this proxy's opt-out list, as {@link OptOutProtocol} has it
    * @param version the cluster's. Proxies of 0.6.0 give 0.
+   * @param lostTables 0 unless the proxies lack the source's phones since they lost their tables.
+   *     Each loss has a greater number.
    */
   public record View(
       long boot,
@@ -86,13 +88,14 @@ public final class FeedProtocol {
       @Nullable Long room,
       @Nullable IdKind ids,
       long optOuts,
-      int version) {
+      int version,
+      long lostTables) {
     public static final long NO_TIME = Long.MIN_VALUE;
 
     /** A view that leaves the rules as a feed has them. */
     public View(long boot, long nowMillis, long published, long catalog, List<Node> proxies) {
       this(
-          boot, nowMillis, published, catalog, proxies, null, null, null, null, 0, null, null, 0,
+          boot, nowMillis, published, catalog, proxies, null, null, null, null, 0, null, null, 0, 0,
           0);
     }
   }

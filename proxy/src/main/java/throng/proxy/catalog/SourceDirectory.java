@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import throng.model.Catalog;
 import throng.model.Source;
 import throng.model.SourceNames;
+import throng.model.SourceRule;
 import throng.model.SourceStatus;
 import throng.proxy.decisions.LedgerClient;
 import throng.proxy.decisions.LedgerState;
@@ -35,6 +36,18 @@ public final class SourceDirectory {
         ? SourceStatus.unjudged(
             ledger.catalog().source(name).orElseGet(() -> Source.named(name, null)))
         : status;
+  }
+
+  /** See {@link throng.client.wire.FeedProtocol.View#lostTables}. */
+  public long lostTables(String name) {
+    if (!of(name).brokenRules().contains(SourceRule.TABLE_LOST)) {
+      return 0;
+    }
+    return ledger.now().sources().states().stream()
+        .filter(state -> state.name().equals(name))
+        .mapToLong(state -> state.marks().lostTables())
+        .findAny()
+        .orElse(0);
   }
 
   /** Takes the {@linkplain SourceNames#number number} of a source, which may not be listed yet. */

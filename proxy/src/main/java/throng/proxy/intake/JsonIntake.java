@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.Report;
+import throng.client.SharedPoints;
 import throng.client.Verdict;
 import throng.client.VerdictListener;
 import throng.client.ids.InvalidIdException;
@@ -76,6 +77,7 @@ public final class JsonIntake implements Admission {
 
   private final NodeContext context;
   private final byte[] phoneKey;
+  private final SharedPoints points = new SharedPoints();
   private final PeerClient peers;
   private final Supplier<Catalog> catalog;
   private final CallAdmission admission;
@@ -264,14 +266,15 @@ public final class JsonIntake implements Admission {
   private Feed feed(Request request, Body body, boolean declared, VerdictListener verdicts) {
     FeedSource source = body.declaration().source();
     return Feed.forRequest(
-        nextRun(),
-        source.originOfRequest(certificate(request), declared),
-        source.index(),
-        context.settings(),
-        phoneKey,
-        context.loop(),
-        context.network(),
-        verdicts);
+            nextRun(),
+            source.originOfRequest(certificate(request), declared),
+            source.index(),
+            context.settings(),
+            phoneKey,
+            context.loop(),
+            context.network(),
+            verdicts)
+        .sharing(points);
   }
 
   /** Once a feed knows the time, it refuses a stray one itself, at no cost to any proxy. */

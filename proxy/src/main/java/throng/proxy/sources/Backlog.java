@@ -26,7 +26,12 @@ public record Backlog(long sinceMillis, long rows, long pauseMillis, int epochsU
   }
 
   boolean wasWhole(Rhythm rhythm) {
-    return (double) rows >= LEAST_DENSITY * rhythm.rowsIn(rhythm.newestMillis() - sinceMillis)
+    return wasWhole(rhythm, rhythm.newestMillis());
+  }
+
+  /** Takes the time of its newest row. */
+  boolean wasWhole(Rhythm rhythm, long untilMillis) {
+    return (double) rows >= LEAST_DENSITY * rhythm.rowsIn(untilMillis - sinceMillis)
         && !(pauseMillis > rhythm.longestUsualPause() && rhythm.tells(pauseMillis));
   }
 }

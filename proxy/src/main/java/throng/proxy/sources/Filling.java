@@ -112,6 +112,12 @@ final class Filling {
     }
   }
 
+  /** The tables are known to have a whole carry of its rows. */
+  void end() {
+    sinceMillis = 0;
+    backlog = null;
+  }
+
   boolean goesOn() {
     return sinceMillis > 0;
   }

@@ -35,6 +35,9 @@ final class SenderJudge {
   final Vouching word;
   final Filling filling;
 
+  /** Its log has just given the tables back the phones that they had lost. */
+  final boolean refilled;
+
   // These are as in the next epoch's {@link Sender}.
   Peak peak;
   double passedOn;
@@ -73,8 +76,12 @@ final class SenderJudge {
     handover = word.wentOn ? null : last.handover();
     boolean blinded = facts.tally() == Tally.TABLE_LOST && !isNew;
     blindMillis = blinded ? end - facts.epochMillis() : last.blindMillis();
-    if (runs() && word.rhythm.throughMillis() > blindMillis + facts.carryMillis()) {
+    refilled = blindMillis > 0 && runs() && Rereads.refilled(source, accounts, word.rhythm);
+    if (refilled || (runs() && word.rhythm.throughMillis() > blindMillis + facts.carryMillis())) {
       blindMillis = 0;
+    }
+    if (refilled) {
+      filling.end();
     }
   }
 

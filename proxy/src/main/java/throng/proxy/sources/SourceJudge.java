@@ -255,6 +255,9 @@ final class SourceJudge {
       hold(SourceRule.SETTLING);
     } else if (those(each -> !each.forgotten()).size() > MAX_SENDERS) {
       hold(SourceRule.TABLE_LOST);
+    } else if (senders.stream().anyMatch(each -> each.refilled)
+        && those(each -> each.blind() && !each.forgotten()).isEmpty()) {
+      held = null;
     }
     held = end <= heldThrough ? held : null;
     if (held != null) {

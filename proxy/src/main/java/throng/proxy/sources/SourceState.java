@@ -51,7 +51,12 @@ public record SourceState(
       long heldThrough,
       long undeclaredThrough,
       long leftOut,
-      long strangers) {}
+      long strangers) {
+    /** See {@link throng.client.wire.FeedProtocol.View#lostTables}. */
+    public long lostTables() {
+      return held == SourceRule.TABLE_LOST ? heldThrough : 0;
+    }
+  }
 
   static SourceState unheard(String name, @Nullable String certificate, boolean listed) {
     Marks marks = new Marks(0, 0, 0, certificate != null, null, 0, 0, 0, 0);

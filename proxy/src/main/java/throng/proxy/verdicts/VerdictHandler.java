@@ -131,7 +131,8 @@ public final class VerdictHandler {
         shedder.roomFor(SourceNames.number(source.name())),
         optOuts.kind(),
         optOuts.version(),
-        catalog.get(CatalogPart.CLUSTER_VERSION));
+        catalog.get(CatalogPart.CLUSTER_VERSION),
+        sources.lostTables(source.name()));
   }
 
   private CompletableFuture<Rulings> ask(Ask ask) {
