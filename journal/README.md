@@ -55,6 +55,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [No part of an input is passed over](nothing-passed-over.md)
 - [Events that name only their cell](cell-ids.md)
 - [Reading the last carry again](reading-the-carry-again.md)
+- [What a row costs its feed, and as JSON](what-a-feed-costs.md)
 - [Checking `complete` from the clients' record](checking-complete.md)
 - [The checker judges `complete` by outcomes](checking-outcomes.md)
 - [A review of the last sender's rule: where it promises less, which tests are looser, and what read `true` while short](review-of-the-last-senders-rule.md)

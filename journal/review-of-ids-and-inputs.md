@@ -32,6 +32,8 @@ These are left:
 All four were fixed later, each with a case in `RecordParserTest`, and `shape` and `geojson` now name a table's outlines.
 Reports in an unread member are refused only if they stand in an array and have both a phone and a latitude, since a call's record may name its other party.
 
+`variants` was later run on a multimno plan, an OpenCelliD plan and events by cell. Of 177 variants none was misread, and each refusal named its cause.
+
 ## `distinct_by_part`
 
 It gives the field one meaning, and the manual now defines the number that is given. So it meets the complaint for new epochs. Earlier answers still say `visits` for it, which only the changelog tells.

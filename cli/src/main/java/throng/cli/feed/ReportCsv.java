@@ -1,6 +1,5 @@
 package throng.cli.feed;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -32,8 +31,6 @@ final class ReportCsv {
 
   /** So many rows show how long the values of a column are. */
   private static final int SAMPLE_ROWS = 10;
-
-  private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
 
   /**
    * A row that is not blank.
@@ -152,12 +149,13 @@ final class ReportCsv {
 
   private void take(Fields fields, Consumer<Fields> rows) throws IOException {
     CsvRecord row = fields.record;
-    if (!fields.hasPosition() && row.getFields().stream().anyMatch(Gzip::startsIn)) {
+    boolean placed = fields.hasPosition();
+    if (!placed && row.getFields().stream().anyMatch(Gzip::startsIn)) {
       throw new IOException(
           "line " + fields.line + " starts gzip data; unpack files before joining them");
     }
     checkQuotes(fields);
-    if (fields.hasPosition()) {
+    if (placed) {
       checkWhole(row, fields.line);
       shortestEnd = Math.min(shortestEnd, row.getField(header.width - 1).length());
       rowsUnderHeader++;
@@ -199,10 +197,10 @@ final class ReportCsv {
 
   /** Two stray quotes make one field of all that is between them, just as a note of many lines. */
   private void checkQuotes(Fields fields) {
-    List<String> values = fields.record.getFields();
-    if (values.stream().noneMatch(LINE_BREAK::matchesAnyOf)) {
+    if (!hasLineBreak(fields.record)) {
       return;
     }
+    List<String> values = fields.record.getFields();
     String joined = String.join(String.valueOf(first.separator), values);
     if (fields.problem != null
         || text.endedInQuotes(values.get(values.size() - 1))
@@ -212,6 +210,15 @@ final class ReportCsv {
                   + " stray quote, or the line breaks in that field")
               .formatted(fields.line));
     }
+  }
+
+  private static boolean hasLineBreak(CsvRecord row) {
+    for (int i = 0; i < row.getFieldCount(); i++) {
+      if (row.getField(i).indexOf('\n') >= 0 || row.getField(i).indexOf('\r') >= 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether a line has a time, and room for a cell or two numbers for a position. */

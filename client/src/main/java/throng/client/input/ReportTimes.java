@@ -49,11 +49,11 @@ public final class ReportTimes {
   }
 
   private long parse(String time) {
-    if (known.size() >= MAX_KNOWN) {
-      known.clear();
-    }
     Long millis = known.get(time);
     if (millis == null) {
+      if (known.size() >= MAX_KNOWN) {
+        known.clear();
+      }
       millis = Times.parse(time, zone).toEpochMilli();
       known.put(time, millis);
     }

@@ -96,6 +96,8 @@ public final class JsonIntake implements Admission {
   /** {@code detail} says what is wrong with a report. */
   private record Answer(@Nullable String epoch, String verdict, String reason, String detail) {}
 
+  private record Outcome(long epoch, Verdict verdict, String problem) {}
+
   private record Answers(List<Answer> verdicts) {}
 
   /** {@code turnedAway} hears the source of each request that is refused as a whole. */
@@ -298,7 +300,7 @@ public final class JsonIntake implements Admission {
     Answer pending = new Answer(null, Verdict.UNKNOWN.kind(), "", "");
     List<Answer> answers = new ArrayList<>(Collections.nCopies(rows.size(), pending));
     // Nearly all reports get the same few answers.
-    Map<Answer, Answer> distinct = new HashMap<>();
+    Map<Outcome, Answer> distinct = new HashMap<>();
     Feed feed =
         feed(
             request,
@@ -308,7 +310,8 @@ public final class JsonIntake implements Admission {
                 answers.set(
                     (int) row,
                     distinct.computeIfAbsent(
-                        answer(epoch, verdict, answers.get((int) row).detail()), same -> same)));
+                        new Outcome(epoch, verdict, answers.get((int) row).detail()),
+                        this::answer)));
     CompletableFuture<Void> waited = connecting(feed);
     return new LinkTrial(context.loop(), peers)
         .carries(rows.size(), TRY_MILLIS)
@@ -386,10 +389,11 @@ public final class JsonIntake implements Admission {
     }
   }
 
-  private Answer answer(long epoch, Verdict verdict, String problem) {
-    String start = Instant.ofEpochMilli(epochs.startMillis(epoch)).toString();
+  private Answer answer(Outcome outcome) {
+    Verdict verdict = outcome.verdict;
+    String start = Instant.ofEpochMilli(epochs.startMillis(outcome.epoch)).toString();
     String detail =
-        verdict == Verdict.INVALID ? "lat and lon are not a position on Earth" : problem;
+        verdict == Verdict.INVALID ? "lat and lon are not a position on Earth" : outcome.problem;
     return new Answer(start, verdict.kind(), verdict.reason(), detail);
   }
 

@@ -138,8 +138,9 @@ final class JsonReportParser {
     Map<List<String>, ReportLayout> layouts = new HashMap<>();
     ReportTimes times = new ReportTimes(null);
     List<Row> rows = new ArrayList<>(reports.size());
+    List<String> names = List.of();
     for (JsonNode report : reports) {
-      List<String> names = names(report);
+      names = hasJust(names, report) ? names : names(report);
       ReportLayout layout;
       try {
         layout = layouts.computeIfAbsent(names, JsonReportParser::layout);
@@ -152,6 +153,15 @@ final class JsonReportParser {
       rows.add(new Members(layout, Lists.transform(names, report::get), times).row());
     }
     return new Body(200, "", rows, declaration);
+  }
+
+  /** Nearly every report has the names of the one before, which need not be sorted again. */
+  private static boolean hasJust(List<String> names, JsonNode object) {
+    boolean same = object.isObject() && object.size() == names.size();
+    for (int i = 0; same && i < names.size(); i++) {
+      same = object.has(names.get(i));
+    }
+    return same;
   }
 
   private static List<String> names(JsonNode object) {
