@@ -29,7 +29,6 @@ import throng.bench.questions.QuestionMix;
 import throng.bench.servers.InjectedFault;
 import throng.bench.servers.Meter;
 import throng.bench.servers.ProcessGauge;
-import throng.client.Verdict;
 import throng.cluster.LocalCluster;
 import throng.cluster.partner.GatewayClient;
 import throng.model.Role;
@@ -221,14 +220,12 @@ final class MeasuredRun {
   private void finished(long epoch, FeedOutcome outcome) {
     outcomes.put(epoch, outcome);
     say.accept(
-        "%s epoch %d of %d: %,d of %,d served, the slowest acknowledged after %.1f s"
+        "%s epoch %d of %d: %s"
             .formatted(
                 epoch < schedule.measured() ? "warm-up " : "measured",
                 epoch - schedule.first() + 1,
                 schedule.end() - schedule.first(),
-                outcome.count(Verdict.COUNTED) + outcome.count(Verdict.DUPLICATE),
-                outcome.offered(),
-                outcome.acknowledged().getMaxValue() / 1e3));
+                outcome.summary(true)));
   }
 
   /** Returns the time at which the measurement starts. */

@@ -127,7 +127,9 @@ public final class SimulateCommand implements Callable<Integer> {
           live,
           (epoch, outcome) -> {
             total.add(outcome);
-            progress.accept("epoch %d of %d has its verdicts".formatted(epoch - first + 1, length));
+            progress.accept(
+                "epoch %d of %d has its verdicts: %s"
+                    .formatted(epoch - first + 1, length, outcome.summary(live)));
           });
       drivers.await();
     }

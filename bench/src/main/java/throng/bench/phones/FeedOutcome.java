@@ -85,6 +85,25 @@ public final class FeedOutcome {
     return lag.getTotalCount() - lag.getCountBetweenValues(0, LAG_MILLIS);
   }
 
+  /** One line for a person. Its times mean something only if the reports were sent {@code live}. */
+  public String summary(boolean live) {
+    String served =
+        "%,d of %,d served, %,d shed"
+            .formatted(
+                count(Verdict.COUNTED) + count(Verdict.DUPLICATE),
+                offered(),
+                count(Verdict.OVERLOADED));
+    return live
+        ? "%s, %,d sent late; half acknowledged after %.1f s, 99%% after %.1f s, all after %.1f s"
+            .formatted(
+                served,
+                sentLate(),
+                acknowledged.getValueAtPercentile(50) / 1e3,
+                acknowledged.getValueAtPercentile(99) / 1e3,
+                acknowledged.getMaxValue() / 1e3)
+        : served;
+  }
+
   public Histogram lag() {
     return lag;
   }

@@ -25,6 +25,8 @@ import throng.proxy.decisions.LedgerClient;
 import throng.proxy.decisions.LedgerEntry.Published;
 import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.decisions.LedgerState;
+import throng.proxy.metrics.EpochPhases;
+import throng.proxy.metrics.EpochPhases.Phase;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.storage.StorageClient;
 
@@ -51,6 +53,7 @@ public final class Publisher {
   private final CatalogPublisher catalogs;
   private final PeerClient peers;
   private final PublisherTurn turn;
+  private final EpochPhases phases;
   private final Runnable onClaim;
 
   private boolean rehearsed;
@@ -84,7 +87,9 @@ public final class Publisher {
       LedgerClient ledgerClient,
       StorageClient storage,
       LedgerReconciler reconciler,
+      EpochPhases phases,
       Runnable onClaim) {
+    this.phases = phases;
     this.peers = peers;
     this.onClaim = onClaim;
     this.reconciler = reconciler;
@@ -182,10 +187,16 @@ public final class Publisher {
     Placement placement = new Placement(ledgerClient.catalog(), epochs);
     CompletableFuture<Signed> manifest = sign(release.decision().manifest().encode());
     CompletableFuture<Signed> prepared = sign(new Prepared(release.decision().manifest()).encode());
+    long epoch = release.decision().epoch();
     loop.when(
-        giveNotice(release)
+        phases
+            .ending(Phase.NOTICED, epoch, giveNotice(release))
             .thenCompose(
-                given -> turn.awaiting(BlockUpload.start(loop, storage, placement, release)))
+                given ->
+                    phases.ending(
+                        Phase.STORED,
+                        epoch,
+                        turn.awaiting(BlockUpload.start(loop, storage, placement, release))))
             .thenCompose(
                 stored -> prepares() ? prepare(prepared) : CompletableFuture.completedFuture(null))
             .thenCompose(ready -> manifest)
@@ -194,7 +205,8 @@ public final class Publisher {
         done -> {
           publishing = false;
           problem = null;
-          delivered = Math.max(delivered, release.decision().epoch());
+          delivered = Math.max(delivered, epoch);
+          phases.finished(Phase.PUBLISHED, epoch);
           poll();
         },
         failure -> {

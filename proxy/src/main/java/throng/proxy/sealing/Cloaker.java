@@ -28,6 +28,8 @@ import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.proxy.catalog.Geography;
 import throng.proxy.catalog.GeographyCache;
+import throng.proxy.metrics.EpochPhases;
+import throng.proxy.metrics.EpochPhases.Phase;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.peers.Stragglers;
 import throng.proxy.places.PlaceCloak;
@@ -54,6 +56,7 @@ public final class Cloaker {
   private final PeerClient peers;
   private final GeographyCache geographies;
   private final HoldbackSecret secret;
+  private final EpochPhases phases;
 
   /** The last pieces of work, which any further attempt or sealer joins. */
   private final Cache<Work, CompletableFuture<Cloaked>> recent =
@@ -63,7 +66,12 @@ public final class Cloaker {
   private record Work(Rules rules, long tables, List<Integer> partitions, boolean takeBack) {}
 
   public Cloaker(
-      NodeContext context, PeerClient peers, GeographyCache geographies, HoldbackSecret secret) {
+      NodeContext context,
+      PeerClient peers,
+      GeographyCache geographies,
+      HoldbackSecret secret,
+      EpochPhases phases) {
+    this.phases = phases;
     this.peers = peers;
     this.geographies = geographies;
     this.secret = secret;
@@ -87,12 +95,18 @@ public final class Cloaker {
     if (begun != null) {
       return begun;
     }
-    return fetch(task)
+    return phases
+        .ending(Phase.GATHERED, terms.epoch(), fetch(task))
         .thenCompose(
             fetched ->
                 geographies
                     .get(terms.rules(), terms.catalog())
-                    .thenCompose(known -> once(work, () -> cloak(task, known, fetched))));
+                    .thenCompose(
+                        known ->
+                            phases.ending(
+                                Phase.CLOAKED,
+                                terms.epoch(),
+                                once(work, () -> cloak(task, known, fetched)))));
   }
 
   /** The sealer can't see a slow link between two others, so a late fetch is hedged from here. */

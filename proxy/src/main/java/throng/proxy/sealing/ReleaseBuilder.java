@@ -28,6 +28,8 @@ import throng.net.loop.Loop;
 import throng.proxy.catalog.Geography;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerEntry.Release;
+import throng.proxy.metrics.EpochPhases;
+import throng.proxy.metrics.EpochPhases.Phase;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.sources.EpochFacts.Tally;
 import throng.proxy.sources.Judgement;
@@ -48,6 +50,7 @@ import throng.proxy.wire.TileCounts;
 final class ReleaseBuilder {
   private final Loop loop;
   private final PeerClient peers;
+  private final EpochPhases phases;
   private final EpochDraft draft;
   private final Geography geography;
   private final TalliedEpoch tallied;
@@ -58,6 +61,7 @@ final class ReleaseBuilder {
   ReleaseBuilder(
       Loop loop,
       PeerClient peers,
+      EpochPhases phases,
       EpochDraft draft,
       Geography geography,
       TalliedEpoch tallied,
@@ -66,6 +70,7 @@ final class ReleaseBuilder {
       Holdback holdback) {
     this.loop = loop;
     this.peers = peers;
+    this.phases = phases;
     this.draft = draft;
     this.geography = geography;
     this.tallied = tallied;
@@ -94,7 +99,11 @@ final class ReleaseBuilder {
               .toList();
       calls.add(cloak(proxies.get(task % proxies.size()), some, false));
     }
-    return Futures.all(calls).thenCompose(cloaked -> addRest(proxies.get(0), cloaked));
+    return phases
+        .ending(Phase.COLLECTED, draft.epoch(), Futures.all(calls))
+        .thenCompose(
+            cloaked ->
+                phases.ending(Phase.JUDGED, draft.epoch(), addRest(proxies.get(0), cloaked)));
   }
 
   private CompletableFuture<Cloaked> cloak(

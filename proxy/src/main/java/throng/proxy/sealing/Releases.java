@@ -8,6 +8,7 @@ import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.proxy.catalog.GeographyCache;
 import throng.proxy.decisions.LedgerEntry.Release;
+import throng.proxy.metrics.EpochPhases;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.sources.EpochFacts.Tally;
 import throng.proxy.wire.ProxyProtocol.Inventory;
@@ -21,9 +22,15 @@ final class Releases {
   private final PeerClient peers;
   private final GeographyCache geographies;
   private final HoldbackSecret secret;
+  private final EpochPhases phases;
 
   Releases(
-      NodeContext context, PeerClient peers, GeographyCache geographies, HoldbackSecret secret) {
+      NodeContext context,
+      PeerClient peers,
+      GeographyCache geographies,
+      HoldbackSecret secret,
+      EpochPhases phases) {
+    this.phases = phases;
     this.peers = peers;
     this.geographies = geographies;
     this.secret = secret;
@@ -53,7 +60,15 @@ final class Releases {
         .thenCompose(
             geography ->
                 new ReleaseBuilder(
-                        loop, peers, draft, geography, tallied, inventories, tally, holdback)
+                        loop,
+                        peers,
+                        phases,
+                        draft,
+                        geography,
+                        tallied,
+                        inventories,
+                        tally,
+                        holdback)
                     .build(cloakers));
   }
 }

@@ -20,6 +20,7 @@ import throng.proxy.decisions.LedgerClient;
 import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.decisions.LedgerState;
 import throng.proxy.holding.SealerActivity;
+import throng.proxy.metrics.EpochPhases;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.peers.Stragglers;
 import throng.proxy.publishing.LedgerReconciler;
@@ -59,6 +60,7 @@ public final class Sealer {
       SealerActivity activity,
       GeographyCache geographies,
       HoldbackSecret secret,
+      EpochPhases phases,
       BooleanSupplier storageIsFull) {
     this.storageIsFull = storageIsFull;
     this.clock = clock;
@@ -75,8 +77,9 @@ public final class Sealer {
             loop,
             peers,
             new Stragglers(context, peers),
-            new Releases(context, peers, geographies, secret),
-            new LateProxies(parameters.epochs()));
+            new Releases(context, peers, geographies, secret, phases),
+            new LateProxies(parameters.epochs()),
+            phases);
     sealing = new Sealing(means, parameters, clock, ledgerClient);
     // The rehearsal must come while the leader is as cold, however soon that epoch is decided.
     loop.when(activity.firstTally(), begun -> poll(), failure -> {});

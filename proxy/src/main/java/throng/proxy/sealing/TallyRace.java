@@ -21,6 +21,8 @@ import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.net.rpc.Empty;
 import throng.proxy.decisions.LedgerEntry.Release;
+import throng.proxy.metrics.EpochPhases;
+import throng.proxy.metrics.EpochPhases.Phase;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.peers.Stragglers;
 import throng.proxy.sealing.TallyPlan.Task;
@@ -41,7 +43,8 @@ final class TallyRace {
       PeerClient peers,
       Stragglers stragglers,
       Releases releases,
-      LateProxies lateProxies) {}
+      LateProxies lateProxies,
+      EpochPhases phases) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(TallyRace.class);
 
@@ -83,6 +86,7 @@ final class TallyRace {
 
   /** Gives the release, or none if some parcels are to be waited for. Cancel it to end the race. */
   CompletableFuture<Optional<Release>> run() {
+    means.phases.finished(Phase.SURVEYED, choice.draft.epoch());
     Map<String, CompletableFuture<?>> work = new LinkedHashMap<>();
     for (Task task : choice.plan.tallies()) {
       work.merge(task.proxy(), tally(task), CompletableFuture::allOf);
@@ -170,6 +174,7 @@ final class TallyRace {
       return completedFuture(Optional.empty());
     }
     EpochDraft draft = choice.draft;
+    means.phases.finished(Phase.TALLIED, draft.epoch());
     TalliedEpoch tallied = TalliedEpoch.of(plan.tallies(), replies);
     double reach = unreached.stream().mapToDouble(choice.survey::reach).min().orElseThrow();
     Standbys standbys =
@@ -179,7 +184,10 @@ final class TallyRace {
         means
             .releases
             .build(draft, choice.survey.inventories(), tallied, reach, cloakers(tallied, late))
-            .thenCompose(built -> withStandbys(built, standbys))
+            .thenCompose(
+                built ->
+                    means.phases.ending(
+                        Phase.STOOD_BY, draft.epoch(), withStandbys(built, standbys)))
             .thenApply(Optional::of);
     return late.isEmpty() ? means.stragglers.ifLate(release, () -> findSlow(standbys)) : release;
   }
