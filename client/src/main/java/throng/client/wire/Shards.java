@@ -1,10 +1,13 @@
 package throng.client.wire;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import throng.model.Node;
 
 /**
@@ -14,6 +17,8 @@ import throng.model.Node;
  */
 public final class Shards {
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
+  private static final int HOLDERS = 2;
 
   public static final int BITS = 7;
   public static final int COUNT = 1 << BITS;
@@ -25,8 +30,13 @@ public final class Shards {
     sites = new Sites(proxies);
     List<Node> serving = proxies.stream().filter(proxy -> !proxy.draining()).toList();
     List<Node> draining = proxies.stream().filter(Node::draining).toList();
+    List<List<Node>> orders =
+        IntStream.range(0, COUNT).mapToObj(shard -> order(shard, serving)).toList();
+    spreadHeirs(orders);
     preferences =
-        IntStream.range(0, COUNT).mapToObj(shard -> order(shard, serving, draining)).toList();
+        orders.stream()
+            .map(order -> Stream.concat(order.stream(), draining.stream()).toList())
+            .toList();
   }
 
   public static int of(long phone) {
@@ -51,7 +61,7 @@ public final class Shards {
   }
 
   /** Proxies take turns at being first, and each one's shards fall back evenly on other sites. */
-  private List<Node> order(int shard, List<Node> serving, List<Node> draining) {
+  private List<Node> order(int shard, List<Node> serving) {
     List<Node> order = new ArrayList<>(serving);
     if (!order.isEmpty()) {
       Collections.rotate(order, -shard);
@@ -61,7 +71,31 @@ public final class Shards {
       int apart = (int) rest.stream().filter(proxy -> sites.apart(first, proxy.name())).count();
       Collections.rotate(rest.subList(0, apart), -(shard / order.size()));
     }
-    order.addAll(draining);
-    return List.copyOf(order);
+    return order;
+  }
+
+  /**
+   * Chooses each shard's <em>heir</em>, which comes third, and so takes the place of either holder.
+   * It is the proxy with the fewest shards in a third site, so that a lost site's work is shared.
+   */
+  private void spreadHeirs(List<List<Node>> orders) {
+    Multiset<Node> shards = HashMultiset.create();
+    orders.forEach(order -> order.stream().limit(HOLDERS).forEach(shards::add));
+    for (List<Node> order : orders) {
+      order.stream()
+          .skip(HOLDERS)
+          .filter(
+              proxy ->
+                  order.stream()
+                      .limit(HOLDERS)
+                      .allMatch(holder -> sites.apart(holder.name(), proxy.name())))
+          .min(Comparator.comparingInt(shards::count))
+          .ifPresent(
+              heir -> {
+                order.remove(heir);
+                order.add(HOLDERS, heir);
+                shards.add(heir);
+              });
+    }
   }
 }

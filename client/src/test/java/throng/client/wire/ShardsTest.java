@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -30,6 +32,29 @@ class ShardsTest {
             .flatMap(shard -> shards.preference(shard).stream().limit(2))
             .collect(groupingBy(node -> node, counting()));
     assertThat(held.values()).allMatch(count -> count <= 1.25 * 2 * Shards.COUNT / racks.length());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abcabaaabbbcccc", "abcabcabcabcabc", "abcabc", "abcdabcdabcd"})
+  void aLostSitesShardsAreSharedEvenly(String racks) {
+    Shards shards = new Shards(proxies(racks));
+    for (String lost : List.of("a", "b", "c")) {
+      Multiset<Node> held = HashMultiset.create();
+      for (int shard = 0; shard < Shards.COUNT; shard++) {
+        List<Node> up =
+            shards.preference(shard).stream().filter(node -> !node.rack().equals(lost)).toList();
+        held.add(up.get(0));
+        held.add(
+            up.stream()
+                .filter(node -> !node.rack().equals(up.get(0).rack()))
+                .findFirst()
+                .orElseThrow());
+      }
+      long left = proxies(racks).stream().filter(node -> !node.rack().equals(lost)).count();
+      assertThat(held.entrySet())
+          .as("without " + lost)
+          .allMatch(each -> each.getCount() <= 1.15 * 2 * Shards.COUNT / left);
+    }
   }
 
   @Test
