@@ -246,6 +246,7 @@ public final class NodeServer implements AutoCloseable {
     dispatcher.answer(NodeStatus.METHOD, request -> monitoring.status());
     monitoring.addTo(routes);
     http.registerMetrics(context.metrics());
+    calls.registerMetrics(context.metrics());
     return started;
   }
 

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.internal.PlatformDependent;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
@@ -45,6 +46,8 @@ public final class CallServer {
 
   private static final Logger LOG = LoggerFactory.getLogger(CallServer.class);
 
+  final CallBytes bytes = new CallBytes();
+
   private final NettyLoop loop;
   private final Credentials credentials;
   private final Dispatcher dispatcher;
@@ -65,6 +68,11 @@ public final class CallServer {
     this.greeting = greeting;
     tls = Tls.forAnswering(credentials);
     loop.repeat(PeerChannel.IDLE_MILLIS, this::prune);
+  }
+
+  /** To be called once the dispatcher has all of its methods. */
+  public void registerMetrics(PrometheusRegistry registry) {
+    bytes.register(registry, dispatcher.names());
   }
 
   public void accept(Channel channel) {

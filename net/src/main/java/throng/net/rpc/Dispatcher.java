@@ -1,5 +1,6 @@
 package throng.net.rpc;
 
+import com.google.common.collect.Maps;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -46,6 +47,11 @@ public final class Dispatcher implements Router {
       throw new IllegalStateException(method.name() + " can't have the id " + method.id());
     }
     entries.put(method.id(), new Entry<>(method, handler));
+  }
+
+  /** Its methods' names, by their ids. */
+  Map<Integer, String> names() {
+    return Map.copyOf(Maps.transformValues(entries, entry -> entry.method.name()));
   }
 
   /** Whether a role may call anything here. */

@@ -113,6 +113,7 @@ final class InboundLink extends Link {
       return;
     }
     calls++;
+    server.bytes.request(method, length);
     callBytes += length;
     dispatcher
         .dispatch(from, method, body, coder)
@@ -123,24 +124,24 @@ final class InboundLink extends Link {
                       callBytes -= length;
                       memory.release();
                       if (failure == null) {
-                        reply(role, id, reply);
+                        reply(role, method, id, reply);
                       } else {
-                        end(Frames.failure(id, CallException.of(failure)));
+                        end(method, Frames.failure(id, CallException.of(failure)));
                       }
                     }));
   }
 
-  private <R> void reply(Role role, int id, Reply<R> reply) {
+  private <R> void reply(Role role, int method, int id, Reply<R> reply) {
     Supplier<@Nullable ByteBuf> small =
         () -> Frames.smallMessage(Frames.REPLY, 0, id, reply.codec(), reply.value(), self, role);
-    if (!answer(role, id, small)) {
-      lastLarge = lastLarge.thenCompose(turn -> replyLarge(role, id, reply));
+    if (!answer(role, method, id, small)) {
+      lastLarge = lastLarge.thenCompose(turn -> replyLarge(role, method, id, reply));
     }
   }
 
   /** These go in turn, so that none is encoded for a caller that has not read the last. */
-  private <R> CompletableFuture<Boolean> replyLarge(Role role, int id, Reply<R> reply) {
-    if (answer(role, id, () -> null)) {
+  private <R> CompletableFuture<Boolean> replyLarge(Role role, int method, int id, Reply<R> reply) {
+    if (answer(role, method, id, () -> null)) {
       return CompletableFuture.completedFuture(true);
     }
     return coder
@@ -149,6 +150,7 @@ final class InboundLink extends Link {
             (body, failure) ->
                 answer(
                     role,
+                    method,
                     id,
                     () ->
                         failure == null
@@ -158,7 +160,7 @@ final class InboundLink extends Link {
   }
 
   /** Ends a call, unless there is no frame for its reply yet. */
-  private boolean answer(Role role, int id, Supplier<@Nullable ByteBuf> reply) {
+  private boolean answer(Role role, int method, int id, Supplier<@Nullable ByteBuf> reply) {
     ByteBuf frame;
     try {
       frame =
@@ -169,12 +171,13 @@ final class InboundLink extends Link {
       frame = Frames.failure(id, dispatcher.explain(e));
     }
     if (frame != null) {
-      end(frame);
+      end(method, frame);
     }
     return frame != null;
   }
 
-  private void end(ByteBuf answer) {
+  private void end(int method, ByteBuf answer) {
+    server.bytes.reply(method, answer.readableBytes());
     calls--;
     if (isClosed()) {
       answer.release();
