@@ -33,6 +33,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Phone tables that are changed in place](tables-in-place.md)
 - [A phone's last sender in the tables](last-sender-in-the-tables.md)
 - [What a report costs its tallier](a-reports-cost.md)
+- [One loop for an entry](one-loop-for-an-entry.md)
 - [A standby that follows its tallier, which lost](following-standby.md)
 - [Checking the in-place tables and the hourly sums](checking-tables-and-sums.md)
 - [Checking the scan by address, the new pace and the rotation](checking-the-scan-by-address.md)
@@ -416,6 +417,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-70: a village of idle phones with late rows reads `true` for an epoch](bug-cover-70-a-village-of-idle-phones-with-late-rows.md)
 - [cover-71: four healthy cases are not `true`](bug-cover-71-needless-doubts.md)
 - [cover-72: some losses have no `coverage`](bug-cover-72-losses-with-no-coverage.md)
+- [cover-90: a feed that died during the upgrade was forgotten](bug-cover-90-a-feed-that-dies-in-the-upgrade.md)
 
 ### Leaks and ways in
 

@@ -1,5 +1,6 @@
 package throng.proxy.phones;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.ScanCounts;
 
 /**
@@ -19,8 +21,13 @@ final class ScanSums {
   static final int NEVER_SHED = 0;
   static final int ONCE_SHED = 1;
 
+  /** There are so many {@link #recent} places for each sender. */
+  private static final int ROOM = 4;
+
   private final Int2ObjectMap<SenderSum> bySender = new Int2ObjectOpenHashMap<>(2, 0.25f);
-  private @Nullable SenderSum last;
+
+  /** Some of those, by their low bits. A log's senders have consecutive ids, so few share them. */
+  private @Nullable SenderSum[] recent = new SenderSum[1];
 
   // These follow from the phones' standings and the {@link TableSums}, and so last from one epoch
   // to the next.
@@ -28,6 +35,7 @@ final class ScanSums {
   final TileSum withoutVelocity = new TileSum();
   final TileSum lapsed = new TileSum();
   final TileSum marked = new TileSum();
+  final TileSum outByPlot = new TileSum();
   final TileSum nameless = new TileSum();
   long hidden;
 
@@ -46,19 +54,20 @@ final class ScanSums {
   }
 
   SenderSum of(int sender) {
-    if (last == null || last.sender != sender) {
-      last = find(sender);
-    }
-    return last;
+    SenderSum sum = recent[sender & (recent.length - 1)];
+    return sum != null && sum.sender == sender ? sum : find(sender);
   }
 
-  /** The same, for a sender that is most likely not the one of the last call. */
-  SenderSum find(int sender) {
+  private SenderSum find(int sender) {
     SenderSum sum = bySender.get(sender);
     if (sum == null) {
       sum = new SenderSum(sender);
       bySender.put(sender, sum);
     }
+    if (recent.length < ROOM * (bySender.size() - 1)) {
+      recent = new SenderSum[HashCommon.nextPowerOfTwo(ROOM * bySender.size())];
+    }
+    recent[sender & (recent.length - 1)] = sum;
     return sum;
   }
 
@@ -72,20 +81,30 @@ final class ScanSums {
     runs.merge(parcel.feed(), new ScanCounts.Run(parcel.size(), newest), ScanCounts.Run::plus);
   }
 
+  /** Adds a phone that has run out to its plot, if its standing has one. */
+  void addToPlot(long standing, int sign) {
+    int spot = Standing.spot(standing);
+    if (spot >= 0) {
+      outByPlot.addTo(PlotCounts.plotKey(Standing.tile(standing), spot), sign);
+      outByPlot.addTo(PlotCounts.cornerKey(Standing.tile(standing), spot), sign);
+    }
+  }
+
   void addStandings(ScanSums other) {
-    other.senders().forEach(sum -> find(sum.sender).addStandings(sum));
+    other.senders().forEach(sum -> of(sum.sender).addStandings(sum));
     for (int side = 0; side < unplaced.size(); side++) {
       unplaced.get(side).add(other.unplaced.get(side));
     }
     withoutVelocity.add(other.withoutVelocity);
     lapsed.add(other.lapsed);
     marked.add(other.marked);
+    outByPlot.add(other.outByPlot);
     nameless.add(other.nameless);
     hidden += other.hidden;
   }
 
   void addNews(ScanSums other) {
-    other.senders().forEach(sum -> find(sum.sender).addNews(sum));
+    other.senders().forEach(sum -> of(sum.sender).addNews(sum));
     other.runs.forEach((feed, run) -> runs.merge(feed, run, ScanCounts.Run::plus));
     placedNameless += other.placedNameless;
     for (int side = 0; side < notCarried.size(); side++) {
@@ -98,12 +117,12 @@ final class ScanSums {
   void settle() {
     senders().forEach(sum -> sum.missingByTile.settle());
     unplaced.forEach(TileSum::settle);
-    List.of(withoutVelocity, lapsed, marked, nameless).forEach(TileSum::settle);
+    List.of(withoutVelocity, lapsed, marked, outByPlot, nameless).forEach(TileSum::settle);
   }
 
   /** Drops the senders of which it has nothing, once it is no mere change. */
   void dropEmptySenders() {
     bySender.values().removeIf(SenderSum::isEmpty);
-    last = null;
+    recent = new SenderSum[1];
   }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import throng.client.Verdict;
 import throng.client.wire.Rows;
+import throng.cloak.Doubt;
 import throng.model.Epochs;
 import throng.proxy.phones.PlainCounts.Count;
 import throng.proxy.phones.PlainCounts.Ground;
@@ -23,6 +24,7 @@ import throng.proxy.phones.PlainPhone.State;
 import throng.proxy.phones.PlainRows.Row;
 import throng.proxy.places.Visits;
 import throng.proxy.places.WatchedPhone;
+import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.SenderCount;
 
 /**
@@ -193,7 +195,7 @@ final class PlainTable {
     boolean near = step.isNear((int) at, high(at));
     if (near || watched.containsKey(rank)) {
       long[] words = watched.getOrDefault(rank, new long[] {WatchedPhone.unwatched(rank), 0, 0, 0});
-      step.see(words, 0, (int) at, high(at), !PhoneRule.isStill(key), phone.winner >= 0, near);
+      step.see(words, 0, (int) at, high(at), Doubt.stillness(key) == 0, phone.winner >= 0, near);
       watch(rank, words);
     }
     return count(rank, phone, before, tile);
@@ -263,6 +265,7 @@ final class PlainTable {
     int tile = tileOf(rank, phone);
     if (phone.isMarked()) {
       counts.mark(phone.sender, tile);
+      countPlot(rank, phone);
       phone.seen = false;
       return true;
     }
@@ -282,6 +285,9 @@ final class PlainTable {
       return true;
     }
     counts.miss(phone.sender, tile);
+    if (!isVouchedFor(phone)) {
+      countPlot(rank, phone);
+    }
     if (expected && isVouchedFor(phone)) {
       counts.lapse(phone.sender, tile);
     }
@@ -303,6 +309,18 @@ final class PlainTable {
       phone.fix(PlainPhone.NEVER, NOWHERE, 0);
     }
     return true;
+  }
+
+  private void countPlot(long rank, PlainPhone phone) {
+    long cell = positions.cellOf(lastSeenAt(rank, phone));
+    if (cell >= 0
+        && Doubt.stillness(
+                positions.key(context.geography().motions(), rank, cell, cell, phone.word, 0))
+            == 1) {
+      int spot = PlotCounts.spot(positions.grid(), cell);
+      counts.add(Ground.OUT_BY_PLOT, PlotCounts.plotKey(tileOf(rank, phone), spot));
+      counts.add(Ground.OUT_BY_PLOT, PlotCounts.cornerKey(tileOf(rank, phone), spot));
+    }
   }
 
   private int tileOf(long rank, PlainPhone phone) {
