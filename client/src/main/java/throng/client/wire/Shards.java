@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import throng.model.Node;
@@ -67,9 +68,15 @@ public final class Shards {
       Collections.rotate(order, -shard);
       String first = order.get(0).name();
       List<Node> rest = order.subList(1, order.size());
-      rest.sort(Comparator.comparing(proxy -> !sites.apart(first, proxy.name())));
+      Comparator<Node> apartFirst =
+          Comparator.comparing(proxy -> !sites.apart(first, proxy.name()));
+      rest.sort(apartFirst);
       int apart = (int) rest.stream().filter(proxy -> sites.apart(first, proxy.name())).count();
       Collections.rotate(rest.subList(0, apart), -(shard / order.size()));
+      // In the order of the list, whoever passed over a site would come to the same proxy.
+      List<Node> others = order.subList(Math.min(HOLDERS, order.size()), order.size());
+      Collections.shuffle(others, new Random(mix(shard)));
+      others.sort(apartFirst);
     }
     return order;
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -35,7 +36,7 @@ class ShardsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"abcabaaabbbcccc", "abcabcabcabcabc", "abcabc", "abcdabcdabcd"})
+  @ValueSource(strings = {"aaaaabbbbbccccc", "abcabcabcabcabc", "abcabc", "abcdabcdabcd"})
   void aLostSitesShardsAreSharedEvenly(String racks) {
     Shards shards = new Shards(proxies(racks));
     for (String lost : List.of("a", "b", "c")) {
@@ -58,6 +59,20 @@ class ShardsTest {
   }
 
   @Test
+  void copiesThatPassOverASiteAndTheirHeirAreSpreadToo() {
+    Shards shards = new Shards(proxies("aaaaabbbbbccccc"));
+    Multiset<Node> next = HashMultiset.create();
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      shards.preference(shard).stream()
+          .skip(3)
+          .filter(node -> !node.rack().equals("b"))
+          .limit(1)
+          .forEach(next::add);
+    }
+    assertThat(next.entrySet()).allMatch(each -> each.getCount() <= 1.6 * Shards.COUNT / 10);
+  }
+
+  @Test
   void aRackThatTheLedgerCannotLoseIsNoSite() {
     Sites sites = new Sites(proxies("aaabb"));
     assertThat(sites.apart("p0", "p1")).isTrue();
@@ -67,10 +82,32 @@ class ShardsTest {
     assertThat(new Sites(proxies("aaa")).span(List.of("p0", "p1"))).isTrue();
   }
 
-  /** A letter for each proxy's rack. The first five vote. */
+  /** A letter for each proxy's rack. Five vote, from as many racks as can be. */
   private static List<Node> proxies(String racks) {
+    List<Integer> voters =
+        IntStream.range(0, racks.length())
+            .boxed()
+            .sorted(
+                Comparator.comparing(
+                    i ->
+                        racks
+                            .substring(0, i)
+                            .chars()
+                            .filter(rack -> rack == racks.charAt(i))
+                            .count()))
+            .limit(5)
+            .toList();
     return IntStream.range(0, racks.length())
-        .mapToObj(i -> new Node("p" + i, Role.PROXY, "host", i, "" + racks.charAt(i), i < 5, false))
+        .mapToObj(
+            i ->
+                new Node(
+                    "p" + i,
+                    Role.PROXY,
+                    "host",
+                    i,
+                    "" + racks.charAt(i),
+                    voters.contains(i),
+                    false))
         .toList();
   }
 }
