@@ -7,8 +7,9 @@ import java.util.concurrent.CompletableFuture;
 import throng.net.loop.Loop;
 
 /**
- * Keeps long scans to half of the cores. With more, the loop and the network starve, and the proxy
- * seems silent to the sealer that waits for it. Tallies go before a standby's scans.
+ * Keeps long scans at once to half as many as the cores. With more, the loop and the network
+ * starve, and the proxy seems silent to the sealer that waits for it. Tallies go before a standby's
+ * scans.
  */
 final class ScanQueue {
   /** A scan of fewer rows is over before it could starve anything. */

@@ -12,15 +12,22 @@ enum Cores {
   /** On the calling thread. */
   ONE,
 
-  /** With more, the loop and the network starve, and the proxy seems silent to its sealer. */
-  HALF;
+  /** On the pool's threads. */
+  MANY;
+
+  /**
+   * Half of the cores, unless the proxy has its machine to itself. If several took more, their
+   * loops would starve, and they would seem silent to the sealer.
+   */
+  private static final int THREADS =
+      Integer.getInteger(
+          "throng.proxy.scanThreads", Runtime.getRuntime().availableProcessors() / 2);
 
   /** Fewer phones are settled before other threads could be of help. */
   private static final long MANY_PHONES = 500_000;
 
   private static final ForkJoinPool POOL =
-      new ForkJoinPool(
-          Math.max(1, Runtime.getRuntime().availableProcessors() / 2), Cores::worker, null, false);
+      new ForkJoinPool(Math.max(1, THREADS), Cores::worker, null, false);
 
   /** It gives way to the loop, and weighs no more than a compiler, which cold code waits for. */
   @SuppressWarnings("ThreadPriorityCheck")
@@ -31,7 +38,7 @@ enum Cores {
   }
 
   static Cores forPhones(long phones) {
-    return phones < MANY_PHONES ? ONE : HALF;
+    return phones < MANY_PHONES ? ONE : MANY;
   }
 
   /** The result of each of so many parts. */
