@@ -59,6 +59,14 @@ final class HeldShard {
     return rows;
   }
 
+  int count() {
+    return parcels.size();
+  }
+
+  boolean hasAll(List<Long> some) {
+    return fingerprints.containsAll(some);
+  }
+
   long[] fingerprints() {
     return fingerprints.toLongArray();
   }

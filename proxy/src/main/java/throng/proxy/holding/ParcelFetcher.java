@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.peers.Stragglers;
 import throng.proxy.wire.ProxyProtocol;
+import throng.proxy.wire.ProxyProtocol.Duty;
 import throng.proxy.wire.ProxyProtocol.Mirror;
 import throng.proxy.wire.ProxyProtocol.Pull;
 import throng.proxy.wire.ProxyProtocol.Relayed;
@@ -47,8 +48,11 @@ final class ParcelFetcher {
   CompletableFuture<Set<String>> unite(TallyTask task) {
     ListMultimap<String, Integer> wanted =
         MultimapBuilder.linkedHashKeys().arrayListValues().build();
-    task.duties()
-        .forEach(duty -> duty.sources().forEach(source -> wanted.put(source, duty.shard())));
+    for (Duty duty : task.duties()) {
+      duty.sources().stream()
+          .filter(source -> mayAdd(source, duty))
+          .forEach(source -> wanted.put(source, duty.shard()));
+    }
     Set<String> unreached = new TreeSet<>(wanted.keySet());
     Map<String, CompletableFuture<?>> pulls = new LinkedHashMap<>();
     // One source goes first, since the others mostly have what it has.
@@ -67,6 +71,11 @@ final class ParcelFetcher {
               : othersTurn.thenCompose(turn -> pull.get()));
     }
     return stragglers.among(pulls, task.doubtful()).thenApply(late -> new TreeSet<>(unreached));
+  }
+
+  private boolean mayAdd(String source, Duty duty) {
+    List<Long> strays = duty.strays().get(source);
+    return strays == null || !reports.shards().get(duty.shard()).hasAll(strays);
   }
 
   /** Completes once this proxy has the very sets of parcels that another has tallied. */

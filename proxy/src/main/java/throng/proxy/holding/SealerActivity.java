@@ -12,7 +12,7 @@ public final class SealerActivity {
   private final Set<String> freezing = new HashSet<>();
   private final Set<String> tallying = new HashSet<>();
   private final CompletableFuture<Void> firstTally = new CompletableFuture<>();
-  private int tallies;
+  private int tasks;
   private long lastAt;
 
   SealerActivity(Loop loop) {
@@ -34,9 +34,13 @@ public final class SealerActivity {
     return firstTally.copy();
   }
 
+  public boolean isWorking() {
+    return tasks > 0;
+  }
+
   /** When it last worked for one, by {@link Loop#elapsedMillis}. */
   public long lastAt() {
-    return tallies > 0 ? loop.elapsedMillis() : lastAt;
+    return isWorking() ? loop.elapsedMillis() : lastAt;
   }
 
   /** A sealer that only freezes again and again is waiting for something, and not working. */
@@ -48,11 +52,17 @@ public final class SealerActivity {
 
   <T> CompletableFuture<T> onTally(String sealer, CompletableFuture<T> work) {
     tallying.add(sealer);
-    tallies++;
+    CompletableFuture<T> counted = during(work);
     firstTally.complete(null);
+    return counted;
+  }
+
+  /** Takes any work for a sealer. */
+  public <T> CompletableFuture<T> during(CompletableFuture<T> work) {
+    tasks++;
     return work.whenComplete(
-        (tally, failure) -> {
-          tallies--;
+        (result, failure) -> {
+          tasks--;
           lastAt = loop.elapsedMillis();
         });
   }

@@ -8,12 +8,15 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import throng.client.wire.Batch;
 import throng.client.wire.Parcel;
 import throng.client.wire.Receipt;
@@ -34,6 +37,7 @@ final class ParcelReplicator {
   /** After so many, the feed tries another proxy. Each further try adds to an overload. */
   private static final int MAX_HOLDERS = 4;
 
+  private final String self;
   private final Loop loop;
   private final PeerClient peers;
   private final ThinLinks thinLinks;
@@ -41,9 +45,19 @@ final class ParcelReplicator {
   /** The holder of each copy that is late. */
   private final Multiset<Node> overdue = HashMultiset.create();
 
-  ParcelReplicator(NodeContext context, PeerClient peers) {
+  private final IntFunction<List<String>> tableHolders;
+  private final OwedCopies owed;
+
+  /** The holders to which an owed batch is on its way. */
+  private final Set<Node> repaid = new HashSet<>();
+
+  /** {@code tableHolders} gives the proxies that the last decision names for a shard. */
+  ParcelReplicator(NodeContext context, PeerClient peers, IntFunction<List<String>> tableHolders) {
+    this.tableHolders = tableHolders;
     this.peers = peers;
     loop = context.loop();
+    self = context.self().name();
+    owed = new OwedCopies(loop);
     thinLinks = new ThinLinks(context, peers);
   }
 
@@ -72,6 +86,9 @@ final class ParcelReplicator {
               .filter(candidates::contains)
               .min(promptFirst)
               .orElseThrow();
+      if (tried.isEmpty()) {
+        oweIfPassedOver(batch.epoch(), parcel, holder);
+      }
       shares.computeIfAbsent(holder, unused -> new ArrayList<>()).add(parcel);
     }
     CompletableFuture<Boolean> all = completedFuture(true);
@@ -81,7 +98,39 @@ final class ParcelReplicator {
               copyTo(share.getKey(), new Batch(batch.epoch(), share.getValue()), tried),
               Boolean::logicalAnd);
     }
+    owed.holders().forEach(this::repay);
     return all;
+  }
+
+  /** Those are the proxy that should have the shard, and, until it has the table, those that do. */
+  private void oweIfPassedOver(long epoch, Parcel parcel, Node chosen) {
+    List<Node> order = peers.shards().preference(parcel.shard());
+    List<String> withTable = tableHolders.apply(parcel.shard());
+    Stream.concat(
+            order.stream().filter(node -> peers.shards().sites().apart(self, node.name())).limit(1),
+            order.stream().filter(node -> withTable.contains(node.name())))
+        .filter(node -> !node.equals(chosen) && !node.name().equals(self))
+        .distinct()
+        .filter(node -> peers.inContact(node.name()))
+        .forEach(node -> owed.add(node, epoch, parcel));
+  }
+
+  /** One batch at a time, and only while the holder is prompt, so that a thin link gets no more. */
+  private void repay(Node holder) {
+    if (peers.up(holder) && !overdue.contains(holder) && !repaid.contains(holder)) {
+      owed.take(holder)
+          .ifPresent(
+              batch -> {
+                repaid.add(holder);
+                loop.when(
+                    send(holder, batch, () -> {}),
+                    receipt -> {
+                      repaid.remove(holder);
+                      repay(holder);
+                    },
+                    failure -> repaid.remove(holder));
+              });
+    }
   }
 
   /** When most holders are late, the cause is load, and substitutes would only add to it. */
@@ -97,24 +146,34 @@ final class ParcelReplicator {
     CompletableFuture<Boolean> copied = new CompletableFuture<>();
     Supplier<CompletableFuture<Boolean>> substitutes =
         Suppliers.memoize(() -> copy(batch, Sets.union(tried, Set.of(holder))));
-    CompletableFuture<Receipt> call = peers.call(holder, ProxyProtocol.HOLD, batch);
-    long bytes = batch.parcels().stream().mapToLong(parcel -> parcel.rows().length).sum();
-    thinLinks.time(holder, bytes, call);
     Runnable onSlow =
         () -> {
-          overdue.add(holder);
-          loop.when(call, late -> overdue.remove(holder), failure -> overdue.remove(holder));
           if (tried.isEmpty() && !congested()) {
             loop.when(substitutes.get(), held -> completeIf(held, copied), failure -> {});
           }
         };
     loop.when(
-        loop.hedged(call, peers.hedgeMillis(HEDGE_MILLIS), onSlow)
+        send(holder, batch, onSlow)
             .handle((receipt, failure) -> receipt == Receipt.HELD)
             .thenCompose(held -> held ? completedFuture(true) : substitutes.get()),
         copied::complete,
         copied::completeExceptionally);
     return copied;
+  }
+
+  private CompletableFuture<Receipt> send(Node holder, Batch batch, Runnable onSlow) {
+    CompletableFuture<Receipt> call = peers.call(holder, ProxyProtocol.HOLD, batch);
+    long bytes = batch.parcels().stream().mapToLong(parcel -> parcel.rows().length).sum();
+    thinLinks.time(holder, bytes, call);
+    loop.when(call, receipt -> repay(holder), failure -> {});
+    return loop.hedged(
+        call,
+        peers.hedgeMillis(HEDGE_MILLIS),
+        () -> {
+          overdue.add(holder);
+          loop.when(call, late -> overdue.remove(holder), failure -> overdue.remove(holder));
+          onSlow.run();
+        });
   }
 
   private static void completeIf(boolean held, CompletableFuture<Boolean> copied) {

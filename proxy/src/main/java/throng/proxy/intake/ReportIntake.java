@@ -1,8 +1,10 @@
 package throng.proxy.intake;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.Receipt;
@@ -28,13 +30,14 @@ public final class ReportIntake {
       ClusterClock clock,
       PeerClient peers,
       ReportHolder holder,
+      IntFunction<List<String>> tableHolders,
       ClusterOptOuts optOuts,
       ProxyMetrics metrics) {
     this.optOuts = optOuts;
     this.clock = clock;
     this.holder = holder;
     this.metrics = metrics;
-    replicator = new ParcelReplicator(context, peers);
+    replicator = new ParcelReplicator(context, peers, tableHolders);
     context.router().on(FeedProtocol.SUBMIT, this::receive);
     context
         .router()

@@ -26,6 +26,7 @@ public final class Gossip {
   private final LoadShedder shedder;
   private final LongSupplier heldMillis;
   private final BooleanSupplier publishing;
+  private final BooleanSupplier working;
   private final Runnable onTime;
 
   /** {@code onTime} runs whenever the cluster's time may have moved. */
@@ -37,7 +38,9 @@ public final class Gossip {
       LoadShedder shedder,
       LongSupplier heldMillis,
       BooleanSupplier publishing,
+      BooleanSupplier working,
       Runnable onTime) {
+    this.working = working;
     this.context = context;
     this.peers = peers;
     this.clock = clock;
@@ -137,6 +140,7 @@ public final class Gossip {
         shedder.shares(),
         shedder.pace(),
         publishing.getAsBoolean(),
-        leadersWork.delayMillis());
+        leadersWork.delayMillis(),
+        working.getAsBoolean());
   }
 }

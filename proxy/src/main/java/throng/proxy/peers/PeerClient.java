@@ -165,6 +165,11 @@ public final class PeerClient {
     return loop.elapsedMillis() - claimedAt < CLAIM_MILLIS;
   }
 
+  /** The others that are up, and say that they are at work for a sealer. */
+  public Stream<String> working() {
+    return recentWords().filter(Heartbeat::working).map(Heartbeat::proxy).filter(this::up);
+  }
+
   List<String> down() {
     return others().stream().filter(node -> !up(node)).map(Node::name).toList();
   }

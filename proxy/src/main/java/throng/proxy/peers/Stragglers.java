@@ -1,6 +1,7 @@
 package throng.proxy.peers;
 
 import com.google.common.collect.Sets;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -41,9 +42,44 @@ public final class Stragglers {
     return watch.late;
   }
 
+  /** Of some proxies that took so long, those that were not late beside the median one. */
+  public List<String> prompt(Map<String, Long> tookMillis) {
+    long median = tookMillis.values().stream().sorted().toList().get(tookMillis.size() / 2);
+    return tookMillis.entrySet().stream()
+        .filter(each -> each.getValue() <= median + patience(median))
+        .sorted(Map.Entry.<String, Long>comparingByValue().thenComparing(Map.Entry::getKey))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private long patience(long othersTookMillis) {
+    return Math.max(peers.hedgeMillis(GRACE_MILLIS), othersTookMillis / 2);
+  }
+
   /** Runs a task if one piece of work, which has no others to be compared with, is late. */
   public <T> CompletableFuture<T> ifLate(CompletableFuture<T> work, Runnable task) {
     return loop.hedged(work, peers.hedgeMillis(GRACE_MILLIS), task);
+  }
+
+  /**
+   * As {@link #ifLate(CompletableFuture, Runnable)}, for work that would take another proxy long.
+   * While its own proxy is up, that one gets as long, lest the hedge cost more than the wait.
+   */
+  public <T> CompletableFuture<T> ifLate(
+      String proxy, CompletableFuture<T> work, long afreshMillis, Runnable task) {
+    long due = loop.elapsedMillis() + afreshMillis;
+    return ifLate(work, () -> runWhenDue(proxy, work, due, task));
+  }
+
+  private void runWhenDue(String proxy, CompletableFuture<?> work, long due, Runnable task) {
+    if (work.isDone()) {
+      return;
+    }
+    if (loop.elapsedMillis() >= due || !peers.up(proxy)) {
+      task.run();
+    } else {
+      loop.schedule(Loop.TURN_MILLIS, () -> runWhenDue(proxy, work, due, task));
+    }
   }
 
   private final class Watch {
@@ -68,9 +104,9 @@ public final class Stragglers {
         late.complete(Set.of());
       } else if (!counting && !peers.shards().sites().span(Sets.union(working, missing))) {
         counting = true;
-        long patience =
-            Math.max(peers.hedgeMillis(GRACE_MILLIS), (loop.elapsedMillis() - startedAt) / 2);
-        loop.timeout(patience, () -> late.complete(new TreeSet<>(working)));
+        loop.timeout(
+            patience(loop.elapsedMillis() - startedAt),
+            () -> late.complete(new TreeSet<>(working)));
       }
     }
   }

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,9 @@ public final class Cloaker {
   private final Cache<Work, CompletableFuture<Cloaked>> recent =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(REMEMBERED).build();
 
+  /** The fetches of the tasks that still wait for some. A hedge needs mostly the same ones. */
+  private final Map<RelayedTallies, CompletableFuture<Tallies>> gathering = new HashMap<>();
+
   /** {@code tables} sums the names of the tallies, so it is the same whoever made them. */
   private record Work(Rules rules, long tables, List<Integer> partitions, boolean takeBack) {}
 
@@ -111,12 +115,20 @@ public final class Cloaker {
   /** The sealer can't see a slow link between two others, so a late fetch is hedged from here. */
   private CompletableFuture<List<Tallies>> fetch(CloakTask task) {
     Map<String, CompletableFuture<Tallies>> fetches = new LinkedHashMap<>();
+    List<RelayedTallies> begun = new ArrayList<>();
     for (String tallier : task.tallies().keySet()) {
-      fetches.put(
-          tallier, peers.work(tallier, ProxyProtocol.FETCH_TALLIES, request(task, tallier)).copy());
+      RelayedTallies wanted = new RelayedTallies(tallier, request(task, tallier));
+      CompletableFuture<Tallies> call = gathering.get(wanted);
+      if (call == null || call.isCompletedExceptionally()) {
+        call = peers.work(tallier, ProxyProtocol.FETCH_TALLIES, wanted.request());
+        gathering.put(wanted, call);
+        begun.add(wanted);
+      }
+      fetches.put(tallier, call.copy());
     }
     loop.when(stragglers.among(fetches), late -> goRound(task, late, fetches), failure -> {});
-    return Futures.all(List.copyOf(fetches.values()));
+    return Futures.all(List.copyOf(fetches.values()))
+        .whenComplete((all, failure) -> begun.forEach(gathering::remove));
   }
 
   private void goRound(
@@ -142,7 +154,8 @@ public final class Cloaker {
   }
 
   /**
-   * Fetching is not shared, since another attempt may have the same tallies from a quicker proxy.
+   * Only equal fetches are shared, since another attempt may have the same tallies from a quicker
+   * proxy.
    */
   private CompletableFuture<Cloaked> once(Work work, Callable<Cloaked> cloak) {
     return recent.asMap().computeIfAbsent(work, unused -> loop.offload(cloak));

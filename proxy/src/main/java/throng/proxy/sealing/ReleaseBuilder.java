@@ -100,11 +100,13 @@ final class ReleaseBuilder {
               .toList();
       calls.add(cloak(proxies.get(task % proxies.size()), some, false));
     }
+    CompletableFuture<ScanCounts> counts = loop.offload(() -> ScanCounts.sum(tallied.counts()));
     return phases
         .ending(Phase.COLLECTED, draft.epoch(), Futures.all(calls))
         .thenCompose(
             cloaked ->
-                phases.ending(Phase.JUDGED, draft.epoch(), addRest(proxies.get(0), cloaked)));
+                phases.ending(
+                    Phase.JUDGED, draft.epoch(), addRest(proxies.get(0), cloaked, counts)));
   }
 
   private CompletableFuture<Cloaked> cloak(
@@ -113,7 +115,8 @@ final class ReleaseBuilder {
     return peers.work(proxy, ProxyProtocol.CLOAK, task);
   }
 
-  private CompletableFuture<Release> addRest(String proxy, List<Cloaked> cloaked) {
+  private CompletableFuture<Release> addRest(
+      String proxy, List<Cloaked> cloaked, CompletableFuture<ScanCounts> counts) {
     SortedMap<Integer, CloakedBlock> blocks = new TreeMap<>();
     for (Cloaked some : cloaked) {
       some.blocks().forEach(block -> blocks.put(block.partition(), block));
@@ -131,8 +134,9 @@ final class ReleaseBuilder {
           cloak(proxy, List.of(heaviest), true)
               .thenAccept(again -> blocks.put(heaviest, again.blocks().get(0)));
     }
-    return takenBack.thenCompose(
-        done -> loop.offload(() -> release(blocks, cloaked, rest.weight())));
+    return takenBack
+        .thenCompose(done -> counts)
+        .thenCompose(summed -> loop.offload(() -> release(blocks, cloaked, summed, rest.weight())));
   }
 
   /** Not the phones that were tallied, since fewer than k in all are not stored. */
@@ -164,8 +168,10 @@ final class ReleaseBuilder {
 
   /** Its work grows with the map. */
   private Release release(
-      SortedMap<Integer, CloakedBlock> blocks, List<Cloaked> cloaked, int restWeight) {
-    ScanCounts counts = ScanCounts.sum(tallied.counts());
+      SortedMap<Integer, CloakedBlock> blocks,
+      List<Cloaked> cloaked,
+      ScanCounts counts,
+      int restWeight) {
     PlotCounts present = PlotCounts.sum(cloaked.stream().map(Cloaked::present).toList());
     Judgement judged =
         draft.judge(inventories, counts, present, stored(blocks, restWeight), tally, holdback);

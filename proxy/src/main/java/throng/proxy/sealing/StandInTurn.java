@@ -1,5 +1,6 @@
 package throng.proxy.sealing;
 
+import com.google.common.primitives.Longs;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -14,7 +15,7 @@ import throng.proxy.peers.PeerClient;
 /**
  * Says when a proxy that is not sealing a closed epoch should stand in. It does so at once if no
  * leader or other sealer is up, so that the work goes on during an election. Otherwise it waits
- * until its holder has had nothing to do for a while, and then only one proxy joins the first.
+ * until no follower has had anything to do for a while, and then only one proxy joins the first.
  *
  * <p>Each process also joins the first tallies that it sees, as a rehearsal. Sealing and publishing
  * load hundreds of classes when they first run, which on busy cores takes longer than a failover
@@ -35,6 +36,7 @@ final class StandInTurn {
   private final SealerActivity activity;
   private long dueSince = Long.MAX_VALUE;
   private long attendedAt;
+  private long othersWorkedAt;
   private boolean rehearsed;
 
   StandInTurn(NodeContext context, PeerClient peers, Ledger ledger, SealerActivity activity) {
@@ -64,7 +66,11 @@ final class StandInTurn {
       rehearsed = true;
       return true;
     }
-    long quietSince = Math.max(dueSince, activity.lastAt());
+    // A sealer that waits for a slow follower is not slow, and a second would wait as long.
+    if (peers.working().anyMatch(proxy -> !leader.equals(Optional.of(proxy)))) {
+      othersWorkedAt = now;
+    }
+    long quietSince = Longs.max(dueSince, activity.lastAt(), othersWorkedAt);
     long patience = Math.max(clock.timeoutMillis(QUIET_MILLIS), quietSince - dueSince);
     return now >= quietSince + patience + stagger(leader)
         && othersAmong(activity.tallying()).filter(sealer -> canOffer(sealer, leader)).count() < 2;

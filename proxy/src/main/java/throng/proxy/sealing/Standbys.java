@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,9 @@ import throng.proxy.wire.ProxyProtocol.Mirror;
  * the last table later, since the other holder keeps it. If neither gets them, the attempt fails.
  */
 final class Standbys {
+  /** A row and an entry of a table each, at 100 MB a second. */
+  private static final long PHONES_MOVED_A_MILLI = 1500;
+
   private final String self;
   private final PeerClient peers;
   private final Stragglers stragglers;
@@ -116,7 +120,11 @@ final class Standbys {
         peers.up(first) ? new CompletableFuture<>() : completedFuture(null);
     CompletableFuture<String> firstHasThem =
         stragglers
-            .ifLate(askHolder(first, mirror), () -> hedge.complete(null))
+            .ifLate(
+                first,
+                askHolder(first, mirror),
+                takeOverMillis(digests.keySet()),
+                () -> hedge.complete(null))
             .thenApply(done -> first);
     CompletableFuture<String> lastHasThem =
         hedge.thenCompose(
@@ -133,6 +141,12 @@ final class Standbys {
     return preferred
         .applyToEither(lastHasThem.exceptionallyCompose(failure -> preferred), winner -> winner)
         .thenAccept(winner -> digests.keySet().forEach(shard -> name(shard, winner)));
+  }
+
+  /** A third proxy has to fetch all of the parcels, and then the tables. */
+  private long takeOverMillis(Set<Integer> some) {
+    return some.stream().mapToLong(shard -> shards.get(shard).phones()).sum()
+        / PHONES_MOVED_A_MILLI;
   }
 
   /** One that is late with its inventory has yet to freeze the epoch, and to show its tables. */

@@ -3,6 +3,7 @@ package throng.proxy.sealing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -61,6 +62,11 @@ final class TallyRace {
   private final Map<Task, CompletableFuture<Tallied>> calls = new HashMap<>();
   private final Set<String> hedged = new HashSet<>();
   private final CompletableFuture<Optional<Release>> result = new CompletableFuture<>();
+  private final long startedAt;
+
+  /** How long each tallier took with its first task. */
+  private final Map<String, Long> tookMillis = new HashMap<>();
+
   private int attempts;
 
   /**
@@ -82,6 +88,7 @@ final class TallyRace {
     this.mayDoWithout = mayDoWithout;
     loop = means.loop;
     peers = means.peers;
+    startedAt = loop.elapsedMillis();
   }
 
   /** Gives the release, or none if some parcels are to be waited for. Cancel it to end the race. */
@@ -159,6 +166,7 @@ final class TallyRace {
                         means.self, choice.draft.terms(), task.duties(), choice.doubtful()))
                 .whenComplete(
                     (tallied, failure) -> {
+                      tookMillis.putIfAbsent(task.proxy(), loop.elapsedMillis() - startedAt);
                       // One that refuses the work may well do so again.
                       if (failure != null
                           && CallException.of(failure).code() != CallException.Code.LOST) {
@@ -220,17 +228,19 @@ final class TallyRace {
 
   /**
    * Every proxy has its own share of a large epoch, whoever seals it. So the code is warm wherever
-   * it runs, and another sealer finds the work begun. Talliers take the shares of the others.
+   * it runs, and another sealer finds the work begun. The talliers that were prompt take the shares
+   * of the others, since the cloak too waits for its slowest.
    */
   private List<String> cloakers(TalliedEpoch tallied, Set<String> late) {
     List<String> talliers = List.copyOf(tallied.tallies().keySet());
     if (lastResort || tallied.phones() < SHARED_CLOAK_PHONES) {
       return List.of(late.contains(means.self) ? talliers.get(0) : means.self);
     }
-    Iterator<String> spare = Iterators.cycle(talliers);
+    List<String> prompt = means.stragglers.prompt(Maps.filterKeys(tookMillis, talliers::contains));
+    Iterator<String> spare = Iterators.cycle(prompt);
     return peers.all().stream()
         .map(Node::name)
-        .map(proxy -> talliers.contains(proxy) ? proxy : spare.next())
+        .map(proxy -> prompt.contains(proxy) ? proxy : spare.next())
         .toList();
   }
 }

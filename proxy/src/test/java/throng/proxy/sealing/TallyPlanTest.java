@@ -59,6 +59,7 @@ class TallyPlanTest {
             none,
             rows,
             none,
+            Map.of(),
             List.of(),
             Set.of(),
             1,
