@@ -22,6 +22,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [The formulas behind the counts](count-formulas.md)
 - [Clients that are generated from the OpenAPI document](generated-clients.md)
 - [One meaning for each field](one-meaning-for-a-field.md)
+- [People, reports and live layers](people.md)
 - [Time zone rules that no Java and no release can change](time-zone-rules.md)
 - [The page where counts are thin, short or dead](the-page-in-a-control-room.md)
 - [CAMARA's hours, and its release 1.0.0](camara-hours.md)
@@ -32,6 +33,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Keeping each phone's last report](phone-tables.md)
 - [Phone tables that are changed in place](tables-in-place.md)
 - [A phone's last sender in the tables](last-sender-in-the-tables.md)
+- [Warming up](warming-up.md)
 - [What a report costs its tallier](a-reports-cost.md)
 - [One loop for an entry](one-loop-for-an-entry.md)
 - [A standby that follows its tallier, which lost](following-standby.md)
@@ -51,6 +53,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [What a feed says of its rows: senders, marks and stretches](senders-and-marks.md)
 - [Reading a Kafka topic](reading-kafka.md)
 - [No part of an input is passed over](nothing-passed-over.md)
+- [Events that name only their cell](cell-ids.md)
 - [Checking `complete` from the clients' record](checking-complete.md)
 - [The checker judges `complete` by outcomes](checking-outcomes.md)
 - [A review of the last sender's rule: where it promises less, which tests are looser, and what read `true` while short](review-of-the-last-senders-rule.md)
@@ -114,6 +117,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [An independent try of scopes, exclusions, opt-outs and the audit](privacy-controls-tried.md)
 - [Places from real files, and their ids](place-ids.md)
 - [Batches, watches and periods through the single question](batches-and-watches.md)
+- [Alerts that page once](paging-once.md)
 - [The board, and the rest of a control room's page](the-board.md)
 - [Place counts apart from summaries](many-places.md)
 - [Reading one place's own counts](place-columns.md)
@@ -131,6 +135,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Where the time goes, on 15 proxies](where-the-time-goes.md)
 - [Fault testing](fault-testing.md)
 - [Running the tests side by side](tests-side-by-side.md)
+- [Starting a command in 0.4 s](starting-commands.md)
 - [How `chaos` checks the promises](how-chaos-checks.md)
 - [Checking the limits, strict CSV and the changed fault tests](checking-the-limits.md)
 - [A review of the ledger's changes, changed tests, new limits and stored facts](review-of-ledger-tests-and-limits.md)
@@ -143,6 +148,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Promises that were weakened, and which are back](weakened-promises.md)
 - [The first version, and what moved the number](first-version.md)
 - [Measuring against other databases](peers.md)
+- [A period's heat map, summed by tile](heat-maps-by-tile.md)
 - [The runs behind the comparison](earlier-comparisons.md)
 - [Benchmarks before release 0.5.0](earlier-benchmarks.md)
 - [How `bench` measures](how-bench-measures.md)
@@ -280,7 +286,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [feed-54: a large joined file lost a town, and read complete](bug-feed-54-a-joined-file-loses-a-town.md)
 - [feed-55: a sound file that was out of order had false holes](bug-feed-55-false-holes-in-a-shuffled-file.md)
 - [feed-56: a feed that can't fetch a longer opt-out list loses other phones](bug-feed-56-a-feed-that-cannot-fetch-the-list.md)
-- [feed-57: a feed that has stalled can take an old time](bug-feed-57-a-stalled-feed-takes-an-old-time.md)
+- [feed-57: a feed that had stalled took an old time](bug-feed-57-a-stalled-feed-takes-an-old-time.md)
 
 ### The operator's tools
 
@@ -356,6 +362,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-6: a wide heat map got 400 while any phone was missing](bug-cover-6-wide-heat-map-refused.md)
 - [cover-7: raising `carry` made a dead feed's town read empty at coverage 1](bug-cover-7-raising-the-carry-forgets-the-missing.md)
 - [cover-8: a phone whose last report was `inaccurate` was never missed](bug-cover-8-poor-fixes-never-missed.md)
+- [cover-80: a small loss was put on empty ground](bug-cover-80-a-small-loss-went-to-empty-ground.md)
 - [cover-9: a live feed whose rows were all `future` or `invalid` read as an empty town at coverage 1](bug-cover-9-a-feed-of-refused-rows-reads-empty.md)
 - [cover-10: an overload made the proxies forget a dead feed's phones](bug-cover-10-an-overload-forgets-the-missing.md)
 - [cover-11: coverage climbed to 1 while a tenth of the shards stayed cut off](bug-cover-11-cut-off-shards-fade-from-coverage.md)
@@ -418,6 +425,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-71: four healthy cases are not `true`](bug-cover-71-needless-doubts.md)
 - [cover-72: some losses have no `coverage`](bug-cover-72-losses-with-no-coverage.md)
 - [cover-90: a feed that died during the upgrade was forgotten](bug-cover-90-a-feed-that-dies-in-the-upgrade.md)
+- [cover-91: a small town that lags reads `true`](bug-cover-91-a-small-town-that-lags.md)
 
 ### Leaks and ways in
 
@@ -561,4 +569,4 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [test-26: the checker lacks rules and loads](bug-test-26-missing-rules-and-loads.md)
 - [test-27: tests that can fail with no bug](bug-test-27-tests-that-fail-with-no-bug.md)
 - [test-28: the manual contradicts itself](bug-test-28-the-manual-contradicts-itself.md)
-- [test-29: three tests demand too little](bug-test-29-three-tests-that-demand-too-little.md)
+- [test-29: three tests demanded too little](bug-test-29-three-tests-that-demand-too-little.md)
