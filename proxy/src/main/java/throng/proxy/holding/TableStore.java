@@ -1,6 +1,7 @@
 package throng.proxy.holding;
 
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shards;
@@ -45,6 +46,10 @@ final class TableStore {
       }
     }
     return Optional.of(size);
+  }
+
+  int count() {
+    return (int) Arrays.stream(tables).filter(Objects::nonNull).count();
   }
 
   long[] visitorBytes() {

@@ -18,7 +18,7 @@ final class TableShare {
 
   private final long mostPhones;
   private int share = Shedding.ALL;
-  private long lastPhones;
+  private double lastOfATable;
   private int lastAdmitted = Shedding.ALL;
 
   TableShare(long mostPhones) {
@@ -30,12 +30,15 @@ final class TableShare {
     return share;
   }
 
-  /** Learns how many phones the tables of an epoch hold, which admitted this share. */
-  void observe(long phones, int admitted) {
-    double kept = lastPhones * Math.min(1, (double) admitted / lastAdmitted);
-    double growth = lastPhones == 0 ? 0 : Math.max(0, phones - kept);
+  /**
+   * Learns how many phones some tables of an epoch hold, which admitted this share. Tables that it
+   * has taken over from another proxy are no growth that will go on.
+   */
+  void observe(long phones, int tables, int admitted) {
+    double kept = lastOfATable * tables * Math.min(1, (double) admitted / lastAdmitted);
+    double growth = lastOfATable == 0 ? 0 : Math.max(0, phones - kept);
     double fullness = Math.max((double) phones, (phones + growth) / FORECAST_ROOM) / mostPhones;
-    lastPhones = phones;
+    lastOfATable = (double) phones / Math.max(1, tables);
     lastAdmitted = admitted;
     if (fullness > 1) {
       share = Math.max(1, (int) (admitted / fullness));
