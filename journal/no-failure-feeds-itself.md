@@ -86,7 +86,7 @@ They take the largest figure of any proxy, so a deposed leader's work excuses it
 | Any call or reply | 4 MiB from a feed, 64 MiB between proxies, and otherwise 16 MiB. **Over 64 kB, CBOR leaves the loop.** |
 | Heartbeat | One under way to each proxy, five times a second. It lists the shares of at most 128 epochs. |
 | A feed's progress | **An account has a fixed size.** There is one for each part and unpublished epoch, of at most 128. |
-| Freeze, and its inventory | The last decision; 128 shards, and **the accounts of the epoch being sealed**, of at most 10,000 feeds |
+| Freeze, and its inventory | The last decision; 128 shards, and **the accounts of the epoch being sealed**, of at most 10,000 feeds. **5,000 fingerprints of stray parcels.** |
 | Tally, mirror | 128 shards. The tally's counts go by the map, and not by time. |
 | Cloak, and its tallies | About 2.5 million phones a task |
 | Parcels | 32,768 rows a batch; 4 MiB a page of a pull |
@@ -102,6 +102,7 @@ They take the largest figure of any proxy, so a deposed leader's work excuses it
 |---|---|
 | Calls on a connection, and so the coders' queue | 4,096, and twice the longest message |
 | A feed's batches | Four to each proxy, or eight with urgent ones |
+| Copies owed to a holder that was passed over | **Those of 3 s, sent 1 MiB at a time while it is prompt** |
 | Undecided epochs | 128, and a share of the heap. Each becomes a gap after 60 s. |
 | Scans | A proxy that is far behind refuses tallies, and copies tables. Equal tallies are made once. |
 | Cloaks | The last 16 are shared by all sealers |
@@ -153,5 +154,5 @@ They take the largest figure of any proxy, so a deposed leader's work excuses it
 
 - A proxy's loop still encodes a release for the ledger, and decodes the last decision at each freeze. Both go by the map, and not by lateness.
 - Every proxy sends the sealer the same accounts, so its work goes by *n* times the feeds.
-- A pause of the leader's whole process still brings an election, and nodes use the serial collector. That may have caused some of the ten elections; no profile was taken there.
-- None of this has been run on separate machines.
+- A pause of the leader's whole process still brings an election.
+- It has since been [run on separate machines](where-the-time-goes.md).
