@@ -1,8 +1,9 @@
 package throng.proxy.metrics;
 
 import io.prometheus.metrics.core.metrics.Gauge;
-import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,13 +62,12 @@ public final class EpochPhases {
   private final Epochs epochs;
   private final boolean timed;
   private final Gauge seconds;
-  private final long[] newest = new long[Phase.values().length];
+  private final Map<Phase, Long> newest = new EnumMap<>(Phase.class);
 
   public EpochPhases(NodeContext context) {
     loop = context.loop();
     epochs = context.settings().parameters().epochs();
     timed = context.settings().parameters().clock() == ClockSource.WALL;
-    Arrays.fill(newest, Epochs.NONE);
     seconds =
         Gauge.builder()
             .name("throng_epoch_phase_seconds")
@@ -78,13 +78,13 @@ public final class EpochPhases {
 
   /** Notes a phase as finished now. One that is done in pieces ends with its last. */
   public void finished(Phase phase, long epoch) {
-    if (!timed || epoch < newest[phase.ordinal()]) {
+    if (!timed || epoch < newest.getOrDefault(phase, epoch)) {
       return;
     }
     long millis = loop.wallMillis() - epochs.endMillis(epoch);
     // Parcels come all through an epoch, and only those after its end hold it up.
     if (millis >= 0) {
-      newest[phase.ordinal()] = epoch;
+      newest.put(phase, epoch);
       seconds.labelValues(phase.label).set(millis / 1e3);
       LOG.debug("epoch {} {} after {} ms", epoch, phase.label, millis);
     }
