@@ -56,3 +56,28 @@ A key in the address would suit Google Sheets, but load balancers' logs and QGIS
 An address with an unknown parameter leaves no question in the audit log, since that may be a key.
 
 GDAL reads a nested series as one string. `flat` gives a Feature for each row of the CSV; the nested form stays, since its closed answers keep their bytes.
+
+## Speed
+
+These are milliseconds over HTTP, with all eight nodes on three cores of a busy machine: the best and worst of three requests that no cache answered.
+There were 400,000 simulated phones, ten minutes of 10 s epochs, 10,000 named squares and 100 square zones.
+
+| In people, by GET | 300 places | 10,000 places |
+|---|---|---|
+| Now, as JSON (in phones) | 33–46 (36–47) | 1,182–1,373 (1,138–1,167) |
+| Now, as GeoJSON | 35–46 | 1,097–1,246 |
+| `/v1/metrics` | 32–83 | 1,299–1,557 |
+| Ten minutes with arrivals, as CSV | 100–165, by the minute | 2,333–3,225; without arrivals, 2,009–2,648 |
+
+A batch took at most 1,000 places, so no layer or scrape could have the larger cluster. It now takes 10,000.
+A circle over about 70 zones took 105–129, against 7–15 in phones: that is the price of weighting by phones.
+
+The worst gap was a heat map's steps, each of which drew its cells and fetched its hour again. They are now summed in one pass. Old and new ran in turn, three times, with three requests each:
+
+| Ten minutes of the service area | A pass for each step | One pass |
+|---|---|---|
+| No step | 557–1,300 | 550–1,089 |
+| 10 steps, 25 MB of GeoJSON | 2,138–2,997 | 1,044–1,527 |
+| 60 steps, as CSV | 1,024–1,241 | 225–399 |
+
+Keeping each place's factor, in place of cutting it by the zones in each request, gained nothing that showed above the noise with these square zones. It stays, since real borders have thousands of vertices; that was not measured.

@@ -25,6 +25,7 @@ import throng.gateway.scale.PhoneShares;
 import throng.gateway.scale.Scales;
 import throng.gateway.scale.Zoning;
 import throng.index.area.Area;
+import throng.model.Place;
 import throng.net.loop.Loop;
 
 /**
@@ -55,6 +56,13 @@ record FactorReader(Loop loop, Supplier<Scales> scales, CountExecutor counts) {
   }
 
   private CompletableFuture<Factors.Run> run(Caller caller, QuestionPlan plan, Cut cut) {
+    Place place = cut.part.place();
+    if (place != null) {
+      Factor known = cut.zoning.atHand(place);
+      return known != null
+          ? completedFuture(even(cut, known))
+          : caller.readOn(() -> even(cut, cut.zoning.of(place)));
+    }
     Area area = cut.part.area();
     if (!cut.zoning.hasZones()) {
       return completedFuture(even(cut, cut.zoning.byGround(area::geometry)));
@@ -63,8 +71,7 @@ record FactorReader(Loop loop, Supplier<Scales> scales, CountExecutor counts) {
         .readOn(() -> cut.zoning.cut(area.geometry()))
         .thenCompose(
             pieces ->
-                cut.part.place() != null
-                        || pieces.stream().mapToDouble(Zoning.Piece::factor).distinct().count() == 1
+                pieces.stream().mapToDouble(Zoning.Piece::factor).distinct().count() == 1
                     ? completedFuture(even(cut, Zoning.byGround(pieces)))
                     : byPhones(caller, plan, cut, pieces));
   }

@@ -3,11 +3,16 @@ package throng.gateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import throng.gateway.answer.CellMean;
 import throng.gateway.answer.ExcludedGridMarks;
 import throng.gateway.answer.GridAnswer;
 import throng.gateway.answer.GridInUnit;
@@ -135,14 +140,24 @@ record GridRoute(
     steps.forEach(step -> caller.scope().clock().requireWholeSteps("step", step.first()));
     boolean json = writer.format() == AnswerFormat.JSON;
     Reservation held = memory.another();
+    List<Window> all = json ? Stream.concat(steps.stream(), Stream.of(window)).toList() : steps;
+    List<Window> together = steps.stream().filter(step -> isByTile(question, step)).toList();
+    List<GridAnswer> summed = new ArrayList<>();
     List<GridInUnit> maps = new ArrayList<>();
     CompletableFuture<?> counted =
-        completedFuture(Footprint.ofSteps(question.cells() * steps.size()))
-            .thenAccept(bytes -> Footprint.reserve(held, bytes));
-    for (Window each : json ? Iterables.concat(steps, List.of(window)) : steps) {
+        completedFuture(Footprint.ofSteps(question.cells() * all.size()))
+            .thenAccept(bytes -> Footprint.reserve(held, bytes))
+            .thenCompose(
+                done -> byTile(caller, question, body.terms(), together, json && window.closed()))
+            .thenAccept(summed::addAll);
+    for (Window each : all) {
       counted =
           counted
-              .thenCompose(done -> means(caller, question, body, each, memory))
+              .thenCompose(
+                  done ->
+                      maps.size() < summed.size()
+                          ? completedFuture(summed.get(maps.size()))
+                          : means(caller, question, body, each, memory))
               .thenCompose(grid -> units.write(caller, each, grid, Function.identity()))
               .thenAccept(maps::add);
     }
@@ -165,34 +180,74 @@ record GridRoute(
       GridQuestion.Body body,
       Window window,
       Reservation memory) {
-    ExcludedShares shares = readers.excluded().get();
-    ExcludedGridMarks marks = new ExcludedGridMarks(question, window, shares);
     Footprint.reserve(memory, Footprint.ofMeans(question.cells() - question.hidden().size()));
-    return (window.closed() && readers.tiles().readsHours() && PeriodMapReader.suits(question)
-            ? byTile(caller, question, body.terms(), window, marks)
-            : byCell(caller, question, body.terms().ofCell(), window))
+    if (isByTile(question, window)) {
+      return byTile(caller, question, body.terms(), List.of(window), false)
+          .thenApply(maps -> maps.get(0));
+    }
+    ExcludedShares shares = readers.excluded().get();
+    return byCell(caller, question, body.terms().ofCell(), window)
         .thenCompose(
-            means -> caller.readOn(() -> marks.addTo(GridMeans.of(question, window, means))));
+            means ->
+                caller.readOn(
+                    () ->
+                        new ExcludedGridMarks(question, window, shares)
+                            .addTo(GridMeans.of(question, window, means))));
   }
 
-  private CompletableFuture<List<GridMeans.Cell>> byTile(
-      Caller caller, GridQuestion question, Terms terms, Window window, ExcludedGridMarks marks) {
+  private boolean isByTile(GridQuestion question, Window window) {
+    return window.closed() && readers.tiles().readsHours() && PeriodMapReader.suits(question);
+  }
+
+  /** The maps of steps that follow each other and then, if it is wanted, that of them all. */
+  private CompletableFuture<List<GridAnswer>> byTile(
+      Caller caller, GridQuestion question, Terms terms, List<Window> steps, boolean withWhole) {
+    if (steps.isEmpty()) {
+      return completedFuture(List.of());
+    }
+    Window whole =
+        new Window(steps.get(0).first(), Iterables.getLast(steps).end(), steps.get(0).newest());
+    ExcludedShares shares = readers.excluded().get();
     return caller.spend(
-        Cost.ofMeans(question.cells() - question.hidden().size(), window.length()),
+        Cost.ofMeans(question.cells() - question.hidden().size(), whole.length(), steps.size()),
         worker ->
-            new PeriodMapReader(loop, readers, question, worker)
-                .read(window)
+            new PeriodMapReader(loop, readers, question, steps, worker)
+                .read()
                 .thenCompose(
                     sums ->
-                        worker.compute(
-                            () ->
-                                question
-                                    .shown()
-                                    .mapToObj(
-                                        cell ->
-                                            sums.apply(cell)
-                                                .in(window, marks.isAll(cell), terms.additions()))
-                                    .toList())));
+                        worker
+                            .offLoop()
+                            .map(
+                                IntStream.range(0, steps.size() + (withWhole ? 1 : 0))
+                                    .boxed()
+                                    .toList(),
+                                at ->
+                                    at < steps.size()
+                                        ? map(question, terms, steps.get(at), shares, sums.get(at))
+                                        : map(
+                                            question,
+                                            terms,
+                                            whole,
+                                            shares,
+                                            cell ->
+                                                CellMean.ofAll(
+                                                    Lists.transform(
+                                                        sums, step -> step.apply(cell)))))));
+  }
+
+  private static GridAnswer map(
+      GridQuestion question,
+      Terms terms,
+      Window window,
+      ExcludedShares shares,
+      IntFunction<CellMean> sums) {
+    ExcludedGridMarks marks = new ExcludedGridMarks(question, window, shares);
+    List<GridMeans.Cell> cells =
+        question
+            .shown()
+            .mapToObj(cell -> sums.apply(cell).in(window, marks.isAll(cell), terms.additions()))
+            .toList();
+    return marks.addTo(GridMeans.of(question, window, cells));
   }
 
   /** Each cell is a count of its own, with its own forecast. */

@@ -3,9 +3,11 @@ package throng.gateway;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -62,9 +64,22 @@ final class PeriodMapReader {
   private final StorageReaders readers;
   private final GridQuestion question;
   private final QuestionWorker worker;
-  private final Map<Integer, CellMean> sums = new HashMap<>();
+  private final List<Window> steps;
+  private final long[] starts;
 
-  PeriodMapReader(Loop loop, StorageReaders readers, GridQuestion question, QuestionWorker worker) {
+  /** For each step, by cell. */
+  private final List<Map<Integer, CellMean>> sums;
+
+  /** Takes steps that follow each other. Reading them together spares drawing each cell again. */
+  PeriodMapReader(
+      Loop loop,
+      StorageReaders readers,
+      GridQuestion question,
+      List<Window> steps,
+      QuestionWorker worker) {
+    this.steps = steps;
+    starts = steps.stream().mapToLong(Window::first).toArray();
+    sums = steps.stream().<Map<Integer, CellMean>>map(step -> new HashMap<>()).toList();
     this.loop = loop;
     this.readers = readers;
     this.question = question;
@@ -86,12 +101,22 @@ final class PeriodMapReader {
     return (long) question.minCell() << question.frame().grid().topLevel();
   }
 
-  /** Each cell that is shown, by its place in the rows. */
-  CompletableFuture<IntFunction<CellMean>> read(Window window) {
+  /** For each step, each cell that is shown, by its place in the rows. */
+  CompletableFuture<List<IntFunction<CellMean>>> read() {
     return worker
         .compute(this::blocks)
-        .thenCompose(blocks -> read(blocks, window.first(), window.end()))
-        .thenApply(done -> cell -> sums.getOrDefault(cell, new CellMean()));
+        .thenCompose(blocks -> read(blocks, starts[0], Iterables.getLast(steps).end()))
+        .thenApply(
+            done ->
+                sums.stream()
+                    .<IntFunction<CellMean>>map(
+                        step -> cell -> step.getOrDefault(cell, new CellMean()))
+                    .toList());
+  }
+
+  private int stepOf(long epoch) {
+    int found = Arrays.binarySearch(starts, epoch);
+    return found >= 0 ? found : -found - 2;
   }
 
   /** A block's cells are in one partition, as far as their middles tell, so it takes few calls. */
@@ -202,12 +227,20 @@ final class PeriodMapReader {
     return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
         .thenCompose(
             done ->
-                worker.compute(() -> CellMean.of(List.copyOf(ground.cells.values()), hour, tiles)))
+                worker.compute(
+                    () ->
+                        CellMean.of(List.copyOf(ground.cells.values()), hour, tiles, this::stepOf)))
         .thenAccept(
             means -> {
               int at = 0;
               for (int cell : ground.cells.keySet()) {
-                sums.computeIfAbsent(cell, absent -> new CellMean()).add(means.get(at++));
+                means
+                    .get(at++)
+                    .forEach(
+                        (step, mean) ->
+                            sums.get(step)
+                                .computeIfAbsent(cell, absent -> new CellMean())
+                                .add(mean));
               }
             });
   }

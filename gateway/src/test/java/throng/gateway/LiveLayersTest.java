@@ -10,6 +10,7 @@ import static throng.gateway.StationCrowds.ALWAYS;
 import static throng.gateway.StationCrowds.SLOT;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -126,6 +127,10 @@ class LiveLayersTest {
     assertThat(steps.at("/series/0/cells")).isNotEqualTo(steps.at("/series/1/cells"));
     assertThat(steps.get("cells"))
         .isEqualTo(cluster.get(map.formatted("-10m", "+5m")).json().get("cells"));
+    ObjectNode closed = (ObjectNode) cluster.get(map.formatted("-10m", "now&step=5m")).json();
+    assertThat(closed.remove("series"))
+        .containsExactly(steps.at("/series/0"), steps.at("/series/1"));
+    assertThat((JsonNode) closed).isEqualTo(cluster.get(map.formatted("-10m", "now")).json());
     int cells = (steps.get("longitudes").size() - 1) * (steps.get("latitudes").size() - 1);
     assertThat(cluster.get(map.formatted("-10m", "now&step=5m&format=csv")).text().lines())
         .hasSize(1 + 2 * cells);

@@ -114,7 +114,8 @@ public final class ScaleFile {
           JsonNode value = each.getValue();
           given.add(value.isNumber() ? checked(value.doubleValue()) : factor(value.asText()));
         } catch (IllegalArgumentException e) {
-          throw AreaException.invalid(path + "." + each.getKey(), String.valueOf(e.getMessage()));
+          throw AreaException.invalid(
+              path + "." + each.getKey(), "can't be used: " + e.getMessage());
         }
       }
     }

@@ -3,8 +3,10 @@ package throng.gateway.answer;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.Additions;
@@ -28,8 +30,14 @@ import throng.protocol.EpochSummary;
 public final class CellMean {
   private final PartialSum sum = new PartialSum();
 
-  /** Some cells, which are in the frame of the epochs. Takes all the tiles that they overlap. */
-  public static List<CellMean> of(List<Area> cells, RulesRun run, Map<Integer, SampledTile> tiles) {
+  /**
+   * Some cells, which are in the frame of the epochs, each by the step of the map. Takes all the
+   * tiles that they overlap.
+   */
+  public static List<Map<Integer, CellMean>> of(
+      List<Area> cells, RulesRun run, Map<Integer, SampledTile> tiles, LongToIntFunction stepOf) {
+    int[] steps =
+        run.present().stream().mapToInt(each -> stepOf.applyAsInt(each.epoch())).toArray();
     int[] all = IntStream.range(0, run.present().size()).toArray();
     List<EpochSummary> numbered = new ArrayList<>();
     List<@Nullable AreaEstimator> estimators = new ArrayList<>();
@@ -40,16 +48,18 @@ public final class CellMean {
               ? CellEstimator.estimator(run.frame(), totals)
               : null);
     }
-    List<CellMean> means = new ArrayList<>();
+    List<Map<Integer, CellMean>> means = new ArrayList<>();
     for (Area cell : cells) {
       Counts counts =
           EpochSample.count(
               List.of(new EpochSample.Subset(new EpochSample(cell, all.length, tiles), all)));
-      CellMean mean = new CellMean();
+      Map<Integer, CellMean> byStep = new HashMap<>();
       for (int at : all) {
-        mean.add(cell, counts, numbered.get(at), estimators.get(at));
+        byStep
+            .computeIfAbsent(steps[at], absent -> new CellMean())
+            .add(cell, counts, numbered.get(at), estimators.get(at));
       }
-      means.add(mean);
+      means.add(byStep);
     }
     return means;
   }
@@ -72,6 +82,13 @@ public final class CellMean {
                 cell.doubtIn(totals))
             : CellEstimator.estimate(cell, counts, summary, total);
     sum.add(epoch, total, estimate, cell.coverageIn(summary.totals()), rest.withheldAtMost());
+  }
+
+  /** One cell in all of its steps. */
+  public static CellMean ofAll(List<CellMean> steps) {
+    CellMean all = new CellMean();
+    steps.forEach(all::add);
+    return all;
   }
 
   /** Adds the same cell's other epochs. */

@@ -83,9 +83,9 @@ public final class Cost {
   }
 
   /** Summing a heat map's stored epochs by tile. */
-  public static double ofMeans(int cells, long epochs) {
+  public static double ofMeans(int cells, long epochs, int steps) {
     return PARTITION * MIN_PARTITIONS
-        + cells * (1 / MEANS_PER_UNIT + epochs / CELL_EPOCHS_PER_UNIT);
+        + cells * (steps / MEANS_PER_UNIT + epochs / CELL_EPOCHS_PER_UNIT);
   }
 
   public static double ofGrid(int partitions, long cells, boolean regions, boolean predicted) {

@@ -9,7 +9,7 @@ public final class Footprint {
 
   private static final int BYTES_PER_POINT_WITH_PEOPLE = 2000;
 
-  private static final int BYTES_PER_CELL_OF_A_STEP = 400;
+  private static final int BYTES_PER_CELL_OF_A_STEP = 500;
 
   /** The sums of a long window are read a page at a time, which bounds them. */
   public static final long PAGE_EPOCHS = 65_536;

@@ -2,10 +2,10 @@ package throng.gateway.scale;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Equivalence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -41,16 +41,17 @@ public final class Scales {
     }
   }
 
-  /** Gives those of the newest catalog. They are kept while that is the newest. */
+  /** Gives those of the newest catalog, on the loop. They are kept while it has the same. */
   public static Supplier<Scales> following(Epochs epochs, Supplier<Catalog> catalog) {
     AtomicReference<Scales> last = new AtomicReference<>(new Scales(epochs, List.of()));
+    AtomicReference<List<ScaleChange>> seen = new AtomicReference<>(List.of());
     return () -> {
       List<ScaleChange> newest = catalog.get().get(CatalogPart.SCALES);
-      return last.updateAndGet(
-          old ->
-              Equivalence.identity().equivalent(old.changes, newest)
-                  ? old
-                  : new Scales(epochs, newest));
+      // Each catalog has a copy of its own, which is compared only once.
+      if (!Objects.equals(seen.getAndSet(newest), newest)) {
+        last.set(new Scales(epochs, newest));
+      }
+      return requireNonNull(last.get());
     };
   }
 

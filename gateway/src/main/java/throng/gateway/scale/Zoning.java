@@ -1,11 +1,14 @@
 package throng.gateway.scale;
 
 import com.google.common.base.Suppliers;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.prep.PreparedGeometry;
 import org.locationtech.jts.geom.prep.PreparedGeometryFactory;
@@ -15,6 +18,8 @@ import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKTReader;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
+import throng.gateway.question.Limits;
+import throng.model.Place;
 import throng.model.ScaleChange;
 
 /** One scale: a factor for everywhere, or zones with one each. Threads may share it. */
@@ -30,6 +35,10 @@ public final class Zoning {
   private final ScaleChange change;
   private final Supplier<STRtree> zones;
 
+  /** By a place's outline. A board asks for the same ones in each epoch. */
+  private final Cache<String, Factor> ofPlaces =
+      CacheBuilder.newBuilder().maximumSize(2L * Limits.MAX_BATCH_PLACES).build();
+
   Zoning(ScaleChange change, List<String> shapes) {
     this.change = change;
     zones = Suppliers.memoize(() -> index(change.factors(), shapes));
@@ -38,17 +47,21 @@ public final class Zoning {
   private static STRtree index(List<Double> factors, List<String> shapes) {
     STRtree index = new STRtree();
     for (int i = 0; i < shapes.size(); i++) {
-      try {
-        Geometry shape = new WKTReader().read(shapes.get(i));
-        index.insert(
-            shape.getEnvelopeInternal(),
-            new Zone(i, shape, PreparedGeometryFactory.prepare(shape), factors.get(i)));
-      } catch (ParseException e) {
-        throw new IllegalStateException("the catalog has a zone that is not well-known text", e);
-      }
+      Geometry shape = read(shapes.get(i));
+      index.insert(
+          shape.getEnvelopeInternal(),
+          new Zone(i, shape, PreparedGeometryFactory.prepare(shape), factors.get(i)));
     }
     index.build();
     return index;
+  }
+
+  private static Geometry read(String shape) {
+    try {
+      return new WKTReader().read(shape);
+    } catch (ParseException e) {
+      throw new IllegalStateException("the catalog has a shape that is not well-known text", e);
+    }
   }
 
   public boolean hasZones() {
@@ -102,6 +115,18 @@ public final class Zoning {
   /** The factor of a small shape, whose phones are taken to be spread evenly. */
   public Factor byGround(Supplier<Geometry> shape) {
     return hasZones() ? byGround(cut(shape.get())) : Factor.of(change.factors().get(0));
+  }
+
+  /** A place's factor, if that takes no work. */
+  public @Nullable Factor atHand(Place place) {
+    return hasZones() ? ofPlaces.getIfPresent(place.shape()) : Factor.of(change.factors().get(0));
+  }
+
+  /** The same, however slow it is. */
+  public Factor of(Place place) {
+    Factor factor = byGround(() -> read(place.shape()));
+    ofPlaces.put(place.shape(), factor);
+    return factor;
   }
 
   public static Factor byGround(List<Piece> pieces) {
