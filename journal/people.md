@@ -48,6 +48,8 @@ Ground in no zone needs a factor too. A second setting for it was rejected: the 
 - **A date** goes by the zone that the cluster had on that date. The newest zone would move a closed question's window.
 - **Arrivals** are the growth of the stored visits since midnight. [They were rejected](one-meaning-for-a-field.md#visits) as the meaning of `people`, since a phone that wakes counts again. As a field of their own they say so, and a window that is not complete lowers its range by its peak.
   Using only the window's own epochs would miss a sixth of a minute's step, so the epoch before is read too.
+  On a real cluster, 2,182 generated phones made 2,786 visits to one hall in two hours across midnight, with 6 m of noise and a train every 7.5 minutes. The estimate was 2,799.
+  Ranges held at 88 of 90 minutes and at all 19 five-minute steps that had one, with a median error of 10 phones. Nothing drove along its edge, so that is an easy case.
 
 ## Live layers
 
