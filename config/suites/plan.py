@@ -19,9 +19,13 @@ BY_METHOD = {"throng.cli.PromisesIT"}
 # Their tests run in virtual time or only compute, so a busy machine can't change a result.
 PATIENT_MODULES = {"model", "testkit", "cloak", "index", "proxy", "gateway", "city", "rivals"}
 
-# Most clusters use under half of these, on average. The night's 150,000 phones use nearly all.
+# Most clusters use about half of their cores. These few would fill them, and then miss time-outs.
 CLUSTER_CORES = 4
-LARGER_CLUSTERS = {"throng.cli.PromisesIT#atNightSparseReportsWaitAndAreThenRefused": 8}
+LARGER_CLUSTERS = {
+    "throng.cli.PromisesIT#atNightSparseReportsWaitAndAreThenRefused": 8,
+    "throng.cli.MemoryIT": 12,
+    "throng.cli.GatewayOverloadIT": 8,
+}
 
 # The ledger's tests run six groups of Raft at once.
 TIMED_CORES = {"ledger": 4, "cluster": 4}
@@ -124,7 +128,8 @@ def find_suites():
                 cores = LARGER_CLUSTERS.get(method, CLUSTER_CORES)
                 yield Suite(module, method, Lane.CLUSTER, times[method], cores)
             seconds = times.get(name, UNTIMED_CLUSTER_SECONDS)
-            yield Suite(module, name, Lane.CLUSTER, seconds, CLUSTER_CORES, tuple(methods))
+            cores = LARGER_CLUSTERS.get(name, CLUSTER_CORES)
+            yield Suite(module, name, Lane.CLUSTER, seconds, cores, tuple(methods))
         elif matches(source.stem, UNIT_NAMES):
             yield unit_suite(module, name, times.get(name, UNTIMED_SECONDS), source.read_text())
 
