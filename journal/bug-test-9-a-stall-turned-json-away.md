@@ -15,4 +15,7 @@ The wait for the other proxies is counted in steps of the loop.
 
 **Cost.** A proxy that keeps standing still, or whose link turns thin just after a stall, takes JSON for up to 12 s before it refuses. Those requests can be slow, or `late` at an epoch's end.
 
+**A second cause.** On four cores the test failed four times of four, and on nine it passed three. Its flood then crossed an epoch's end, when a proxy that lags gives up on bodies that are still arriving.
+That gave 503 and "try another proxy" to requests that were past their client's share, and were only being read to get their 429. They now get the 429. `HttpIdleTest` failed before.
+
 **Not taken.** Offering a body's reports in slices would shorten the stalls, but most of their length was collections and waiting for a core.

@@ -25,7 +25,7 @@ The first guess was that the machine was idle enough to run everything at once, 
 | One lane at a time: four jobs with time-outs, then those in virtual time, then six clusters | 49 minutes, and two of `PromisesIT`'s methods failed, with six of them running at once. |
 | **Every job on cores of its own, the longest first** | Chosen. No job can take another's CPU, so all kinds overlap. Tests in virtual time get at most half of the cores while others run. |
 
-A cluster gets four cores. `up` then runs its nodes without the optimizing compiler, so only the night's cluster, on eight, has that compiler.
+A cluster gets four cores. `up` then runs its nodes without the optimizing compiler, so only the night's cluster and two that are flooded, which get more cores, have that compiler.
 Tests in virtual time are told that there are four cores, whatever they get, since a proxy's number of scans follows that and would change what a seed does.
 
 ## The two failures

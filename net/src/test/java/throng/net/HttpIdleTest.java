@@ -77,6 +77,45 @@ class HttpIdleTest extends AbstractNetTest {
   }
 
   @Test
+  void aClientPastItsShareIsToldSoThoughItsBodyIsOverdue() throws IOException {
+    List<CompletableFuture<String>> overdue = new ArrayList<>();
+    Routes routes = new Routes();
+    routes.on("POST", "/", request -> new CompletableFuture<>());
+    routes.admit(
+        "/",
+        new Admission() {
+          @Override
+          public String client(Request head) {
+            return "greedy";
+          }
+
+          @Override
+          public long bytesFor(int bodyBytes) {
+            return 1 << 20;
+          }
+
+          @Override
+          public CompletableFuture<String> whenOverdue(Request head) {
+            overdue.add(new CompletableFuture<>());
+            return overdue.get(overdue.size() - 1);
+          }
+        });
+    Credentials credentials = fixture.endpoint("g1", Role.GATEWAY).credentials();
+    HttpServer server =
+        new HttpServer(routes, Tls.forHttp(credentials), true, credentials, 1 << 24);
+    List<EmbeddedChannel> flood = Stream.generate(EmbeddedChannel::new).limit(20).toList();
+    for (EmbeddedChannel each : flood) {
+      server.accept(each);
+      each.writeInbound(
+          Unpooled.copiedBuffer("POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\n{", UTF_8));
+    }
+
+    overdue.get(19).complete("too slow");
+
+    assertThat(flood.get(19).<ByteBuf>readOutbound().toString(UTF_8)).startsWith("HTTP/1.1 429");
+  }
+
+  @Test
   void aFloodOfConnectionsClosesItsOwnAndNotAnotherClients() throws IOException {
     Routes routes = new Routes();
     routes.on("GET", "/", request -> completedFuture(Response.of(200, "text/plain", new byte[0])));

@@ -262,7 +262,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     arriving = new Arriving(head, admission, keepAlive, body);
     overdue = admission.whenOverdue(head);
     overdue.thenAccept(
-        why -> refuse(admission.refuse(head, 503, why).withHeader("Retry-After", "1")));
+        why ->
+            refuse(
+                arriving != null && arriving.body == null
+                    ? noRoom(admission, head)
+                    : admission.refuse(head, 503, why).withHeader("Retry-After", "1")));
     if (HttpUtil.is100ContinueExpected(request)) {
       if (room) {
         channel.writeAndFlush(
