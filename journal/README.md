@@ -84,6 +84,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Version 5: formats that grow by parts](version-5.md)
 - [Upgrades that roll](rolling-upgrades.md)
 - [Backing up servers that are running](backups.md)
+- [Refilling a disk, and counting again after a region's loss](refill-and-restore.md)
 - [Tying every answer to one history](one-history.md)
 - [Holding every node to the same parameters](fixed-parameters.md)
 - [Noticing that the feeds have stopped](silent-feeds.md)

@@ -20,9 +20,9 @@ believes about who is absent. The catalog version is needed because two servers 
 rankings could each leave a block to the other. Reading back is needed because a restart trusts a
 segment's name, and a damaged one would otherwise vouch for a good one's deletion.
 
-Repair moves blocks, not segments, though a segment is several times smaller. Blocks can be
+Repair at first moved only blocks, though a segment is several times smaller. Blocks can be
 checked against manifests, they use the publishers' write path, and a keeper with half an hour can
-be filled from two peers.
+be filled from two peers. An empty keeper [now copies segments](refill-and-restore.md).
 
 ## Finding the dead
 

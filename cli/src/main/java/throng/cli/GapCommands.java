@@ -18,7 +18,7 @@ import throng.model.Json;
 @Command(
     name = "gap",
     description = "List the hours that storage has lost, and declare them gaps.",
-    subcommands = {GapCommands.Show.class, GapCommands.Declare.class})
+    subcommands = {GapCommands.Show.class, GapCommands.Declare.class, GapCommands.EndRestore.class})
 final class GapCommands {
   @Command(name = "list", description = "List the hours with no copy left, and the declared gaps.")
   static final class Show extends ClusterCommand {
@@ -49,6 +49,20 @@ final class GapCommands {
         GapAdmin.Listing declared = new GapAdmin(admin).declare(hours);
         print(output, declared.hours(), admin.parameters().epochs());
         OutputOption.noteUnreached(declared.caveats());
+      }
+    }
+  }
+
+  @Command(
+      name = "end-restore",
+      description =
+          "Give up a restore whose backup is gone, so that the rest can be declared gaps.")
+  static final class EndRestore extends ClusterCommand {
+    @Override
+    public void run() throws IOException {
+      try (AdminClient admin = AdminClient.open(dir())) {
+        new GapAdmin(admin).endRestore();
+        System.out.println("No restore is under way. See 'throng gap list'.");
       }
     }
   }

@@ -2,6 +2,7 @@ package throng.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
@@ -23,8 +24,11 @@ import throng.net.Settings;
 @Command(
     name = "restore",
     description = "Check a backup, and give the storage servers what they lack of it.",
-    footer = "%nIf every disk was lost, restore before the proxies start.")
+    footer = "%nIf every disk was lost, start the proxies only once it says so.")
 final class RestoreCommand extends ClusterCommand {
+  /** The rest is checked as it is restored, so that a long history holds no counting up. */
+  private static final Duration CHECK_FIRST = Duration.ofSeconds(15);
+
   @Parameters(paramLabel = "FOLDER", description = "What 'throng backup' wrote.")
   private Path folder;
 
@@ -58,13 +62,13 @@ final class RestoreCommand extends ClusterCommand {
   private void restoreAs(Predicate<Settings> operator) throws IOException {
     try (AdminClient admin = AdminClient.open(dir(), operator);
         Restore restore = new Restore(admin, folder, OutputOption::note)) {
-      List<String> damage = restore.check();
+      List<String> damage = restore.check(CHECK_FIRST);
       if (!damage.isEmpty() && !partial) {
         throw damaged(
             damage,
             "Nothing was changed. --partial restores the rest, and takes damaged manifests from storage if it has them");
       }
-      Restore.Result result = withStorage(restore);
+      Restore.Result result = withStorage(admin, restore);
       // A version that the proxies made now would be a rival of the backup's catalog.
       AuditAdmin.recordLater(dir(), "restored a backup");
       OutputOption.noteUnreached(result.leftOut());
@@ -80,37 +84,47 @@ final class RestoreCommand extends ClusterCommand {
       System.out.printf(
           "Storage has all of the backup, up to %s. It lacked some or all of %s h.%n",
           admin.parameters().epochs().start(result.newest() + 1), result.hours());
-      if (ClusterFolder.exists(dir())
-          && !Settings.read(FolderResolver.operator(dir()))
-              .catalog()
-              .nodes()
-              .equals(admin.knownCatalog().nodes())) {
-        OutputOption.note(
-            "This has changed the list of nodes. Before you start the proxies, copy each settings.json out of the cluster's folder again.");
-      }
-      if (result.ahead()) {
-        OutputOption.note(
-            admin.parameters().clock() == ClockSource.FEED
-                ? "Start any nodes that are stopped, and run 'throng reopen' before you feed it."
-                : "Start the nodes that are stopped.");
-        OutputOption.note(
-            "Before you start the feeds, run 'throng status' from every operator's folder that is kept elsewhere. It hands on later revocations and exclusions.");
-      }
     }
   }
 
-  private Restore.Result withStorage(Restore restore) throws IOException {
+  private Restore.Result withStorage(AdminClient admin, Restore restore) throws IOException {
     if (!ClusterFolder.exists(dir())) {
-      return restore.run(trusted);
+      return restore.run(trusted, (ahead, more) -> sayWhatIsNext(admin, ahead, more));
     }
     try (LocalCluster cluster = LocalCluster.open(dir())) {
-      Restore.Result result = cluster.withStorage(() -> restore.run(trusted));
-      if (restore.showsOnlyTheFirstCatalog()) {
-        for (NodeProcess proxy : cluster.nodes(Role.PROXY)) {
-          LedgerRecovery.confirmSettings(dir(), proxy.name());
-        }
-      }
-      return result;
+      Restore.Begun begun =
+          (ahead, more) -> {
+            if (restore.showsOnlyTheFirstCatalog()) {
+              for (NodeProcess proxy : cluster.nodes(Role.PROXY)) {
+                LedgerRecovery.confirmSettings(dir(), proxy.name());
+              }
+            }
+            sayWhatIsNext(admin, ahead, more);
+          };
+      return cluster.withStorage(() -> restore.run(trusted, begun));
+    }
+  }
+
+  private void sayWhatIsNext(AdminClient admin, boolean ahead, boolean more) throws IOException {
+    if (ahead && more) {
+      OutputOption.note(
+          "The newest hour is restored. You can start the cluster now, while this restores the older ones.");
+    }
+    if (ClusterFolder.exists(dir())
+        && !Settings.read(FolderResolver.operator(dir()))
+            .catalog()
+            .nodes()
+            .equals(admin.knownCatalog().nodes())) {
+      OutputOption.note(
+          "This has changed the list of nodes. Before you start the proxies, copy each settings.json out of the cluster's folder again.");
+    }
+    if (ahead) {
+      OutputOption.note(
+          admin.parameters().clock() == ClockSource.FEED
+              ? "Start any nodes that are stopped, and run 'throng reopen' before you feed it."
+              : "Start the nodes that are stopped.");
+      OutputOption.note(
+          "Before you start the feeds, run 'throng status' from every operator's folder that is kept elsewhere. It hands on later revocations and exclusions.");
     }
   }
 

@@ -161,7 +161,10 @@ public final class LocalCluster implements Closeable {
       new NodeStarter(this, line -> {}).startAlone(servers);
       return step.run();
     } finally {
-      NodeProcess.stop(servers);
+      // The rest may have been started in the middle of a long restore.
+      if (nodes(Role.PROXY).stream().noneMatch(NodeProcess::running)) {
+        NodeProcess.stop(servers);
+      }
     }
   }
 

@@ -65,6 +65,12 @@ public final class BackupProtocol {
   public static final RpcMethod<PublishProtocol.Blocks, Empty> BLOCKS =
       RpcMethod.of(65, "restore-blocks", PublishProtocol.Blocks.class, Empty.class, Role.OPERATOR);
 
+  /**
+   * Ends what {@link #HEAD} began: the backup has no more to give. Release 0.6.0 lacks this call.
+   */
+  public static final RpcMethod<Empty, Empty> END =
+      RpcMethod.of(67, "restore-end", Empty.class, Empty.class, Role.OPERATOR);
+
   /** To a proxy: storage has changed, so ask it again what is newest before sealing any more. */
   public static final RpcMethod<Empty, Empty> RECONCILE =
       RpcMethod.of(29, "reconcile", Empty.class, Empty.class, Role.OPERATOR);

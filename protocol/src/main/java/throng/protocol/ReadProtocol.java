@@ -200,7 +200,7 @@ public final class ReadProtocol {
           "read-segments",
           AnchoredRead.wire(Slice.LIST),
           SliceResult.wire(VarintCodec.BYTES),
-          Set.of(Role.GATEWAY, Role.OPERATOR));
+          Set.of(Role.GATEWAY, Role.OPERATOR, Role.STORAGE));
 
   private ReadProtocol() {}
 

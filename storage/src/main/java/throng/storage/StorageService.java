@@ -36,6 +36,7 @@ import throng.protocol.RepairProtocol;
 import throng.protocol.ReplicaReader;
 import throng.protocol.Slice;
 import throng.protocol.TileProtocol;
+import throng.storage.backup.PendingRestore;
 import throng.storage.backup.RestoreHandler;
 import throng.storage.common.StorageErrors;
 import throng.storage.common.StorageMetrics;
@@ -54,6 +55,7 @@ import throng.storage.repair.InventoryHandler;
 import throng.storage.repair.MaintenanceScheduler;
 import throng.storage.repair.ManifestRepair;
 import throng.storage.repair.ReplicaAssignment;
+import throng.storage.repair.SegmentRefill;
 import throng.storage.repair.SegmentUpgrade;
 import throng.storage.repair.SpanMaintenance;
 import throng.storage.repair.StartupCatchUp;
@@ -62,6 +64,7 @@ import throng.storage.store.LocalStore;
 import throng.storage.store.ScrubHandler;
 import throng.storage.store.Scrubber;
 import throng.storage.store.WriteTimes;
+import throng.storage.writes.SegmentIntake;
 import throng.storage.writes.WriteHandler;
 
 /**
@@ -90,6 +93,8 @@ public final class StorageService implements Service {
   private final SumHandler sums;
   private final TileHandler tiles;
   private final PredictionHandler predictions;
+  private final SegmentIntake segments;
+  private final PendingRestore restore;
   private ReplicaAssignment assignment;
   private boolean warmedUp;
 
@@ -105,6 +110,8 @@ public final class StorageService implements Service {
     writes =
         new WriteHandler(
             context.loop(), frames, context.publisherKeys(), store, metrics, this::isConfirmed);
+    segments = new SegmentIntake(context.loop(), frames, store);
+    restore = new PendingRestore(store.disk());
     scrubber = new Scrubber(context.loop(), store, writeTimes);
     audit = new FolderAudit(context.loop(), store, scrubber);
     upgrade = new SegmentUpgrade(context.loop(), store.blockStore(), scrubber);
@@ -113,7 +120,14 @@ public final class StorageService implements Service {
     manifestRepair = new ManifestRepair(context, store.chain(), forks, () -> assignment);
     maintenance =
         new MaintenanceScheduler(
-            new SpanMaintenance.Tools(context, store, writes, scrubber, metrics), () -> assignment);
+            new SpanMaintenance.Tools(
+                context,
+                store,
+                writes,
+                new SegmentRefill(context, store, segments, metrics),
+                scrubber,
+                metrics),
+            () -> assignment);
     catchUp = new StartupCatchUp(context, store, forks, this::onCaughtUp);
     reads = new ReadHandler(context.loop(), store, assignment.replicas().placement(), scrubber);
     AreaCache areas = new AreaCache();
@@ -158,6 +172,7 @@ public final class StorageService implements Service {
                 scrubber.problem(),
                 audit.problem(),
                 upgrade.problem(),
+                restore.problem(),
                 manifestRepair.problem(),
                 maintenance.problem())
             .flatMap(Optional::stream)
@@ -265,7 +280,8 @@ public final class StorageService implements Service {
                 store.catalogs().after(-1),
                 assignment.catalog().version(),
                 catchUp.problem().isEmpty() && forks.isConfirmed()));
-    new RestoreHandler(context.loop(), frames, assignment.replicas().placement(), store, writes)
+    new RestoreHandler(
+            context.loop(), segments, assignment.replicas().placement(), store, writes, restore)
         .serve(router);
     router.on(InventoryProtocol.SCRUB, new ScrubHandler(context.loop(), store, scrubber)::scrub);
     new InventoryHandler(
@@ -275,7 +291,7 @@ public final class StorageService implements Service {
 
   /** The problems for which this server may hold more, or less, than it knows. */
   private List<String> doubts() {
-    return Stream.of(catchUp.problem(), scrubber.problem(), audit.problem())
+    return Stream.of(catchUp.problem(), scrubber.problem(), audit.problem(), restore.problem())
         .flatMap(Optional::stream)
         .toList();
   }
@@ -325,6 +341,12 @@ public final class StorageService implements Service {
     // Until it has caught up, its catalog may be too old to say where anything belongs.
     if (catchUp.problem().isEmpty()) {
       maintenance.round();
+      // It may have been down when the restore ended.
+      if (restore.isPending()
+          && store.chain().holes().isEmpty()
+          && maintenance.spansPending() == 0) {
+        restore.end();
+      }
       if (!warmedUp) {
         store.blockStore().anySegment().ifPresent(this::warmUp);
       }

@@ -5,7 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static throng.storage.StorageCluster.FIRST;
 import static throng.storage.StorageCluster.SPAN;
 
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +56,36 @@ class RepairTest {
             cluster.world.await(
                 cluster.ask(server.node(), ReadProtocol.SUMMARIES, cluster.anchored(all))))
         .hasSameSizeAs(cluster.releases.all().keySet());
+  }
+
+  @Test
+  void aFinishedSpanIsRefilledBySegmentsAndNeverByADamagedOne() throws IOException {
+    settleAndCheck();
+    SimMachine<StorageService> server = cluster.server(0);
+    List<Path> segments = StorageCluster.files(server, ".segment");
+    Map<Path, Long> digests = new HashMap<>();
+    for (Path segment : segments) {
+      digests.put(
+          segment, Hashing.farmHashFingerprint64().hashBytes(Files.readAllBytes(segment)).asLong());
+    }
+    for (Path other : StorageCluster.files(cluster.server(1), ".segment")) {
+      byte[] bytes = Files.readAllBytes(other);
+      bytes[bytes.length - 9] ^= 1;
+      Files.write(other, bytes);
+    }
+    server.crash();
+    server.disk().wipe();
+    server.start();
+
+    String blockLog = cluster.placement().span(FIRST) + ".block-log";
+    for (int waited = 0; waited < 2000; waited++) {
+      cluster.world.runFor(5);
+      assertThat(StorageCluster.files(server, blockLog)).isEmpty();
+    }
+    for (Path segment : segments) {
+      assertThat(Hashing.farmHashFingerprint64().hashBytes(Files.readAllBytes(segment)).asLong())
+          .isEqualTo(digests.get(segment));
+    }
   }
 
   @Test

@@ -14,8 +14,11 @@ import java.util.TreeSet;
 import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
 import throng.model.Gap;
+import throng.model.Node;
 import throng.model.Placement;
 import throng.model.Role;
+import throng.net.rpc.Empty;
+import throng.protocol.BackupProtocol;
 
 /** Finds the hours of which storage has lost every copy of something, and declares them gaps. */
 public final class GapAdmin {
@@ -89,6 +92,13 @@ public final class GapAdmin {
         after.gaps().stream().filter(gap -> gap.spans(spans).anyMatch(wanted::contains)).toList();
     return new Listing(
         hours(declared, State.DECLARED), admin.awaitSpread(after, TopologyRules.NODE_ROLES));
+  }
+
+  /** Tells every storage server that a restore which was stopped will not go on. */
+  public void endRestore() throws IOException {
+    for (Node server : admin.catalog().nodes(Role.STORAGE)) {
+      admin.call(server, BackupProtocol.END, Empty.VALUE);
+    }
   }
 
   private Catalog add(Set<Gap> gaps, Catalog before) throws IOException {

@@ -1,10 +1,12 @@
 package throng.cluster.backup;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableSet;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -105,6 +107,9 @@ public final class Restore implements Closeable {
   /** The last manifest of the newest hour that has yet to be checked. */
   private ManifestId unchecked;
 
+  /** Whether that hour's manifests were found damaged. */
+  private boolean stuck;
+
   /** Opens a backup of the operator's cluster. */
   public Restore(AdminClient admin, Path path, Consumer<String> progress) throws IOException {
     this.admin = admin;
@@ -132,24 +137,41 @@ public final class Restore implements Closeable {
    * @return what is damaged, in words
    */
   public List<String> check() throws IOException {
-    while (!isChecked()) {
-      progress.accept("checking the hour of " + hourOf(unchecked) + ", and going back");
-      BackupSpan files = filesOf(unchecked);
-      SpanChain chain = chainOf(unchecked);
-      if (chain.before().epoch() >= spans.firstEpoch(files.number())) {
-        break;
-      }
-      List<Copy> copies =
-          partitions.each(chain.partitions(), partition -> copyIn(files, chain, partition));
-      if (copies.contains(Copy.DAMAGED)) {
-        damagedBlocks.add("blocks of " + hourOf(unchecked));
-      }
-      if (!chain.manifests().isEmpty()) {
-        hours.add(new Hour(unchecked, copies));
-      }
-      unchecked = chain.before();
+    return check(ChronoUnit.FOREVER.getDuration());
+  }
+
+  /** The same, from the newest hour back, for about so long. {@link #run} checks the rest. */
+  public List<String> check(Duration limit) throws IOException {
+    Stopwatch spent = Stopwatch.createStarted();
+    boolean more = checkHour();
+    while (more && spent.elapsed().compareTo(limit) < 0) {
+      more = checkHour();
     }
     return damage();
+  }
+
+  /** Returns false if none is left, or its manifests are damaged. */
+  private boolean checkHour() throws IOException {
+    if (isChecked()) {
+      return false;
+    }
+    progress.accept("checking the hour of " + hourOf(unchecked) + ", and going back");
+    BackupSpan files = filesOf(unchecked);
+    SpanChain chain = chainOf(unchecked);
+    stuck = chain.before().epoch() >= spans.firstEpoch(files.number());
+    if (stuck) {
+      return false;
+    }
+    List<Copy> copies =
+        partitions.each(chain.partitions(), partition -> copyIn(files, chain, partition));
+    if (copies.contains(Copy.DAMAGED)) {
+      damagedBlocks.add("blocks of " + hourOf(unchecked));
+    }
+    if (!chain.manifests().isEmpty()) {
+      hours.add(new Hour(unchecked, copies));
+    }
+    unchecked = chain.before();
+    return true;
   }
 
   private boolean isChecked() {
@@ -159,7 +181,7 @@ public final class Restore implements Closeable {
 
   private List<String> damage() {
     List<String> damage = new ArrayList<>(damagedBlocks);
-    if (!isChecked()) {
+    if (stuck) {
       damage.add("the manifests of " + hourOf(unchecked));
       folder.index().spans().stream()
           .filter(span -> span.last().epoch() < unchecked.epoch())
@@ -169,16 +191,19 @@ public final class Restore implements Closeable {
     return damage;
   }
 
-  /** Goes on past damaged manifests, for as long as storage still has them. */
-  private void checkWithManifestsOf(StorageHeads tips) throws IOException {
-    BackupSource source = new BackupSource(admin, tips.catalog(), head.id());
+  /** As {@link #checkHour}, but past damaged manifests too, if storage still has them. */
+  private boolean checkHourWith(BackupSource storage) throws IOException {
     try {
-      while (!isChecked()) {
-        borrowed.putAll(source.manifests(chainOf(unchecked).before()));
-        check();
+      while (!checkHour()) {
+        if (isChecked()) {
+          return false;
+        }
+        borrowed.putAll(storage.manifests(chainOf(unchecked).before()));
       }
+      return true;
     } catch (CallException storageLacksThem) {
       // The result names what is left out.
+      return false;
     }
   }
 
@@ -192,15 +217,23 @@ public final class Restore implements Closeable {
         : Copy.DAMAGED;
   }
 
-  /** Restores what {@link #check} found sound. Any refusal comes before the first change. */
+  /** Hears that storage has the backup's newest hour, so that the cluster can count again. */
+  public interface Begun {
+    /** {@code ahead} is as in the {@link Result}, and {@code more} says that older hours follow. */
+    void begun(boolean ahead, boolean more) throws IOException;
+  }
+
+  /** Restores what is sound, newest first. Any refusal comes before the first change. */
   public Result run() throws IOException {
     return run("");
   }
 
-  /**
-   * As {@link #run()}, with the {@link Trust} by which the operator gives an {@link Endorsement}.
-   */
+  /** With the {@link Trust} by which the operator gives an {@link Endorsement}. */
   public Result run(String trusted) throws IOException {
+    return run(trusted, (ahead, more) -> {});
+  }
+
+  public Result run(String trusted, Begun listener) throws IOException {
     Trust trust = Trust.parse(trusted);
     Catalog known = admin.knownCatalog();
     StorageHeads tips =
@@ -217,7 +250,13 @@ public final class Restore implements Closeable {
     if (spans.span(head.epoch()) < firstKeptSpan) {
       throw new IOException("all that " + path + " holds has expired in the cluster");
     }
-    checkWithManifestsOf(tips);
+    BackupSource storage = new BackupSource(admin, tips.catalog(), head.id());
+    // Only what shows that both have one history need be known before the first change.
+    long meeting = theirs.map(each -> Math.min(each.epoch(), head.epoch())).orElse(head.epoch());
+    boolean more = true;
+    while (more && unchecked.epoch() >= meeting) {
+      more = checkHourWith(storage);
+    }
     if (!target.contradicting(head.id()).isEmpty()
         || (ahead && theirs.isPresent() && !holds(theirs.get().id()))) {
       throw anotherHistory();
@@ -273,14 +312,38 @@ public final class Restore implements Closeable {
             proxy.name() + " can't be told of the restore; stop it, and restore again");
       }
     }
+    int filled = fill(target, storage, firstKeptSpan, older -> listener.begun(ahead, older));
+    return new Result(head.epoch(), filled, target.leftOut(), ahead, damage());
+  }
+
+  private interface AfterFirstHour {
+    void run(boolean more) throws IOException;
+  }
+
+  /** Checks the hours that are left as it goes, and returns how many storage lacked. */
+  private int fill(
+      RestoreTarget target, BackupSource storage, long firstKeptSpan, AfterFirstHour begun)
+      throws IOException {
+    boolean more = true;
     int filled = 0;
-    for (Hour hour : hours) {
+    for (int next = 0; next < hours.size(); next++) {
+      Hour hour = hours.get(next);
       if (spans.span(hour.last.epoch()) >= firstKeptSpan) {
         progress.accept("restoring the hour of " + hourOf(hour.last) + ", and going back");
         filled += target.fill(filesOf(hour.last), chainOf(hour.last), hour.copies) ? 1 : 0;
       }
+      if (next == 0) {
+        begun.run(hours.size() > 1 || !isChecked());
+      }
+      while (more && next + 1 == hours.size()) {
+        more = checkHourWith(storage);
+      }
     }
-    return new Result(head.epoch(), filled, target.leftOut(), ahead, damage());
+    if (hours.isEmpty()) {
+      begun.run(false);
+    }
+    target.end();
+    return filled;
   }
 
   private Endorsement endorsementFor(

@@ -19,6 +19,7 @@ import throng.model.Node;
 import throng.model.Placement;
 import throng.model.Role;
 import throng.net.CallException;
+import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
 import throng.net.rpc.RpcMethod;
 import throng.protocol.BackupProtocol;
@@ -72,6 +73,14 @@ final class RestoreTarget {
 
   void begin(BackupProtocol.Head head) throws IOException {
     call(working(), BackupProtocol.HEAD, head);
+  }
+
+  /** A server that is not told finds out by itself, once it lacks nothing. */
+  void end() {
+    working().stream()
+        .map(server -> network.call(server, BackupProtocol.END, Empty.VALUE, CALL_MILLIS))
+        .toList()
+        .forEach(call -> call.handle((done, failure) -> null).join());
   }
 
   /**

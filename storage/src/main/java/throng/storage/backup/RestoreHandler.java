@@ -5,8 +5,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import throng.index.geometry.ReferenceFrames;
-import throng.index.history.SegmentCheck;
 import throng.model.BlockId;
 import throng.model.Digest;
 import throng.model.Manifest;
@@ -23,33 +21,52 @@ import throng.storage.common.StorageErrors;
 import throng.storage.store.ChainedManifest;
 import throng.storage.store.LocalStore;
 import throng.storage.store.ManifestChain;
+import throng.storage.writes.SegmentIntake;
 import throng.storage.writes.WriteHandler;
 
 /** Takes a backup from an operator, as far as the proxies' signature vouches for it. */
 public final class RestoreHandler {
-  private final ReferenceFrames frames;
+  private final SegmentIntake segments;
   private final Placement spans;
   private final LocalStore store;
   private final ManifestChain chain;
   private final WriteHandler intake;
+  private final PendingRestore pending;
   private final BoundedExecutor workers;
 
   public RestoreHandler(
-      Loop loop, ReferenceFrames frames, Placement spans, LocalStore store, WriteHandler intake) {
-    this.frames = frames;
+      Loop loop,
+      SegmentIntake segments,
+      Placement spans,
+      LocalStore store,
+      WriteHandler intake,
+      PendingRestore pending) {
+    this.segments = segments;
     this.spans = spans;
     this.store = store;
     this.chain = store.chain();
     this.intake = intake;
+    this.pending = pending;
     workers = new BoundedExecutor(loop, 2);
   }
 
   public void serve(Router router) {
     router.answer(BackupProtocol.HOLDING, this::holding);
     router.on(BackupProtocol.HEAD, head -> head(head).thenApply(done -> Empty.VALUE));
+    router.on(BackupProtocol.END, empty -> end());
     router.on(BackupProtocol.MANIFESTS, this::manifests);
-    router.on(BackupProtocol.SEGMENT, file -> segment(file).thenApply(done -> Empty.VALUE));
+    router.on(
+        BackupProtocol.SEGMENT,
+        file ->
+            segments
+                .take(file.span(), file.partition(), file.bytes())
+                .thenApply(done -> Empty.VALUE));
     router.on(BackupProtocol.BLOCKS, call -> blocks(call.blocks()).thenApply(done -> Empty.VALUE));
+  }
+
+  private CompletableFuture<Empty> end() {
+    pending.end();
+    return store.disk().caughtUp().thenApply(deleted -> Empty.VALUE);
   }
 
   private Holding holding(ManifestId last) {
@@ -77,9 +94,11 @@ public final class RestoreHandler {
     Signed catalog = head.catalog();
     CompletableFuture<?> ready =
         catalog == null ? CompletableFuture.completedFuture(null) : intake.catalog(catalog);
-    return knows(id.epoch()) && id.epoch() <= chain.newest()
-        ? ready.thenCompose(done -> intake.renewHead(head.manifest()))
-        : ready.thenCompose(done -> intake.manifest(head.manifest()));
+    CompletableFuture<?> taken =
+        knows(id.epoch()) && id.epoch() <= chain.newest()
+            ? ready.thenCompose(done -> intake.renewHead(head.manifest()))
+            : ready.thenCompose(done -> intake.manifest(head.manifest()));
+    return taken.thenCompose(done -> pending.begin());
   }
 
   private CompletableFuture<Holding> manifests(List<byte[]> newestFirst) {
@@ -112,21 +131,6 @@ public final class RestoreHandler {
       }
       vouched.add(chained.manifest().previousDigest());
     }
-  }
-
-  private CompletableFuture<?> segment(BackupProtocol.SegmentFile file) {
-    if (!chain.isFinished(file.span())) {
-      throw StorageErrors.unavailable("it lacks manifests of that hour");
-    }
-    List<Manifest> manifests = chain.files().manifests(file.span());
-    return workers
-        .run(
-            () -> {
-              SegmentCheck.verify(frames, file.bytes(), file.span(), file.partition(), manifests);
-              return file.bytes();
-            })
-        .thenCompose(
-            bytes -> store.blockStore().storeSegment(file.span(), file.partition(), bytes));
   }
 
   /** Intake refuses a block that its manifest does not name. */

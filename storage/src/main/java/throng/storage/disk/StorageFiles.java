@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
  * catalog              the newest signed catalog
  * notice               the newest signed notice
  * prepared             the last manifest that was about to be published
+ * restoring            empty; there while a restore has not ended
  * SPAN.manifest-log    manifests as they arrive     then  SPAN.manifests
  * SPAN.block-log       blocks as they arrive        then  SPAN.PARTITION.segment
  * quarantine/N/        files of another history
@@ -44,6 +45,10 @@ public record StorageFiles(Path root) {
 
   public Path prepared() {
     return root.resolve("prepared");
+  }
+
+  public Path restoring() {
+    return root.resolve("restoring");
   }
 
   /** Where a file is written before it takes its name. Only one is written at a time. */

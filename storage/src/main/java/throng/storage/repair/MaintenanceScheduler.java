@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import throng.model.Node;
 import throng.model.Placement;
 import throng.net.loop.Loop;
@@ -206,6 +207,13 @@ public final class MaintenanceScheduler {
         bug -> {
           throw new IllegalStateException("the upkeep of span " + span + " failed", bug);
         });
+    tools.refill().prefetch(now, upNext());
+  }
+
+  private List<Long> upNext() {
+    return Stream.concat(due.stream().limit(2), due.descendingSet().stream().limit(2))
+        .filter(span -> span >= expiredBefore && !searchAt.containsKey(span))
+        .toList();
   }
 
   /** By the layout as it is now, which may have changed during the span's turn. */

@@ -100,7 +100,7 @@ public final class ManifestRepair {
                 context
                     .network()
                     .call(peer, RepairProtocol.MANIFESTS, range, CALL_MILLIS)
-                    .thenApply(manifests -> vouchedFor(hole, manifests)))
+                    .thenCompose(manifests -> loop.offload(() -> vouchedFor(hole, manifests))))
         // Only the oldest can meet manifests that are here.
         .thenCompose(
             chaineds -> forks.makeWayFor(Iterables.getLast(chaineds)).thenApply(done -> chaineds))
@@ -117,10 +117,10 @@ public final class ManifestRepair {
     List<ChainedManifest> chaineds = new ArrayList<>();
     Digest expected = hole.digest();
     for (byte[] content : newestFirst) {
-      if (!Digest.of(content).equals(expected)) {
+      ChainedManifest chained = ChainedManifest.unsigned(content);
+      if (!chained.digest().equals(expected)) {
         break;
       }
-      ChainedManifest chained = ChainedManifest.unsigned(content);
       chaineds.add(chained);
       expected = chained.manifest().previousDigest();
     }

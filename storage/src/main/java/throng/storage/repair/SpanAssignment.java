@@ -71,6 +71,14 @@ final class SpanAssignment {
         .toList();
   }
 
+  /** The partitions that it should hold, and has no block of. */
+  List<Slice> whollyLacking() {
+    return kept()
+        .filter(partition -> held(partition).isEmpty())
+        .mapToObj(partition -> Slice.whole(spans, partition, span))
+        .toList();
+  }
+
   int blocksLacking() {
     return lacking().stream().mapToInt(slice -> slice.epochs().cardinality()).sum();
   }

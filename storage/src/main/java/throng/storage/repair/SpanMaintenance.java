@@ -38,6 +38,7 @@ public final class SpanMaintenance {
       NodeContext context,
       LocalStore store,
       WriteHandler writes,
+      SegmentRefill refill,
       Scrubber scrubber,
       StorageMetrics metrics) {}
 
@@ -73,7 +74,10 @@ public final class SpanMaintenance {
   CompletableFuture<Outcome> run(boolean fetch, boolean draining) {
     CompletableFuture<?> steps = regardless(chain.seal(span));
     if (fetch) {
-      steps = steps.thenCompose(done -> regardless(fetchLacking()));
+      steps =
+          steps
+              .thenCompose(done -> tools.refill.copy(assignment, span))
+              .thenCompose(done -> regardless(fetchLacking()));
     }
     for (int partition : assigned.kept().toArray()) {
       steps = steps.thenCompose(done -> compact(partition));

@@ -31,6 +31,7 @@ import throng.model.FormatException;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.Placement;
+import throng.net.loop.Loop;
 import throng.protocol.EpochSummary;
 import throng.storage.disk.DamageListener;
 import throng.storage.disk.DiskWriter;
@@ -213,13 +214,35 @@ public final class ManifestFiles {
     NavigableMap<Long, ChainedManifest> read = new TreeMap<>();
     if (isSealed(span)) {
       try {
-        readSealed(span).forEach(chained -> read.put(chained.epoch(), chained));
+        read = byEpoch(readSealed(span));
         cache.put(span, read);
       } catch (IOException | FormatException e) {
         lose(span, e);
       }
     }
     return read;
+  }
+
+  /** Decodes a sealed span off the loop, so that {@link #of} need not. It does not fail. */
+  public CompletableFuture<?> preload(Loop loop, long span) {
+    ManifestRun sealed = ends.get(span);
+    if (sealed == null || !isSealed(span) || cache.getIfPresent(span) != null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return loop.offload(() -> byEpoch(readSealed(span)))
+        .handle(
+            (read, failure) -> {
+              if (failure == null && isSealed(span) && sealed.equals(ends.get(span))) {
+                cache.put(span, read);
+              }
+              return span;
+            });
+  }
+
+  private static NavigableMap<Long, ChainedManifest> byEpoch(List<ChainedManifest> chaineds) {
+    NavigableMap<Long, ChainedManifest> byEpoch = new TreeMap<>();
+    chaineds.forEach(chained -> byEpoch.put(chained.epoch(), chained));
+    return byEpoch;
   }
 
   /** A span's manifests in order, for any thread to read. */

@@ -9,9 +9,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import throng.model.Role;
 import throng.model.Signed;
+import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
 import throng.net.rpc.RpcMethod;
 import throng.protocol.BackupProtocol;
+import throng.protocol.InventoryProtocol;
 import throng.protocol.PublishProtocol;
 import throng.storage.Releases.Release;
 import throng.storage.StorageCluster;
@@ -55,6 +57,27 @@ class RestoreHandlerTest {
     assertThat(call(BackupProtocol.HOLDING, old.manifest().id()))
         .isEqualTo(new BackupProtocol.Holding(false, true, List.of()));
     assertThat(call(BackupProtocol.HOLDING, other.manifest().id()).contradicts()).isTrue();
+  }
+
+  @Test
+  void whatARestoreHasYetToBringIsInDoubtEvenAfterARestart() {
+    cluster.releases.decide(first, false);
+    byte[] head = cluster.releases.decide(first + SPAN, false).manifest().encode();
+    call(BackupProtocol.HEAD, new BackupProtocol.Head(cluster.releases.sign(head), null));
+
+    cluster.server(0).restart();
+    cluster.world.runFor(20_000);
+    assertThat(shortfall().holes()).isNotEmpty();
+    assertThat(shortfall().doubts()).singleElement().asString().contains("restore");
+
+    call(BackupProtocol.END, Empty.VALUE);
+    cluster.server(0).restart();
+    cluster.world.runFor(20_000);
+    assertThat(shortfall().doubts()).isEmpty();
+  }
+
+  private InventoryProtocol.Shortfall shortfall() {
+    return call(InventoryProtocol.SHORTFALL, new InventoryProtocol.Inquiry(false));
   }
 
   private PublishProtocol.Blocks blocks(Release release) {
