@@ -54,9 +54,11 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Reading a Kafka topic](reading-kafka.md)
 - [No part of an input is passed over](nothing-passed-over.md)
 - [Events that name only their cell](cell-ids.md)
+- [Reading the last carry again](reading-the-carry-again.md)
 - [Checking `complete` from the clients' record](checking-complete.md)
 - [The checker judges `complete` by outcomes](checking-outcomes.md)
 - [A review of the last sender's rule: where it promises less, which tests are looser, and what read `true` while short](review-of-the-last-senders-rule.md)
+- [A second review of the last sender's rule](second-review-of-the-last-senders-rule.md)
 - [An independent test of named sources](checking-sources.md)
 - [The last runs of named sources](running-the-sources-checks.md)
 - [What a proxy spends its time on](proxy-cost.md)
@@ -91,6 +93,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Version 5: formats that grow by parts](version-5.md)
 - [Upgrades that roll](rolling-upgrades.md)
 - [Backing up servers that are running](backups.md)
+- [Refilling a disk, and counting again after a region's loss](refill-and-restore.md)
 - [Tying every answer to one history](one-history.md)
 - [Holding every node to the same parameters](fixed-parameters.md)
 - [Noticing that the feeds have stopped](silent-feeds.md)
