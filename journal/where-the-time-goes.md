@@ -98,10 +98,6 @@ They send 41 million reports an epoch, and the proxies had `-Xmx28g`. Epochs wer
 - Once the cluster is behind, nothing is scanned ahead of its close. So scans took 2.5 to 3 s on four cores, and an epoch 8.5 s in all. It caught up by only 1.5 s an epoch.
 - A third of a scan is `settleDue`, for phones that have no report. A full collection came every 40 s, and took 0.3 s.
 
-## The second run
+## The last runs
 
-**The questions.** What do the cures for the waiting gain? Which calls carry the bytes? Which collector pauses least, and do scans gain from seven threads? Sites and proxies differ in those two, so one run compares them.
-
-## The third run
-
-**The questions.** Does a site now return without making epochs late? Do 500 million phones outlive a site?
+**The questions.** Does each load hold for its full length and through a lost site, with answers checked? What happens at twice the capacity? Do the changes gain anything when proxies stall, on the same machines?
