@@ -1,6 +1,6 @@
 # est-70: on a network's events, a crowd between two wide cells is out of range
 
-**Partly open.** Found by a model tester.
+**Fixed, but for [a limit](#the-limit).** Found by a model tester.
 
 **How it shows.** 3,000 phones stand 1,900 m from each of two cells' points, whose accuracy is 2,100 m. A circle around them reads 210 (25 to 2,169). A simulated stadium's 1,610 read 15 (0 to 603).
 
@@ -46,7 +46,23 @@ Its first form added the bound to the value, and capped it by the total less the
 
 **Tests.** `CellTrialTest.soItDoesOnTheWidestCells`, and `WitnessesTest.unlessTheirCellsReachOverAllOfItsGround`.
 
-## Still open
+## The limit
 
-A crowd that leaves under about 180 positions in every square is stated nowhere, as one of under about 1,000 is on cells of 6 km. The holdback exists to hide so few, and one more sum would help an observer.
-`CellTrialTest.soItDoesIfTheCrowdIsSmallToo` is marked as expected to fail. It may be worth stating the whole area's coarse positions, where they are nearly all of such cells.
+A crowd that leaves under about 180 positions in every square is stated nowhere, as one of under about 1,000 can be on cells of 6 km. The holdback exists to hide so few.
+
+`CellTrial.twins` gives each such town a twin with no crowd. Its phones stand about where the crowd's positions were spread to, and fall back on cells of 2 km: 1.8% of a town of 44,000.
+
+| Of 25 crowds of 700 to 800, with four circles each | Crowds | Ranges that hold the truth | And the twin's |
+|---|---|---|---|
+| The twin stores the same blocks and manifest | 8 | 6% | 100% |
+| It does not | 17 | 100% | |
+
+So every miss is of a town whose twin stores the same. One circle of 300 m has 780 phones, and its twin's has 28. A range that held the first would add 800 to every small area of any town with a few fallbacks.
+The twins' reports do differ, in their accuracy and their cells' points, so this is a limit of what is released, and not of the input.
+
+| What could tell them apart | Why it was not built |
+|---|---|
+| State the whole area's positions on very wide cells | In a city, a few in ten thousand on such cells would add a crowd to every range. |
+| Tally coarse phones by their cell's point as well | A phone would be in one more count. The last such count took an observer from 4.1 to 6.3% of stays. |
+
+`CellTrialTest.aSmallCrowdIsMissedOnlyWhereATownWithoutItStoresTheSame` has the same crowds as the marked test that it replaced, and the same 90% for all but the twins.

@@ -4,13 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static throng.rivals.accuracy.OutlineTrial.metresFrom;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.util.AffineTransformation;
 import throng.cloak.Doubt;
 import throng.gateway.answer.Estimate;
-import throng.gateway.read.SpanCounts;
+import throng.gateway.read.EpochSnapshot;
+import throng.index.area.Area;
 import throng.model.Bounds;
 import throng.model.Grid;
 import throng.model.Parameters;
@@ -26,6 +28,8 @@ final class CellTrial {
 
   /** An accuracy is so many deviations on each axis. */
   private static final double DEVIATIONS = 1.51;
+
+  private static final int TWIN_ACCURACY = 2000;
 
   /** The neighbours live up to so far each way, in metres. */
   private static final double SURROUNDINGS = 6000;
@@ -65,51 +69,89 @@ final class CellTrial {
    * there are too few to count is a miss. One that says that it can't tell has no range to judge.
    */
   void run(String group, Neighbours neighbours, int accuracy, int crowds) {
-    run(group, neighbours, accuracy, crowds, 10_000);
-  }
-
-  /** The same, of crowds up to some size. */
-  void run(String group, Neighbours neighbours, int accuracy, int crowds, int largest) {
     for (int i = 0; i < crowds; i++) {
-      double longitude =
-          bounds.west() + random.nextDouble(0.35, 0.65) * (bounds.east() - bounds.west());
-      double latitude =
-          bounds.south() + random.nextDouble(0.35, 0.65) * (bounds.north() - bounds.south());
-      Scene scene = new Scene(metresFrom(longitude, latitude), accuracy);
-      scene.addCrowd((int) (700 * Math.pow(largest / 700.0, random.nextDouble())));
-      scene.add(neighbours);
-      epoch += Population.EPOCHS.perSlot();
-      List<SpanCounts> stored =
-          StoredSpan.counts(
-              pipeline.release(epoch, scene.keys.toLongArray(), 0, scene.coarse),
-              METRES_ACROSS.stream()
-                  .map(
-                      across ->
-                          Zone.circle(longitude, latitude, across).asked().apply(pipeline.frame))
-                  .toList());
-      for (int circle = 0; circle < stored.size(); circle++) {
-        Estimate estimate = requireNonNull(Pipeline.people(stored.get(circle)).estimate());
-        boolean judged = !estimate.equals(Estimate.UNKNOWN);
+      Scene scene = scene(neighbours, accuracy, 10_000);
+      List<Estimate> estimates = scene.estimates(scene.release(scene.keys));
+      for (int circle = 0; circle < estimates.size(); circle++) {
+        boolean judged = !estimates.get(circle).equals(Estimate.UNKNOWN);
         AccuracyMeasure.addRatio(samples, group, judged ? 1 : 0, 1);
         if (judged) {
-          AccuracyMeasure.addRange(samples, group, estimate, scene.truth[circle]);
+          AccuracyMeasure.addRange(samples, group, estimates.get(circle), scene.truth[circle]);
         }
       }
     }
+  }
+
+  /**
+   * One circle around a crowd, and in a twin town. That has no crowd: the same phones stand about
+   * where the crowd's positions were spread to, and fall back on cells of {@link #TWIN_ACCURACY}.
+   *
+   * @param storedAlike whether the two towns' blocks and manifests are the same
+   */
+  record Twins(Estimate estimate, int truth, int truthOfTwin, boolean storedAlike) {}
+
+  /** The circles around some crowds of up to some size. */
+  List<Twins> twins(Neighbours neighbours, int accuracy, int crowds, int largest) {
+    List<Twins> all = new ArrayList<>();
+    for (int i = 0; i < crowds; i++) {
+      Scene scene = scene(neighbours, accuracy, largest);
+      EpochSnapshot own = scene.release(scene.keys);
+      EpochSnapshot twin = scene.release(scene.keysOfTwin);
+      boolean alike = own.summary().equals(twin.summary()) && own.blocks().equals(twin.blocks());
+      List<Estimate> estimates = scene.estimates(own);
+      for (int circle = 0; circle < estimates.size(); circle++) {
+        all.add(
+            new Twins(
+                estimates.get(circle), scene.truth[circle], scene.truthOfTwin[circle], alike));
+      }
+    }
+    return all;
+  }
+
+  private Scene scene(Neighbours neighbours, int accuracy, int largest) {
+    double longitude =
+        bounds.west() + random.nextDouble(0.35, 0.65) * (bounds.east() - bounds.west());
+    double latitude =
+        bounds.south() + random.nextDouble(0.35, 0.65) * (bounds.north() - bounds.south());
+    Scene scene = new Scene(longitude, latitude, accuracy);
+    scene.addCrowd((int) (700 * Math.pow(largest / 700.0, random.nextDouble())));
+    scene.add(neighbours);
+    epoch += Population.EPOCHS.perSlot();
+    return scene;
   }
 
   /** One epoch's phones. Positions are in metres from the crowd. */
   private final class Scene {
     final LongArrayList keys = new LongArrayList();
     final int[] truth = new int[METRES_ACROSS.size()];
-    int coarse;
-
+    final LongArrayList keysOfTwin = new LongArrayList();
+    final int[] truthOfTwin = new int[METRES_ACROSS.size()];
+    private final Random ofTwin = new Random(epoch);
+    private int coarse;
+    private final double longitude;
+    private final double latitude;
     private final AffineTransformation site;
     private final int accuracy;
 
-    Scene(AffineTransformation site, int accuracy) {
-      this.site = site;
+    Scene(double longitude, double latitude, int accuracy) {
+      this.longitude = longitude;
+      this.latitude = latitude;
+      site = metresFrom(longitude, latitude);
       this.accuracy = accuracy;
+    }
+
+    EpochSnapshot release(LongArrayList some) {
+      return pipeline.release(epoch, some.toLongArray(), 0, coarse);
+    }
+
+    List<Estimate> estimates(EpochSnapshot release) {
+      List<Area> circles =
+          METRES_ACROSS.stream()
+              .map(across -> Zone.circle(longitude, latitude, across).asked().apply(pipeline.frame))
+              .toList();
+      return StoredSpan.counts(release, circles).stream()
+          .map(stored -> requireNonNull(Pipeline.people(stored).estimate()))
+          .toList();
     }
 
     void addCrowd(int phones) {
@@ -131,38 +173,52 @@ final class CellTrial {
         if (neighbours.coarse) {
           addCoarse(at, off(at));
         } else {
-          count(at);
-          keys.add(OutlineTrial.report(pipeline, random, site.transform(at, at), 0, 0));
+          count(at, truth);
+          count(at, truthOfTwin);
+          long key = OutlineTrial.report(pipeline, random, site.transform(at, at), 0, 0);
+          keys.add(key);
+          keysOfTwin.add(key);
         }
       }
     }
 
     private void addCoarse(Coordinate at, Coordinate point) {
-      count(at);
+      count(at, truth);
       coarse++;
-      keys.add(
-          Doubt.key(
-              pipeline.frame.grid(),
-              random.nextLong(),
-              cell(point),
-              cell(off(point)),
-              accuracy,
-              0,
-              Parameters.MAX_CARRY_MILLIS));
+      long phone = random.nextLong();
+      Coordinate spread = off(point);
+      keys.add(key(phone, point, spread, accuracy));
+      Coordinate twin = off(spread, TWIN_ACCURACY, ofTwin);
+      count(twin, truthOfTwin);
+      keysOfTwin.add(key(phone, twin, spread, TWIN_ACCURACY));
     }
 
-    private void count(Coordinate at) {
+    private long key(long phone, Coordinate point, Coordinate spread, int metres) {
+      return Doubt.key(
+          pipeline.frame.grid(),
+          phone,
+          cell(point),
+          cell(spread),
+          metres,
+          0,
+          Parameters.MAX_CARRY_MILLIS);
+    }
+
+    private static void count(Coordinate at, int[] inside) {
       double across = 2 * Math.sqrt(at.x * at.x + at.y * at.y);
-      for (int circle = 0; circle < truth.length; circle++) {
-        truth[circle] += across <= METRES_ACROSS.get(circle) ? 1 : 0;
+      for (int circle = 0; circle < inside.length; circle++) {
+        inside[circle] += across <= METRES_ACROSS.get(circle) ? 1 : 0;
       }
     }
 
-    /** Like a proxy's spread, it stays in the service area. */
     private Coordinate off(Coordinate from) {
-      double sd = accuracy / DEVIATIONS;
-      Coordinate to =
-          new Coordinate(random.nextGaussian(from.x, sd), random.nextGaussian(from.y, sd));
+      return off(from, accuracy, random);
+    }
+
+    /** Like a proxy's spread, it stays in the service area. */
+    private Coordinate off(Coordinate from, int metres, Random dice) {
+      double sd = metres / DEVIATIONS;
+      Coordinate to = new Coordinate(dice.nextGaussian(from.x, sd), dice.nextGaussian(from.y, sd));
       return cell(to) < 0 ? from : to;
     }
 
