@@ -23,6 +23,7 @@ import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
@@ -261,7 +262,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
             threads,
             WORKER_IDLE_SECONDS,
             SECONDS,
-            new LastIdleFirstQueue(),
+            new LinkedBlockingQueue<>(),
             new DefaultThreadFactory(name, true),
             new ThreadPoolExecutor.DiscardPolicy());
     pool.allowCoreThreadTimeOut(true);
