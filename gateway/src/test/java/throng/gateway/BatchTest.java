@@ -262,7 +262,9 @@ class BatchTest {
       quoteCharacter = '`',
       textBlock =
           """
-          1001 | 'to':'+1m'                         | the limit is 1000
+          1001 | 'to':'+1m'                         | the limit is 1000 with
+          1001 | 'usual':true                       | the limit is 1000 with
+          10001 | 'to':'now'                        | the limit is 10000;
           1000 | 'from':'-7d','to':'now','step':'1h' | 168000 points
           1000 | 'from':'-30d','to':'now'           | at most 385 places
           """)
@@ -271,6 +273,14 @@ class BatchTest {
 
     assertThat(cluster.post("/v1/counts", "{'places':[%s],%s}".formatted(names, terms)).text())
         .contains(cause);
+  }
+
+  @Test
+  void thePresentOfMorePlacesIsAnswered() {
+    String names = String.join(",", Collections.nCopies(1001, "'Quay Station'"));
+
+    assertThat(ask("/v1/counts", "{'places':[%s]}".formatted(names)).json().get("answers"))
+        .hasSize(1001);
   }
 
   private static GatewayCluster.Reply ask(String uri, String body) {

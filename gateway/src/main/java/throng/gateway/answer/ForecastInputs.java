@@ -1,5 +1,7 @@
 package throng.gateway.answer;
 
+import static com.google.common.collect.Iterables.getLast;
+
 import java.util.List;
 import java.util.function.LongToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,13 @@ public record ForecastInputs(
     Experience experience,
     List<LeavingCrowds.Crowd> crowds,
     double phones) {
+
+  /** Whether the forecast needs the prediction to have the sums of the newest epoch's estimate. */
+  public boolean needsEstimateOf(long newest) {
+    return recent.place == null
+        ? recent.cells.isEmpty() || getLast(getLast(recent.cells).present()).epoch() != newest
+        : recent.place.hours.place().minStayMillis() > 0;
+  }
 
   /** Every epoch of the last minutes: a place's own counts if it has them, or else the cells'. */
   public record Recent(List<SpanCounts> cells, @Nullable OwnCounts place) {}

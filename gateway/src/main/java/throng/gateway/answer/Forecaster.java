@@ -2,6 +2,7 @@ package throng.gateway.answer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,12 +55,19 @@ record Forecaster(
 
   private Projection fromCells() {
     long epoch = newest.epoch();
-    EpochEstimate now = CellEstimator.estimate(plan.area(), predicted.at(epoch), newest);
+    List<SpanCounts> spans = past.recent().cells();
+    List<Counts> counted = spans.stream().map(span -> span.counts().get()).toList();
+    EpochEstimate now =
+        CellEstimator.estimate(
+            plan.area(),
+            past.needsEstimateOf(epoch) ? predicted.at(epoch) : Iterables.getLast(counted),
+            newest);
     Map<Long, Double> recent = new HashMap<>();
     EntryEstimator entries = new EntryEstimator();
     List<Double> entered = new ArrayList<>();
-    for (SpanCounts span : isTaught() ? past.recent().cells() : List.<SpanCounts>of()) {
-      Counts counts = span.counts().get();
+    for (int i = 0; i < spans.size() && isTaught(); i++) {
+      SpanCounts span = spans.get(i);
+      Counts counts = counted.get(i);
       for (EpochSummary summary : span.present()) {
         double people = Lessons.of(span.area(), counts, summary).people();
         if (!Double.isNaN(people)) {

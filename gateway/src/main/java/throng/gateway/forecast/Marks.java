@@ -2,6 +2,8 @@ package throng.gateway.forecast;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import throng.gateway.answer.Lessons;
 import throng.gateway.read.RulesRun;
@@ -19,6 +21,9 @@ final class Marks {
   final RulesRun run;
   final long[] epochs;
   final boolean isEveryEpoch;
+
+  /** The tiles that the {@link MarkCache} has of them, or is reading. Use it on the loop. */
+  final IntSet held = new IntOpenHashSet();
 
   /** What each one's counts are scaled up by, for an area like any other. */
   private final double[] scales;

@@ -65,7 +65,7 @@ public record Batch(@Nullable List<Item> listed, Terms terms) {
     if (!places.isArray()) {
       throw Problem.invalid("places", "must be a list of names or ids, or \"*\" for all");
     }
-    requireFew("places", places.size());
+    requireFew("places", places.size(), Limits.MAX_BATCH_PLACES, "");
     List<Item> items = new ArrayList<>();
     for (JsonNode place : places) {
       String path = "places[" + items.size() + "]";
@@ -79,7 +79,7 @@ public record Batch(@Nullable List<Item> listed, Terms terms) {
 
   private static Batch areas(ReferenceFrame frame, JsonNode areas, Terms terms) {
     List<JsonNode> features = GeoJson.features(areas, "areas");
-    requireFew("areas.features", features.size());
+    requireFew("areas.features", features.size(), Limits.MAX_BATCH_ITEMS, "");
     List<Item> items = new ArrayList<>();
     int vertices = 0;
     for (JsonNode feature : features) {
@@ -131,13 +131,22 @@ public record Batch(@Nullable List<Item> listed, Terms terms) {
         .filter(text -> !text.isBlank());
   }
 
-  /** Refuses more items than a batch may have. */
-  public static void requireFew(String field, int items) {
-    if (items > Limits.MAX_BATCH_ITEMS) {
+  /**
+   * Refuses more items than a window may have. A gateway holds the earlier days of only so many.
+   */
+  public void requireFew(int items, Window window) {
+    if (window.closed() && !terms.usual()) {
+      requireFew("places", items, Limits.MAX_BATCH_PLACES, "");
+    } else {
+      requireFew("places", items, Limits.MAX_BATCH_ITEMS, " with 'usual' or a future");
+    }
+  }
+
+  private static void requireFew(String field, int items, int most, String when) {
+    if (items > most) {
       throw Problem.invalid(
           field,
-          "there are %d, and the limit is %d; list fewer at a time"
-              .formatted(items, Limits.MAX_BATCH_ITEMS));
+          "there are %d, and the limit is %d%s; list fewer at a time".formatted(items, most, when));
     }
   }
 }

@@ -15,6 +15,9 @@ public final class Limits {
   /** The places or areas of one batch. */
   public static final int MAX_BATCH_ITEMS = 1000;
 
+  /** The places of one that needs no earlier days: all that a cluster can have. */
+  public static final int MAX_BATCH_PLACES = 10_000;
+
   /**
    * Of all its series together. It is enough for 300 places' day by 5 minutes, or week by hours.
    */

@@ -1,5 +1,6 @@
 package throng.gateway.question;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -79,7 +80,10 @@ public record QuestionPlan(
 
   /** As a key's scope lets it be asked. */
   public QuestionPlan limitedTo(List<Event> allowed, long mostDaysAgo) {
-    List<Integer> days = daysAgo.stream().filter(ago -> ago <= mostDaysAgo).toList();
+    List<Integer> days =
+        Iterables.getLast(daysAgo, 0) <= mostDaysAgo
+            ? daysAgo
+            : daysAgo.stream().filter(ago -> ago <= mostDaysAgo).toList();
     return new QuestionPlan(epochs, parts, window, series, forecast, allowed, days);
   }
 

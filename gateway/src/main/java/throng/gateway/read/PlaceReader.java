@@ -181,7 +181,12 @@ public final class PlaceReader {
   private PlaceHour hourOf(int partition, long span, List<EpochSummary> some) {
     long first = spans.firstEpoch(span);
     BitSet epochs = new BitSet();
-    some.forEach(each -> epochs.set((int) (each.epoch() - first)));
+    int from = (int) (some.get(0).epoch() - first);
+    if (Iterables.getLast(some).epoch() - first == from + some.size() - 1) {
+      epochs.set(from, from + some.size());
+    } else {
+      some.forEach(each -> epochs.set((int) (each.epoch() - first)));
+    }
     Run run = new Run(partition, epochs, Equivalence.identity().wrap(Iterables.getLast(some)));
     return emptyHours
         .asMap()

@@ -29,6 +29,7 @@ public final class AreaCover {
   private final TileRuns whole = new TileRuns();
   private final Supplier<Int2DoubleMap> districtShares = Suppliers.memoize(this::measureDistricts);
   private final Supplier<PatchCover> patches;
+  private final Supplier<List<TileCover>> cutTiles = Suppliers.memoize(this::findCutTiles);
   private final Map<Long, Double> measuredPatches = new ConcurrentHashMap<>();
   private final Int2ObjectSortedMap<PartitionCover> byPartition = new Int2ObjectAVLTreeMap<>();
   private final List<Integer> partitions;
@@ -58,6 +59,10 @@ public final class AreaCover {
 
   /** The tiles that are partly inside. */
   public List<TileCover> cutTiles() {
+    return cutTiles.get();
+  }
+
+  private List<TileCover> findCutTiles() {
     return byPartition.values().stream()
         .flatMap(partition -> partition.outline().stream())
         .filter(tile -> tile.share() != Share.OUTSIDE)

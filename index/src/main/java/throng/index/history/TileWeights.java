@@ -83,8 +83,11 @@ public final class TileWeights extends SampledTile {
       Arrays.fill(into, from, from + positions.length, 0);
       return;
     }
+    byte[] low = known[0];
     for (int i = 0; i < positions.length; i++) {
-      into[from + i] = Math.max(0, kept(known, positions[i]) - leftOver);
+      int kept =
+          known.length == 1 ? Byte.toUnsignedInt(low[positions[i]]) : kept(known, positions[i]);
+      into[from + i] = Math.max(0, kept - leftOver);
     }
   }
 

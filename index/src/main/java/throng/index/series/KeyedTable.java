@@ -1,6 +1,5 @@
 package throng.index.series;
 
-import java.util.Arrays;
 import throng.model.Input;
 import throng.model.Output;
 
@@ -24,13 +23,19 @@ public abstract class KeyedTable {
 
   /** The entry with a key, or a negative number. */
   public final int find(int key) {
-    return Arrays.binarySearch(keys, 0, size, key);
+    int entry = ceiling(key);
+    return entry < size && keys[entry] == key ? entry : -1;
   }
 
   /** The first entry whose key is at least this one, or else the size. */
   public final int ceiling(int key) {
-    int found = find(key);
-    return found < 0 ? -found - 1 : found;
+    // With no branch, since each would go either way. A count makes hundreds of searches.
+    int first = 0;
+    for (int left = size; left > 0; left >>>= 1) {
+      int below = (int) (((long) keys[first + (left >>> 1)] - key) >> Integer.SIZE);
+      first += below & (left - (left >>> 1));
+    }
+    return first;
   }
 
   /** Writes the number of keys, then the step to each. */
