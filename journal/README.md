@@ -22,6 +22,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [The formulas behind the counts](count-formulas.md)
 - [Clients that are generated from the OpenAPI document](generated-clients.md)
 - [One meaning for each field](one-meaning-for-a-field.md)
+- [People, reports and live layers](people.md)
 - [Time zone rules that no Java and no release can change](time-zone-rules.md)
 - [The page where counts are thin, short or dead](the-page-in-a-control-room.md)
 - [CAMARA's hours, and its release 1.0.0](camara-hours.md)
@@ -47,6 +48,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [What a feed declares, and how](declarations.md)
 - [Reading a Kafka topic](reading-kafka.md)
 - [No part of an input is passed over](nothing-passed-over.md)
+- [Events that name only their cell](cell-ids.md)
 - [Checking `complete` from the clients' record](checking-complete.md)
 - [An independent test of named sources](checking-sources.md)
 - [The last runs of named sources](running-the-sources-checks.md)
@@ -126,6 +128,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Where the time goes, on 15 proxies](where-the-time-goes.md)
 - [Fault testing](fault-testing.md)
 - [Running the tests side by side](tests-side-by-side.md)
+- [Starting a command in 0.4 s](starting-commands.md)
 - [How `chaos` checks the promises](how-chaos-checks.md)
 - [Checking the limits, strict CSV and the changed fault tests](checking-the-limits.md)
 - [A review of the ledger's changes, changed tests, new limits and stored facts](review-of-ledger-tests-and-limits.md)

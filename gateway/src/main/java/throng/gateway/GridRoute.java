@@ -1,9 +1,21 @@
 package throng.gateway;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import throng.gateway.answer.CellMean;
 import throng.gateway.answer.ExcludedGridMarks;
 import throng.gateway.answer.GridAnswer;
+import throng.gateway.answer.GridInUnit;
 import throng.gateway.answer.GridMeans;
 import throng.gateway.answer.GridPast;
 import throng.gateway.answer.GridSums;
@@ -24,6 +36,7 @@ import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.ExcludedShares;
 import throng.gateway.read.StorageReaders;
+import throng.gateway.scale.Scales;
 import throng.index.prediction.DualSpaceIndex;
 import throng.index.zones.TimeZones;
 import throng.model.Parameters;
@@ -32,13 +45,17 @@ import throng.net.http.Request;
 import throng.net.http.Response;
 import throng.net.loop.Loop;
 
-/** {@code POST /v1/grid}: a heat map of one epoch or of a period, stored or predicted. */
+/**
+ * {@code /v1/grid}: a heat map of one epoch, of a period or of each of its steps, stored or
+ * predicted.
+ */
 record GridRoute(
     Loop loop,
     Parameters parameters,
     StorageReaders readers,
     ForecastReader forecasts,
-    BatchExecutor batches)
+    BatchExecutor batches,
+    Supplier<Scales> scales)
     implements RequestPipeline.Handler {
   @Override
   public List<AnswerFormat> formats() {
@@ -61,7 +78,7 @@ record GridRoute(
                                 caller,
                                 body,
                                 window,
-                                new GridWriter(format, body.zone()),
+                                new GridWriter(format, body.terms()),
                                 request.memory())));
   }
 
@@ -85,51 +102,152 @@ record GridRoute(
                 caller.readOn(
                     () -> scope.check(in.firstServing(frame -> body.in(frame, window)), window)))
         .thenCompose(
-            question ->
-                window.length() > 1
-                    ? means(caller, question, body, window, writer, memory)
-                    : caller.spend(
-                        cost(question, window),
-                        worker -> answer(caller, question, window, worker, writer)));
+            question -> {
+              GridUnits units =
+                  new GridUnits(readers, scales.get(), question, body.terms().additions());
+              List<Window> steps = body.steps(parameters.epochs(), window);
+              return steps.isEmpty()
+                  ? whole(caller, question, body, window, memory)
+                      .thenCompose(
+                          grid ->
+                              units.write(
+                                  caller, window, grid, map -> writer.response(question, map)))
+                  : inSteps(caller, question, body, window, units, writer, memory);
+            });
   }
 
-  private CompletableFuture<Response> means(
+  private CompletableFuture<GridAnswer> whole(
       Caller caller,
       GridQuestion question,
       GridQuestion.Body body,
       Window window,
+      Reservation memory) {
+    return window.length() > 1
+        ? means(caller, question, body, window, memory)
+        : caller.spend(cost(question, window), worker -> answer(caller, question, window, worker));
+  }
+
+  /** Each step is the map of its own period. Only JSON has that of the whole too. */
+  private CompletableFuture<Response> inSteps(
+      Caller caller,
+      GridQuestion question,
+      GridQuestion.Body body,
+      Window window,
+      GridUnits units,
       GridWriter writer,
       Reservation memory) {
-    ExcludedShares shares = readers.excluded().get();
-    ExcludedGridMarks marks = new ExcludedGridMarks(question, window, shares);
+    List<Window> steps = body.steps(parameters.epochs(), window);
+    steps.forEach(step -> caller.scope().clock().requireWholeSteps("step", step.first()));
+    boolean json = writer.format() == AnswerFormat.JSON;
+    Reservation held = memory.another();
+    List<Window> all = json ? Stream.concat(steps.stream(), Stream.of(window)).toList() : steps;
+    List<Window> together = steps.stream().filter(step -> isByTile(question, step)).toList();
+    List<GridAnswer> summed = new ArrayList<>();
+    List<GridInUnit> maps = new ArrayList<>();
+    CompletableFuture<?> counted =
+        completedFuture(Footprint.ofSteps(question.cells() * all.size()))
+            .thenAccept(bytes -> Footprint.reserve(held, bytes))
+            .thenCompose(
+                done -> byTile(caller, question, body.terms(), together, json && window.closed()))
+            .thenAccept(summed::addAll);
+    for (Window each : all) {
+      counted =
+          counted
+              .thenCompose(
+                  done ->
+                      maps.size() < summed.size()
+                          ? completedFuture(summed.get(maps.size()))
+                          : means(caller, question, body, each, memory))
+              .thenCompose(grid -> units.write(caller, each, grid, Function.identity()))
+              .thenAccept(maps::add);
+    }
+    return counted
+        .thenCompose(
+            done ->
+                caller.readOn(
+                    () ->
+                        json
+                            ? writer.response(
+                                question,
+                                maps.get(steps.size()).with(maps.subList(0, steps.size())))
+                            : writer.table(question, maps)))
+        .whenComplete((response, failure) -> held.release());
+  }
+
+  private CompletableFuture<GridAnswer> means(
+      Caller caller,
+      GridQuestion question,
+      GridQuestion.Body body,
+      Window window,
+      Reservation memory) {
     Footprint.reserve(memory, Footprint.ofMeans(question.cells() - question.hidden().size()));
-    return (window.closed() && readers.tiles().readsHours() && PeriodMapReader.suits(question)
-            ? byTile(caller, question, window, marks)
-            : byCell(caller, question, Terms.of(body.when(), body.events()), window))
+    if (isByTile(question, window)) {
+      return byTile(caller, question, body.terms(), List.of(window), false)
+          .thenApply(maps -> maps.get(0));
+    }
+    ExcludedShares shares = readers.excluded().get();
+    return byCell(caller, question, body.terms().ofCell(), window)
         .thenCompose(
             means ->
                 caller.readOn(
                     () ->
-                        writer.response(
-                            question, marks.addTo(GridMeans.of(question, window, means)))));
+                        new ExcludedGridMarks(question, window, shares)
+                            .addTo(GridMeans.of(question, window, means))));
   }
 
-  private CompletableFuture<List<GridMeans.Cell>> byTile(
-      Caller caller, GridQuestion question, Window window, ExcludedGridMarks marks) {
+  private boolean isByTile(GridQuestion question, Window window) {
+    return window.closed() && readers.tiles().readsHours() && PeriodMapReader.suits(question);
+  }
+
+  /** The maps of steps that follow each other and then, if it is wanted, that of them all. */
+  private CompletableFuture<List<GridAnswer>> byTile(
+      Caller caller, GridQuestion question, Terms terms, List<Window> steps, boolean withWhole) {
+    if (steps.isEmpty()) {
+      return completedFuture(List.of());
+    }
+    Window whole =
+        new Window(steps.get(0).first(), Iterables.getLast(steps).end(), steps.get(0).newest());
+    ExcludedShares shares = readers.excluded().get();
     return caller.spend(
-        Cost.ofMeans(question.cells() - question.hidden().size(), window.length()),
+        Cost.ofMeans(question.cells() - question.hidden().size(), whole.length(), steps.size()),
         worker ->
-            new PeriodMapReader(loop, readers, question, worker)
-                .read(window)
+            new PeriodMapReader(loop, readers, question, steps, worker)
+                .read()
                 .thenCompose(
                     sums ->
-                        worker.compute(
-                            () ->
-                                question
-                                    .shown()
-                                    .mapToObj(
-                                        cell -> sums.apply(cell).in(window, marks.isAll(cell)))
-                                    .toList())));
+                        worker
+                            .offLoop()
+                            .map(
+                                IntStream.range(0, steps.size() + (withWhole ? 1 : 0))
+                                    .boxed()
+                                    .toList(),
+                                at ->
+                                    at < steps.size()
+                                        ? map(question, terms, steps.get(at), shares, sums.get(at))
+                                        : map(
+                                            question,
+                                            terms,
+                                            whole,
+                                            shares,
+                                            cell ->
+                                                CellMean.ofAll(
+                                                    Lists.transform(
+                                                        sums, step -> step.apply(cell)))))));
+  }
+
+  private static GridAnswer map(
+      GridQuestion question,
+      Terms terms,
+      Window window,
+      ExcludedShares shares,
+      IntFunction<CellMean> sums) {
+    ExcludedGridMarks marks = new ExcludedGridMarks(question, window, shares);
+    List<GridMeans.Cell> cells =
+        question
+            .shown()
+            .mapToObj(cell -> sums.apply(cell).in(window, marks.isAll(cell), terms.additions()))
+            .toList();
+    return marks.addTo(GridMeans.of(question, window, cells));
   }
 
   /** Each cell is a count of its own, with its own forecast. */
@@ -154,12 +272,8 @@ record GridRoute(
     return Cost.ofGrid(partitions, question.cells(), question.regions(), !window.closed());
   }
 
-  private CompletableFuture<Response> answer(
-      Caller caller,
-      GridQuestion question,
-      Window window,
-      QuestionWorker worker,
-      GridWriter writer) {
+  private CompletableFuture<GridAnswer> answer(
+      Caller caller, GridQuestion question, Window window, QuestionWorker worker) {
     ExcludedShares shares = readers.excluded().get();
     return readers
         .snapshots()
@@ -172,10 +286,7 @@ record GridRoute(
         .thenCompose(
             answer ->
                 worker.compute(
-                    () ->
-                        writer.response(
-                            question,
-                            new ExcludedGridMarks(question, window, shares).addTo(answer))));
+                    () -> new ExcludedGridMarks(question, window, shares).addTo(answer)));
   }
 
   private CompletableFuture<GridAnswer> answer(

@@ -3,10 +3,13 @@ package throng.gateway.answer;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import throng.gateway.question.Additions;
 import throng.gateway.question.Window;
 import throng.gateway.read.RulesRun;
 import throng.index.area.Area;
@@ -27,8 +30,14 @@ import throng.protocol.EpochSummary;
 public final class CellMean {
   private final PartialSum sum = new PartialSum();
 
-  /** Some cells, which are in the frame of the epochs. Takes all the tiles that they overlap. */
-  public static List<CellMean> of(List<Area> cells, RulesRun run, Map<Integer, SampledTile> tiles) {
+  /**
+   * Some cells, which are in the frame of the epochs, each by the step of the map. Takes all the
+   * tiles that they overlap.
+   */
+  public static List<Map<Integer, CellMean>> of(
+      List<Area> cells, RulesRun run, Map<Integer, SampledTile> tiles, LongToIntFunction stepOf) {
+    int[] steps =
+        run.present().stream().mapToInt(each -> stepOf.applyAsInt(each.epoch())).toArray();
     int[] all = IntStream.range(0, run.present().size()).toArray();
     List<EpochSummary> numbered = new ArrayList<>();
     List<@Nullable AreaEstimator> estimators = new ArrayList<>();
@@ -39,16 +48,18 @@ public final class CellMean {
               ? CellEstimator.estimator(run.frame(), totals)
               : null);
     }
-    List<CellMean> means = new ArrayList<>();
+    List<Map<Integer, CellMean>> means = new ArrayList<>();
     for (Area cell : cells) {
       Counts counts =
           EpochSample.count(
               List.of(new EpochSample.Subset(new EpochSample(cell, all.length, tiles), all)));
-      CellMean mean = new CellMean();
+      Map<Integer, CellMean> byStep = new HashMap<>();
       for (int at : all) {
-        mean.add(cell, counts, numbered.get(at), estimators.get(at));
+        byStep
+            .computeIfAbsent(steps[at], absent -> new CellMean())
+            .add(cell, counts, numbered.get(at), estimators.get(at));
       }
-      means.add(mean);
+      means.add(byStep);
     }
     return means;
   }
@@ -73,13 +84,20 @@ public final class CellMean {
     sum.add(epoch, total, estimate, cell.coverageIn(summary.totals()), rest.withheldAtMost());
   }
 
+  /** One cell in all of its steps. */
+  public static CellMean ofAll(List<CellMean> steps) {
+    CellMean all = new CellMean();
+    steps.forEach(all::add);
+    return all;
+  }
+
   /** Adds the same cell's other epochs. */
   public void add(CellMean more) {
     sum.add(more.sum);
   }
 
   /** Once all of a window's epochs have been added. Takes whether it was excluded throughout. */
-  public GridMeans.Cell in(Window window, boolean excluded) {
+  public GridMeans.Cell in(Window window, boolean excluded, Additions asked) {
     return new GridMeans.Cell(
         excluded
             ? new Answer.Mean(null, null, null, Estimate.UNKNOWN)
@@ -88,6 +106,7 @@ public final class CellMean {
         new Coverage(sum.complete(window.length()), requireNonNullElse(sum.coverage(), Double.NaN)),
         excluded ? null : sum.estimates().blur(),
         sum.dataShare(window.length()),
+        Extras.areStated(asked, sum) ? sum.completeShare(window.length()) : null,
         0);
   }
 }

@@ -12,10 +12,10 @@ public final class Limits {
   /** Enough for a day of 10-second epochs, or a year of hours. */
   public static final int MAX_SERIES_POINTS = 10_000;
 
-  /** The places or areas of one batch. */
+  /** The areas of one batch, or the places or areas of one watch. */
   public static final int MAX_BATCH_ITEMS = 1000;
 
-  /** The places of one that needs no earlier days: all that a cluster can have. */
+  /** The named places of one batch: all that a cluster can count at once. */
   public static final int MAX_BATCH_PLACES = 10_000;
 
   /**
@@ -38,7 +38,12 @@ public final class Limits {
   /** Some years of a busy arena. */
   public static final int MAX_EVENTS = 1000;
 
+  /** Of all its steps together. */
   public static final int MAX_GRID_CELLS = 65_536;
+
+  /** Enough for a month by the hour. */
+  public static final int MAX_GRID_STEPS = 1000;
+
   public static final int MAX_GRID_REGIONS = 20_000;
 
   private Limits() {}

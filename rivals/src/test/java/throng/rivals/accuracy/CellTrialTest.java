@@ -44,6 +44,7 @@ class CellTrialTest {
     List<Twins> alike = all.stream().filter(Twins::storedAlike).toList();
     List<Twins> others = all.stream().filter(each -> !each.storedAlike()).toList();
 
+    assertThat(others).hasSizeGreaterThan(alike.size());
     assertThat(held(others, Twins::truth)).isGreaterThanOrEqualTo(0.9);
     assertThat(held(alike, Twins::truthOfTwin)).isGreaterThanOrEqualTo(0.9);
     assertThat(alike).anyMatch(each -> each.truth() > 10 * each.truthOfTwin());
