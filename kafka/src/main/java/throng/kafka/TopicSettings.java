@@ -189,6 +189,14 @@ public final class TopicSettings {
     return all;
   }
 
+  /** For a {@link Rereader}. */
+  Map<String, Object> rereading() {
+    Map<String, Object> all = withoutGroup();
+    all.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (name, id) -> id + "-reread");
+    all.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+    return all;
+  }
+
   KafkaConsumer<byte[], byte[]> open(Map<String, Object> consumer) throws IOException {
     return open(consumer, new ByteArrayDeserializer());
   }
@@ -200,7 +208,7 @@ public final class TopicSettings {
 
   Admin openAdmin() throws IOException {
     Map<String, Object> all = withoutGroup();
-    all.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (name, id) -> id + "-gaps");
+    all.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (name, id) -> id + "-admin");
     // Unlike a consumer, it refuses a value that is under the timeout of a request.
     all.remove(ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG);
     return start(() -> Admin.create(all));

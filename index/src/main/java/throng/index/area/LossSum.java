@@ -23,7 +23,12 @@ final class LossSum {
    * @param noise the deviation of its phones that the holdback causes
    * @param spread the deviation of the loss within it, as far as the proxies saw
    */
-  private record Piece(double phones, double inside, double loss, double noise, double spread) {}
+  private record Piece(double phones, double inside, double loss, double noise, double spread) {
+    /** A few phones are always missing, all over. So are the differences of noisy numbers. */
+    boolean isUneven() {
+      return spread > 0 || (loss > Completeness.MOST_MISSING && loss * phones > CLEAR * noise);
+    }
+  }
 
   private final double noise;
   private final List<Piece> pieces = new ArrayList<>();
@@ -92,5 +97,21 @@ final class LossSum {
       variance += each.phones * each.phones * each.inside * (1 - each.inside) * spread;
     }
     return Math.sqrt(variance) > MOST_DOUBT * Math.max(FEWEST_PHONES, phones);
+  }
+
+  /**
+   * Whether too many may be missing, wherever the phones are in the patches that the area cuts. The
+   * counted phones of those may all be outside it, so only whole patches can make up for a loss.
+   */
+  boolean mayLackTooMany() {
+    double lost = 0;
+    double among = 0;
+    for (Piece each : pieces) {
+      if (each.inside == 1 || each.isUneven()) {
+        lost += each.phones * each.loss;
+        among += each.inside == 1 ? each.phones : each.phones * each.loss;
+      }
+    }
+    return lost > Completeness.MOST_MISSING * among;
   }
 }

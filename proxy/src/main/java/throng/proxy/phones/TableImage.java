@@ -17,10 +17,16 @@ import throng.proxy.places.WatchedPhone;
  * A copy of a {@link PhoneTable} that never changes, as it goes from one proxy to another.
  *
  * @param chunks the entries, in little-endian longs
+ * @param sums the pieces of its {@link TableSums}
  * @param arena holds the chunks
  */
 public record TableImage(
-    long epoch, int tick, List<ByteBuffer> chunks, Visits visits, BufferPool.Arena arena) {
+    long epoch,
+    int tick,
+    List<ByteBuffer> chunks,
+    Visits visits,
+    List<long[]> sums,
+    BufferPool.Arena arena) {
   public static final int PHONE_BYTES = WORDS * Long.BYTES;
 
   private static final int CHUNK_PHONES = BufferPool.SLAB_BYTES / PHONE_BYTES;
@@ -50,7 +56,8 @@ public record TableImage(
         chunk.put(slot % CHUNK_PHONES * WORDS, words, 0, WORDS);
       }
     }
-    return new TableImage(state.epoch(), state.tick(), chunks, state.visits(), arena);
+    return new TableImage(
+        state.epoch(), state.tick(), chunks, state.visits(), state.sums().pieces(), arena);
   }
 
   public byte[] copyOfChunk(int index) {
@@ -63,22 +70,24 @@ public record TableImage(
   public PhoneTable toTable(BufferPool pool) {
     PhoneEntries entries = new PhoneEntries(pool);
     Standing.Totals totals = new Standing.Totals();
+    NewRows rows = new NewRows();
+    long[] words = new long[PhoneBatch.SIZE * WORDS];
     for (ByteBuffer chunk : chunks) {
-      int count = chunk.capacity() / PHONE_BYTES;
-      long[] words = new long[count * WORDS];
-      longs(chunk).get(words);
-      long[] ranks = new long[count];
-      Arrays.setAll(ranks, i -> WatchedPhone.phone(words[i * WORDS]));
-      int[] slots = new int[count];
-      entries.findOrAdd(ranks, count, slots, 0);
-      for (int i = 0; i < count; i++) {
-        entries.writeWatch(slots[i], words, i * WORDS);
-        entries.writeReport(slots[i], words, i * WORDS, tick + 1);
-        totals.change(0, words[i * WORDS + STANDING]);
+      for (LongBuffer left = longs(chunk); left.hasRemaining(); ) {
+        rows.size = Math.min(PhoneBatch.SIZE, left.remaining() / WORDS);
+        left.get(words, 0, rows.size * WORDS);
+        Arrays.setAll(rows.ranks, i -> WatchedPhone.phone(words[i * WORDS]));
+        entries.findOrAdd(rows, 0);
+        for (int i = 0; i < rows.size; i++) {
+          entries.writeWatch(rows.slots[i], words, i * WORDS);
+          entries.writeReport(rows.slots[i], words, i * WORDS, tick + 1);
+          totals.change(0, words[i * WORDS + STANDING]);
+        }
       }
     }
     free();
-    return PhoneTable.of(pool, entries, new PhoneTable.State(epoch, tick, totals, visits));
+    return PhoneTable.of(
+        pool, entries, new PhoneTable.State(epoch, tick, totals, TableSums.of(sums), visits));
   }
 
   /** Gives its memory back. Nothing may read it afterwards. */

@@ -2,9 +2,12 @@ package throng.proxy.sources;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import throng.proxy.sources.Patches.PatchId;
+import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.wire.PlotCounts;
+import throng.proxy.wire.TileCounts;
 
-/** Measures how unevenly some phones lie among the others of one tile. */
+/** Measures how unevenly a tile's missing phones lie among its counted ones. */
 final class Spread {
   /** Chance passes this in about one tile of 300. */
   private static final double DEVIATIONS = 4;
@@ -15,16 +18,38 @@ final class Spread {
   private Spread() {}
 
   /**
-   * The deviation of their share from plot to plot; 0 if chance explains it, by a chi-squared test.
+   * The deviation of the loss from place to place; 1 if nobody knows.
    *
-   * @param some their noisy count in each plot
-   * @param others that of the tile's other phones
+   * @param loss the tile's missing phones for each counted one, as held back
    */
-  static double of(double[] some, double[] others, SourceNoise noise) {
-    int[] plots =
-        IntStream.range(0, PlotCounts.PLOTS)
-            .filter(plot -> some[plot] + others[plot] >= noise.floor())
-            .toArray();
+  static double of(EpochFacts facts, Patches patches, PatchId tile, double loss) {
+    double[] out = noisy(patches, Counted.ABSENT, facts.counts().outByPlot(), tile);
+    double[] counted = noisy(patches, Counted.PRESENT, facts.present().byPlot(), tile);
+    // The tables keep no plots of the phones that have been missing for an hour.
+    double due = loss * inPlots(counted) * facts.leastAdmitted() / Math.max(1, facts.admitted());
+    if (patches.beyondNoise(due / 2 - inPlots(out), PlotCounts.PLOTS)) {
+      return 1;
+    }
+    double spread =
+        Math.max(
+            among(out, counted, IntStream.range(0, PlotCounts.PLOTS), patches.noise()),
+            among(out, counted, IntStream.range(PlotCounts.PLOTS, out.length), patches.noise()));
+    return Math.min(1, STEP * Math.ceil(spread / STEP));
+  }
+
+  private static double[] noisy(Patches patches, Counted kind, TileCounts byPlot, PatchId tile) {
+    return patches
+        .noise()
+        .noisyPlots(kind, patches.ground(tile), PlotCounts.within(byPlot, tile.id()));
+  }
+
+  private static double inPlots(double[] phones) {
+    return Arrays.stream(phones, 0, PlotCounts.PLOTS).sum();
+  }
+
+  /** It is 0 if chance explains it, by a chi-squared test. */
+  private static double among(double[] some, double[] others, IntStream places, SourceNoise noise) {
+    int[] plots = places.filter(plot -> some[plot] + others[plot] >= noise.floor()).toArray();
     if (plots.length < 2) {
       return 0;
     }
@@ -41,6 +66,6 @@ final class Spread {
       variance += (squared - byChance) / phones / all;
     }
     boolean uneven = chiSquared > plots.length - 1 + DEVIATIONS * Math.sqrt(2.0 * plots.length);
-    return uneven ? STEP * Math.ceil(Math.sqrt(Math.max(0, variance)) / STEP) : 0;
+    return uneven ? Math.sqrt(Math.max(0, variance)) : 0;
   }
 }

@@ -1,11 +1,13 @@
 package throng.proxy.wire;
 
+import com.google.common.collect.Comparators;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import throng.model.Completeness;
@@ -13,15 +15,20 @@ import throng.model.Grid;
 
 /**
  * Phones by tile, and how they lie within the fullest tiles. A <em>plot</em> is a sixteenth of a
- * tile.
+ * tile, and a <em>spot</em> a quarter of a plot. A phone counts in its plot, and with all of its
+ * tile's that are in the same corner of theirs. So 20 counts tell any two spots apart.
  *
  * @param byPlot only the still phones, since a mover that falls silent has soon left its plot
  */
 public record PlotCounts(TileCounts byTile, TileCounts byPlot) {
   public static final int PLOTS = 16;
+  public static final int CORNERS = 4;
   public static final PlotCounts NONE = new PlotCounts(TileCounts.NONE, TileCounts.NONE);
 
-  /** A key is a tile, and then a plot. */
+  private static final int SPOTS = PLOTS * CORNERS;
+  private static final int COUNTS = PLOTS + CORNERS;
+
+  /** A key is a tile, and then a plot or corner. */
   private static final int KEY_SHIFT = 5;
 
   public static PlotCounts sum(List<PlotCounts> some) {
@@ -30,78 +37,90 @@ public record PlotCounts(TileCounts byTile, TileCounts byPlot) {
         TileCounts.sum(some.stream().map(PlotCounts::byPlot).toList()));
   }
 
-  /** The still phones in each plot of a tile. */
-  public int[] within(int tile) {
-    return IntStream.range(0, PLOTS).map(plot -> byPlot.in(tile << KEY_SHIFT | plot)).toArray();
+  /** Which of its tile's spots holds a cell, as {@link Grid#cellAt} gives it. */
+  public static int spot(Grid grid, long cell) {
+    return (int) ((cell * SPOTS) >> (2 * grid.topLevel())) & (SPOTS - 1);
+  }
+
+  public static int plotKey(int tile, int spot) {
+    return tile << KEY_SHIFT | spot / CORNERS;
+  }
+
+  public static int cornerKey(int tile, int spot) {
+    return tile << KEY_SHIFT | (PLOTS + spot % CORNERS);
+  }
+
+  /** The still phones in each plot of a tile, and then in each corner. */
+  public static int[] within(TileCounts byPlot, int tile) {
+    return IntStream.range(0, COUNTS).map(at -> byPlot.in(tile << KEY_SHIFT | at)).toArray();
+  }
+
+  /** Only those of as many tiles as an epoch can list, so that no message grows with the map. */
+  public static TileCounts ofFullest(TileCounts byPlot) {
+    Int2IntOpenHashMap byTile = new Int2IntOpenHashMap();
+    for (int i = 0; i < byPlot.tiles().length; i++) {
+      byTile.addTo(byPlot.tiles()[i] >> KEY_SHIFT, byPlot.counts()[i]);
+    }
+    if (byTile.size() <= Completeness.MAX_TILES) {
+      return byPlot;
+    }
+    IntSet fullest = fullest(TileCounts.of(byTile));
+    return byPlot.only(key -> fullest.contains(key >> KEY_SHIFT));
+  }
+
+  private static IntSet fullest(TileCounts byTile) {
+    IntSet tiles = new IntOpenHashSet();
+    IntStream.range(0, byTile.tiles().length)
+        .boxed()
+        .collect(
+            Comparators.greatest(
+                Completeness.MAX_TILES, Comparator.comparingInt(at -> byTile.counts()[at])))
+        .forEach(at -> tiles.add(byTile.tiles()[at]));
+    return tiles;
   }
 
   /** Adds phones up. It is quickest if each tile's come together. */
   public static final class Builder {
-    private static final int NOT_YET = Integer.MIN_VALUE;
+    /** For each tile, the still phones in each plot and corner, and then all its phones. */
+    private final Int2ObjectMap<int[]> counts = new Int2ObjectOpenHashMap<>();
 
-    /** For each tile, the phones in each of its plots, and then those in none. */
-    private final Int2ObjectMap<int[]> counts = new Int2ObjectOpenHashMap<>(0);
-
-    private int lastTile = NOT_YET;
+    private int lastTile = TileCounts.NO_TILE;
     private int[] ofLastTile = {};
 
     /** Takes a cell as {@link Grid#cellAt} gives it. */
     public void add(Grid grid, long cell, boolean still, int phones) {
-      int plot = (int) ((cell * PLOTS) >> (2 * grid.topLevel())) & (PLOTS - 1);
-      of(grid.tileOfCell(cell))[still ? plot : PLOTS] += phones;
-    }
-
-    /** Adds a phone that is in no known plot, and perhaps {@linkplain TileCounts#NO_TILE tile}. */
-    public void addToTile(int tile) {
-      of(tile)[PLOTS]++;
-    }
-
-    private int[] of(int tile) {
+      int tile = grid.tileOfCell(cell);
       if (tile != lastTile) {
         lastTile = tile;
-        ofLastTile = counts.computeIfAbsent(tile, unused -> new int[PLOTS + 1]);
+        ofLastTile = counts.computeIfAbsent(tile, unused -> new int[COUNTS + 1]);
       }
-      return ofLastTile;
+      ofLastTile[COUNTS] += phones;
+      if (still) {
+        int spot = spot(grid, cell);
+        ofLastTile[spot / CORNERS] += phones;
+        ofLastTile[PLOTS + spot % CORNERS] += phones;
+      }
     }
 
     public PlotCounts build() {
-      if (counts.isEmpty()) {
-        return NONE;
-      }
-      TileCounts byTile = byTile();
-      int[] sizes = byTile.counts().clone();
-      Arrays.sort(sizes);
-      int tooSmall = sizes.length - Completeness.MAX_TILES - 1;
-      int fewest = tooSmall < 0 ? 0 : sizes[tooSmall] + 1;
-      LongList plots = new LongArrayList();
-      for (int i = 0; i < sizes.length; i++) {
-        if (byTile.counts()[i] >= fewest) {
-          addPlots(byTile.tiles()[i], plots);
-        }
-      }
-      return new PlotCounts(byTile, TileCounts.ofPacked(plots));
+      int[] tiles = counts.keySet().toIntArray();
+      Arrays.sort(tiles);
+      TileCounts byTile =
+          new TileCounts(
+              tiles, IntStream.of(tiles).map(each -> counts.get(each)[COUNTS]).toArray());
+      int[] keys =
+          fullest(byTile)
+              .intStream()
+              .sorted()
+              .flatMap(tile -> IntStream.range(0, COUNTS).map(at -> tile << KEY_SHIFT | at))
+              .filter(key -> count(key) != 0)
+              .toArray();
+      return new PlotCounts(
+          byTile, new TileCounts(keys, IntStream.of(keys).map(this::count).toArray()));
     }
 
-    private TileCounts byTile() {
-      LongList tiles = new LongArrayList(counts.size());
-      for (Int2ObjectMap.Entry<int[]> tile : Int2ObjectMaps.fastIterable(counts)) {
-        int phones = 0;
-        for (int some : tile.getValue()) {
-          phones += some;
-        }
-        if (phones != 0) {
-          tiles.add(TileCounts.pack(tile.getIntKey(), phones));
-        }
-      }
-      return TileCounts.ofPacked(tiles);
-    }
-
-    private void addPlots(int tile, LongList plots) {
-      for (int plot = 0; plot < PLOTS; plot++) {
-        if (of(tile)[plot] != 0) {
-          plots.add(TileCounts.pack(tile << KEY_SHIFT | plot, of(tile)[plot]));
-        }
-      }
+    private int count(int key) {
+      return counts.get(key >> KEY_SHIFT)[key & ((1 << KEY_SHIFT) - 1)];
     }
   }
 }

@@ -103,9 +103,17 @@ class ExpectedFeedsTest extends TwoTowns {
     assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aDeployIsCompleteThoughPhonesSwitchOffOrItIsTriedTwice(boolean twice) {
+  @Test
+  void aDeployIsCompleteThoughItIsTriedTwice() {
+    deployBothTowns(true);
+  }
+
+  @Test
+  void orThoughPhonesSwitchOff() {
+    deployBothTowns(false);
+  }
+
+  private void deployBothTowns(boolean twice) {
     start(null);
     Feed old = west.feed;
     west.phones = 10 * PHONES;
@@ -185,8 +193,19 @@ class ExpectedFeedsTest extends TwoTowns {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2000, 4000, 6000, 8000})
+  @ValueSource(ints = {4000, 6000})
   void soIsOneJustAfterSomeDid(int intoEpoch) {
+    deployJustAfterSomeSwitchOff(intoEpoch);
+  }
+
+  @Test
+  void atAnyTimeInTheEpoch() {
+    for (int intoEpoch : new int[] {0, 2000, 8000}) {
+      new ExpectedFeedsTest().deployJustAfterSomeSwitchOff(intoEpoch);
+    }
+  }
+
+  private void deployJustAfterSomeSwitchOff(int intoEpoch) {
     start(null);
     Feed old = west.feed;
     west.phones = 10 * PHONES;

@@ -73,9 +73,18 @@ class SmallSignsTest {
   @ParameterizedTest
   @CsvSource({"true, 120000", "true, -120000", "false, 120000"})
   void idlePhonesWhoseRowsAreAllLateAreMissed(boolean library, long lagMillis) {
+    missIdlePhones(library, lagMillis, 300);
+  }
+
+  @Test
+  void evenInAVillage() {
+    missIdlePhones(true, 120_000, 100);
+  }
+
+  private void missIdlePhones(boolean library, long lagMillis, int phones) {
     towns.use(ProxyCluster.withCarry(60_000, 6, Long.MAX_VALUE));
     towns.west = towns.town(Town.WEST, PHONES, towns.eastern(library));
-    towns.east = towns.town(Town.EAST, 100, towns.west.feed);
+    towns.east = towns.town(Town.EAST, phones, towns.west.feed);
     towns.west.periodMillis = 1000;
     towns.east.periodMillis = 50_000;
     towns.run(30_000);
@@ -333,7 +342,12 @@ class SmallSignsTest {
 
     for (int epoch = 0; epoch < 12; epoch++) {
       towns.cluster.sendCrowd(large, PHONES, towns.cluster.world.nowMillis());
-      towns.cluster.sendCrowd(small, PHONES / 20, towns.cluster.world.nowMillis());
+      for (int phone = 0; phone < PHONES / 20; phone++) {
+        towns.cluster.send(
+            small,
+            new Report(
+                "own" + phone, towns.cluster.world.nowMillis(), Town.LATITUDE, Town.EAST, 0, 0));
+      }
       towns.run(10_000);
     }
 

@@ -8,7 +8,9 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.Feed;
 import throng.model.Coverage;
+import throng.proxy.ProxyCluster;
 
 /** A feed starts beside one that has been complete, as a run of its source or as another source. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -50,12 +52,17 @@ class YoungFeedsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"west, 800, 6000", "west, 120, 20000", "east, 800, 6000", "east, 800, 20000"})
+  @CsvSource({"west, 800, 6000", "west, 6, 20000", "east, 800, 6000", "east, 800, 20000"})
   void aTrialThatClosesIsForgotten(String source, int phones, int livesMillis) {
     startBeside(source, phones, livesMillis);
     towns.close(towns.east);
     towns.run(80_000);
     assertCompleteNow();
+  }
+
+  @Test
+  void soIsASmallOneThatLastedTwoEpochs() {
+    aTrialThatClosesIsForgotten("west", 120, 20_000);
   }
 
   @ParameterizedTest
@@ -106,6 +113,23 @@ class YoungFeedsTest {
     towns.kill(towns.east);
     towns.run(90_000);
     assertThat(towns.now(towns.east).whole()).isFalse();
+  }
+
+  @Test
+  void oneWhoseFirstRowsAreStampedForTheNextEpochFillsToo() {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "   ", 4000);
+    cluster.world.runFor(30_000);
+    Feed feed = cluster.feed("a");
+    cluster.world.runFor(19_000 - cluster.world.nowMillis() % 10_000);
+    long next = cluster.world.nowMillis() / 10_000 + 1;
+
+    cluster.sendCrowd(feed, 12_000, next * 10_000);
+    cluster.finish(feed);
+
+    assertThat(cluster.archive.manifests())
+        .filteredOn(each -> each.epoch() == next)
+        .singleElement()
+        .matches(each -> each.totals().overall().equals(Coverage.incomplete(Double.NaN)));
   }
 
   private void startBeside(String source, int phones, long millis) {
