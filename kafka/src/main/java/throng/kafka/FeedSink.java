@@ -4,21 +4,27 @@ import com.google.common.util.concurrent.RateLimiter;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 import throng.client.Feed;
 import throng.client.FeedParts;
 import throng.client.Report;
 import throng.client.Verdict;
 import throng.client.input.RowParser;
+import throng.client.wire.Account.Reread;
 import throng.kafka.format.RecordParser;
 import throng.model.Epochs;
 
 /** Turns records into a feed's reports, and declares those that are none. */
-final class FeedSink implements Sink {
+final class FeedSink implements Sink, Rereader.Target {
   private static final int MAX_NOTES_AT_ONCE = 20;
   static final double LATER_NOTES_A_SECOND = 0.1;
+
+  /** A sound topic with transactions may have gaps all day. */
+  private static final double LATER_GAPS_A_SECOND = 1.0 / 600;
 
   private final Feed feed;
   private final FeedParts parts;
@@ -27,7 +33,10 @@ final class FeedSink implements Sink {
   private final KafkaFeed.Listener listener;
   private final Consumer<String> notes;
   private final RateLimiter laterNotes = RateLimiter.create(LATER_NOTES_A_SECOND);
+  private final RateLimiter laterGaps = RateLimiter.create(LATER_GAPS_A_SECOND);
   private long flawed;
+  private long gaps;
+  private long futureMillis;
 
   FeedSink(Feed feed, RecordParser parser, KafkaFeed.Listener listener, Consumer<String> notes) {
     this.feed = feed;
@@ -94,7 +103,8 @@ final class FeedSink implements Sink {
         parser.parse(record.offset(), record.value(), record.headers(), phoneId);
     listener.onRow(parsed);
     if (!(parsed instanceof RowParser.Valid valid)) {
-      declare(record, "is invalid: ", ((RowParser.Invalid) parsed).cause());
+      feed.noteInvalid();
+      noteFlaw(record, "is invalid: ", ((RowParser.Invalid) parsed).cause());
       long now = System.currentTimeMillis();
       listener.onVerdict(row, Epochs.NONE, Verdict.INVALID, now, now);
       return NO_TIME;
@@ -102,9 +112,9 @@ final class FeedSink implements Sink {
     Report report = valid.report();
     if (!feed.serves(report.lat(), report.lon())) {
       if (feed.serves(report.lon(), report.lat())) {
-        declare(record, "is outside the service area; ", "are lat and lon swapped?");
+        noteFlaw(record, "is outside the service area; ", "are lat and lon swapped?");
       } else if ((report.lat() == 0) != (report.lon() == 0)) {
-        declare(record, "is outside the service area; ", "is its coordinate of 0 an unset one?");
+        noteFlaw(record, "is outside the service area; ", "is its coordinate of 0 an unset one?");
       }
     }
     feed.offer(row, valid.phoneId(), report);
@@ -112,8 +122,52 @@ final class FeedSink implements Sink {
   }
 
   @Override
+  public long lostTables() {
+    return parts.lostTables();
+  }
+
+  @Override
+  public void turnToPastOf(int partition) {
+    parts.turnToPastOf(partition);
+    futureMillis = feed.parameters().epochs().endMillis(feed.clockEpoch());
+  }
+
+  @Override
+  public long resend(LongSupplier row, ConsumerRecord<byte[], byte[]> record, long oldestMillis) {
+    RowParser.Parsed parsed =
+        parser.parse(record.offset(), record.value(), record.headers(), phoneId);
+    if (!(parsed instanceof RowParser.Valid valid) || valid.report().timeMillis() > futureMillis) {
+      return NO_TIME;
+    }
+    if (valid.report().timeMillis() >= oldestMillis) {
+      listener.onRow(valid);
+      feed.offer(row.getAsLong(), valid.phoneId(), valid.report());
+    }
+    return valid.report().timeMillis();
+  }
+
+  @Override
+  public void noteReread(int partition, @Nullable Reread whole) {
+    parts.noteReread(partition, whole);
+  }
+
+  @Override
   public void skipped(long records) {
     feed.noteSkipped(records);
+  }
+
+  @Override
+  public void gap(int partition, long from, long to) {
+    parts.noteGap(partition, to - from);
+    if (++gaps <= MAX_NOTES_AT_ONCE || laterGaps.tryAcquire()) {
+      notes.accept(
+          "partition %d, offsets %d to %d gave no records; if no transaction, compaction or retention explains that, check the broker's disk%s"
+              .formatted(
+                  partition,
+                  from,
+                  to - 1,
+                  gaps > MAX_NOTES_AT_ONCE ? " (" + gaps + " gaps so far)" : ""));
+    }
   }
 
   @Override
@@ -124,8 +178,7 @@ final class FeedSink implements Sink {
                 .formatted(partition, from, to - 1));
   }
 
-  private void declare(ConsumerRecord<?, ?> record, String what, String why) {
-    feed.noteInvalid();
+  private void noteFlaw(ConsumerRecord<?, ?> record, String what, String why) {
     note(
         () ->
             "partition %d, offset %d %s%s"

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import throng.model.Box;
 import throng.model.Completeness;
 import throng.model.Completeness.Patch;
+import throng.model.Completeness.State;
 import throng.model.Coverage;
 import throng.model.Grid;
 
@@ -51,7 +52,8 @@ public final class PatchCover {
         epoch.whole(),
         List.of(epoch.districts(), epoch.squares(), epoch.tiles()),
         sum);
-    Coverage coverage = epoch.of(sum.worst(), sum.loss());
+    boolean lacks = epoch.bounded() && sum.mayLackTooMany();
+    Coverage coverage = epoch.of(lacks ? sum.worst().worse(State.SHORT) : sum.worst(), sum.loss());
     return coverage.isIncomplete() && sum.isInDoubt() ? Coverage.incomplete(Double.NaN) : coverage;
   }
 

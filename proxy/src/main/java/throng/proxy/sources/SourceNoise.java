@@ -25,17 +25,17 @@ public final class SourceNoise {
   /** What is counted. Each has draws of its own. */
   enum Counted {
     PHONES,
-    OTHERS,
+    OF_SENDER,
     PRESENT,
     ABSENT,
-    STRAYED,
+    AWAY,
     UNPLACED,
     REFUSED,
-    DELAYED,
+    YOUNG,
     LOST,
     RAN_OUT,
     NEWCOMERS,
-    LATE,
+    LEFT,
     OUT,
     FEWER,
     LAPSED,
@@ -43,10 +43,8 @@ public final class SourceNoise {
     CARRIED_UNSHED,
     CARRIED_BACK,
     FIXLESS,
-    REPORTING,
     EXCLUDED,
-    MOVED,
-    IDLE_REFUSED
+    MOVED
   }
 
   public SourceNoise(Holdback holdback, int k, long epoch) {
@@ -56,12 +54,7 @@ public final class SourceNoise {
     plots = holdback.noise(Holdback.Stream.COVERAGE_INNER, OF_PATCH, epoch);
   }
 
-  /** A source's phones, with noise; 0 if they are fewer than k. */
-  long phones(int source, double phones) {
-    return phones(Counted.PHONES, source, phones);
-  }
-
-  /** The same, of some of them. */
+  /** Some phones, with noise; 0 if they are fewer than k. */
   long phones(Counted kind, int source, double phones) {
     long noise = Math.round(counts.spec().mean()) - counts.draw(source, kind.ordinal());
     return phones < k ? 0 : Math.max(k, Math.round(phones) + noise);
@@ -84,18 +77,20 @@ public final class SourceNoise {
   /** A patch's count with its noise. {@code ground} names the patch in any service area. */
   double noisyIn(Counted kind, int source, Patches.PatchLevel level, long ground, double count) {
     int part = kind.ordinal() * Patches.PatchLevel.values().length + level.ordinal();
-    return inGroups(Math.round(count) - patches.draw(ground + STRIDE * source, part));
+    long left = Math.round(count) - patches.draw(ground + STRIDE * source, part);
+    // The service area's own count is not in groups either, and a coverage compares the two.
+    return level == Patches.PatchLevel.WHOLE
+        ? (double) (left + Math.round(patches.spec().mean()))
+        : inGroups(left);
   }
 
-  /** The counts of a tile's plots, with their noise. */
-  double[] noisyPlots(Counted kind, int source, long ground, int[] phones) {
+  /** The counts within a tile, with their noise. */
+  double[] noisyPlots(Counted kind, long ground, int[] phones) {
     return IntStream.range(0, phones.length)
         .mapToDouble(
-            plot ->
+            at ->
                 inGroups(
-                    (long) phones[plot]
-                        - plots.draw(
-                            ground + STRIDE * source, kind.ordinal() * phones.length + plot)))
+                    (long) phones[at] - plots.draw(ground, kind.ordinal() * phones.length + at)))
         .toArray();
   }
 

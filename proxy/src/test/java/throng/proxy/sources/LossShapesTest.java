@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.Report;
@@ -56,7 +55,8 @@ class LossShapesTest {
     town(MIDDLE, MIDDLE, 2000, 100_000, phone -> phone.x + phone.y / 3 > MIDDLE + MIDDLE / 3);
     lose(false);
 
-    assertThat(errors(8000)).hasSizeGreaterThan(20).allMatch(error -> error < 0.02);
+    assertSquaresAreRight(8000, 20, 0);
+    assertWholeTilesAreRight();
   }
 
   @ParameterizedTest
@@ -69,13 +69,23 @@ class LossShapesTest {
     }
     lose(false);
 
-    assertNearlyAllRight(errors(8000), 50, misses);
+    assertSquaresAreRight(8000, 50, misses);
+    assertWholeTilesAreRight();
     assertRight(square(MIDDLE, MIDDLE, 14_000));
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, 0", "2, 0", "3, 0", "4, 0", "5, 0", "6, 1"})
-  void andOneInACrowdWhoseLossRisesFromWestToEast(int seed, int misses) {
+  /** Which crowd has the one square that is off by over 0.02 is up to the holdback's draws. */
+  @Test
+  void andOneInACrowdWhoseLossRisesFromWestToEast() {
+    List<Double> errors = new ArrayList<>();
+    for (int seed = 1; seed <= 6; seed++) {
+      errors.addAll(new LossShapesTest().errorsInARisingLoss(seed));
+    }
+
+    assertThat(errors).filteredOn(error -> error >= 0.02).hasSizeLessThanOrEqualTo(1);
+  }
+
+  private List<Double> errorsInARisingLoss(int seed) {
     begin(seed, CITY);
     Box tile = middleTile();
     int x = tile.west() + (tile.east() - tile.west()) * seed / 6;
@@ -88,8 +98,11 @@ class LossShapesTest {
         phone -> random.nextDouble() < 0.3 + (phone.x - x) / (4.0 * metres * METRE));
     lose(false);
 
-    assertNearlyAllRight(errors(5000), 45, misses);
+    List<Double> errors = errors(5000);
+    assertThat(errors).hasSizeGreaterThan(45);
+    assertWholeTilesAreRight();
     assertRight(square(MIDDLE, MIDDLE, 14_000));
+    return errors;
   }
 
   @ParameterizedTest
@@ -104,9 +117,11 @@ class LossShapesTest {
     if (tablesLost) {
       scenario.cluster.proxies.forEach(SimMachine::restart);
       run(70);
+      assertThat(errors(5000)).isEmpty();
+      return;
     }
 
-    assertThat(errors(5000)).hasSizeGreaterThan(50).allMatch(error -> error < 0.02);
+    assertSquaresAreRight(5000, 50, 0);
     assertRight(tile);
   }
 
@@ -117,10 +132,13 @@ class LossShapesTest {
     town(MIDDLE, MIDDLE, 1000, 40_000, phone -> random.nextInt(3) == 0);
     town(MIDDLE, MIDDLE, 30, 10_000, phone -> random.nextInt(3) == 0);
     lose(ownSource);
-    // By then a whole source's loss goes by its shares.
+    // The number must last.
     run(ownSource ? 160 : 0);
 
-    assertThat(errors(3000)).hasSize(200).allMatch(error -> error < 0.02);
+    assertSquaresAreRight(3000, 199, 0);
+    assertWholeTilesAreRight();
+    assertRight(middleTile());
+    assertRight(square(MIDDLE, MIDDLE, 14_000));
   }
 
   /** What is left in each thin tile is too few to show, and what is missing there is not. */
@@ -138,11 +156,12 @@ class LossShapesTest {
     }
     lose(false);
 
-    assertThat(errors(3000)).hasSize(200).allMatch(error -> error < 0.02);
+    assertSquaresAreRight(3000, 199, 0);
+    assertWholeTilesAreRight();
+    assertRight(square);
   }
 
   @Test
-  @ExpectedToFail("cover-29: a loss that differs within a sixteenth of a tile is taken for even")
   void twoCrowdsThatAreCloseTogetherDoNotShareTheirLoss() {
     begin(1, CITY);
     Box tile = middleTile();
@@ -192,7 +211,7 @@ class LossShapesTest {
     town(tile.east() + 1400 * METRE, tile.north() - 200 * METRE, 30, 9000, phone -> true);
     lose(false);
 
-    assertThat(errors(5000)).hasSizeGreaterThan(50).allMatch(error -> error < 0.02);
+    assertSquaresAreRight(5000, 50, 0);
     assertRight(tile);
   }
 
@@ -262,7 +281,10 @@ class LossShapesTest {
     }
   }
 
-  /** Of those of 200 squares that get a coverage. None may pass for whole while it is short. */
+  /**
+   * Of those of 200 squares that get a coverage. None may be whole while it is short, or be off by
+   * over the 0.05 that is promised where tiles are cut.
+   */
   private List<Double> errors(int mostMetres) {
     return Stream.generate(() -> phones.get(random.nextInt(phones.size())))
         .map(centre -> square(centre.x, centre.y, 400 + random.nextInt(mostMetres)))
@@ -273,20 +295,48 @@ class LossShapesTest {
               Coverage said = scenario.coverage(newest(), area);
               double truth = truth(area);
               assertThat(said.isIncomplete() || truth >= 0.98).isTrue();
-              return Math.abs(said.share() - truth);
+              double error = Math.abs(said.share() - truth);
+              assertThat(error > 0.05).as("%s for %s", said, truth).isFalse();
+              return error;
             })
         .filter(error -> !error.isNaN())
         .toList();
   }
 
-  /** At an uneven loss 0.05 is promised, and all but some misses are within 0.02. */
-  private static void assertNearlyAllRight(List<Double> errors, int over, int misses) {
-    assertThat(errors).hasSizeGreaterThan(over).allMatch(error -> error < 0.05);
-    assertThat(errors).filteredOn(error -> error >= 0.02).hasSizeLessThanOrEqualTo(misses);
+  /** So many squares get a number, and all but some misses are within 0.02. */
+  private void assertSquaresAreRight(int mostMetres, int over, int misses) {
+    assertThat(errors(mostMetres))
+        .hasSizeGreaterThan(over)
+        .filteredOn(error -> error >= 0.02)
+        .hasSizeLessThanOrEqualTo(misses);
+  }
+
+  /** Each of 200 rectangles that cut no tile gets a number. */
+  private void assertWholeTilesAreRight() {
+    Stream.generate(() -> phones.get(random.nextInt(phones.size())))
+        .map(
+            centre -> {
+              Box southWest = tileNear(centre, -1);
+              Box northEast = tileNear(centre, 1);
+              return new Box(
+                  southWest.west(), southWest.south(), northEast.east(), northEast.north());
+            })
+        .filter(area -> phones.stream().filter(each -> each.in(area)).count() >= 8000)
+        .limit(200)
+        .forEach(this::assertRight);
+  }
+
+  private Box tileNear(Phone phone, int sign) {
+    return grid.tileBox(
+        grid.nearestTile(
+            phone.x + sign * random.nextInt(4000 * METRE),
+            phone.y + sign * random.nextInt(4000 * METRE)));
   }
 
   private void assertRight(Box area) {
-    assertThat(scenario.coverage(newest(), area).share()).isCloseTo(truth(area), within(0.02));
+    assertThat(scenario.coverage(newest(), area).share())
+        .as("%s", area)
+        .isCloseTo(truth(area), within(0.02));
   }
 
   private double truth(Box area) {

@@ -1,7 +1,6 @@
 package throng.proxy.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,8 +9,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.FeedSource;
+import throng.client.Report;
 import throng.model.ClockSource;
-import throng.model.Manifest;
+import throng.model.SourceRule;
+import throng.model.SourceStatus.Failure;
 import throng.proxy.ProxyCluster;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
@@ -83,10 +84,38 @@ class RecordingsTest {
     assertThat(flags().subList(3, 10)).containsOnly(true);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPartThatEndsBeforeTheOthersIsMissed(boolean named) {
+    FeedSource source = FeedSource.named("a");
+    Feed main = cluster.feed("main", named ? source.part(0, 2) : source);
+    Feed town = cluster.feed("town", named ? source.part(1, 2) : source);
+    for (int epoch = 0; epoch < 14; epoch++) {
+      if (epoch < 6) {
+        town.advanceTo(FIRST + epoch);
+        for (int phone = 0; phone < PHONES / 10; phone++) {
+          long time = (FIRST + epoch) * 10_000 + 5000;
+          cluster.send(town, new Report("t" + phone, time, Town.LATITUDE, Town.EAST, 0, 0));
+        }
+      } else if (epoch == 6) {
+        assertThat(town.finish()).isNotNull();
+      }
+      replay(main, epoch, epoch + 1, PHONES);
+    }
+    cluster.finish(main);
+
+    assertThat(flags().subList(3, 7)).containsOnly(true);
+    assertThat(flags().subList(9, 14)).containsOnly(false);
+  }
+
+  /** After the hole, each epoch hears from another quarter of the phones. */
   @Test
-  void aHoleInARecordingMakesItIncompleteForACarry() {
+  void aHoleInARecordingMakesItIncompleteUntilItsPhonesAreBack() {
     Feed feed = replay(cluster.feed("a"), 0, 5, PHONES);
-    cluster.finish(replay(feed, 12, 17, PHONES));
+    for (int quarters = 1; quarters <= 4; quarters++) {
+      replay(feed, 11 + quarters, 12 + quarters, quarters * PHONES / 4);
+    }
+    cluster.finish(replay(feed, 16, 17, PHONES));
 
     assertThat(flags()).endsWith(true, false, false, false, true, true);
   }
@@ -109,10 +138,13 @@ class RecordingsTest {
     cluster.world.runFor(splitMillis);
     cluster.finish(replay(feed, 3, 4, PHONES));
 
-    Manifest last = cluster.archive.manifests().get(3);
+    cluster.proxies.subList(0, 2).forEach(SimMachine::crash);
+
     assertThat(flags()).containsExactly(false, true, true, false);
-    assertThat(last.coverage())
-        .isCloseTo((double) cluster.archive.weight(last) / PHONES, within(0.02));
+    assertThat(cluster.archive.manifests().get(3).totals().overall().knownShare()).isNull();
+    assertThat(cluster.sources().get(0).failures())
+        .extracting(Failure::rule)
+        .contains(SourceRule.TABLE_LOST);
   }
 
   private Feed replay(Feed feed, int from, int to, int phones) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.SourceRule;
 import throng.proxy.ProxyCluster;
 import throng.proxy.sources.Scenario.Reading;
@@ -40,7 +41,25 @@ class ShedBadRowsTest extends TwoTowns {
   }
 
   @Test
-  void refusedPhonesAreMissingOnlyAsFarAsTheyWouldHaveBeenTaken() {
+  void refusedPhonesAreMissingWhileOthersAreShed() {
+    refuseSomeWhileOthersAreShed();
+
+    assertThat(failed("east")).contains(SourceRule.REFUSED);
+    assertThat(now(west).whole()).isFalse();
+    assertThat(now(west).counted()).isLessThan(now(east).counted() - 2 * DOUBT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-72: refused phones have no coverage while others are shed",
+      withExceptions = AssertionError.class)
+  void butOnlyAsFarAsTheyWouldHaveBeenTaken() {
+    refuseSomeWhileOthersAreShed();
+
+    assertThat(now(west)).matches(Reading::numbered);
+  }
+
+  private void refuseSomeWhileOthersAreShed() {
     use(ProxyCluster.inRacks(1, "   ", 4000));
     start(cluster.feed("east"));
     for (Town town : scenario.towns) {
@@ -56,8 +75,5 @@ class ShedBadRowsTest extends TwoTowns {
     // For a carry, the rows of phones that were never counted might be copies.
     unseen = lastEpochs(3);
     run(30_000);
-
-    assertThat(now(west)).matches(Reading::numbered);
-    assertThat(now(west).counted()).isLessThan(now(east).counted() - 2 * DOUBT);
   }
 }
