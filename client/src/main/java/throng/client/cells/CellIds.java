@@ -30,7 +30,8 @@ final class CellIds {
 
   static long add(long groups, String text) {
     int end = text.endsWith(".0") ? text.length() - 2 : text.length();
-    long state = groups;
+    // Devices write -1 for no cell, and that is not the cell 1.
+    long state = text.startsWith("-") ? step(groups, '-') : groups;
     boolean inGroup = false;
     boolean leading = true;
     for (int i = 0; i < end; i++) {

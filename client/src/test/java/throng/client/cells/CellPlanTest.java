@@ -105,6 +105,7 @@ class CellPlanTest {
     assertThat(plan.locate("222-01-10-7", NOW)).isEqualTo(new Site(45.5, 10.25, 820));
     assertThat(plan.locate("222:1:11:7", NOW).lon()).isEqualTo(10.5);
     assertThat(plan.locate("8", NOW).lon()).isEqualTo(10.75);
+    assertUnknown(plan, "-8", NOW, "not in the plan");
     assertUnknown(plan, "7", NOW, "several places");
     assertUnknown(plan, "222-11-0-7", NOW, "not in the plan");
   }
