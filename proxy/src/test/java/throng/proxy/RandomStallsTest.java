@@ -56,6 +56,9 @@ class RandomStallsTest {
   private int slowdown = 1;
   private long lateMillis;
 
+  /** That can take both copies of a table, and with them some phones that it carried. */
+  private boolean twoSitesPaused;
+
   static LongStream seeds() {
     Long only = Long.getLong("seed");
     return only == null
@@ -105,7 +108,14 @@ class RandomStallsTest {
     String what = "%s, with syncs of %d ms".formatted(stalls, syncMillis);
     assertThat(late).as("late epochs after %s", what).isEmpty();
     assertThat(checked).as(what).extracting(each -> each.verdict).containsOnly(Verdict.COUNTED);
-    StorageAudit.check(cluster);
+    if (twoSitesPaused) {
+      StorageAudit.checkBeyondBudget(cluster);
+      assertThat(cluster.archive.manifests())
+          .filteredOn(each -> !each.gap() && cluster.archive.weight(each) < PHONES)
+          .allMatch(each -> each.totals().overall().isIncomplete(), "says that it is short");
+    } else {
+      StorageAudit.check(cluster);
+    }
   }
 
   private void start(long seed) {
@@ -141,8 +151,11 @@ class RandomStallsTest {
         yield () -> cluster.archive.disks.setSyncMillis(syncMillis);
       }
       case STORAGE_PAUSES -> pause(cluster.storage);
-      case PROXIES_PAUSE ->
-          pause(cluster.proxies.stream().filter(proxy -> random.nextInt(3) > 0).toList());
+      case PROXIES_PAUSE -> {
+        var some = cluster.proxies.stream().filter(proxy -> random.nextInt(3) > 0).toList();
+        twoSitesPaused = some.stream().map(proxy -> proxy.node().rack()).distinct().count() > 1;
+        yield pause(some);
+      }
       case OVERLOAD -> {
         phones = PHONES * random.nextInt(4, 12);
         yield () -> phones = PHONES;
