@@ -10,7 +10,7 @@ All tests took 32 minutes on 32 cores, with most of them idle. Maven tests a mod
 | One call for each module | Each would need its siblings installed, in a repository that other checkouts share. |
 | **Package once, and start JUnit's console launcher for each class** | Chosen. Packaging takes 22 to 35 s. Short classes share a JVM, and `PromisesIT` is split by method. The linters run beside them, in a folder of their own. |
 
-The quick tier goes by recorded times, not by tags, so it needs no upkeep.
+The quick tier goes by recorded times, not by tags, so it needs no upkeep. By those times it takes two minutes after the build; it has not been timed on this schedule.
 
 ## In what order
 
@@ -23,7 +23,7 @@ The first guess was that the machine was idle enough to run everything at once, 
 | Six clusters, after the tests with time-outs, and beside those in virtual time | 20 min 53 s. Two cluster tests failed while the host took 48% of the CPU. A priority does nothing for a core that is not running. |
 | Six clusters after everything else, and eight jobs with time-outs beside those in virtual time | Five of the ledger's classes failed, most for want of a leader. The same start had passed once. |
 | One lane at a time: four jobs with time-outs, then those in virtual time, then six clusters | 49 minutes, and two of `PromisesIT`'s methods failed, with six of them running at once. |
-| **Every job on cores of its own, the longest first** | Chosen. No job can take another's CPU, so all kinds overlap. Tests in virtual time get at most half of the cores while others run. |
+| **Every job on cores of its own, the longest first** | Chosen: 17.8 minutes in one run, and no time-out was missed. No job can take another's CPU, so all kinds overlap. Tests in virtual time get at most half of the cores while others run. |
 
 A cluster gets four cores. `up` then runs its nodes without the optimizing compiler, so only the night's cluster and two that are flooded, which get more cores, have that compiler.
 Tests in virtual time are told that there are four cores, whatever they get, since a proxy's number of scans follows that and would change what a seed does.
@@ -53,6 +53,8 @@ The first guess was that all clusters' gateways were pinned to the same two core
 | The ledger's classes, in all | 273 | 24 to 54% |
 
 So about half of those jobs' cores are idle. That is the price of their time-outs, which are missed at the peaks.
+In the whole run, jobs held cores for 536 minutes and worked for 368. So no order beats 17 minutes, and the aim of 15 needs those idle cores.
+Tests in virtual time could use them from a session of the lowest weight. That was not tried: the host took no CPU in this run, but took half when all cores were full.
 
 The tests in virtual time have no waste to cut. In `FaultSimulationTest` and `SuccessorsTest` the largest part is Ed25519, at 10%, and the simulator's own queue takes 3 to 4%.
 Their JVMs do start slowly: on one core, 60 seeds took 105 s under a profiler, and 300 took 334. So short classes share a JVM for up to four minutes.
