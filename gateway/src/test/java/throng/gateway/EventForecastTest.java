@@ -131,7 +131,7 @@ class EventForecastTest extends StationWithPast {
           ['+1h']                                     | events[0]       | must be an object
           [{'start':'+1h'}]                           | events[0].end   | is needed
           [{'start':'+1h','end':'+3h','fans':9}]      | events[0].fans  | no such field
-          [{'start':'2027-01-05T17:00','end':'+3h'}]  | events[0].start | offset
+          [{'start':'2027-01-05T25:00','end':'+3h'}]  | events[0].start | 25:00
           [{'start':'+3h','end':'+1h'}]               | events[0].end   | is before
           """)
   void aBadEventIsRefusedByItsName(String events, String field, String cause) {

@@ -55,12 +55,7 @@ public final class RestoreHandler {
     router.on(BackupProtocol.HEAD, head -> head(head).thenApply(done -> Empty.VALUE));
     router.on(BackupProtocol.END, empty -> end());
     router.on(BackupProtocol.MANIFESTS, this::manifests);
-    router.on(
-        BackupProtocol.SEGMENT,
-        file ->
-            segments
-                .take(file.span(), file.partition(), file.bytes())
-                .thenApply(done -> Empty.VALUE));
+    router.on(BackupProtocol.SEGMENT, this::segment);
     router.on(BackupProtocol.BLOCKS, call -> blocks(call.blocks()).thenApply(done -> Empty.VALUE));
   }
 
@@ -71,6 +66,9 @@ public final class RestoreHandler {
 
   private Holding holding(ManifestId last) {
     long span = spans.span(last.epoch());
+    if (hasExpired(span)) {
+      return new Holding(false, true, List.of());
+    }
     ChainedManifest chained = chain.files().of(span).get(last.epoch());
     List<Integer> lacking = new ArrayList<>();
     for (int partition : store.blockStore().partitions(span)) {
@@ -107,6 +105,9 @@ public final class RestoreHandler {
     }
     List<ChainedManifest> chaineds = newestFirst.stream().map(ChainedManifest::unsigned).toList();
     ManifestId last = chaineds.get(0).manifest().id();
+    if (hasExpired(spans.span(last.epoch()))) {
+      return CompletableFuture.completedFuture(holding(last));
+    }
     requireVouchedFor(chaineds);
     List<CompletableFuture<?>> writes = new ArrayList<>();
     chaineds.stream()
@@ -133,13 +134,29 @@ public final class RestoreHandler {
     }
   }
 
+  private CompletableFuture<Empty> segment(BackupProtocol.SegmentFile file) {
+    return CompletableFuture.completedFuture(file)
+        .thenCompose(same -> segments.take(file.span(), file.partition(), file.bytes()))
+        .thenApply(done -> Empty.VALUE)
+        .exceptionallyCompose(
+            failure ->
+                hasExpired(file.span())
+                    ? CompletableFuture.completedFuture(Empty.VALUE)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** The cluster may be counting, and so expiring hours, while a long restore goes on. */
+  private boolean hasExpired(long span) {
+    return span < chain.firstKeptSpan();
+  }
+
   /** Intake refuses a block that its manifest does not name. */
   private CompletableFuture<?> blocks(List<byte[]> blocks) {
     return workers
         .run(() -> blocks.stream().map(bytes -> BlockId.of(bytes).epoch()).toList())
         .thenCompose(
             epochs -> {
-              if (!epochs.stream().allMatch(this::knows)) {
+              if (!epochs.stream().allMatch(at -> knows(at) || hasExpired(spans.span(at)))) {
                 throw StorageErrors.unavailable("it lacks the manifests of those blocks");
               }
               return intake.blocks(blocks);

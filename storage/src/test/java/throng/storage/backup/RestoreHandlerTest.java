@@ -76,6 +76,22 @@ class RestoreHandlerTest {
     assertThat(shortfall().doubts()).isEmpty();
   }
 
+  @Test
+  void hoursThatHaveExpiredSinceARestoreBeganAreTakenAsDone() {
+    Release oldest = cluster.releases.decide(first, false);
+    cluster.releases.decide(first + SPAN, false);
+    cluster.releases.expireBefore(first + 2 * SPAN);
+    byte[] head = cluster.releases.decide(first + 2 * SPAN, false).manifest().encode();
+    call(BackupProtocol.HEAD, new BackupProtocol.Head(cluster.releases.sign(head), null));
+
+    assertThat(call(BackupProtocol.MANIFESTS, List.of(oldest.manifest().encode())))
+        .isEqualTo(new BackupProtocol.Holding(false, true, List.of()));
+    call(BackupProtocol.BLOCKS, blocks(oldest));
+    long span = cluster.placement().span(first);
+    call(BackupProtocol.SEGMENT, new BackupProtocol.SegmentFile(span, 0, new byte[100]));
+    assertThat(StorageCluster.files(cluster.server(0), span + ".block-log")).isEmpty();
+  }
+
   private InventoryProtocol.Shortfall shortfall() {
     return call(InventoryProtocol.SHORTFALL, new InventoryProtocol.Inquiry(false));
   }
