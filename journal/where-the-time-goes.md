@@ -98,6 +98,78 @@ They send 41 million reports an epoch, and the proxies had `-Xmx28g`. Epochs wer
 - Once the cluster is behind, nothing is scanned ahead of its close. So scans took 2.5 to 3 s on four cores, and an epoch 8.5 s in all. It caught up by only 1.5 s an epoch.
 - A third of a scan is `settleDue`, for phones that have no report. A full collection came every 40 s, and took 0.3 s.
 
-## The last runs
+## What was changed
 
-**The questions.** Does each load hold for its full length and through a lost site, with answers checked? What happens at twice the capacity? Do the changes gain anything when proxies stall, on the same machines?
+The machines waited, so the changes are to how they coordinate. Each run was on new machines, and **hosts differ more than builds do**.
+On the second run's quiet hosts the first build took 3.0 s, and not 6.8. The build with the next six changes took 2.4 s there.
+
+| Change | Its own gain |
+|---|---|
+| A lost site's shards go to the proxies of the third site that have the fewest | Each of ten proxies took 86 to 98 MB/s, where they had taken 31 to 129. Nothing was shed. |
+| A holder that was passed over gets its parcels afterwards (`OwedCopies`), and a tallier asks no substitute whose parcels it has | The last tallier had its parcels after 1.11 s, against 1.26 on the same machines. The two were not run apart. |
+| A standby is replaced only once it has had as long as a third proxy would need | Not run apart. No test has shards that are large enough to show it. |
+| Slow talliers get no share of the cloak, and a hedge shares the first attempt's fetches | Not run apart |
+| Nobody stands in as sealer while a follower is at work | Not run apart. The last 91 epochs had two stand-ins; the first table's 17 had one in most. |
+| A served proxy scans on all cores but one | Within one run, a tally of nine shards took 0.17 to 0.24 s on seven threads, and 0.32 to 0.51 s on four |
+| It uses G1 | Within one run, with 1 GB young: G1 paused for 32 to 63 ms an epoch and 99 at most, the serial collector for 98 to 193 and 440, and the parallel one for 33 to 109 and 469 |
+| Parcels also go to whoever still has the table, and copies that pass over a site are spread | When a site returned, a proxy fetched 13 MB of parcels an epoch, and not 315. Epochs took 3.5 s, and not 7.6 with 3% shed. These were other machines. |
+| The pass before the close has every thread, if the tables are large | At 500 million, the typical tally took 0.2 s, and not 0.9. These were other machines, and the scan itself had become quicker. |
+| Tables that were taken over are not growth | At 500 million, a lost site shed nothing. It had cut the tables by an eighth, and the count stayed short for the rest of the run. |
+
+**With stalls, on the same machines.** Six proxies had 80 million phones, and each was stopped for 0.5 s once an epoch, by the same schedule.
+The first build took 3.85 s (3.1 to 5.1) over nine epochs, and the last 2.07 s (1.6 to 3.4). That is one run each, and includes the quicker scan.
+
+**The cost.** A stall now costs a third copy of its parcels, as does a move of shards while it lasts. A large proxy starts with 5 GB of heap, and not 3.
+A standby that is slow but up holds an epoch for about a second for each 1.5 million phones before it is replaced.
+
+### Wrong guesses
+
+- **The sealer, the ledger's fan-out and 128 shards** were the suspects. The ledger takes 0.1 s, and the last follower 0.1 s more. Shards give a tallier eight or nine, which is an eighth apart.
+  Only the sealer's judging has come to matter, and only now that the rest is short.
+- **The tallies' size.** We estimated 27 MB a proxy, and they are 9 to 11, or 16 to 19 at 500 million. So the limit is 1.3 s. Fetching them ahead was not built.
+- **G1 as it comes.** It doubled its heap within a pause, and touched all of it: 6.1 and 6.7 s, on two proxies in five minutes. It now grows in small steps, and no pause of the last runs passed 0.3 s.
+
+## The last table
+
+This is `6c7a200f6`, with `-Xmx24g`, a gateway of 8 cores, storage servers of one, and 36 `simulate` processes. It is one run of 200 million rough phones, over the 15 minutes after a cold start of 80 s, which shed.
+The leader's site was cut off and lost its power for two of those minutes. An epoch was countable **2.35 s** after its end, which is 1.8 times the limit.
+
+| Phase | Half had finished | 90% | The last | The worst epoch | The limit | 500 million: the last |
+|---|---|---|---|---|---|---|
+| Taking reports | 0.90 | 0.92 | 0.93 | 1.30 | | 0.92 |
+| Ending the epoch | 1.05 | 1.08 | 1.11 | 1.31 | 1.00 | 1.12 |
+| Talliers fetch parcels that they lack | 1.12 | 1.13 | 1.15 | 1.47 | 1.00 | 1.15 |
+| Scan | 1.26 | 1.35 | 1.46 | 2.55 | 1.12 | 1.65 |
+| Cloakers gather the tallies | 1.54 | 1.57 | 1.60 | 2.90 | 1.17 | 2.13 |
+| Cloak | 1.61 | 1.64 | 1.68 | 2.99 | 1.21 | 2.22 |
+| The sealer has every block | | | 1.70 | 2.99 | 1.22 | 2.33 |
+| It judges the sources | | | 1.94 | 3.32 | 1.24 | 2.95 |
+| Standbys have the tallied parcels | | | 1.94 | 3.42 | 1.24 | 2.95 |
+| The ledger has decided | 2.05 | 2.10 | 2.15 | 9.62, on a proxy that was starting | 1.26 | 3.21 |
+| Storage has the manifest | | | 2.26 | 5.60 | 1.29 | 3.31 |
+| **The gateway counts** | | | **2.35** | **5.66** | **1.31** | **3.37** |
+
+From the close to the decision, the proxies' cores spent 21% computing, 4% in the loop, 8% in the kernel and tunnels, and under 1% on disk. The hosts took 8%, and 59% waited.
+The last proxy was mostly one of the four from which the hosts took most. A report had its verdict after 6.3 s, and the slowest 1% after 11.6 s.
+
+## What was asked, and what held
+
+| Load | Result |
+|---|---|
+| 200 million rough phones, for 15 minutes | Nothing was shed, and every epoch was complete. **One of 91 missed the promise, at 5.66 s.** The leader's own work and its commit were several times slower than usual, with no fault; the cause was not traced. The next worst was 4.09 s. |
+| Its leader's site is lost, and returns | 3.5 s at worst, and 4.1 s on the return. Of 330,000 counts none failed, p50 was 2.5 ms and p99 46 ms. The 100 that were checked were right. |
+| 500 million network phones, with `-Xmx30g` | Nothing was shed, the count never fell back as it filled, and the worst epoch took 3.9 s. It ran for only eight minutes, so its source was still `settling`, and no table had an hour's phones that switched off. |
+| Its leader's site is lost, and returns | **The epoch of the loss missed, at 5.46 s.** The site went in mid-cloak, and the stand-in began again at 2.4 s. The others took up to 4.4 s. Of 240,000 counts none failed, and p99 was 42 ms. The 50 that were checked were right. |
+| Twice the capacity for five minutes: six proxies of `-Xmx20g`, whose 60 million phones leapt to 300 million | **Missed.** Five epochs took 23, 23, 19, 12.5 and 5.6 s. Then it took 48% of the phones, in 2.1 to 5.7 s. Shedding ended within two epochs of the surge. **But four epochs then took 6.2 to 7.5 s, and answers were not complete a minute after it**, when the run ended. No count failed; none was checked. |
+
+In a gateway's first two minutes of questions, p99 was still 1.0 to 1.2 s.
+
+## What stands in the way
+
+- **A leap is taken in before it is shed.** A proxy with room for 43 million reports held up to 152 million of several epochs, and took up to 300 MB/s. Its loop was 60% busy, and 2 of its cores were in the kernel.
+  The first epoch's scans took up to 6 s, and it then waited 10 s for its standbys' parcels, behind the next epoch's.
+- **The sealer judges on one thread.** That is 0.24 s at 200 million, and 0.6 s at 500 million. It was 2.3 s once the surge's 240 million phones had gone, after tallies of up to 3.3 s.
+- **A site that is lost in mid-cloak costs a second attempt,** since its tallies were only there.
+- **The slowest proxy** is 0.2 s behind the typical one with its scan. The steps from the ledger on take 0.4 s, against a limit of 0.07.
+- **Padding that measures links** is 8 to 38 MB of a proxy's 550 an epoch, in calls of up to 32 MB.
+- **The limit of memory comes first.** At its limit of 43 million reports, a proxy had 2.5 of its 8 cores busy.
