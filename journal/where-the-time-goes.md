@@ -101,7 +101,7 @@ They send 41 million reports an epoch, and the proxies had `-Xmx28g`. Epochs wer
 ## What was changed
 
 The machines waited, so the changes are to how they coordinate. Each run was on new machines, and **hosts differ more than builds do**.
-On the second run's quiet hosts the first build took 3.0 s, and not 6.8. The build with the next six changes took 2.4 s there.
+On the second run's quiet hosts the first build took 3.0 s, and not 6.8. A build with the first five changes below took 2.4 s there, with a mix of collectors and threads.
 
 | Change | Its own gain |
 |---|---|
@@ -110,7 +110,7 @@ On the second run's quiet hosts the first build took 3.0 s, and not 6.8. The bui
 | A standby is replaced only once it has had as long as a third proxy would need | Not run apart. No test has shards that are large enough to show it. |
 | Slow talliers get no share of the cloak, and a hedge shares the first attempt's fetches | Not run apart |
 | Nobody stands in as sealer while a follower is at work | Not run apart. The last 91 epochs had two stand-ins; the first table's 17 had one in most. |
-| A served proxy scans on all cores but one | Within one run, a tally of nine shards took 0.17 to 0.24 s on seven threads, and 0.32 to 0.51 s on four |
+| A served proxy scans on all cores but one | Within one run, a tally took 0.17 to 0.24 s on seven threads, and 0.24 to 0.51 s on four |
 | It uses G1 | Within one run, with 1 GB young: G1 paused for 32 to 63 ms an epoch and 99 at most, the serial collector for 98 to 193 and 440, and the parallel one for 33 to 109 and 469 |
 | Parcels also go to whoever still has the table, and copies that pass over a site are spread | When a site returned, a proxy fetched 13 MB of parcels an epoch, and not 315. Epochs took 3.5 s, and not 7.6 with 3% shed. These were other machines. |
 | The pass before the close has every thread, if the tables are large | At 500 million, the typical tally took 0.2 s, and not 0.9. These were other machines, and the scan itself had become quicker. |
