@@ -43,8 +43,6 @@ public final class QuestionScheduler {
   /** For the shapes of all requests under way. One key may use a quarter. */
   private static final long MAX_SHAPE_BYTES = MemoryBudget.partOfMemory(16);
 
-  static final int MAX_READING_PER_KEY = 2;
-
   private record Inline(QuestionWorker offLoop) implements QuestionWorker {
     @Override
     public String key() {
@@ -77,7 +75,12 @@ public final class QuestionScheduler {
     heavy = new BoundedWait(loop::runningMillis, new FairQueue(4, 2));
     reading =
         new BoundedWait(
-            loop::runningMillis, new FairQueue(Partners.MAX_IN_FLIGHT, MAX_READING_PER_KEY));
+            loop::runningMillis, new FairQueue(Partners.MAX_IN_FLIGHT, readersPerKey(loop)));
+  }
+
+  /** Each read takes two turns of the loop, so with too few a busy loop caps a key's questions. */
+  static int readersPerKey(Loop loop) {
+    return threadsPerKey(loop) / 2;
   }
 
   public static int threadsPerKey(Loop loop) {

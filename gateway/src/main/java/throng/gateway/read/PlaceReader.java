@@ -102,8 +102,9 @@ public final class PlaceReader {
         .read(
             end - 1,
             () ->
-                summaries
-                    .read(start, end)
+                recent
+                    .awaiting(PlaceBlock.partitionOf(hours.place().id()), end - 1)
+                    .thenCompose(arrived -> summaries.read(start, end))
                     .thenCompose(
                         found ->
                             read(hours, found, timeouts)

@@ -10,12 +10,13 @@ import org.junit.jupiter.api.Test;
 import throng.gateway.GatewayCluster;
 import throng.model.ClockSource;
 import throng.model.Role;
+import throng.net.loop.Loop;
 import throng.testkit.World;
 
 class QuestionSchedulerTest {
   private final World world = new GatewayCluster(1, ClockSource.FEED).world;
-  private final QuestionScheduler scheduler =
-      new QuestionScheduler(world.client("questions", Role.GATEWAY).loop());
+  private final Loop loop = world.client("questions", Role.GATEWAY).loop();
+  private final QuestionScheduler scheduler = new QuestionScheduler(loop);
   private final AtomicInteger parsed = new AtomicInteger();
   private final CompletableFuture<String> counted = new CompletableFuture<>();
 
@@ -34,7 +35,7 @@ class QuestionSchedulerTest {
         IntStream.range(0, 400).mapToObj(i -> read("greedy", Long.MAX_VALUE, counted)).toList();
     world.runFor(10_000);
 
-    assertThat(parsed).hasValue(1 + QuestionScheduler.MAX_READING_PER_KEY);
+    assertThat(parsed).hasValue(1 + QuestionScheduler.readersPerKey(loop));
     assertThat(world.await(read("modest", 1000, CompletableFuture.completedFuture("few"))))
         .isEqualTo("few");
 
@@ -47,7 +48,7 @@ class QuestionSchedulerTest {
   void aLightQuestionLeavesTheLoopOnlyWhileItsKeyHasABacklog() {
     assertThat(light("key")).isDone();
 
-    for (int i = 0; i < QuestionScheduler.MAX_READING_PER_KEY + QuestionScheduler.GROUP; i++) {
+    for (int i = 0; i < QuestionScheduler.readersPerKey(loop) + QuestionScheduler.GROUP; i++) {
       read("key", 0, counted);
     }
     CompletableFuture<Integer> behind = light("key");
