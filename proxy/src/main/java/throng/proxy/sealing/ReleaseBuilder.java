@@ -28,6 +28,8 @@ import throng.net.loop.Loop;
 import throng.proxy.catalog.Geography;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerEntry.Release;
+import throng.proxy.metrics.EpochPhases;
+import throng.proxy.metrics.EpochPhases.Phase;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.sources.EpochFacts.Tally;
 import throng.proxy.sources.Judgement;
@@ -49,6 +51,7 @@ import throng.proxy.wire.TileCounts;
 final class ReleaseBuilder {
   private final Loop loop;
   private final PeerClient peers;
+  private final EpochPhases phases;
   private final EpochDraft draft;
   private final Geography geography;
   private final TalliedEpoch tallied;
@@ -59,6 +62,7 @@ final class ReleaseBuilder {
   ReleaseBuilder(
       Loop loop,
       PeerClient peers,
+      EpochPhases phases,
       EpochDraft draft,
       Geography geography,
       TalliedEpoch tallied,
@@ -67,6 +71,7 @@ final class ReleaseBuilder {
       Holdback holdback) {
     this.loop = loop;
     this.peers = peers;
+    this.phases = phases;
     this.draft = draft;
     this.geography = geography;
     this.tallied = tallied;
@@ -95,7 +100,13 @@ final class ReleaseBuilder {
               .toList();
       calls.add(cloak(proxies.get(task % proxies.size()), some, false));
     }
-    return Futures.all(calls).thenCompose(cloaked -> addRest(proxies.get(0), cloaked));
+    CompletableFuture<ScanCounts> counts = loop.offload(() -> ScanCounts.sum(tallied.counts()));
+    return phases
+        .ending(Phase.COLLECTED, draft.epoch(), Futures.all(calls))
+        .thenCompose(
+            cloaked ->
+                phases.ending(
+                    Phase.JUDGED, draft.epoch(), addRest(proxies.get(0), cloaked, counts)));
   }
 
   private CompletableFuture<Cloaked> cloak(
@@ -104,7 +115,8 @@ final class ReleaseBuilder {
     return peers.work(proxy, ProxyProtocol.CLOAK, task);
   }
 
-  private CompletableFuture<Release> addRest(String proxy, List<Cloaked> cloaked) {
+  private CompletableFuture<Release> addRest(
+      String proxy, List<Cloaked> cloaked, CompletableFuture<ScanCounts> counts) {
     SortedMap<Integer, CloakedBlock> blocks = new TreeMap<>();
     for (Cloaked some : cloaked) {
       some.blocks().forEach(block -> blocks.put(block.partition(), block));
@@ -122,8 +134,9 @@ final class ReleaseBuilder {
           cloak(proxy, List.of(heaviest), true)
               .thenAccept(again -> blocks.put(heaviest, again.blocks().get(0)));
     }
-    return takenBack.thenCompose(
-        done -> loop.offload(() -> release(blocks, cloaked, rest.weight())));
+    return takenBack
+        .thenCompose(done -> counts)
+        .thenCompose(summed -> loop.offload(() -> release(blocks, cloaked, summed, rest.weight())));
   }
 
   /** Not the phones that were tallied, since fewer than k in all are not stored. */
@@ -155,8 +168,10 @@ final class ReleaseBuilder {
 
   /** Its work grows with the map. */
   private Release release(
-      SortedMap<Integer, CloakedBlock> blocks, List<Cloaked> cloaked, int restWeight) {
-    ScanCounts counts = ScanCounts.sum(tallied.counts());
+      SortedMap<Integer, CloakedBlock> blocks,
+      List<Cloaked> cloaked,
+      ScanCounts counts,
+      int restWeight) {
     PlotCounts present = PlotCounts.sum(cloaked.stream().map(Cloaked::present).toList());
     Judgement judged =
         draft.judge(inventories, counts, present, stored(blocks, restWeight), tally, holdback);
