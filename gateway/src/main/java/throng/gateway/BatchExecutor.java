@@ -67,7 +67,7 @@ public final class BatchExecutor {
   /** Some items of a batch, once it is clear that they are within the limits and exist. */
   public CompletableFuture<List<Batch.Item>> checked(
       Caller caller, Batch batch, List<Batch.Item> items, Window window) {
-    Batch.requireFew("places", items.size(), batch.mostPlaces());
+    Batch.requireFew("places", items.size(), Limits.MAX_BATCH_PLACES);
     long points = items.size() * Series.of(batch.terms(), epochs, window).points(window);
     if (points > Limits.MAX_BATCH_POINTS) {
       throw Problem.invalid(

@@ -25,8 +25,11 @@ final class WatchClient implements BodySink {
   private CompletableFuture<Void> reading = completedFuture(null);
 
   WatchClient(GatewayCluster cluster, int gateway, String key, String body, String lastId) {
+    this(cluster, gateway, GatewayCluster.request(key, "POST", "/v1/watch", body), lastId);
+  }
+
+  WatchClient(GatewayCluster cluster, int gateway, Request request, String lastId) {
     this.lastId = lastId;
-    Request request = GatewayCluster.request(key, "POST", "/v1/watch", body);
     request.headers().add("Last-Event-ID", lastId);
     reply =
         cluster.world.await(

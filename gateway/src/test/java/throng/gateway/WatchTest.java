@@ -9,6 +9,7 @@ import static throng.gateway.StationCrowds.ALWAYS;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,8 @@ import throng.model.ClockSource;
 import throng.model.Completeness;
 import throng.model.KeyScope;
 import throng.model.PartnerKey;
+import throng.net.MemoryBudget;
+import throng.net.http.Request;
 import throng.testkit.SimMachine;
 
 class WatchTest {
@@ -50,6 +53,49 @@ class WatchTest {
           .isEqualTo(new WatchClient.Event(time(START + epoch), cluster.count(1, AHEAD).json()));
       publish(epoch + 1, epoch + 2);
     }
+  }
+
+  @Test
+  void onlyThePresentOfOverAThousandPlacesCanBeWatched() {
+    publish(0, 1);
+    String many =
+        "{'places':[%s]%%s}"
+            .formatted(String.join(",", Collections.nCopies(1001, "'Quay Station'")));
+
+    assertThat(watch(0, many.formatted(",'above':100"), "").events.get(0).data().get("answers"))
+        .hasSize(1001);
+    for (String more : List.of(",'to':'+5m'", ",'usual':true", ",'above':100,'to':'+5m'")) {
+      assertThat(watch(0, many.formatted(more), "").reply.text()).contains("the limit is 1000 in");
+    }
+  }
+
+  @Test
+  void theStatesOfSoManyAreChargedToTheKeyUntilTheWatchEnds() {
+    publish(0, 1);
+    String body =
+        "{'places':[%s],'above':100}"
+            .formatted(String.join(",", Collections.nCopies(1001, "'Quay Station'")));
+    Request plain = GatewayCluster.request(GatewayCluster.KEY, "POST", "/v1/watch", body);
+    MemoryBudget budget = new MemoryBudget(64 << 20);
+    Request request =
+        new Request(
+            plain.method(),
+            plain.path(),
+            plain.query(),
+            plain.headers(),
+            plain.body(),
+            null,
+            plain.address(),
+            budget.open("key"),
+            plain.early());
+
+    WatchClient client = new WatchClient(cluster, 0, request, "");
+    long ofBody = request.memory().bytes();
+
+    assertThat(budget.total() - ofBody).isGreaterThan(100 * 1001);
+    client.end();
+    cluster.world.runFor(100);
+    assertThat(budget.total()).isEqualTo(ofBody);
   }
 
   @Test

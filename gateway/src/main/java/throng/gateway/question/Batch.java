@@ -21,13 +21,8 @@ import throng.index.zones.TimeZones;
  *
  * @param listed null for {@code "*"}, which is every place
  */
-public record Batch(@Nullable List<Item> listed, Terms terms, int mostPlaces) {
+public record Batch(@Nullable List<Item> listed, Terms terms) {
   private static final List<String> FIELDS = Terms.fieldsWith("places", "areas", "flat");
-
-  /** One that is asked again in each epoch, or is of areas. */
-  public Batch(@Nullable List<Item> listed, Terms terms) {
-    this(listed, terms, Limits.MAX_BATCH_ITEMS);
-  }
 
   /**
    * One place or area.
@@ -45,15 +40,10 @@ public record Batch(@Nullable List<Item> listed, Terms terms, int mostPlaces) {
 
   /** Reads the body of {@code POST /v1/counts}, in the newest frame. */
   public static Batch read(ReferenceFrame frame, TimeZones zones, byte[] body) {
-    return read(frame, Fields.read(body, FIELDS, zones), Limits.MAX_BATCH_PLACES);
+    return read(frame, Fields.read(body, FIELDS, zones));
   }
 
-  /** That of a watch. */
   static Batch read(ReferenceFrame frame, Fields fields) {
-    return read(frame, fields, Limits.MAX_BATCH_ITEMS);
-  }
-
-  private static Batch read(ReferenceFrame frame, Fields fields, int mostPlaces) {
     Terms terms = Terms.read(fields);
     JsonNode places = fields.get("places");
     JsonNode areas = fields.get("areas");
@@ -61,7 +51,7 @@ public record Batch(@Nullable List<Item> listed, Terms terms, int mostPlaces) {
       throw Problem.invalid("areas", "give 'places' or 'areas', not both");
     }
     if (places != null) {
-      return new Batch(places(places, mostPlaces), terms, mostPlaces);
+      return new Batch(places(places), terms);
     }
     if (areas == null) {
       throw Problem.invalid(
@@ -82,14 +72,14 @@ public record Batch(@Nullable List<Item> listed, Terms terms, int mostPlaces) {
   }
 
   /** A generated client's field has one type, so a list of just the star is taken too. */
-  private static @Nullable List<Item> places(JsonNode places, int most) {
+  private static @Nullable List<Item> places(JsonNode places) {
     if ((places.size() == 1 ? places.path(0) : places).asText().equals("*")) {
       return null;
     }
     if (!places.isArray()) {
       throw Problem.invalid("places", "must be a list of names or ids, or \"*\" for all");
     }
-    requireFew("places", places.size(), most);
+    requireFew("places", places.size(), Limits.MAX_BATCH_PLACES);
     List<Item> items = new ArrayList<>();
     for (JsonNode place : places) {
       String path = "places[" + items.size() + "]";

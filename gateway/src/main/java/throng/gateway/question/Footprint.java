@@ -74,9 +74,13 @@ public final class Footprint {
   /** Holds so many bytes of a key's share from now on, or throws a {@link Problem}. */
   public static void reserve(Reservation memory, long bytes) {
     if (!memory.resize(bytes)) {
-      throw Problem.overLimit(
-          "this key's requests fill its share of the gateway's memory; ask for less at a time", 1);
+      throw tooMuch();
     }
+  }
+
+  public static Problem tooMuch() {
+    return Problem.overLimit(
+        "this key's requests fill its share of the gateway's memory; ask for less at a time", 1);
   }
 
   public static long ofOther(double cost) {

@@ -12,7 +12,7 @@ public final class Limits {
   /** Enough for a day of 10-second epochs, or a year of hours. */
   public static final int MAX_SERIES_POINTS = 10_000;
 
-  /** The areas of one batch, or the places or areas of one watch. */
+  /** The areas of one batch, or the places of a watch that needs their earlier days. */
   public static final int MAX_BATCH_ITEMS = 1000;
 
   /** The named places of one batch: all that a cluster can count at once. */

@@ -18,6 +18,8 @@ record ClientStates(Kind kind, Map<String, List<Alert.State>> notCalm, Recent re
   /** A client that may hold anything. */
   static final ClientStates UNKNOWN = new ClientStates(Kind.UNKNOWN, Map.of(), Recent.NONE);
 
+  private static final int BYTES_PER_STATE = 200;
+
   enum Kind {
     NEW,
     KNOWN,
@@ -31,6 +33,15 @@ record ClientStates(Kind kind, Map<String, List<Alert.State>> notCalm, Recent re
   /** All that the next event depends on. */
   ClientStates withoutReadings() {
     return new ClientStates(kind, notCalm, Recent.NONE);
+  }
+
+  int heapBytes() {
+    return BYTES_PER_STATE * (notCalm.size() + recent.items()) + Integer.BYTES * recent.readings();
+  }
+
+  /** The items that it holds anything of. */
+  int items() {
+    return Math.max(notCalm.size(), recent.present().byKey().size());
   }
 
   boolean lacks(Alerts.Found found) {

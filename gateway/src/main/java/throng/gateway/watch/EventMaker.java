@@ -22,6 +22,7 @@ import throng.gateway.question.AnswerFormat;
 import throng.gateway.question.Batch;
 import throng.gateway.question.Debounce;
 import throng.gateway.question.Fields;
+import throng.gateway.question.Limits;
 import throng.gateway.question.Problem;
 import throng.gateway.question.Watch;
 import throng.gateway.question.WatchedItems;
@@ -51,6 +52,7 @@ record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) 
     if (watch.above() == null) {
       return batches
           .items(caller, watch.batch(), window)
+          .thenApply(items -> requireFew(items, asked, window))
           .thenCompose(items -> text(caller, asked, window, items, Map.of()))
           .thenApply(text -> new WatchEvent(epoch, text, ClientStates.NEW));
     }
@@ -58,7 +60,7 @@ record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) 
     Alerts alerts =
         new Alerts(batches, caller, watch, resolver.asOf(scope, When.NEWEST, epoch), window);
     return batches
-        .checked(caller, watch.batch(), watched.current(), window)
+        .checked(caller, watch.batch(), requireFew(watched.current(), asked, window), window)
         // Otherwise a calm watch would be refused only when it had its first alert to send.
         .thenCompose(items -> batches.checkTimes(caller, items, asked.terms(), window))
         .thenCompose(items -> changes(asked, alerts, watched, before));
@@ -153,5 +155,17 @@ record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) 
             texts ->
                 WatchEvent.text(
                     epochs.start(window.newest()), single ? texts.get(0) : writer.join(texts)));
+  }
+
+  /** A gateway keeps the earlier days of only so many, and would read more anew in each epoch. */
+  private static List<Batch.Item> requireFew(
+      List<Batch.Item> items, Subscription asked, Window window) {
+    if (items.size() > Limits.MAX_BATCH_ITEMS && (!window.closed() || asked.terms().usual())) {
+      throw Problem.invalid(
+          "places",
+          "there are %d, and the limit is %d in a watch with 'usual' or a future; list fewer at a time"
+              .formatted(items.size(), Limits.MAX_BATCH_ITEMS));
+    }
+    return items;
   }
 }

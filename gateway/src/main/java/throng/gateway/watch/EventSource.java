@@ -27,7 +27,6 @@ import throng.protocol.ReadProtocol;
 final class EventSource {
   private static final long MAX_BYTES = MemoryBudget.partOfMemory(32);
   private static final int BYTES_PER_EVENT = 500;
-  private static final int BYTES_PER_STATE = 200;
 
   /**
    * All that an event depends on.
@@ -217,15 +216,11 @@ final class EventSource {
   }
 
   private static int weigh(Key key, CompletableFuture<Made> made) {
-    int bytes = BYTES_PER_EVENT + BYTES_PER_STATE * key.before.notCalm().size();
+    int bytes = BYTES_PER_EVENT + key.before.heapBytes();
     if (!made.isDone() || made.isCompletedExceptionally()) {
       return bytes;
     }
     WatchEvent event = made.join().event;
-    Recent recent = event.states().recent();
-    return bytes
-        + event.text().length
-        + BYTES_PER_STATE * (event.states().notCalm().size() + recent.items())
-        + Integer.BYTES * recent.readings();
+    return bytes + event.text().length + event.states().heapBytes();
   }
 }

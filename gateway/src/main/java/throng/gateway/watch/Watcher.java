@@ -3,8 +3,11 @@ package throng.gateway.watch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import throng.gateway.RequestPipeline;
+import throng.gateway.question.Footprint;
+import throng.gateway.question.Limits;
 import throng.gateway.question.Problem;
 import throng.model.Epochs;
+import throng.net.MemoryBudget.Reservation;
 import throng.net.http.BodySink;
 import throng.net.loop.Loop;
 
@@ -30,6 +33,7 @@ final class Watcher {
   private final Subscription asked;
   private final String keyHash;
   private final BodySink sink;
+  private final Reservation statesHeld;
   private long epoch;
   private ClientStates states = ClientStates.NEW;
   private boolean busy;
@@ -53,11 +57,20 @@ final class Watcher {
     this.asked = asked;
     this.keyHash = keyHash;
     this.sink = sink;
+    statesHeld = asked.request().memory().another();
+    loop.when(sink.closed(), closed -> statesHeld.release(), never -> {});
     caughtUpMillis = loop.elapsedMillis();
   }
 
   /** Sends an event, and goes on from it. */
   void send(WatchEvent event) {
+    // Equal watches share their states, so a key may have thousands of the usual size.
+    if (event.states().items() > Limits.MAX_BATCH_ITEMS
+        && !sink.closed().isDone()
+        && !statesHeld.resize(event.states().heapBytes())) {
+      write(WatchEvent.error(Footprint.tooMuch()), sink::end);
+      return;
+    }
     epoch = event.epoch();
     states = event.states();
     write(event.text(), this::advance);
