@@ -151,6 +151,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Promises that were weakened, and which are back](weakened-promises.md)
 - [The first version, and what moved the number](first-version.md)
 - [Measuring against other databases](peers.md)
+- [Cheaper counts, boards and watches](cheaper-reads.md)
 - [A period's heat map, summed by tile](heat-maps-by-tile.md)
 - [The runs behind the comparison](earlier-comparisons.md)
 - [Benchmarks before release 0.5.0](earlier-benchmarks.md)

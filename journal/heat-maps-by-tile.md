@@ -3,7 +3,7 @@
 ## The problem
 
 In 0.6.0 each cell of a period's map was a count of its own. A city's hour is 5,175 cells, and took 2.6 s. Its day is 360 cells, and took 6 s.
-A profile of the day showed the collector at 28% and the copying of counts at 14%: each cell and hour had 28 columns of 360 numbers, three times over, and 20 of those are zero for a cell of whole tiles.
+A profile of the day showed the collector at 28% and the copying of counts at 14%: each cell and hour had 27 columns of 360 numbers, three times over, and 19 of those are zero for a cell of whole tiles.
 Entries and visitors were worked out too, and thrown away. Each cell also made its own calls, and most of a small cell's arithmetic ran on the loop.
 
 A closed map must keep its bytes. A mean of estimates is not the estimate of a mean, so the estimator still has to see every cell in every epoch: 3.1 million times for that day.

@@ -46,6 +46,7 @@ The runs are of `throng bench --rough --history 14d --places 300 --board`, on 32
 | Release 0.6.0, once, between the last two of those | 17,629 ms | 27,558 ms | 4.21 |
 
 **The target of 1.2 cores is missed.** The profile had promised about 8% from the third row, and more from warm workers. None showed in that row, and runs of one commit differ by 11%, and the gateway's memory rose from 1.1 GB to 1.3.
+[Tried apart later](cheaper-reads.md#what-each-change-gained), only the sorting network gained, and the wake order and the young generation were deleted.
 That row also has other work on the release, and ran on another machine, so a gain may hide a loss. It was not profiled.
 Before it, a new area's learning was 29% of the samples: the fit 10, full estimates 10 and rough sums 5. Counting the last hour was 17%, and predictions 14%.
 
