@@ -1,4 +1,16 @@
 # api-9: counts fail as a gateway warms up
 
-**Open.** In six runs of `bench --rough --history 14d --places 300 --board`, 707, 190, 0, 0, 0 and 1,347 counts failed in the minute of warm-up, of about 60,000. None failed afterwards.
-They are probably [the refusals of an overload](gateway-overload.md), since a cold gateway can't yet do 1,000 counts a second. That was not traced, and no fix has been tried.
+**Partly open.** In nine runs of `bench --rough --history 14d --places 300 --board`, 707, 190, 0, 0, 0, 1,347, 3,146, 211 and 0 counts failed in the minute of warm-up.
+
+**Cause.** They are [the refusals of an overload](gateway-overload.md), as far as can be told. A light question is counted on the gateway's one loop.
+In its first seconds under load, a count took that loop 1.3 to 1.5 ms, so it could not do 1,000 a second, while its threads stood idle. The first board was counted there too, and took 2 to 8 s.
+
+**Fix.** A batch's items, and a key's counts while eight or more wait, [go to the threads in groups](cheaper-reads.md#boards). In three runs none failed in the warm-up, and the first board took under a second.
+It costs a hand-over for each step of a group.
+
+**Test.** `QuestionSchedulerTest.aLightQuestionLeavesTheLoopOnlyWhileItsKeyHasABacklog`.
+
+## Still open
+
+In one of those three runs, 386 counts got 503 after the warm-up, on a host that kept the machine's cores waiting for 290 s. That was not traced.
+A key's bodies were read two at a time, and each read takes two turns of the loop, which would cap it when threads are slow to wake. Half of its threads may now read, which is six on 32 cores. No run has tried that.

@@ -48,6 +48,24 @@ So the rest is a few percent at a time, or a forecast that learns less.
 | Followers that probe storage every 30 s, not 3 | A study measured 0.016 cores. A bad link would be named up to 27 s later, so it was not taken. |
 | One pass of the estimator for today's marks and the earlier days' sample | A pass's fixed cost is about 1.6% of the gateway. The two are cached for different times, so it was not built. A new area now takes three passes, for four. |
 
+## The city
+
+`./throng bench --rough --history 14d --places 300 --board`, on 32 cores of an EPYC, before and after in turn. The host was busy, and the last row says how long the machine's cores waited for it.
+
+| | Before (`b57f955`) | After (`5b85766`) |
+|---|---|---|
+| The gateway's cores | 1.49, 1.39, 1.44 | 1.38, 1.47, 1.32 |
+| Count p50, ms | 2.21, 1.71, 1.72 | 2.02, 2.47, 1.79 |
+| Count p99, ms | 22, 16, 94 | 19, 322, 45 |
+| Failed in the warm-up | 3,146, 211, 0 | 0, 0, 0 |
+| Failed afterwards | 0, 0, 0 | 0, 386, 0 |
+| A board, ms | 410, 375, 360 | 189, 212, 173 |
+| The first, s | 7.9, 3.7, 2.2 | 0.7, 0.4, 0.9 |
+| Waited for the host, s | 760, 13, 505 | 38, 290, 189 |
+
+The boards' gain is clear. The cores' is within the noise, and the code of "before" took 1.22 to 1.36 on another day. The tail may be worse, and these runs can't tell.
+The places' shared block and [more readers of bodies](bug-api-9-counts-fail-as-a-gateway-warms-up.md) came after them, and are not measured.
+
 ## Boards
 
 Handing each place to a worker [had failed before](city-with-history.md#the-gateway), since the hand-overs cost more than they shared. `GroupingWorker` hands over all the steps that one turn of the loop has reached, up to eight.
