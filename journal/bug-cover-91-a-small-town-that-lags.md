@@ -9,6 +9,12 @@
 
 **Cause.** 0.6.0 failed the whole source once a lag let 1% of its phones run out. Now the feed vouches by its other phones' rows, so only `lapsed` can show the town, and the holdback hides so few in a tile.
 
-The source's own sum of lapsed phones has less noise than a tile's, and might show it. That was not tried.
+**Options.** A tile shows from 160 phones and a source from 100, so neither sum of lapsed phones shows 90. A lower limit would turn on one phone too often.
+Counting by tile all the phones that have lapsed lately would give three times as many, and say where. It needs a flag in the scan's fastest loop, and was not tried.
 
-**Test.** `LaggingTownTest.norIsASmallOne` is expected to fail.
+**Fix.** The tables count by how many epochs a report was late, if only that kept its phone out. 0.6.0 did so for all newcomers. If that sum is over 1% of a source's phones,
+and no patch shows them, the source's whole area is `false`, as `delayed`. 0.6.0's limit was 2%.
+
+**Cost.** The sound city beside the town is `false` too, as in 0.6.0. Also as there, such a town does not show in a much larger source.
+
+**Test.** `LaggingTownTest.norIsASmallOne` failed before. The fix was not run on real processes with such a town.

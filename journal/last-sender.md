@@ -111,13 +111,28 @@ Users lose these:
 
 cover-48 is not fixed: phones that opt out just before a pause count as lost in it, for three epochs.
 
+## Each clause left out
+
+`SenderJudge` was split into `Vouching`, `Filling`, `Succession` and `Turnover`. One run of 739 scenario tests noted in which of them each of 25 clauses changed a value.
+Those tests were then run without that clause, for at most 150 s.
+
+| Without it | Clauses |
+|---|---|
+| A test failed | A deserted town, and the wait for it; an emptied town; giving up on a closed run; a blind sender's allowance; an heir after an hour; a silent sender's shed phones; an outage as a sender begins; a recording's leap; and three reasons to give no number |
+| None did, so one was written, which does | An heir that has a tenth of the phones; an heir of a named part |
+| None did | A sparse part's silence (`tells`); the time that a long carry's handover took; no number for batches that are rarer than the carry |
+| None did in 150 s, with tests left to run | The epoch of a catch-up; phones that the tables let go; 15% of a tile; a clear majority; a feed's first seconds; phones owed after an outage; a sender that nearly vouches; a pause's excuse |
+
+I expected to delete several, and deleted none. The two that first seemed to hold nothing each held an ordinary case that had no test, so the last two rows are a list of tests to write.
+
+`Backlog` once wanted a new source's whole backlog to have no unusual pause. It may now have any that a running feed may. A new Kafka group had settled for an hour on a real broker; this is the likely cause, but was shown only in virtual time.
+
 ## Where it stands
 
 Every run of `PromisesIT`, the scenario tests and `RandomFeedsTest`'s 200 seeds pass. [The review](review-of-the-last-senders-rule.md) has the independent checks.
 
 **Short counts that read `true`**
 
-- cover-91: a lagging town with fewer phones out than the holdback.
 - test-25: a feed that is lost in an upgrade from 0.4.0.
 - [The losses that nobody can see](../docs/promises.md#losses-that-nobody-can-see). Some of those could be seen with more memory: a successor that lacks part of a town
   outside the 128 fullest tiles, under a long carry or after five minutes away; and a part that keeps only a few of its phones, since `Fall` is of a whole source.

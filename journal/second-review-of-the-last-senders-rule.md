@@ -13,7 +13,7 @@ I then wrote the fixes of cover-90 and of the sender that never filled, so those
 | A killed run's successor that lacks up to 2%, and 2% a minute, is `true` at once. Beside other feeds, 0.6.0 said `null` for five minutes first, and demanded all the towns. | Line 7. A town that has shrunk now shows, unless the feed was away for five minutes or the tables were lost. |
 | Phones that switch off as a feed is replaced can cost `true` though the feed names its part, or is its source's only one. If it was killed, that lasts until `source retire`. | The price of seeing what such a successor lacks. 0.6.0 let it lack any number. |
 | There is no `coverage` after lost tables or under `min-phones`, and such a source affects every area unless it has declared one. | Lines 9 and 10: there is no census. |
-| A loss shows from 160 phones. 0.6.0 also promised 100 of a source. | [cover-91](bug-cover-91-a-small-town-that-lags.md) is such a loss. |
+| A loss shows from 160 phones. 0.6.0 also promised 100 of a source. | [cover-91](bug-cover-91-a-small-town-that-lags.md) was such a loss, and has since been fixed. |
 
 The upgrade's `null`, and what it can hide, are new too. "Losses that nobody can see" no longer has an only feed's return with any number of phones, and under a long carry a successor may lack 4%, and not 5%.
 

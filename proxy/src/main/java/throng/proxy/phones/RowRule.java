@@ -111,6 +111,9 @@ final class RowRule {
                   phone.fixTime == SAMPLED ? Eviction.SAMPLE : 1,
                   CarrySteps.covering(-phone.heardTime - window.length()),
                   window.epochsOut(phone.heardTime));
+      if (time - phone.heardTime <= -window.oldest() && time < window.start()) {
+        phone.news |= PhoneNews.late(-Math.floorDiv(time - window.start(), window.length()));
+      }
       phone.expectedSeconds =
           Math.max(
               phone.expectedSeconds,

@@ -30,6 +30,7 @@ final class SenderSum {
   long departed;
   long seldom;
   long returned;
+  long lateEpochs;
   final long[] absentEpochs = new long[CarrySteps.COUNT];
 
   /** Where the phones were that leave their entries for the {@link TableSums}. */
@@ -82,6 +83,7 @@ final class SenderSum {
     departed += other.departed;
     seldom += other.seldom;
     returned += other.returned;
+    lateEpochs += other.lateEpochs;
     Arrays.setAll(absentEpochs, step -> absentEpochs[step] + other.absentEpochs[step]);
   }
 
@@ -112,6 +114,7 @@ final class SenderSum {
         departed,
         seldom,
         returned,
+        lateEpochs,
         LongStream.of(absentEpochs).allMatch(epochs -> epochs == 0) ? new long[0] : absentEpochs);
   }
 }

@@ -25,13 +25,11 @@ public record Backlog(long sinceMillis, long rows, long pauseMillis, int epochsU
     return epochsUpToDate > Rhythm.SAMPLES;
   }
 
-  boolean wasWhole(Rhythm rhythm) {
-    return wasWhole(rhythm, rhythm.newestMillis());
-  }
-
   /** Takes the time of its newest row. */
-  boolean wasWhole(Rhythm rhythm, long untilMillis) {
+  boolean wasWhole(EpochFacts facts, Rhythm rhythm, long untilMillis) {
     return (double) rows >= LEAST_DENSITY * rhythm.rowsIn(untilMillis - sinceMillis)
-        && !(pauseMillis > rhythm.longestUsualPause() && rhythm.tells(pauseMillis));
+        && (pauseMillis <= rhythm.longestUsualPause()
+            || facts.harmless(pauseMillis)
+            || !rhythm.tells(pauseMillis));
   }
 }

@@ -102,7 +102,7 @@ final class Filling {
       backlog = backlog.plus(rows, word.rhythm, !word.silent());
     }
     if (backlog != null && backlog.isPast()) {
-      if (backlog.wasWhole(word.rhythm)) {
+      if (backlog.wasWhole(facts, word.rhythm, word.newestMillis())) {
         sinceMillis = Math.min(sinceMillis, backlog.sinceMillis());
       }
       backlog = null;

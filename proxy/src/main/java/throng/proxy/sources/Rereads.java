@@ -25,8 +25,8 @@ final class Rereads {
 
   private static boolean isWhole(Reread reread, EpochFacts facts, Rhythm rhythm) {
     long first = reread.times().first();
-    long pause = facts.harmless(reread.pauseMillis()) ? 0 : reread.pauseMillis();
     return first <= facts.middleMillis() - facts.carryMillis()
-        && new Backlog(first, reread.rows(), pause, 0).wasWhole(rhythm, reread.times().last());
+        && new Backlog(first, reread.rows(), reread.pauseMillis(), 0)
+            .wasWhole(facts, rhythm, reread.times().last());
   }
 }

@@ -127,11 +127,14 @@ final class Shortfall {
 
   /** States it for each patch. */
   Completeness state() {
+    Layer lapsed = everywhere() == State.UNKNOWN ? Layer.NONE : lapsed();
+    if (lapsed.isEmpty() && lapsing.isEmpty()) {
+      addLagging();
+    }
     Completeness plain = Completeness.unlisted(facts.admitted(), refill.reached(), everywhere());
     if (everywhere() == State.UNKNOWN) {
       return plain;
     }
-    Layer lapsed = lapsed();
     boolean uniform =
         lapsed.isEmpty()
             && absent.isEmpty()
@@ -401,6 +404,16 @@ final class Shortfall {
             .orElseThrow();
     blame(SenderCount::lapsed, SourceRule.LAPSED, worst);
     return lapsed;
+  }
+
+  /** A source's own sum shows fewer lapsed phones than a tile's can, but not where they are. */
+  private void addLagging() {
+    for (SourceJudge source : sources) {
+      if (source.lapsesByLagging() && !source.lacks()) {
+        serve(area(source), State.UNKNOWN);
+        source.blame(SourceRule.DELAYED, Double.NaN);
+      }
+    }
   }
 
   /** Has the source with the most of some phones say that it breaks a rule. */

@@ -356,6 +356,14 @@ final class SourceJudge {
         && (double) count.marked() * (double) accounts.rows() > bad * (double) count.phones();
   }
 
+  /** Whether phones keep running out only because their rows are late. */
+  boolean lapsesByLagging() {
+    return !facts.shed()
+        && subject.noise().mayShow((double) count.lapsed())
+        && subject.over(
+            Counted.LATE, (double) count.lateEpochs(), Subject.SLACK, (double) count.phones());
+  }
+
   /** Whether too many phones went with a run that closed, though they may have switched off. */
   boolean awaitsPhones() {
     double left =

@@ -44,7 +44,8 @@ public final class SourceNoise {
     CARRIED_BACK,
     FIXLESS,
     EXCLUDED,
-    MOVED
+    MOVED,
+    LATE
   }
 
   public SourceNoise(Holdback holdback, int k, long epoch) {

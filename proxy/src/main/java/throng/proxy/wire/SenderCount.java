@@ -25,8 +25,9 @@ import java.util.stream.LongStream;
  * @param departed its standing or missing phones that other senders gained
  * @param seldom under a long carry, the reporting whose last report was over a third of it old
  * @param returned the newcomers that the table remembered, partly by a sample
- * @param absentByStep for how many epochs those were out in all, by the {@linkplain CarrySteps
- *     carry} that would have kept them in. Steps beyond its length have none.
+ * @param lateEpochs by how many epochs the reports were late, of those that only that kept out
+ * @param absentByStep for how many epochs the returned were out in all, by the {@linkplain
+ *     CarrySteps carry} that would have kept them in. Steps beyond its length have none.
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record SenderCount(
@@ -47,6 +48,7 @@ public record SenderCount(
     long departed,
     long seldom,
     long returned,
+    long lateEpochs,
     long[] absentByStep) {
   /** Under a long carry, a loss shows first among the phones that were heard so recently. */
   public static final long LATELY_MILLIS = 120_000;
@@ -82,6 +84,7 @@ public record SenderCount(
         sum(some, SenderCount::departed),
         sum(some, SenderCount::seldom),
         sum(some, SenderCount::returned),
+        sum(some, SenderCount::lateEpochs),
         IntStream.range(0, steps)
             .mapToLong(step -> sum(some, each -> each.absentEpochs(step)))
             .toArray());

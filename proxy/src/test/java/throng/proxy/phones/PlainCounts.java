@@ -35,7 +35,8 @@ final class PlainCounts {
     GAINED,
     DEPARTED,
     SELDOM,
-    RETURNED
+    RETURNED,
+    LATE_EPOCHS
   }
 
   enum Ground {
@@ -199,6 +200,7 @@ final class PlainCounts {
         of.applyAsLong(Count.DEPARTED),
         of.applyAsLong(Count.SELDOM),
         of.applyAsLong(Count.RETURNED),
+        of.applyAsLong(Count.LATE_EPOCHS),
         absences.getOrDefault(sender, new long[0]));
   }
 

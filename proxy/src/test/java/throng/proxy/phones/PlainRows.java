@@ -154,6 +154,10 @@ final class PlainRows {
             phone.state == State.SAMPLED ? 16 : 1,
             CarrySteps.covering(-heard - window.length()),
             window.epochsOut(heard));
+        if (row.time - phone.heard <= middle - oldest) {
+          long late = -Math.floorDiv(row.time - middle - window.start(), window.length());
+          counts.add(phone.sender, Count.LATE_EPOCHS, Math.max(0, late));
+        }
         long wait = 4 * (row.time - phone.heard) / 1000 - carry;
         phone.expectedSeconds = (int) Math.min(MOST_SECONDS, Math.max(phone.expectedSeconds, wait));
       }

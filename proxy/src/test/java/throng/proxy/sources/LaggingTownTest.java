@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Bounds;
 import throng.model.Coverage;
 import throng.proxy.ProxyCluster;
@@ -34,9 +33,6 @@ class LaggingTownTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-91: a lag that keeps 90 of a town's 700 phones out does not show",
-      withExceptions = AssertionError.class)
   void norIsASmallOne() {
     use(ProxyCluster.lifeSize(22_500, new Bounds(10, 45, 10.2, 45.01), Long.MAX_VALUE));
     west = town(Town.WEST, 9000, cluster.feed("both"));

@@ -187,6 +187,31 @@ class SmallSignsTest {
     assertThat(towns.failed("east")).isEmpty();
   }
 
+  /** A running feed's pause of five seconds keeps nobody out for an hour either. */
+  @Test
+  void soIsALogWhoseLastHourHasABriefPause() {
+    towns.use(ProxyCluster.withAnHoursCarry("abc", 10_000, Long.MAX_VALUE, 1 << 26));
+    Feed feed = towns.memberOf(FeedSource.named("east"), "log", 1);
+    towns.run(1000);
+    feed.noteSkipped(1_000_000);
+    Random random = new Random(1);
+    long time = towns.cluster.world.nowMillis() - 3_590_000;
+    long pauseAt = time + 600_000;
+    for (int second = 0; second < 150; second++) {
+      for (;
+          time < towns.cluster.world.nowMillis();
+          time += (long) (50 * random.nextExponential())) {
+        String phone = "p" + random.nextInt(PHONES);
+        if (time < pauseAt || time > pauseAt + 5000) {
+          towns.cluster.send(feed, new Report(phone, time, Town.LATITUDE, Town.EAST, 0, 0));
+        }
+      }
+      towns.run(1000);
+    }
+
+    assertThat(towns.failed("east")).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"one row", "half the phones", "a hole", "two minutes"})
   void butNotIfThatHasOnly(String flaw) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
+import throng.client.FeedSource;
 import throng.model.Bounds;
 import throng.model.Coverage;
 import throng.model.SourceRule;
@@ -307,6 +308,37 @@ class SuccessorsTest {
 
     towns.east.dropped = 0;
     towns.run(60_000);
+    assertCompleteNow();
+  }
+
+  @Test
+  void aRunThatHasAsManyPhonesStandsInThoughMostAreNewAfterALongOutage() {
+    towns.east = towns.town(Town.EAST, PHONES, towns.runOf("city"));
+    towns.settle();
+    towns.kill(towns.east);
+    towns.run(330_000);
+    towns.east.phones = PHONES / 4;
+    towns.east.feed = towns.runOf("city");
+    towns.town(Town.EAST + 1e-5, 3 * PHONES / 4, towns.east.feed);
+    towns.run(120_000);
+
+    assertCompleteNow();
+    towns.unseen = towns.epochsSinceFault();
+  }
+
+  @Test
+  void soDoesOneOfItsPartThatBeganBeforeTheTablesWereLost() {
+    FeedSource part = FeedSource.named("city").part(0, 1);
+    towns.east = towns.town(Town.EAST, PHONES, towns.runOf(part));
+    towns.settle();
+    Feed next = towns.runOf(part);
+    towns.town(Town.EAST + 1e-5, 2, next).periodMillis = 1000;
+    towns.run(20_000);
+    towns.kill(towns.east);
+    towns.restart(3, false);
+    towns.east.feed = next;
+    towns.run(150_000);
+
     assertCompleteNow();
   }
 
