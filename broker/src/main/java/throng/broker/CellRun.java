@@ -12,11 +12,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -38,16 +39,15 @@ public final class CellRun {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final int ONE_CELL_IN = 500;
 
-  /** A phone whose last cell is outside the service area is not counted. */
-  private static final int MAY_HAVE_LEFT = 100;
-
   private final Rig rig;
   private final List<String> failures;
   private final Path events;
   private final Path plan;
   private final List<List<String>> rows;
-  private final Set<String> phones = new HashSet<>();
+  private final Map<String, Seen> newest = new HashMap<>();
   private final Map<String, Long> expected = new TreeMap<>();
+
+  private record Seen(Instant time, boolean inside) {}
 
   private CellRun(Rig rig, int count, List<String> failures)
       throws IOException, InterruptedException {
@@ -99,13 +99,13 @@ public final class CellRun {
     boolean inside =
         Range.closed(area.south(), area.north()).contains(report.lat())
             && Range.closed(area.west(), area.east()).contains(report.lon());
-    String fate =
-        !isPlanned(row.get(2))
-            ? "invalid"
-            : isListed(row.get(0)) ? "excluded" : inside ? "taken" : "outside";
+    String fate = !isPlanned(row.get(2)) ? "invalid" : isListed(row.get(0)) ? "excluded" : "taken";
     expected.merge(fate, 1L, Long::sum);
     if (fate.equals("taken")) {
-      phones.add(row.get(0));
+      newest.merge(
+          row.get(0),
+          new Seen(Instant.parse(row.get(1)), inside),
+          BinaryOperator.maxBy(Comparator.comparing(Seen::time)));
     }
   }
 
@@ -169,16 +169,18 @@ public final class CellRun {
                 "taken", taken + reasons.path("sparse").asLong(),
                 "excluded", reasons.path("excluded").asLong(),
                 "invalid", reasons.path("invalid").asLong()));
-    verdicts.put("outside", reasons.path("outside").asLong());
+    // A row that is outside is a duplicate if its phone has a newer one, so the count checks those.
+    verdicts.merge("taken", reasons.path("outside").asLong(), Long::sum);
+    long phones = newest.values().stream().filter(Seen::inside).count();
     verdicts.values().removeIf(count -> count == 0);
     Thread.sleep(Parameters.DEFAULT_EPOCH_MILLIS);
     long counted =
         rig.cluster.partner().count(FaultRun.city()).path("people").path("count").asLong();
     String result =
         "%s: %,d events were %s, of %s. %,d phones were counted, of %,d"
-            .formatted(way, rows.size(), verdicts, expected, counted, phones.size());
+            .formatted(way, rows.size(), verdicts, expected, counted, phones);
     System.out.println(result);
-    if (!verdicts.equals(expected) || Math.abs(counted - phones.size()) > MAY_HAVE_LEFT) {
+    if (!verdicts.equals(expected) || counted != phones) {
       failures.add(result + ". " + totals);
     }
   }
