@@ -34,13 +34,13 @@ Of 292,825 events, 58,172 were `excluded`: exactly the rows of the phones on the
 
 ## Where the manual was wrong
 
-The manual now says each of these. No code changed.
+The manual now says the first two.
 
 - **A month's visitors are not the sum of its days'.** Two days had 1,307 and 1,298, and both together 2,146. The estimate takes off the 459 who were there at midnight, while `count` does not.
   The month had 73,326 people, and its days 114,397. From noon to noon, two days had 2,034, since more are there at that cut.
 - **Across a change of scale, the peak is that of the most phones.** The match's was 15,098 people, although its last 65 minutes averaged 18,027. The range, up to 18,930, held that.
   The window's mean was 11,142, and that of its two parts 11,556. Scaling each part before taking the peak and the mean would mend both.
-- **An alert can end on counts that lack phones.** After a gap of over an hour it is `resolved`, and its text says that the count may lack phones.
+- **An alert can end on counts that lack phones.** After a gap of over an hour it was `resolved`, with a text that said so. It now waits for the counts.
 
 ## Left open
 

@@ -126,14 +126,17 @@ public final class Pager {
     String name = answer.path("name").asText(place);
     JsonNode alert = answer.path("alert");
     String present = alert.at("/present/state").asText();
+    boolean blind =
+        MAY_LACK_PHONES.contains(present)
+            && !answer.path("complete").asBoolean()
+            && !alert.path("ended").asBoolean();
     if (present.equals("above") || alert.at("/forecast/state").asText().equals("above")) {
       fire(Notice.Kind.CROWD, epoch, place, alert, NoticeText.crowd(name, answer));
-    } else {
+    } else if (!blind || present.equals("possible")) {
+      // The other two end with an event when counts are back, but "possible" may go on without one.
       resolve(key(Notice.Kind.CROWD, place), epoch, alert, NoticeText.gone(name, answer));
     }
-    if (MAY_LACK_PHONES.contains(present)
-        && !answer.path("complete").asBoolean()
-        && !alert.path("ended").asBoolean()) {
+    if (blind) {
       incomplete.put(place, name);
     } else {
       incomplete.remove(place);

@@ -37,6 +37,17 @@ class PagerTest {
   }
 
   @Test
+  void aCrowdThatLapsesInAGapEndsOnlyWhenCountsAreBack() throws Exception {
+    event("1", place("quay", "above", "above", true));
+    event("2", place("quay", "unknown", "unknown", false));
+    event("3", place("quay", "below", "below", true));
+
+    assertThat(summary())
+        .filteredOn(line -> line.contains("CROWD"))
+        .containsExactly("1 CROWD FIRING quay", "3 CROWD RESOLVED quay");
+  }
+
+  @Test
   void aRestartGoesOnAndAReplayedEventKeepsItsId(@TempDir Path folder) throws Exception {
     event("1", place("quay", "above", "above", true));
     saved.write(folder.resolve("state"));
