@@ -74,6 +74,12 @@ The loop's part of a board fell from 38% of its samples to 15%. A key's counts g
 A place still takes about 1.1 ms: its forecast 20%, its prediction 23%, its stored epochs and visitors 17%, `usual` 7%. The loop's 15% is about 55 ms of plans and cache look-ups, and the benchmark's counts leave it half of its time.
 So 50 ms needs one plan for all places, and each place's last 20 minutes kept from epoch to epoch. That was not built.
 
+## Exact answers
+
+`"estimate": false` skips the outline's sums, the ranges and the forecast. Beside the full answer in `PeerBenchmark`, it made a station's series 1.4 to 1.6 times as cheap, a district's 2.6 to 2.8, and a prediction 2.5 to 2.7.
+Both had their series in columns, whose own gain was not timed. [The targets are still missed](../docs/comparison.md), each by about half.
+An exact count still takes about 0.65 ms, and was not profiled. It works out entries and each epoch's peak, which the other databases are not asked for. Storage still adds the outline's sums to what it counts.
+
 ## Many places
 
 A watch of the present of 9,325 places took 1.1 to 1.4 s of CPU an epoch, and its event came 2.6 to 3.6 s after the epoch's end. That is 0.13 ms a place, so 100,000 would take 1.3 cores with no forecast.
