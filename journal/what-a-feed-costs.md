@@ -6,6 +6,7 @@ On so few cores `up` gives its nodes only Java's quick compiler, so the proxies'
 | Way in | CPU for a row | Whose |
 |---|---|---|
 | A CSV of six million rows, with the start of Java | 3.1 µs | The feed's. The proxies took 1.9 to 2.8 µs, with their idle work. |
+| A topic of JSON, at 100,000 a second (`broker/run speed`, with its own phones) | 2.8 µs | The member's |
 | JSON, in bodies of 10,000, beyond an idle cluster's | 23 µs | The proxies' |
 
 So JSON is the worst, and its cost falls on the proxies themselves.
