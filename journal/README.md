@@ -432,6 +432,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-72: some losses have no `coverage`](bug-cover-72-losses-with-no-coverage.md)
 - [cover-90: a feed that died during the upgrade was forgotten](bug-cover-90-a-feed-that-dies-in-the-upgrade.md)
 - [cover-91: a small town that lags reads `true`](bug-cover-91-a-small-town-that-lags.md)
+- [cover-92: short counts that more memory would show](bug-cover-92-short-counts-that-could-be-seen.md)
 
 ### Leaks and ways in
 
@@ -545,6 +546,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [api-7: one place that leaves a key's area puts the whole board out of date](bug-api-7-one-place-puts-the-board-out-of-date.md)
 - [api-8: a place's name passed to another place](bug-api-8-a-name-passes-to-another-place.md)
 - [api-9: counts fail as a gateway warms up](bug-api-9-counts-fail-as-a-gateway-warms-up.md)
+- [api-10: a peak in people across a change of scale](bug-api-10-a-peak-across-a-change-of-scale.md)
 
 ### Tests and the release
 
