@@ -16,8 +16,9 @@ import org.junit.jupiter.api.Test;
 class KnownIssuesTest {
   private static final Path ROOT = Path.of("..");
   private static final Pattern MARK = Pattern.compile("(?m)^ *@ExpectedToFail\\b[^\"]*\"([^\"]*)");
-  private static final Pattern LINK = Pattern.compile("\\[([a-z]+-\\d+)]\\((journal/bug-[^)]+)\\)");
-  private static final String UNMARKED = "### With no marked test";
+  private static final Pattern LINK =
+      Pattern.compile("\\[([a-z]+-\\d+)]\\(\\.\\./(journal/bug-[^)]+)\\)");
+  private static final String UNMARKED = "## With no marked test";
 
   @Test
   void everyTestThatIsExpectedToFailNamesAKnownIssue() throws IOException {
@@ -29,7 +30,7 @@ class KnownIssuesTest {
         .allSatisfy(
             mark -> {
               assertThat(mark).matches("[a-z]+-\\d+: .+");
-              assertThat(knownIssues).contains("(journal/bug-" + mark.split(":", 2)[0] + "-");
+              assertThat(knownIssues).contains("(../journal/bug-" + mark.split(":", 2)[0] + "-");
             });
   }
 
@@ -50,8 +51,7 @@ class KnownIssuesTest {
   }
 
   private static String knownIssues() throws IOException {
-    String readme = Files.readString(ROOT.resolve("README.md"));
-    return readme.substring(readme.indexOf("## Known issues"));
+    return Files.readString(ROOT.resolve("docs/known-issues.md"));
   }
 
   private static List<String> marks() throws IOException {
