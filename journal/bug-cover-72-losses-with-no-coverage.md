@@ -12,3 +12,10 @@
 | Two proxies lose their tables, with no carry | In that epoch | `LostReportsTest.norTheCoverageOfItsOwn` |
 
 **Cause.** 0.6.0 divided the count by the source's last complete one. [The last sender's rule](last-sender.md) counts the missing phones themselves, and gives no number where it can't tell whose rows were lost.
+
+**A fault run finds one too.** This has no `coverage` in its last one or two epochs, which are still shed after an overload. `complete` is not `true`. It may only be the feeds closing, and is not traced.
+
+```sh
+./throng chaos --seed 9105 --phones 200000 --epoch 4s --duration 130s --carry 40s --scenario rush \
+  --faults site,kills-in-turn,overload,quick-succession,slow,slow-link
+```
