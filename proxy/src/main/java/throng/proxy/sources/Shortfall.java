@@ -253,7 +253,7 @@ final class Shortfall {
         boolean unlocated =
             source.senders.stream()
                 .allMatch(each -> each.last.group() == Group.RUNNING && each.unexcused() == 0);
-        Set<PatchId> own = watch(source);
+        Set<PatchId> own = overlap(watch(source), area(source));
         SenderCount count = source.subject.count();
         boolean many =
             source.subject.over(
@@ -267,6 +267,14 @@ final class Shortfall {
         serve(own, many || source.isGuessed() ? State.UNKNOWN : State.SHORT);
       }
     }
+  }
+
+  /** A guess at where a source lacks phones goes no further than its declared area. */
+  private Set<PatchId> overlap(Set<PatchId> some, Set<PatchId> others) {
+    return Set.copyOf(
+        Sets.union(
+            Sets.filter(some, key -> patches.within(key, others)),
+            Sets.filter(others, key -> patches.within(key, some))));
   }
 
   /** Marks that come in the grace are tallied an epoch before their feed declares them. */
