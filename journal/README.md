@@ -3,6 +3,8 @@
 One entry for each design decision: the problem, the options with their figures, and the choice. And one for each [bug](#bugs). The figures are those
 of the time. [The manual](../README.md#docs) has today's.
 
+Flows and dwell times are begun, and are not in the build. Commit `7cdb5b9abf`, which is in this history, has them and their entries: apply `git diff a9e48dc9cb 7cdb5b9abf` to go on.
+
 ## Privacy and accuracy
 
 - [The cloak: exact weights, multiples of k, or multiples with a margin](the-cloak.md)
@@ -434,6 +436,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-90: a feed that died during the upgrade was forgotten](bug-cover-90-a-feed-that-dies-in-the-upgrade.md)
 - [cover-91: a small town that lags reads `true`](bug-cover-91-a-small-town-that-lags.md)
 - [cover-92: short counts that more memory would show](bug-cover-92-short-counts-that-could-be-seen.md)
+- [cover-93: a small source's hole made ground outside its declared area `false`](bug-cover-93-a-guess-outside-a-declared-area.md)
 
 ### Leaks and ways in
 
