@@ -36,6 +36,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Warming up](warming-up.md)
 - [What a report costs its tallier](a-reports-cost.md)
 - [One loop for an entry](one-loop-for-an-entry.md)
+- [A standby that rests](resting-standby.md)
 - [A standby that follows its tallier, which lost](following-standby.md)
 - [Checking the in-place tables and the hourly sums](checking-tables-and-sums.md)
 - [Checking the scan by address, the new pace and the rotation](checking-the-scan-by-address.md)

@@ -1,0 +1,81 @@
+# A standby that rests
+
+## The problem
+
+Both holders of a shard scan it, and the second scan takes 185 ns a report beside the first's 230. [A standby that wrote every row from a journal](following-standby.md) saved half of that, and lost on real processes.
+But nearly every row is replaced within an epoch or two, and a standby's table is read only if it takes over. **So a resting standby looks up no phone for a plain row, and both sides together take 65 ns, not 185.**
+
+## The design
+
+| Part | |
+|---|---|
+| The agreement (`RestingShards`) | After each decision, a standby tells each tallier for which shards it will rest. If that call fails, it scans. Release 0.6.0 refuses it, so mixed releases need no other rule. |
+| The journal (`JournalWriter`) | After the next decision, the tallier writes a bit for each row that is still its phone's last report, the entries that changed in any other way, the verdicts and the visitors' changes. That is 6.5 bytes a report. |
+| The standby (`PendingReports`) | It writes those entries, and copies the live rows to a list. Each later journal strikes some out. |
+| A takeover | It writes the list into its entries, and scans. As with a copied table, every phone is settled, so no key or alarm needs keeping up. |
+| No journal | It still has the parcels and the last table, so it scans. It waits for half an epoch, or until the tallier is down or it is asked to tally. |
+
+No choice changes a result, and no promise rests on the tallier's journal.
+
+## When it rests
+
+There is no option. A shard rests if all of these hold.
+
+| Rule | Why |
+|---|---|
+| Its last journal was, or would have been, no longer than its rows | A network's events are seldom plain, and nor are a leap's new phones. |
+| The proxy could take over all that it rests for in one site, within the 2 s that a tally has (`Takeovers`) | A takeover takes 330 to 440 ns a report, all after the close. It goes by its own scans' time, and scans for the shards that don't fit. |
+| Its tallier was not hedged, and missed no journal, in the last six epochs | Only a standby that has scanned ahead makes a quick hedge. |
+| Calls don't queue on the link to its tallier | Parcels need that link more. It also gives up a journal as soon as they do. |
+| Its rows have not grown by half within the epoch, and its tallier is up | It then begins early scans at once. |
+| The proxy has 100,000 reports an epoch, under the wall clock | Fewer save less than the calls cost. |
+
+A proxy's shards have their standbys all over the other sites, so a takeover is spread over every survivor. Proxies on one host share its cores, so the loss of some is reckoned to free some.
+The pace counts the journals' work, leaves out the wait for them, and keeps time in reserve to scan one site's resting shards for good.
+
+A pending report takes 32 bytes, and the undo log and links that it saves take 48. So resting needs no memory that scanning did not: a standby had 102 bytes a phone, for 119. A takeover frees the list before it scans.
+The tallier keeps 4 bytes for each live row, and a journal until it is fetched.
+
+## The options
+
+`./study ScanBenchmark country 100000000 3 16 gps tallier standby resting`, in ns a report. It is one run, on a busy Xeon. The prototype's figures are from a study on release 0.6.0.
+
+| Standby | The tallier's part | Its own | A takeover | Kept |
+|---|---|---|---|---|
+| Scans | | 185 | 49, and new sums | Where a rule above says so |
+| Writes every row | 85 to 95 in all | | 388 to 465 | No |
+| The prototype: keeps three epochs' parcels, with their bits, and journals alarms | 15 | 14 to 17 | 250 to 300 | No |
+| **Copies the live rows** | 32, with the verdicts' 5 | 35 | 330 to 440 | Yes |
+
+The prototype is quicker, though it was timed on a quieter machine. It lost for these reasons, found by reading it:
+
+- It held 72 bytes a phone of parcels, which no limit counted.
+- Entries have a flag for phones that were once shed, which follows a guess of each holder's own. It took the tallier's guess for entries that were made under the standby's.
+- An entry's age is 8 bits. A standby that went from one tallier to another could pass that. It now restates all entries every 64 to 127 epochs.
+- It shed by a pace that knew nothing of takeovers.
+
+**Shedding for the takeover's sake** was reckoned, and not built. A proxy that rests for everything, and takes only what it could take over in 2 s, serves about half as many phones as one that scans.
+So resting saves CPU below the limit, and raises the limit only a little.
+
+## What we guessed wrong
+
+That the takeover was a detail. It sets the whole design: the promise of 15 s leaves time for the work after one close, and not for a whole epoch's.
+
+That a quarter more traffic harms nothing. With resting standbys, `SlowNodeTest` had verdicts of 15.4 and 17.0 s on links that only just carried their parcels. Hence the rule about queues.
+
+## Flows
+
+Flows will keep a stay and a pause for each phone, and sweep a sixth of the shards in each epoch. A resting standby lacks the newest fixes, so it can't sweep. The agreement is:
+
+1. **The sweep is a function of a decided table.** It runs in `PhoneTable.keep` and `keepWithJournal`, on the tallier and on a scanning standby alike, after the commit.
+2. **Its changes go into the journal,** as one more section: each changed phone's rank, stay and pause, and the new legs. `PhoneTable.follow` applies it. Slots differ between holders, so nothing is named by its slot.
+3. **A phone at rest must not be in that section.** The rule notes the time of each still fix, which would change nearly every phone in every sweep: 24 bytes, or 4 a report.
+   So keep that time in the stay only once the phone has left it. Until then it is the time of the last sweep's fix, which must be journaled as the phone leaves.
+   If that can't be had, have the standby `wake` before its sweep, which costs about 10 ns a report.
+4. Stay and pause move with their entry in `PhoneEntries.moveLastTo`, go into `TableImage`, and never depend on an entry's key or alarm.
+5. A new section needs new numbers in `JournalProtocol`, and a check of the third holder in `SameBytesTest`.
+
+## How it was checked
+
+`SameBytesTest` has a third holder that follows either of the others, takes over, lends its table and is copied. `TallierLossTest` demands the same blocks as from scanning standbys.
+A twentieth of `FaultSimulationTest`'s seeds rest, and `-Dresting=true` makes any simulated cluster do so. `ScarceCoresTest` and `StarvedRestingStandbysTest` charge journals and takeovers as `ScanCosts` says.
