@@ -3,6 +3,7 @@ package throng.proxy.sealing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +22,8 @@ import throng.net.CallException;
 import throng.net.loop.Loop;
 import throng.net.rpc.Empty;
 import throng.proxy.decisions.LedgerEntry.Release;
+import throng.proxy.metrics.EpochPhases;
+import throng.proxy.metrics.EpochPhases.Phase;
 import throng.proxy.peers.PeerClient;
 import throng.proxy.peers.Stragglers;
 import throng.proxy.sealing.TallyPlan.Task;
@@ -41,7 +44,8 @@ final class TallyRace {
       PeerClient peers,
       Stragglers stragglers,
       Releases releases,
-      LateProxies lateProxies) {}
+      LateProxies lateProxies,
+      EpochPhases phases) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(TallyRace.class);
 
@@ -58,6 +62,11 @@ final class TallyRace {
   private final Map<Task, CompletableFuture<Tallied>> calls = new HashMap<>();
   private final Set<String> hedged = new HashSet<>();
   private final CompletableFuture<Optional<Release>> result = new CompletableFuture<>();
+  private final long startedAt;
+
+  /** How long each tallier took with its first task. */
+  private final Map<String, Long> tookMillis = new HashMap<>();
+
   private int attempts;
 
   /**
@@ -79,10 +88,12 @@ final class TallyRace {
     this.mayDoWithout = mayDoWithout;
     loop = means.loop;
     peers = means.peers;
+    startedAt = loop.elapsedMillis();
   }
 
   /** Gives the release, or none if some parcels are to be waited for. Cancel it to end the race. */
   CompletableFuture<Optional<Release>> run() {
+    means.phases.finished(Phase.SURVEYED, choice.draft.epoch());
     Map<String, CompletableFuture<?>> work = new LinkedHashMap<>();
     for (Task task : choice.plan.tallies()) {
       work.merge(task.proxy(), tally(task), CompletableFuture::allOf);
@@ -155,6 +166,7 @@ final class TallyRace {
                         means.self, choice.draft.terms(), task.duties(), choice.doubtful()))
                 .whenComplete(
                     (tallied, failure) -> {
+                      tookMillis.putIfAbsent(task.proxy(), loop.elapsedMillis() - startedAt);
                       // One that refuses the work may well do so again.
                       if (failure != null
                           && CallException.of(failure).code() != CallException.Code.LOST) {
@@ -170,6 +182,7 @@ final class TallyRace {
       return completedFuture(Optional.empty());
     }
     EpochDraft draft = choice.draft;
+    means.phases.finished(Phase.TALLIED, draft.epoch());
     TalliedEpoch tallied = TalliedEpoch.of(plan.tallies(), replies);
     double reach = unreached.stream().mapToDouble(choice.survey::reach).min().orElseThrow();
     Standbys standbys =
@@ -179,7 +192,10 @@ final class TallyRace {
         means
             .releases
             .build(draft, choice.survey.inventories(), tallied, reach, cloakers(tallied, late))
-            .thenCompose(built -> withStandbys(built, standbys))
+            .thenCompose(
+                built ->
+                    means.phases.ending(
+                        Phase.STOOD_BY, draft.epoch(), withStandbys(built, standbys)))
             .thenApply(Optional::of);
     return late.isEmpty() ? means.stragglers.ifLate(release, () -> findSlow(standbys)) : release;
   }
@@ -212,17 +228,19 @@ final class TallyRace {
 
   /**
    * Every proxy has its own share of a large epoch, whoever seals it. So the code is warm wherever
-   * it runs, and another sealer finds the work begun. Talliers take the shares of the others.
+   * it runs, and another sealer finds the work begun. The talliers that were prompt take the shares
+   * of the others, since the cloak too waits for its slowest.
    */
   private List<String> cloakers(TalliedEpoch tallied, Set<String> late) {
     List<String> talliers = List.copyOf(tallied.tallies().keySet());
     if (lastResort || tallied.phones() < SHARED_CLOAK_PHONES) {
       return List.of(late.contains(means.self) ? talliers.get(0) : means.self);
     }
-    Iterator<String> spare = Iterators.cycle(talliers);
+    List<String> prompt = means.stragglers.prompt(Maps.filterKeys(tookMillis, talliers::contains));
+    Iterator<String> spare = Iterators.cycle(prompt);
     return peers.all().stream()
         .map(Node::name)
-        .map(proxy -> talliers.contains(proxy) ? proxy : spare.next())
+        .map(proxy -> prompt.contains(proxy) ? proxy : spare.next())
         .toList();
   }
 }

@@ -35,6 +35,9 @@ final class SenderJudge {
   final Vouching word;
   final Filling filling;
 
+  /** Its log has just given the tables back the phones that they had lost. */
+  final boolean refilled;
+
   // These are as in the next epoch's {@link Sender}.
   Peak peak;
   double passedOn;
@@ -73,8 +76,12 @@ final class SenderJudge {
     handover = word.wentOn ? null : last.handover();
     boolean blinded = facts.tally() == Tally.TABLE_LOST && !isNew;
     blindMillis = blinded ? end - facts.epochMillis() : last.blindMillis();
-    if (runs() && word.rhythm.throughMillis() > blindMillis + facts.carryMillis()) {
+    refilled = blindMillis > 0 && runs() && Rereads.refilled(source, accounts, word.rhythm);
+    if (refilled || (runs() && word.rhythm.throughMillis() > blindMillis + facts.carryMillis())) {
       blindMillis = 0;
+    }
+    if (refilled) {
+      filling.end();
     }
   }
 
@@ -83,7 +90,8 @@ final class SenderJudge {
     double fade = word.wentOn ? 1 - 1.0 / facts.carryEpochs() : 1;
     double moved = (double) (count.departed() - count.gained()) / facts.admittedShare();
     passedOn = Math.max(0, passedOn * fade + moved);
-    if (runs()) {
+    // Rows that are stamped a little ahead are tallied an epoch after their feed declares them.
+    if (runs() || (peak.phones() == 0 && count.reporting() > 0)) {
       peak = peakNow(peers.stream().allMatch(each -> each == this || each.closed));
       filling.noteNewcomers(count);
     } else if (!facts.shed() && standing() + out() + passedOn < (double) peak.phones() / 2) {
