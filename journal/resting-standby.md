@@ -57,6 +57,26 @@ The prototype is quicker, though it was timed on a quieter machine. It lost for 
 **Shedding for the takeover's sake** was reckoned, and not built. A proxy that rests for everything, and takes only what it could take over in 2 s, serves about half as many phones as one that scans.
 So resting saves CPU below the limit, and raises the limit only a little.
 
+## On real processes
+
+`bench --rough --city country --phones 40000000 --storage 12 --processes 8 --server-cpus 0-7 --warmup 130s --duration 50s` ran in turn with release 0.6.0 on an AMD EPYC.
+The new build also had [the quicker scan](one-loop-for-an-entry.md) and [the warm-up](warming-up.md), and reckoned a takeover at 1.5 scans, where it now takes 1.9. Resting was not timed apart, nor were the shards counted that rested.
+
+| The leader is killed, killed, paused | 0.6.0 | Now | The aim, at 100 million |
+|---|---|---|---|
+| The proxies' ns a report | *, 890, 1,138 | 878, 724, 741 | 360 |
+| Million phones a core | *, 10.2, 7.3 | 10.1, 11.9, 11.8 | 25 |
+| The slowest report to be countable, s | 20.3, 12.6, 14.7 | 13.9, 13.3, 12.7 | 14 |
+| The fault's epoch until countable, s | 5.2, 3.3, 5.4 | 2.9, 4.0, 3.3 | |
+| The first epoch served in full | *, 10, 10 | 9, 8, 9 | 2 |
+| The slowest verdict of the cold start, s | 52, 30, 25 | 24, 21, 20 | |
+| Resident bytes a phone | *, 521, 578 | 583, 528, 594 | 500 |
+| Count p99, ms | *, 21, 117 | 27, 16, 16 | 20 |
+
+\* The machine waited for its host for a third of that run, and it still shed three quarters at the end.
+
+No checked answer was wrong. The median is a sixth lower, but within the old runs' range. The measured 50 s include the fault, after which two fifths of the tables are copied and new standbys scan.
+
 ## What we guessed wrong
 
 That the takeover was a detail. It sets the whole design: the promise of 15 s leaves time for the work after one close, and not for a whole epoch's.
@@ -78,4 +98,5 @@ Flows will keep a stay and a pause for each phone, and sweep a sixth of the shar
 ## How it was checked
 
 `SameBytesTest` has a third holder that follows either of the others, takes over, lends its table and is copied. `TallierLossTest` demands the same blocks as from scanning standbys.
-A twentieth of `FaultSimulationTest`'s seeds rest, and `-Dresting=true` makes any simulated cluster do so. `ScarceCoresTest` and `StarvedRestingStandbysTest` charge journals and takeovers as `ScanCosts` says.
+A twentieth of `FaultSimulationTest`'s seeds rest, and `-Dresting=true` makes any simulated cluster do so. `ScarceCoresTest` charges journals and takeovers as `ScanCosts` says.
+`StarvedRestingStandbysTest` charges journals, but no tally, as its twin doesn't. Neither asserts that a standby rested, and no test in CI rests on real threads or has a journal of two pages.

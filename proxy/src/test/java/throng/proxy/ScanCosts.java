@@ -11,7 +11,7 @@ final class ScanCosts {
   /** With the sending. */
   private static final double FOLLOWING = 0.2;
 
-  private static final double TAKING_OVER = 1.5;
+  private static final double TAKING_OVER = 1.9;
 
   private ScanCosts() {}
 

@@ -9,8 +9,8 @@ import java.util.Queue;
  * journal/resting-standby.md}.
  */
 final class Takeovers {
-  /** A shard that is woken at the close takes so many times as long as a tallier's whole scan. */
-  private static final double COST = 1.5;
+  /** A shard that is woken at the close takes up to so many times as long as a tallier's whole scan. */
+  private static final double COST = 1.9;
 
   private final long allowedMillis;
   private final long leastReports;
