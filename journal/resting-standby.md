@@ -98,5 +98,6 @@ Flows will keep a stay and a pause for each phone, and sweep a sixth of the shar
 ## How it was checked
 
 `SameBytesTest` has a third holder that follows either of the others, takes over, lends its table and is copied. `TallierLossTest` demands the same blocks as from scanning standbys.
+Two of four planted bugs passed 24 of its seeds, so `PendingReportsTest` compares the times of young and old entries too.
 A twentieth of `FaultSimulationTest`'s seeds rest, and `-Dresting=true` makes any simulated cluster do so. `ScarceCoresTest` charges journals and takeovers as `ScanCosts` says.
 `StarvedRestingStandbysTest` charges journals, but no tally, as its twin doesn't. Neither asserts that a standby rested, and no test in CI rests on real threads or has a journal of two pages.

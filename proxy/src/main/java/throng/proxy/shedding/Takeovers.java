@@ -9,7 +9,9 @@ import java.util.Queue;
  * journal/resting-standby.md}.
  */
 final class Takeovers {
-  /** A shard that is woken at the close takes up to so many times as long as a tallier's whole scan. */
+  /**
+   * A shard that is woken at the close takes up to so many times as long as a tallier's whole scan.
+   */
   private static final double COST = 1.9;
 
   private final long allowedMillis;
