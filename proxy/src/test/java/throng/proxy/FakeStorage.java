@@ -250,6 +250,10 @@ public final class FakeStorage {
       PlaceBlock block = PlaceBlock.decode(bytes);
       return new Key(block.epoch(), block.partition());
     }
+    if (FlowBlock.FORMAT.isKindOf(bytes)) {
+      FlowBlock block = FlowBlock.decode(bytes);
+      return new Key(block.epoch(), block.partition());
+    }
     Block block = Block.decode(bytes);
     return new Key(block.epoch(), block.partition());
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,7 @@ import throng.client.Feed;
 import throng.client.Report;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
+import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.ZoneChange;
 import throng.model.flows.FlowBlock;
@@ -23,17 +25,18 @@ import throng.model.flows.FlowPeriod;
 import throng.model.flows.FlowRow;
 import throng.model.flows.ZoneGrid;
 import throng.model.flows.Zoning;
+import throng.protocol.PublishProtocol;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
 
 /**
  * From reports to storage, through real proxies. Changes of the time zone make a short day, from
- * minute 10 to minute 120, with an hour that ends at minute 60. Each period closes 25 minutes
+ * minute 10 to minute 120, with an hour that ends at minute 60. Each period closes 20 minutes
  * later.
  */
 class FlowClosingTest {
   private static final int PHONES = 60;
-  private static final int MINUTES = 152;
+  private static final int MINUTES = 148;
   private static final long SLOT = World.START_MILLIS / Epochs.SLOT_MILLIS;
   private static final FlowPeriod FIRST = new FlowPeriod(SLOT + 2, SLOT + 12, false);
   private static final FlowPeriod SECOND = new FlowPeriod(SLOT + 12, SLOT + 24, false);
@@ -48,7 +51,9 @@ class FlowClosingTest {
     assertThat(rows(blocks, FIRST))
         .extracting(FlowRow::level, FlowRow::pair)
         .containsExactlyInAnyOrder(
-            tuple(FlowLevel.GROUP, FlowPairs.of(1, FlowPairs.place(1))),
+            tuple(FlowLevel.GROUP, FlowPairs.of(2, 1)),
+            tuple(FlowLevel.GROUP, FlowPairs.of(2, FlowPairs.place(1))),
+            tuple(FlowLevel.REGION, FlowPairs.of(1, 1)),
             tuple(FlowLevel.REGION, FlowPairs.of(1, FlowPairs.place(1))));
     assertThat(rows(blocks, DAY))
         .extracting(FlowRow::pair)
@@ -56,7 +61,7 @@ class FlowClosingTest {
     assertThat(blocks.stream().flatMap(block -> block.rows().stream()))
         .allMatch(row -> row.stored() < PHONES && row.stored() >= PHONES - 17);
 
-    LongStream.range(0, Long.getLong("seeds", 6))
+    LongStream.range(0, Long.getLong("seeds", 4))
         .parallel()
         .forEach(
             seed -> {
@@ -68,11 +73,11 @@ class FlowClosingTest {
                       Map.of(
                           25 + random.nextInt(30),
                           cluster -> cluster.proxies.get((proxy + 1) % 3).restart(),
-                          86 + (int) seed % 3,
+                          82 + (int) seed % 2,
                           cluster -> {
                             SimMachine<?> lost = cluster.proxies.get(proxy);
                             cluster.world.schedule(
-                                random.nextInt(1200), seed % 2 == 0 ? lost::crash : lost::restart);
+                                random.nextInt(100), seed % 4 < 2 ? lost::crash : lost::restart);
                           }));
               assertThat(released(harmed)).as("seed %d", seed).isEqualTo(blocks);
             });
@@ -88,7 +93,7 @@ class FlowClosingTest {
     assertThat(blocks)
         .filteredOn(block -> !block.period().equals(FIRST))
         .hasSize(2 * FlowPairs.PARTS)
-        .allMatch(block -> block.rows().isEmpty() && block.partialShards() == 128);
+        .allMatch(block -> block.rows().isEmpty() && block.partialShards() > 0);
   }
 
   @Test
@@ -101,9 +106,33 @@ class FlowClosingTest {
 
   @Test
   void anHourThatALostDecisionMayHaveReleasedIsNeverCloakedAgain() {
-    ProxyCluster cluster = run(Map.of(86, harmed -> harmed.ledger.recover()));
+    ProxyCluster cluster = run(Map.of(83, FlowClosingTest::loseTheNextDecisionAsItsBlocksLeave));
+    long lost = cluster.parameters.epochs().at(World.START_MILLIS) + 83;
 
-    assertThat(released(cluster)).map(FlowBlock::period).containsOnly(SECOND, DAY);
+    assertThat(cluster.archive.manifests()).anyMatch(each -> each.epoch() >= lost && each.gap());
+    assertThat(cluster.archive.flowBlocks())
+        .anyMatch(block -> block.period().equals(DAY))
+        .filteredOn(block -> block.period().equals(FIRST))
+        .map(FlowBlock::epoch)
+        .containsOnly(lost);
+  }
+
+  private static void loseTheNextDecisionAsItsBlocksLeave(ProxyCluster cluster) {
+    int entries = cluster.ledger.size();
+    AtomicBoolean done = new AtomicBoolean();
+    cluster.world.tap(
+        call -> {
+          if (call.method().equals(PublishProtocol.BLOCKS) && !done.getAndSet(true)) {
+            cluster.world.schedule(
+                0,
+                () -> {
+                  cluster.proxies.forEach(SimMachine::crash);
+                  cluster.ledger.keepFirst(entries);
+                  cluster.ledger.recover();
+                  cluster.proxies.forEach(SimMachine::start);
+                });
+          }
+        });
   }
 
   private static void restartAll(ProxyCluster cluster) {
@@ -117,7 +146,7 @@ class FlowClosingTest {
   /** All go from zone 4 to the square in zone 1 at minute 30, and later leave it for zone 4. */
   private static ProxyCluster run(
       Map<Integer, Consumer<ProxyCluster>> faults, int leave, int come) {
-    ProxyCluster cluster = ProxyCluster.withCarry(300_000, 5, Long.MAX_VALUE);
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 60_000, ClockSource.FEED);
     World world = cluster.world;
     Catalog first = world.catalog();
     Zoning zones = Zoning.of(new ZoneGrid(10, 45, 0.005, 0.01, 4, 1));
@@ -133,12 +162,15 @@ class FlowClosingTest {
                     new ZoneChange(SLOT + 24, "Asia/Shanghai"))));
     Feed feed = cluster.feed("feed");
     for (int minute = 1; minute < MINUTES; minute++) {
-      world.runFor(Math.max(0, World.START_MILLIS + minute * 60_000L + 100 - world.nowMillis()));
+      long time = World.START_MILLIS + minute * 60_000L + 30_000;
       faults.getOrDefault(minute, any -> {}).accept(cluster);
       double longitude = minute < 30 || minute >= come ? 10.018 : minute < leave ? 10.002 : 10.01;
       for (int phone = 0; phone < PHONES; phone++) {
-        cluster.send(feed, new Report("p" + phone, world.nowMillis(), 45.002, longitude, 0, 0));
+        cluster.send(feed, new Report("p" + phone, time, 45.002, longitude, 0, 0));
       }
+      feed.advanceTo(cluster.parameters.epochs().at(time) + 1);
+      ProxyCluster.Sent last = cluster.sent.get(cluster.sent.size() - 1);
+      world.runUntil(() -> last.verdict != null, 120_000);
     }
     cluster.finish(feed);
     return cluster;

@@ -76,7 +76,7 @@ class ZoneFileTest {
           'id': 'hill', 'region': 'r'                    | 10.02   | 10.04   | zone 'hill' (features[1]) has no 'group'
           'id': 'hill', 'group': 1.5, 'region': 'r'      | 10.02   | 10.04   | zone 'hill': features[1].properties.group must be
           'id': 'hill', 'group': 'g', 'region': 'r'      | 10.02   | 190     | zone 'hill': features[1]
-          'id': 'hill', 'group': 'g', 'region': 'r'      | 10.05   | 10.05001| zone 'hill' (features[1]) holds the middle of no cell
+          'id': 'hill', 'group': 'g', 'region': 'r'      | 10.02   | 10.02001| zone 'hill' (features[1]) holds the middle of no cell
           'id': 'elsewhere', 'group': 'g', 'region': 'r' | 10.02   | 10.04   | zone 'elsewhere' can't use the id
           'TAZ': 12                                      | 10.02   | 10.04   | features[1].properties needs an 'id'; it has TAZ
           """)
