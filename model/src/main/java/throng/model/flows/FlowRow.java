@@ -14,6 +14,7 @@ public record FlowRow(FlowLevel level, long pair, int stored, int median, int ni
     return (long) level.code() << FlowPairs.BITS | pair;
   }
 
+  @SuppressWarnings("EnumOrdinal") // The order is fixed.
   public static FlowLevel levelOf(long key) {
     return FlowLevel.values()[(int) (key >>> FlowPairs.BITS)];
   }

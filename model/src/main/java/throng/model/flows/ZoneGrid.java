@@ -39,6 +39,6 @@ public record ZoneGrid(
     double row = Math.floor((latitude - south) / height);
     return column < 0 || column >= columns || row < 0 || row >= rows
         ? ZoneTree.ELSEWHERE
-        : 1 + (int) row * columns + (int) column;
+        : 1 + (int) (row * columns + column);
   }
 }

@@ -106,7 +106,7 @@ public final class FlowSchedule {
   private boolean isTurnedOnIn(long slot) {
     boolean on = false;
     for (FlowChange change : changes) {
-      on = change.fromSlot() <= slot && change.on() != null ? change.on() : on;
+      on = (change.fromSlot() <= slot && change.on() != null) ? change.on() : on;
     }
     return on;
   }

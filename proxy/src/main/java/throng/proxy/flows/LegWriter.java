@@ -85,7 +85,7 @@ final class LegWriter {
           LongArrayList records = new LongArrayList();
           byPhone.forEach(
               (phone, own) -> {
-                own.forEach(record -> phones.add((long) phone));
+                own.forEach(record -> phones.add(phone.longValue()));
                 records.addAll(own);
               });
           days.put(

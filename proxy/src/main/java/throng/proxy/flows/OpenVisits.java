@@ -57,7 +57,7 @@ final class OpenVisits {
     out.add(byPhone.size());
     byPhone.forEach(
         (phone, visits) -> {
-          out.add((long) phone);
+          out.add(phone.longValue());
           ShardFlows.writeArray(visits, out);
         });
   }

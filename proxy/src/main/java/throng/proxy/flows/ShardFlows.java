@@ -85,7 +85,7 @@ public final class ShardFlows {
     legs.days()
         .forEach(
             (day, log) -> {
-              out.add((long) day);
+              out.add(day.longValue());
               out.add(log.runs().size());
               for (LegLog.Run run : log.runs()) {
                 writeArray(run.phones(), out);
