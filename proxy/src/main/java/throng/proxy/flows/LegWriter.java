@@ -85,7 +85,7 @@ final class LegWriter {
           LongArrayList records = new LongArrayList();
           byPhone.forEach(
               (phone, own) -> {
-                own.forEach(record -> phones.add(phone.longValue()));
+                own.forEach(record -> phones.add(phone));
                 records.addAll(own);
               });
           days.put(

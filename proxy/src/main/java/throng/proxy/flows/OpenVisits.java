@@ -57,7 +57,7 @@ final class OpenVisits {
     out.add(byPhone.size());
     byPhone.forEach(
         (phone, visits) -> {
-          out.add(phone.longValue());
+          out.add(phone);
           ShardFlows.writeArray(visits, out);
         });
   }
