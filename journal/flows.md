@@ -23,6 +23,9 @@ A transit agency asks where riders come from, where they go, and how long they w
 | Storage | `BlockValidator`, `FlowSegment`, `BlockReader` | `FlowBlocksTest` |
 | An answer's numbers | `index.flows.FlowSum`, which nothing calls yet | `FlowSumTest` |
 
+The tests were written after the code. Five faults were then planted, and each failed a test: a cheaper second leg, one draw for all halvings, a stay that does not move with its entry,
+a second cloak after a lost decision, and a lost log that counts again. `FlowClosingTest` takes about 50 s of a core, which is too much for CI as it is.
+
 It takes the catalog part `flows`, manifest tag 15, the format `THFB`, partitions 512 to 543, the noise stream `FLOWS`, and the proxies' messages 131 and 132. All need cluster version 7.
 **If this ships after the release that has version 7, raise `FlowChange.FIRST_VERSION`** to a new version.
 
