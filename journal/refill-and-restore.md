@@ -34,6 +34,8 @@ What is left, of about 51 s in the profile:
 | Several files to one sync of the folder | A new epoch's write would wait behind all of them, for seconds on a slow disk. So one segment is written at a time. |
 | Copy segments only from version 7 | The seeded fault tests' catalogs have version 1, so none of them would have run the new path. An old peer's refusal costs one call. |
 
+In the city's benchmark, whose kill starts a repair, storage took 0.72 to 0.82 cores, against 1.89 to 2.06 before. That is three runs of each in turn, with other changes between the two commits too.
+
 I expected the segments to be the cost. The loop was: it decoded each hour's manifests three times, and digested them more often still.
 
 ## Restore
