@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
+import throng.bench.figures.Figures;
 import throng.bench.phones.FeedOutcome;
 import throng.bench.questions.AnswerAudit;
 import throng.bench.questions.Answers;

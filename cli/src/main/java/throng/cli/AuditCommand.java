@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.time.Instant;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import throng.cli.command.ClusterCommand;
+import throng.cli.command.OutputOption;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.AuditAdmin;
 import throng.model.Json;

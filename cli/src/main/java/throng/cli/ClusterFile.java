@@ -21,6 +21,7 @@ import org.snakeyaml.engine.v2.api.lowlevel.Compose;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 import org.snakeyaml.engine.v2.nodes.ScalarNode;
+import throng.cli.command.Inputs;
 import throng.cli.places.PlaceFile;
 import throng.cli.places.PlaceOptions;
 import throng.cluster.ErrorMessages;

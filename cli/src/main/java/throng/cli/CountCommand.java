@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import throng.cli.command.OutputOption;
 import throng.cluster.partner.GatewayClient;
 import throng.cluster.partner.ResumingWatch;
 import throng.cluster.partner.WatchStream;

@@ -2,6 +2,7 @@ package throng.cli;
 
 import java.io.IOException;
 import picocli.CommandLine.Command;
+import throng.cli.command.ClusterCommand;
 import throng.cluster.LocalCluster;
 import throng.cluster.folder.Addresses;
 

@@ -11,6 +11,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import throng.cli.command.ClusterCommand;
+import throng.cli.command.OutputOption;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.export.CsvDump;
 import throng.cluster.export.StoredEpochs;

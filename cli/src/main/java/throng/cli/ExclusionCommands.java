@@ -8,6 +8,8 @@ import org.locationtech.jts.geom.Geometry;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import throng.cli.command.ClusterCommand;
+import throng.cli.command.OutputOption;
 import throng.cli.places.ExclusionFile;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.ExclusionAdmin;

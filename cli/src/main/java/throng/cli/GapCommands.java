@@ -8,6 +8,8 @@ import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import throng.cli.command.ClusterCommand;
+import throng.cli.command.OutputOption;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.GapAdmin;
 import throng.model.Epochs;

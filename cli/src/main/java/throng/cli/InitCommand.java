@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
+import throng.cli.command.ClusterCommand;
+import throng.cli.command.OutputOption;
 import throng.cluster.folder.Addresses;
 import throng.cluster.folder.ClusterDefinition;
 import throng.cluster.folder.ClusterFolder;

@@ -11,6 +11,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import throng.cli.command.Inputs;
 import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.FolderResolver;
 import throng.cluster.partner.GatewayClient;

@@ -8,6 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
+import throng.cli.command.Inputs;
 import throng.gateway.question.Batch;
 import throng.model.Json;
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Instant;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import throng.cli.command.ClusterCommand;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.AuditAdmin;
 import throng.model.Epochs;

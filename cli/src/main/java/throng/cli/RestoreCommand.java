@@ -8,6 +8,8 @@ import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import throng.cli.command.ClusterCommand;
+import throng.cli.command.OutputOption;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
 import throng.cluster.admin.AdminClient;

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import throng.cli.command.Inputs;
 import throng.index.area.GeoJson;
 import throng.model.Durations;
 import throng.model.Epochs;

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import throng.cli.command.ClusterCommand;
 import throng.cluster.NodeJvm;
 import throng.cluster.folder.FolderResolver;
 import throng.model.Bounds;

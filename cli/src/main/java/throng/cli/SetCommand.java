@@ -15,6 +15,8 @@ import java.util.Set;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
+import throng.cli.command.ClusterCommand;
+import throng.cli.command.OutputOption;
 import throng.cli.places.ScaleFile;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.ParameterAdmin;
@@ -31,7 +33,7 @@ import throng.model.LocalPaths;
 import throng.model.Place;
 import throng.model.RuleChange;
 import throng.model.ScaleChange;
-import throng.proxy.intake.ClusterOptOuts;
+import throng.proxy.catalog.CatalogValidator;
 
 /** {@code throng set}. */
 @Command(
@@ -93,7 +95,7 @@ final class SetCommand extends ClusterCommand {
     Optional<String> optOut = last(all, "opt-out").or(() -> last(all, "json-opt-out"));
     checkArgument(
         !optOut.equals(Optional.of("")), "opt-out needs a file; to use no list, give opt-out=none");
-    optOut.ifPresent(path -> ClusterOptOuts.checkPath(path.equals(NONE) ? "" : path));
+    optOut.ifPresent(path -> CatalogValidator.checkOptOutPath(path.equals(NONE) ? "" : path));
     try (AdminClient admin = AdminClient.open(dir())) {
       ParameterAdmin parameters = new ParameterAdmin(admin);
       Optional<String> typedScale = last(all, "scale");

@@ -10,6 +10,8 @@ import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import throng.cli.command.ClusterCommand;
+import throng.cli.command.OutputOption;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeAdmin;
 import throng.cluster.NodeProcess;

@@ -26,6 +26,8 @@ import throng.bench.DemoCommand;
 import throng.bench.SimulateCommand;
 import throng.bench.history.HistoryCommand;
 import throng.checker.ChaosCommand;
+import throng.cli.command.OutputOption;
+import throng.cli.command.Shutdown;
 import throng.cli.feed.FeedCommand;
 import throng.cluster.ErrorMessages;
 import throng.model.Bounds;

@@ -17,6 +17,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import throng.cli.command.ClusterCommand;
+import throng.cli.command.OutputOption;
 import throng.cli.places.PlaceFile;
 import throng.cli.places.PlaceOptions;
 import throng.cluster.LocalCluster;

@@ -2,6 +2,7 @@ package throng.cli;
 
 import java.io.IOException;
 import picocli.CommandLine.Command;
+import throng.cli.command.ClusterCommand;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.UpgradeAdmin;
 import throng.model.Build;

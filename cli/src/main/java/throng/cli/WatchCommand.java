@@ -28,6 +28,7 @@ import throng.cli.alerts.PagerState;
 import throng.cli.alerts.Receiver;
 import throng.cli.alerts.Signer;
 import throng.cli.alerts.Webhook;
+import throng.cli.command.OutputOption;
 import throng.cluster.partner.ResumingWatch;
 import throng.cluster.partner.WatchStream;
 import throng.model.Durations;

@@ -1,6 +1,7 @@
 package throng.cli;
 
 import java.io.IOException;
+import throng.cli.command.OutputOption;
 import throng.cluster.partner.ResumingWatch;
 
 /** Tells the user how a watch's connection does. A closed output ends the watch. */

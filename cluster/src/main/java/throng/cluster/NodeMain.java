@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import throng.cluster.folder.FolderResolver;
-import throng.gateway.GatewayService;
+import throng.gateway.service.GatewayService;
 import throng.model.Role;
 import throng.net.node.NodeServer;
 import throng.proxy.ProxyService;

@@ -34,7 +34,7 @@ public final class BatchExecutor {
   private final NamedPlaces places;
   private final CountExecutor counts;
 
-  BatchExecutor(Loop loop, Epochs epochs, NamedPlaces places, CountExecutor counts) {
+  public BatchExecutor(Loop loop, Epochs epochs, NamedPlaces places, CountExecutor counts) {
     this.loop = loop;
     this.epochs = epochs;
     this.places = places;

@@ -27,7 +27,7 @@ import throng.net.http.Request;
 import throng.net.http.Response;
 
 /** {@code /v1/counts}: many places or areas at once, as JSON, one long CSV or GeoJSON. */
-final class BatchRoute implements RequestPipeline.Handler {
+public final class BatchRoute implements RequestPipeline.Handler {
   private static final int BYTES_PER_ENTRY = 1000;
 
   /**
@@ -56,7 +56,7 @@ final class BatchRoute implements RequestPipeline.Handler {
               (Asking asking, Answered answer) -> BYTES_PER_ENTRY + answer.response.body().length)
           .build();
 
-  BatchRoute(StorageReaders readers, BatchExecutor batches) {
+  public BatchRoute(StorageReaders readers, BatchExecutor batches) {
     this.readers = readers;
     this.batches = batches;
   }

@@ -25,14 +25,14 @@ import throng.net.http.Request;
 import throng.net.http.Response;
 
 /** {@code /v1/count}, answered as JSON or, on request, as a series in CSV. */
-final class CountRoute implements RequestPipeline.Handler {
+public final class CountRoute implements RequestPipeline.Handler {
   private static final List<AnswerFormat> FORMATS = List.of(AnswerFormat.JSON, AnswerFormat.CSV);
 
   private final ManifestFollower follower;
   private final CountExecutor countExecutor;
   private final AnswerCache answerCache;
 
-  CountRoute(StorageReaders readers, CountExecutor countExecutor) {
+  public CountRoute(StorageReaders readers, CountExecutor countExecutor) {
     follower = readers.follower();
     answerCache = new AnswerCache(readers.past().sliding());
 

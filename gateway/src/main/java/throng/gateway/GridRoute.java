@@ -49,7 +49,7 @@ import throng.net.loop.Loop;
  * {@code /v1/grid}: a heat map of one epoch, of a period or of each of its steps, stored or
  * predicted.
  */
-record GridRoute(
+public record GridRoute(
     Loop loop,
     Parameters parameters,
     StorageReaders readers,

@@ -38,7 +38,7 @@ import throng.net.http.Request;
  * @param notes the settings that protect phones less than their defaults do
  */
 @JsonNaming(SnakeCaseStrategy.class)
-record InfoAnswer(
+public record InfoAnswer(
     List<Double> serviceArea,
     int k,
     double holdback,
@@ -101,7 +101,7 @@ record InfoAnswer(
       double requestsPerSecond,
       double costPerSecond) {}
 
-  static InfoAnswer of(Parameters parameters, StorageReaders readers, Caller caller) {
+  public static InfoAnswer of(Parameters parameters, StorageReaders readers, Caller caller) {
     PartnerKey key = caller.key();
     Epochs epochs = parameters.epochs();
     StoredRange range = readers.follower().range();

@@ -19,7 +19,7 @@ import throng.net.http.Request;
 import throng.net.http.Response;
 
 /** {@code GET /v1/metrics}: a key's places in the newest epoch, for Prometheus. */
-record MetricsRoute(StorageReaders readers, BatchExecutor batches)
+public record MetricsRoute(StorageReaders readers, BatchExecutor batches)
     implements RequestPipeline.Handler {
   private static final List<String> FIELDS = List.of("places", Unit.FIELD, "max_staleness");
 

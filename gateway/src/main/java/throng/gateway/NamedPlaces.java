@@ -36,7 +36,7 @@ import throng.net.MemoryBudget;
 import throng.net.http.Response;
 
 /** The catalog's named places, and their areas. */
-final class NamedPlaces {
+public final class NamedPlaces {
   private static final int MAX_NAMES_IN_A_PROBLEM = 10;
   private static final long MAX_CACHED_BYTES = MemoryBudget.partOfMemory(16);
 
@@ -76,7 +76,7 @@ final class NamedPlaces {
   private PlaceDirectory directory = new PlaceDirectory(List.of());
   private @Nullable Catalog indexed;
 
-  NamedPlaces(ManifestFollower follower) {
+  public NamedPlaces(ManifestFollower follower) {
 
     this.follower = follower;
   }
@@ -203,7 +203,7 @@ final class NamedPlaces {
         .computeIfAbsent(new Drawing(place.shape(), frame.rules()), key -> Area.of(frame, place));
   }
 
-  Response list(Caller caller) {
+  public Response list(Caller caller) {
     List<Place> all = follower.catalog().places();
     if (caller.key().scope().limitsGround()) {
       return list(all.stream().filter(caller.ground()::has).toList());

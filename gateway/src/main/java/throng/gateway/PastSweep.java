@@ -31,9 +31,9 @@ import throng.net.loop.Loop;
  * Reads the earlier days that forecasts learn from, around every tile in which an epoch has objects
  * and then of every place. The busiest tiles come first.
  */
-final class PastSweep {
+public final class PastSweep {
   /** It gives up after so long. */
-  static final long MAX_MILLIS = 90_000;
+  public static final long MAX_MILLIS = 90_000;
 
   /** By default, a circle of this radius reaches from a tile's middle into the next tiles. */
   private static final double RADIUS_CELLS = 10;
@@ -54,7 +54,7 @@ final class PastSweep {
   private long newest;
   private boolean closed;
 
-  PastSweep(Loop loop, StorageReaders readers, ForecastReader forecasts) {
+  public PastSweep(Loop loop, StorageReaders readers, ForecastReader forecasts) {
     this.loop = loop;
     this.readers = readers;
     this.forecasts = forecasts;

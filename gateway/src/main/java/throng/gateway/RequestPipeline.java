@@ -71,7 +71,7 @@ public final class RequestPipeline {
   private final Counter cost;
   private final Histogram latency;
 
-  RequestPipeline(
+  public RequestPipeline(
       NodeContext context,
       Routes routes,
       ManifestFollower follower,
@@ -123,7 +123,7 @@ public final class RequestPipeline {
   }
 
   /** Adds a question that may come in the body of a POST, or in the address of a GET. */
-  void onQuestion(String path, Handler handler) {
+  public void onQuestion(String path, Handler handler) {
     onAddress(path, handler);
     on(
         "POST",
@@ -134,7 +134,7 @@ public final class RequestPipeline {
   }
 
   /** Adds a question that comes in the address of a GET. */
-  void onAddress(String path, Handler handler) {
+  public void onAddress(String path, Handler handler) {
     on(
         "GET",
         path,
@@ -207,7 +207,7 @@ public final class RequestPipeline {
   }
 
   /** Adds a JSON document that needs no key. */
-  void onPublic(String path, Response document) {
+  public void onPublic(String path, Response document) {
     routes.on(
         "GET",
         path,

@@ -33,8 +33,8 @@ import throng.net.loop.Loop;
  * <p>A gateway of an empty cluster is ready at once, and does the same after the first data. {@code
  * journal/cold-gateway.md} has the measurements.
  */
-final class WarmUp {
-  static final long MAX_MILLIS = 30_000;
+public final class WarmUp {
+  public static final long MAX_MILLIS = 30_000;
 
   private static final int MAX_QUESTIONS = 5000;
 
@@ -77,7 +77,7 @@ final class WarmUp {
   private boolean startedEmpty;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
-  WarmUp(
+  public WarmUp(
       Loop loop,
       StorageReaders readers,
       Partners partners,
@@ -94,7 +94,7 @@ final class WarmUp {
   }
 
   /** Starts once storage is heard. When a short question fails, it is over. */
-  void start() {
+  public void start() {
     if (ended.isDone()) {
       return;
     }
@@ -122,7 +122,7 @@ final class WarmUp {
   }
 
   /** Whether a load balancer should still hold off. */
-  boolean delaysReadiness() {
+  public boolean delaysReadiness() {
     return !startedEmpty
         && !ended.isDone()
         && loop.elapsedMillis() - PastSweep.MAX_MILLIS <= untilMillis;
@@ -132,7 +132,7 @@ final class WarmUp {
     return ended.isDone() || loop.elapsedMillis() > untilMillis;
   }
 
-  void close() {
+  public void close() {
     end();
     sweep.close();
   }
@@ -141,7 +141,7 @@ final class WarmUp {
     ended.complete(null);
   }
 
-  CompletableFuture<Void> ended() {
+  public CompletableFuture<Void> ended() {
     return ended;
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static throng.gateway.GatewayCluster.START;
 
 import org.junit.jupiter.api.Test;
+import throng.gateway.service.GatewayService;
 import throng.model.ClockSource;
 import throng.testkit.SimMachine;
 

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.gateway.service.GatewayService;
 import throng.protocol.Slice;
 import throng.protocol.TileProtocol;
 import throng.testkit.SimMachine;

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import throng.gateway.service.GatewayService;
 import throng.model.Bounds;
 import throng.model.Build;
 import throng.model.Catalog;

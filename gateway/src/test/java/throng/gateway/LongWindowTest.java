@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import throng.gateway.service.GatewayService;
 import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.protocol.AnchoredRead;

@@ -88,7 +88,7 @@ final class OpenApi {
   private static JsonNode load() {
     try {
       return Json.read(
-          Resources.toByteArray(Resources.getResource(GatewayService.class, "openapi.json")),
+          Resources.toByteArray(Resources.getResource(RequestPipeline.class, "openapi.json")),
           JsonNode.class);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

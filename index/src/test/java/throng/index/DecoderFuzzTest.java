@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import throng.index.area.Area;
 import throng.index.area.PlainScan;
 import throng.index.counts.Counts;
-import throng.index.estimate.OutlineSum;
+import throng.index.counts.OutlineSum;
 import throng.index.series.GrowingTable;
 import throng.index.series.PackedTable;
 import throng.index.series.SumTable;

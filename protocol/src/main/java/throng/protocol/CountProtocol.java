@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Set;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
-import throng.index.estimate.OutlineSum;
+import throng.index.counts.OutlineSum;
 import throng.model.Role;
 import throng.net.rpc.RpcMethod;
 

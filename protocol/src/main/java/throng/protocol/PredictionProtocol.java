@@ -2,7 +2,7 @@ package throng.protocol;
 
 import java.util.List;
 import java.util.Set;
-import throng.index.estimate.OutlineSum;
+import throng.index.counts.OutlineSum;
 import throng.index.prediction.Prediction;
 import throng.model.Role;
 import throng.net.rpc.RpcMethod;

@@ -16,7 +16,7 @@ import throng.city.Scenario;
 import throng.city.Simulation;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
-import throng.index.estimate.OutlineSum;
+import throng.index.counts.OutlineSum;
 import throng.index.geometry.Rectangle;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.history.LiveHistory;

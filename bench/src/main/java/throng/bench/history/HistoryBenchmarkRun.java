@@ -7,7 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import throng.bench.Figures;
+import throng.bench.figures.Figures;
 import throng.bench.servers.Meter;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;

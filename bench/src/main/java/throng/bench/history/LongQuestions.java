@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import throng.bench.Figures;
+import throng.bench.figures.Figures;
 import throng.bench.questions.Shapes;
 import throng.city.City;
 import throng.city.Landmark;

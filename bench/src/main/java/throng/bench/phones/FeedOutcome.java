@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
-import throng.bench.Figures;
+import throng.bench.figures.Figures;
 import throng.client.Verdict;
 import throng.model.Json;
 

@@ -9,7 +9,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
-import throng.bench.Figures;
+import throng.bench.figures.Figures;
 import throng.bench.questions.QuestionMix.Question;
 import throng.model.Json;
 

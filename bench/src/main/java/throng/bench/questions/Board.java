@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import org.HdrHistogram.Histogram;
-import throng.bench.Figures;
+import throng.bench.figures.Figures;
 import throng.cluster.partner.GatewayClient;
 import throng.model.Json;
 

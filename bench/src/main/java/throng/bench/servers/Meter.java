@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import throng.bench.Figures;
+import throng.bench.figures.Figures;
 import throng.cluster.NodeProcess;
 import throng.model.Json;
 import throng.model.Node;

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import throng.checker.evidence.FeedSpec;
 import throng.checker.evidence.Reading;
 import throng.checker.evidence.ReportSheet;
+import throng.checker.promise.CountedCheck;
 import throng.city.City;
 import throng.city.Fix;
 import throng.city.Landmark;
@@ -31,7 +32,7 @@ import throng.model.Parameters;
  * crowds: at the station, and in a district to the west. Half of each marches. The western district
  * has a feed of its own, so that a dead feed costs each area another share.
  */
-public final class Population {
+public final class Population implements CountedCheck.DuePhones {
   private static final int PHONES_PER_FEED = 1_000_000;
 
   /** Of the first so many phones, one in three is in each crowd. */
@@ -175,6 +176,7 @@ public final class Population {
   }
 
   /** Whether a well-behaved feed carries a phone, and it is switched on. */
+  @Override
   public boolean isDue(int phone, long millis) {
     return isRegular(phone)
         && !optedOut.test(phone)
@@ -187,6 +189,7 @@ public final class Population {
     return List.of(district(station.longitude(), station.latitude()), westernDistrict);
   }
 
+  @Override
   public int phones() {
     return phones;
   }

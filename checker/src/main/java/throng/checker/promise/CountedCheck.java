@@ -6,7 +6,6 @@ import throng.checker.evidence.EpochPhones;
 import throng.checker.evidence.EpochPhones.Presence;
 import throng.checker.evidence.FaultTimes;
 import throng.checker.evidence.TimeInterval;
-import throng.checker.load.Population;
 import throng.checker.scan.StoredObjects;
 import throng.model.Epochs;
 
@@ -22,6 +21,13 @@ public final class CountedCheck {
   private final FaultTimes times;
   private final Findings findings;
 
+  /** Which phones are on, and so ought to be counted. */
+  public interface DuePhones {
+    int phones();
+
+    boolean isDue(int phone, long millis);
+  }
+
   public CountedCheck(StoredObjects history, FaultTimes times, Findings findings) {
     this.history = history;
     this.times = times;
@@ -33,7 +39,7 @@ public final class CountedCheck {
    * Starts once the run is as old as the carry. After the last epoch in which the feeds sent, no
    * phone is on, though the proxies carry them for a while.
    */
-  public void check(NavigableMap<Long, EpochPhones> phones, Population population, long lastSent) {
+  public void check(NavigableMap<Long, EpochPhones> phones, DuePhones population, long lastSent) {
     phones
         .headMap(lastSent, true)
         .forEach(
@@ -49,7 +55,7 @@ public final class CountedCheck {
             });
   }
 
-  private void checkEpoch(Population population, long epoch, EpochPhones rows) {
+  private void checkEpoch(DuePhones population, long epoch, EpochPhones rows) {
     long middle = epochs.referenceMillis(epoch);
     long on =
         IntStream.range(0, population.phones())

@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import throng.cli.OutputOption;
+import throng.cli.command.OutputOption;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.client.cells.CellPlan;

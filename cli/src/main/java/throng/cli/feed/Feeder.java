@@ -13,7 +13,7 @@ import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import throng.cli.Inputs;
+import throng.cli.command.Inputs;
 import throng.client.Feed;
 import throng.client.Verdict;
 import throng.client.input.ReportField;

@@ -23,7 +23,7 @@ import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Coordinate;
-import throng.cli.Inputs;
+import throng.cli.command.Inputs;
 import throng.index.area.PlaceFeatures;
 
 /**

@@ -22,7 +22,7 @@ import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 import org.locationtech.jts.precision.GeometryPrecisionReducer;
 import org.locationtech.jts.simplify.TopologyPreservingSimplifier;
-import throng.cli.Inputs;
+import throng.cli.command.Inputs;
 import throng.index.area.AreaException;
 import throng.index.area.GeoJson;
 import throng.model.Bounds;

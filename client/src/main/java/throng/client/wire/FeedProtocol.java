@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import throng.client.Verdict;
 import throng.model.Build;
 import throng.model.CellSet;
 import throng.model.Epochs;
@@ -210,8 +209,8 @@ public final class FeedProtocol {
       return new Ruling(shard, new int[0], new int[0], List.of());
     }
 
-    /** The same, with every row that was not counted among the exceptions. */
-    public Ruling withoutBitmaps() {
+    /** The same, with every row that was not counted among the exceptions, by that code. */
+    public Ruling withoutBitmaps(int overloadedCode) {
       if (overloaded.isEmpty()) {
         return this;
       }
@@ -222,8 +221,7 @@ public final class FeedProtocol {
         for (; next < exceptions.length && exceptions[next] == sequence; next += 3) {
           all.add(sequence).add(exceptions[next + 1]).add(exceptions[next + 2]);
         }
-        overloadedRows(parcel)
-            .forEach(row -> all.add(sequence).add(row).add(Verdict.OVERLOADED.code()));
+        overloadedRows(parcel).forEach(row -> all.add(sequence).add(row).add(overloadedCode));
       }
       return new Ruling(shard, included, all.build().toArray(), List.of());
     }

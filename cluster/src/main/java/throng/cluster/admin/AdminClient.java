@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.LastEpochFile;
-import throng.cluster.folder.SignedCatalogFile;
 import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
 import throng.model.CatalogPart;

@@ -19,6 +19,7 @@ import throng.cluster.folder.ClusterDefinition;
 import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.FolderResolver;
 import throng.cluster.folder.LastEpochFile;
+import throng.cluster.folder.OwnKeys;
 import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
@@ -87,7 +88,7 @@ public final class CertificateAdmin {
     // A rotation cuts off the operators whose folders are elsewhere, and they are added again.
     boolean rotated = !admin.endpoint().credentials().publisherKeys().retired().isEmpty();
     boolean isOperator =
-        catalog.keys().stream().anyMatch(key -> key.name().equals(KeyAdmin.ofOperator(name)));
+        catalog.keys().stream().anyMatch(key -> key.name().equals(OwnKeys.ofOperator(name)));
     if ((isOperator && role == Role.OPERATOR && !rotated)
         || catalog.node(name).isPresent()
         || catalog.revoked().contains(name)
@@ -98,8 +99,8 @@ public final class CertificateAdmin {
     CertificateAuthority authority = folder.authority();
     admin.note("issued a certificate to the " + role + " " + name);
     if (role == Role.OPERATOR) {
-      String secret = KeyAdmin.newSecret();
-      new KeyAdmin(admin).add(KeyAdmin.own(KeyAdmin.ofOperator(name), secret), rotated);
+      String secret = OwnKeys.newSecret();
+      new KeyAdmin(admin).add(OwnKeys.own(OwnKeys.ofOperator(name), secret), rotated);
       FolderResolver.writePartnerKey(DurableFiles.createFolders(folder.client(name)), secret);
     }
     folder.writeClient(authority, name, role, admin.parameters(), admin.knownCatalog());
@@ -288,6 +289,6 @@ public final class CertificateAdmin {
         Files.exists(client.resolve(FolderResolver.PARTNER_KEY))
             ? PartnerKey.hashOf(FolderResolver.partnerKey(client))
             : "";
-    return key -> key.name().equals(KeyAdmin.ofOperator(name)) || key.hash().equals(hash);
+    return key -> key.name().equals(OwnKeys.ofOperator(name)) || key.hash().equals(hash);
   }
 }

@@ -2,12 +2,10 @@ package throng.cluster.admin;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
-import throng.cluster.backup.StorageHeads;
+import throng.cluster.folder.OwnKeys;
 import throng.model.Catalog;
 import throng.model.KeyScope;
 import throng.model.PartnerKey;
@@ -22,14 +20,6 @@ public final class KeyAdmin {
   public static final double DEFAULT_REQUESTS_PER_SECOND = 100;
   public static final double DEFAULT_COST_PER_SECOND = 2_000;
 
-  public static final String FIRST = "first";
-
-  /** The limits of the first key and of operators' keys leave room for a benchmark. */
-  private static final double OWN_KEY_LIMIT = 1e6;
-
-  private static final String OPERATOR_PREFIX = "operator/";
-
-  private static final int SECRET_BYTES = 24;
   private static final Duration TIME_TO_STORE = Duration.ofSeconds(5);
 
   /**
@@ -45,21 +35,6 @@ public final class KeyAdmin {
 
   public KeyAdmin(AdminClient admin) {
     this.admin = admin;
-  }
-
-  public static String newSecret() {
-    byte[] bytes = new byte[SECRET_BYTES];
-    new SecureRandom().nextBytes(bytes);
-    return "throng_" + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
-  }
-
-  /** Each operator asks with a key of its own, which is revoked with its certificate. */
-  public static String ofOperator(String operator) {
-    return OPERATOR_PREFIX + operator;
-  }
-
-  public static PartnerKey own(String name, String secret) {
-    return new PartnerKey(name, PartnerKey.hashOf(secret), OWN_KEY_LIMIT, OWN_KEY_LIMIT, false);
   }
 
   /**
@@ -79,10 +54,11 @@ public final class KeyAdmin {
       throw new IllegalArgumentException(
           "a key's name may have at most " + MAX_NAME_LENGTH + " characters");
     }
-    if (name.startsWith(OPERATOR_PREFIX)) {
-      throw new IllegalArgumentException("only 'cert add' makes keys named " + OPERATOR_PREFIX);
+    if (name.startsWith(OwnKeys.OPERATOR_PREFIX)) {
+      throw new IllegalArgumentException(
+          "only 'cert add' makes keys named " + OwnKeys.OPERATOR_PREFIX);
     }
-    String secret = newSecret();
+    String secret = OwnKeys.newSecret();
     PartnerKey key =
         new PartnerKey(
             name, PartnerKey.hashOf(secret), requestsPerSecond, costPerSecond, false, scope);

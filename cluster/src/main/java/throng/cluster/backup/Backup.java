@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.ProgressThrottle;
+import throng.cluster.admin.StorageHeads;
 import throng.model.Catalog;
 import throng.model.Digest;
 import throng.model.Epochs;

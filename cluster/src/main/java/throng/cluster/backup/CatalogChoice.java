@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import throng.cluster.admin.StorageHeads;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.Exclusion;

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.StorageHeads;
 import throng.cluster.folder.ClusterFolder;
 import throng.model.Catalog;
 import throng.model.Manifest;

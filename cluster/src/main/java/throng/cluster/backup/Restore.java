@@ -19,6 +19,7 @@ import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.cluster.admin.Polling;
 import throng.cluster.admin.ProgressThrottle;
+import throng.cluster.admin.StorageHeads;
 import throng.cluster.folder.ClusterFolder;
 import throng.model.Catalog;
 import throng.model.ClockSource;

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.StorageHeads;
 import throng.cluster.folder.TopologyRules;
 import throng.model.Digest;
 import throng.model.Manifest;

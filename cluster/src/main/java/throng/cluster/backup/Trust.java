@@ -3,7 +3,7 @@ package throng.cluster.backup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
-import throng.cluster.folder.SignedCatalogFile;
+import throng.cluster.admin.SignedCatalogFile;
 import throng.model.Catalog;
 import throng.model.LocalPaths;
 import throng.model.PublisherKeys;

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import throng.cluster.admin.KeyAdmin;
 import throng.index.zones.ZoneDatabase;
 import throng.model.Build;
 import throng.model.Catalog;
@@ -73,10 +72,10 @@ public final class ClusterFolder {
   /** Writes a new cluster. It is drafted aside, so a run that is cut short can be repeated. */
   public static ClusterFolder create(Path dir, ClusterDefinition definition) throws IOException {
     // Each key's secret, by the key's name.
-    Map<String, String> secrets = new TreeMap<>(Map.of(KeyAdmin.FIRST, KeyAdmin.newSecret()));
+    Map<String, String> secrets = new TreeMap<>(Map.of(OwnKeys.FIRST, OwnKeys.newSecret()));
     definition
         .operators()
-        .forEach(name -> secrets.put(KeyAdmin.ofOperator(name), KeyAdmin.newSecret()));
+        .forEach(name -> secrets.put(OwnKeys.ofOperator(name), OwnKeys.newSecret()));
     Catalog catalog = firstCatalog(definition, secrets);
     ClusterFolder folder = new ClusterFolder(DurableFiles.createFolders(dir));
     return folder.exclusively(() -> folder.fill(definition, catalog, secrets));
@@ -114,7 +113,7 @@ public final class ClusterFolder {
         .places()
         .forEach((name, place) -> places.add(place.toPlace(places.size() + 1, name, Place.ALWAYS)));
     List<PartnerKey> keys = new ArrayList<>();
-    secrets.forEach((name, secret) -> keys.add(KeyAdmin.own(name, secret)));
+    secrets.forEach((name, secret) -> keys.add(OwnKeys.own(name, secret)));
     Catalog catalog =
         new Catalog(Catalog.FIRST_VERSION, definition.nodes(), places, keys, List.of())
             .with(CatalogPart.CLUSTER_VERSION, Build.newestVersion())
@@ -142,9 +141,9 @@ public final class ClusterFolder {
     }
     for (String name : definition.operators()) {
       FolderResolver.writePartnerKey(
-          client(name), requireNonNull(secrets.get(KeyAdmin.ofOperator(name))));
+          client(name), requireNonNull(secrets.get(OwnKeys.ofOperator(name))));
     }
-    FolderResolver.writePartnerKey(path, requireNonNull(secrets.get(KeyAdmin.FIRST)));
+    FolderResolver.writePartnerKey(path, requireNonNull(secrets.get(OwnKeys.FIRST)));
   }
 
   public void writeNode(

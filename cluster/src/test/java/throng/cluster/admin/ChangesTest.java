@@ -19,10 +19,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.cluster.LocalCluster;
 import throng.cluster.admin.ClusterStatus.Member;
-import throng.cluster.backup.StorageHeads;
 import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.FolderResolver;
-import throng.cluster.folder.SignedCatalogFile;
+import throng.cluster.folder.OwnKeys;
 import throng.model.Catalog;
 import throng.model.KeyScope;
 import throng.model.Node;
@@ -198,7 +197,7 @@ class ChangesTest extends StubbedCluster {
     run("storage-1", () -> stored);
 
     assertThatIOException()
-        .isThrownBy(() -> new KeyAdmin(cluster.admin()).revoke(KeyAdmin.FIRST))
+        .isThrownBy(() -> new KeyAdmin(cluster.admin()).revoke(OwnKeys.FIRST))
         .withMessageContaining("no storage server has stored");
   }
 

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import throng.cluster.backup.Backup;
 import throng.cluster.backup.Restore;
+import throng.cluster.folder.OwnKeys;
 import throng.model.Catalog;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
@@ -41,7 +42,7 @@ class RestoreAfterRotationTest extends StubbedCluster {
       admin.change(
           current -> {
             CatalogDraft draft = CatalogDraft.after(current.catalog());
-            draft.keys().add(KeyAdmin.own("tram", KeyAdmin.newSecret()));
+            draft.keys().add(OwnKeys.own("tram", OwnKeys.newSecret()));
             return draft;
           });
       admin.signedCatalog().refresh(admin);

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.cluster.admin.StorageHeads;
 import throng.model.Bounds;
 import throng.model.Catalog;
 import throng.model.CatalogPart;

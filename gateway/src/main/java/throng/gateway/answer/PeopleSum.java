@@ -17,8 +17,8 @@ import throng.index.area.Area;
 import throng.index.counts.Approximation;
 import throng.index.counts.Total;
 import throng.index.counts.Visits;
-import throng.index.estimate.EntryEstimator;
-import throng.index.estimate.EntryTerms;
+import throng.index.entries.EntryEstimator;
+import throng.index.entries.EntryTerms;
 import throng.index.places.PlaceAnswer;
 
 /**

@@ -19,7 +19,7 @@ import throng.gateway.GatewayCluster;
 import throng.gateway.question.When;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
-import throng.index.estimate.OutlineSum;
+import throng.index.counts.OutlineSum;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.DualSpaceIndex;
 import throng.index.prediction.Prediction;

@@ -4,6 +4,8 @@ import com.google.common.primitives.Doubles;
 import org.jspecify.annotations.Nullable;
 import throng.index.counts.Approximation;
 import throng.index.counts.OpenGroundRest;
+import throng.index.counts.OutlineSum;
+import throng.index.counts.OutlineSums;
 import throng.index.forecast.Course;
 import throng.index.geometry.Figure;
 import throng.index.geometry.Share;

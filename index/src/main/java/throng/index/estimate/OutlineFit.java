@@ -1,5 +1,7 @@
 package throng.index.estimate;
 
+import throng.index.counts.OutlineSum;
+import throng.index.counts.OutlineSums;
 import throng.index.forecast.Course;
 
 /**

@@ -1,5 +1,6 @@
 package throng.index.estimate;
 
+import throng.index.counts.OutlineSum;
 import throng.index.estimate.RegionUsers.Region;
 import throng.model.MoverLevels;
 

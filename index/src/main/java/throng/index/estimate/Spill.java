@@ -1,6 +1,8 @@
 package throng.index.estimate;
 
 import com.google.common.primitives.Doubles;
+import throng.index.counts.OutlineSum;
+import throng.index.counts.OutlineSums;
 
 /**
  * How many users of the cut regions may have been put on the wrong side of an outline.
@@ -115,7 +117,7 @@ public record Spill(
   }
 
   /** The share of the narrow regions' users that is excess. */
-  double narrowContrast() {
+  public double narrowContrast() {
     return narrowUsers > 0 ? narrowExcess / narrowUsers : 0;
   }
 

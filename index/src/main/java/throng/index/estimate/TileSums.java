@@ -1,5 +1,7 @@
 package throng.index.estimate;
 
+import throng.index.counts.OutlineSum;
+
 /** Each {@link OutlineSum} of the tile at hand, by epoch, and three columns to work in. */
 final class TileSums {
   private final double[][] sums = new double[OutlineSum.ALL.size()][];

@@ -2,10 +2,10 @@ package throng.index.prediction;
 
 import com.google.common.base.Suppliers;
 import java.util.function.Supplier;
+import throng.index.counts.OutlineSums;
 import throng.index.counts.RestShare;
 import throng.index.estimate.AreaEstimator;
 import throng.index.estimate.CutRegion;
-import throng.index.estimate.OutlineSums;
 import throng.index.estimate.SubtreeWeights;
 import throng.index.estimate.TileEstimator;
 import throng.index.geometry.Figure;

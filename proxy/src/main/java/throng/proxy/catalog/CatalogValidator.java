@@ -5,6 +5,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -30,7 +31,6 @@ import throng.model.Placement;
 import throng.model.Role;
 import throng.model.Wgs84;
 import throng.model.ZoneChange;
-import throng.proxy.intake.ClusterOptOuts;
 import throng.proxy.places.PlaceShapes;
 
 /**
@@ -147,7 +147,7 @@ public final class CatalogValidator {
     ExclusionValidator.checkChange(parameters, current, next, slot);
     checkTimeZone(current, next, slot);
     ScaleValidator.checkChange(current, next, slot);
-    ClusterOptOuts.checkPath(next.get(CatalogPart.JSON_OPT_OUT));
+    checkOptOutPath(next.get(CatalogPart.JSON_OPT_OUT));
     require(next.gaps().containsAll(current.gaps()), "a declared gap can't be taken back");
     require(
         next.get(CatalogPart.CLUSTER_VERSION) >= current.get(CatalogPart.CLUSTER_VERSION),
@@ -319,6 +319,14 @@ public final class CatalogValidator {
   private static void require(boolean condition, String otherwise) {
     if (!condition) {
       throw new IllegalArgumentException(otherwise);
+    }
+  }
+
+  /** Throws an {@link IllegalArgumentException} unless a text is an absolute path, or empty. */
+  public static void checkOptOutPath(String path) {
+    if (!path.isEmpty() && !Path.of(path).isAbsolute()) {
+      throw new IllegalArgumentException(
+          "opt-out must be an absolute path, since each proxy reads it on its own machine");
     }
   }
 }

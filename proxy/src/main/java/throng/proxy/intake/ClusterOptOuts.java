@@ -84,14 +84,6 @@ public final class ClusterOptOuts {
     context.router().answer(OptOutProtocol.PAGE, this::page);
   }
 
-  /** Throws an {@link IllegalArgumentException} unless a text is an absolute path, or empty. */
-  public static void checkPath(String path) {
-    if (!path.isEmpty() && !Path.of(path).isAbsolute()) {
-      throw new IllegalArgumentException(
-          "opt-out must be an absolute path, since each proxy reads it on its own machine");
-    }
-  }
-
   public IdKind kind() {
     follow();
     return kind;

@@ -41,7 +41,6 @@ import throng.net.node.NodeContext;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.intake.JsonReportParser.Body;
 import throng.proxy.intake.JsonReportParser.Row;
-import throng.proxy.peers.CallAdmission;
 import throng.proxy.peers.PeerClient;
 
 /**

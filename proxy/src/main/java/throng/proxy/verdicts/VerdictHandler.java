@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import throng.client.Verdict;
 import throng.client.wire.FeedProtocol;
 import throng.client.wire.FeedProtocol.Ask;
 import throng.client.wire.FeedProtocol.Ruling;
@@ -208,7 +209,9 @@ public final class VerdictHandler {
             RulingStore.page(
                 ask.bitmaps()
                     ? found.values()
-                    : Iterables.transform(found.values(), Ruling::withoutBitmaps)));
+                    : Iterables.transform(
+                        found.values(),
+                        ruling -> ruling.withoutBitmaps(Verdict.OVERLOADED.code()))));
       }
     }
 

@@ -9,7 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
-import throng.bench.Figures;
+import throng.bench.figures.Figures;
 
 /**
  * One kind of question, put to each contender in turn by one client. All get the same questions in

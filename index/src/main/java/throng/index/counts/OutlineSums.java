@@ -1,13 +1,16 @@
-package throng.index.estimate;
+package throng.index.counts;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Every {@link OutlineSum} for each of some rows, which are epochs or a heat map's cells. They are
- * in {@link TileEstimator#PARTS}.
+ * in {@link #PARTS}.
  */
 public final class OutlineSums {
+  /** The sums are in these parts of one. */
+  public static final double PARTS = 256;
+
   private final int rows;
 
   /** None until one is needed: predicted epochs, whole tiles and exact counts have no such sums. */
@@ -46,8 +49,8 @@ public final class OutlineSums {
     }
   }
 
-  double get(OutlineSum sum, int row) {
-    return columns == null ? 0 : column(sum)[row] / TileEstimator.PARTS;
+  public double get(OutlineSum sum, int row) {
+    return columns == null ? 0 : column(sum)[row] / PARTS;
   }
 
   private long[][] columns() {

@@ -1,4 +1,4 @@
-package throng.cli;
+package throng.cli.command;
 
 import com.google.common.base.Throwables;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +23,7 @@ public final class Shutdown {
   }
 
   /** Runs the command, and ends the process. */
-  static void exitAfter(IntSupplier command) {
+  public static void exitAfter(IntSupplier command) {
     try {
       EXIT_CODE.complete(command.getAsInt());
     } catch (Error e) {

@@ -1,4 +1,4 @@
-package throng.cli;
+package throng.cli.command;
 
 import java.io.IOException;
 import java.nio.file.Path;

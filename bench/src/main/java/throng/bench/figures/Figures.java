@@ -1,4 +1,4 @@
-package throng.bench;
+package throng.bench.figures;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;

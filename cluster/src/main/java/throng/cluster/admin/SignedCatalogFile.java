@@ -1,12 +1,10 @@
-package throng.cluster.folder;
+package throng.cluster.admin;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
-import throng.cluster.admin.AdminClient;
-import throng.cluster.backup.StorageHeads;
 import throng.model.Catalog;
 import throng.model.Format;
 import throng.model.FormatException;

@@ -1,4 +1,4 @@
-package throng.index.estimate;
+package throng.index.entries;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;

@@ -1,4 +1,4 @@
-package throng.cli;
+package throng.cli.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.FileInputStream;
@@ -47,7 +47,7 @@ public final class Inputs {
   }
 
   /** The GeoJSON in a file. Several values, in an array or one a line, make one collection. */
-  static JsonNode json(Path file) throws IOException {
+  public static JsonNode json(Path file) throws IOException {
     return json(file, document(file));
   }
 

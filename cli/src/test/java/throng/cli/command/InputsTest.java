@@ -1,4 +1,4 @@
-package throng.cli;
+package throng.cli.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;

@@ -1,4 +1,4 @@
-package throng.gateway;
+package throng.gateway.service;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -9,6 +9,17 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleSupplier;
+import throng.gateway.BatchExecutor;
+import throng.gateway.BatchRoute;
+import throng.gateway.CountExecutor;
+import throng.gateway.CountRoute;
+import throng.gateway.GridRoute;
+import throng.gateway.InfoAnswer;
+import throng.gateway.MetricsRoute;
+import throng.gateway.NamedPlaces;
+import throng.gateway.PastSweep;
+import throng.gateway.RequestPipeline;
+import throng.gateway.WarmUp;
 import throng.gateway.answer.AnswerJson;
 import throng.gateway.camara.Camara;
 import throng.gateway.forecast.ForecastReader;
@@ -86,7 +97,7 @@ public final class GatewayService implements Service {
         Response.of(
             200,
             "application/json",
-            Resources.toByteArray(Resources.getResource(GatewayService.class, "openapi.json")));
+            Resources.toByteArray(Resources.getResource(RequestPipeline.class, "openapi.json")));
     pipeline.onPublic("/openapi.json", openApi);
     MapPage.serve(http, follower::catalog);
     BaseMapRoute baseMap = new BaseMapRoute(follower::catalog, context.data().getFileSystem());

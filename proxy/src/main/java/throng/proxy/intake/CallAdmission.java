@@ -1,4 +1,4 @@
-package throng.proxy.peers;
+package throng.proxy.intake;
 
 import com.google.common.collect.Lists;
 import java.util.List;

@@ -1,4 +1,4 @@
-package throng.index.estimate;
+package throng.index.entries;
 
 import java.util.List;
 import throng.index.area.Area;

@@ -1,4 +1,4 @@
-package throng.cli;
+package throng.cli.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
@@ -9,7 +9,7 @@ public final class OutputOption {
   @Option(names = "--json", description = "Print only JSON on standard output.")
   private boolean json;
 
-  boolean json() {
+  public boolean json() {
     return json;
   }
 
@@ -22,7 +22,7 @@ public final class OutputOption {
     System.err.println(line);
   }
 
-  static void noteUnreached(List<String> nodes) {
+  public static void noteUnreached(List<String> nodes) {
     if (!nodes.isEmpty()) {
       note(String.join(", ", nodes) + " did not answer, and will learn of this on return");
     }

@@ -1,11 +1,8 @@
-package throng.index.estimate;
+package throng.index.counts;
 
 import java.util.List;
 
-/**
- * What {@link TileEstimator} adds up over the tiles that an outline cuts. They are sent in this
- * order.
- */
+/** What an estimate adds up over the tiles that an outline cuts. They are sent in this order. */
 public enum OutlineSum {
   /** How many more users are inside than if each object were spread evenly. */
   SHIFT,

@@ -1,4 +1,4 @@
-package throng.cluster.backup;
+package throng.cluster.admin;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -13,7 +13,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.cluster.folder.TopologyRules;
 import throng.model.Catalog;
@@ -42,7 +41,7 @@ public record StorageHeads(Catalog catalog, Map<Node, Tip> tips, String failure)
   }
 
   /** As {@link #ask(AdminClient, Catalog)}, but it also keeps some answers that may be forged. */
-  static StorageHeads ask(AdminClient admin, Catalog catalog, Predicate<Tip> unproven)
+  public static StorageHeads ask(AdminClient admin, Catalog catalog, Predicate<Tip> unproven)
       throws IOException {
     Map<Node, CompletableFuture<Tip>> calls = new LinkedHashMap<>();
     String failure = "";
@@ -81,13 +80,13 @@ public record StorageHeads(Catalog catalog, Map<Node, Tip> tips, String failure)
   }
 
   /** Without the servers that can't yet tell whether their disks are old. */
-  StorageHeads caughtUp() {
+  public StorageHeads caughtUp() {
     Map<Node, Tip> ready = new LinkedHashMap<>(tips);
     boolean fewer = ready.values().removeIf(tip -> !tip.caughtUp());
     return new StorageHeads(catalog, ready, fewer ? "some are still catching up" : failure);
   }
 
-  StorageHeads requireMajority() throws IOException {
+  public StorageHeads requireMajority() throws IOException {
     int servers = catalog.nodes(Role.STORAGE).size();
     if (tips.size() < TopologyRules.needed(Role.STORAGE, servers)) {
       throw new IOException(
@@ -97,7 +96,7 @@ public record StorageHeads(Catalog catalog, Map<Node, Tip> tips, String failure)
     return this;
   }
 
-  Optional<Signed> signedManifest() {
+  public Optional<Signed> signedManifest() {
     return all(Tip::manifest).max(Comparator.comparingLong(signed -> manifestIn(signed).epoch()));
   }
 
@@ -105,7 +104,7 @@ public record StorageHeads(Catalog catalog, Map<Node, Tip> tips, String failure)
     return newestCatalog(all(Tip::catalog));
   }
 
-  List<String> holdersOf(Signed signed) {
+  public List<String> holdersOf(Signed signed) {
     return Maps.filterValues(
             tips, tip -> present(tip.manifest(), tip.catalog()).anyMatch(signed::equals))
         .keySet()
@@ -114,7 +113,7 @@ public record StorageHeads(Catalog catalog, Map<Node, Tip> tips, String failure)
         .toList();
   }
 
-  static Optional<Signed> newestCatalog(Stream<Signed> catalogs) {
+  public static Optional<Signed> newestCatalog(Stream<Signed> catalogs) {
     return catalogs.max(Comparator.comparingLong(signed -> catalogIn(signed).version()));
   }
 
@@ -122,7 +121,7 @@ public record StorageHeads(Catalog catalog, Map<Node, Tip> tips, String failure)
     return Stream.concat(Stream.ofNullable(one), Stream.ofNullable(other));
   }
 
-  static Manifest manifestIn(Signed signed) {
+  public static Manifest manifestIn(Signed signed) {
     return Manifest.decode(signed.content());
   }
 

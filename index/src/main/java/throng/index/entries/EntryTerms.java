@@ -1,10 +1,12 @@
-package throng.index.estimate;
+package throng.index.entries;
 
 import java.util.Arrays;
 import throng.index.area.Area;
 import throng.index.counts.Counts;
 import throng.index.counts.OpenGroundRest;
 import throng.index.counts.Total;
+import throng.index.estimate.AreaEstimator;
+import throng.index.estimate.Spill;
 import throng.index.forecast.Course;
 import throng.index.geometry.Figure;
 import throng.index.geometry.ReferenceFrame;
