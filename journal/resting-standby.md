@@ -1,9 +1,5 @@
 # A standby that rests
 
-**It is not in the build.** It runs at commit `fec5d9a6a6`, which is in this history, and passed [a review](review-of-the-resting-standby.md).
-It waits for two measurements: its own gain on real processes, and the 15 s promise when a site is lost on separate machines, where [one epoch is already late](where-the-time-goes.md).
-To take it up, apply `git diff $(git merge-base fec5d9a6a6 679ecadcb) fec5d9a6a6`. A merge would bring nothing.
-
 ## The problem
 
 Both holders of a shard scan it, and the second scan takes 185 ns a report beside the first's 230. [A standby that wrote every row from a journal](following-standby.md) saved half of that, and lost on real processes.

@@ -66,6 +66,9 @@ public final class ChaosRun {
   private static final Pattern EARLY_SCANS =
       Pattern.compile("^throng_early_scans_total (\\d+)", Pattern.MULTILINE);
 
+  private static final Pattern RESTS =
+      Pattern.compile("^throng_rests_total\\{end=\"(\\w+)\"} (\\d+)", Pattern.MULTILINE);
+
   private final LoadPlan plan;
   private final Path folder;
   private final Consumer<String> progress;
@@ -213,6 +216,11 @@ public final class ChaosRun {
             .matcher(new String(metrics, UTF_8))
             .results()
             .forEach(line -> findings.count("early_scans", Long.parseLong(line.group(1))));
+        RESTS
+            .matcher(new String(metrics, UTF_8))
+            .results()
+            .forEach(
+                line -> findings.count("rests_" + line.group(1), Long.parseLong(line.group(2))));
       } else {
         findings.add(Promise.AVAILABLE, "%s is down at the end; see %s", node.name(), node.log());
       }

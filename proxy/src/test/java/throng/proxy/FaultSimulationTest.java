@@ -2,6 +2,7 @@ package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Random;
@@ -16,12 +17,14 @@ import throng.model.ClockSource;
 import throng.model.Coverage;
 import throng.model.Manifest;
 import throng.model.SourceRule;
+import throng.proxy.wire.JournalProtocol;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
 
 /**
  * Drives the real feeds and proxies through seeded faults. Replay one seed with {@code -Dseed=N},
- * or run more with {@code -Dseeds=N}.
+ * or run more with {@code -Dseeds=N}. A twentieth as many again have {@linkplain
+ * ProxyCluster#RESTING resting} standbys.
  */
 class FaultSimulationTest {
   private static final int PHONES = 60;
@@ -39,6 +42,9 @@ class FaultSimulationTest {
           "publish-manifest",
           "ask");
 
+  private static final List<String> RESTING_STEPS =
+      ImmutableList.<String>builder().addAll(STEPS).add("rest", "fetch-journal").build();
+
   private static final long[] CLOCK_ERRORS = {5000, 3_600_000, 40 * 86_400_000L};
 
   @Test
@@ -49,6 +55,7 @@ class FaultSimulationTest {
           ProxyCluster cluster = cluster(seed, 10_000);
           World world = cluster.world;
           Feed[] feeds = {cluster.feed("a"), cluster.feed("b")};
+          letStandbysRest(cluster, feeds);
           world.schedule(world.random().nextInt(10_000), () -> failOneAtAStep(cluster));
           load(cluster, feeds, 30_000);
           cluster.finish(feeds);
@@ -66,9 +73,10 @@ class FaultSimulationTest {
               ProxyCluster.inRacks(seed, seed % 2 == 0 ? "aabbc" : "abcab", Long.MAX_VALUE);
           World world = cluster.world;
           Feed[] feeds = {cluster.feed("a"), cluster.feed("b")};
+          letStandbysRest(cluster, feeds);
           world.schedule(
               10_000 + world.random().nextInt(10_000),
-              () -> atAStep(world, () -> failSite(cluster)));
+              () -> atAStep(cluster, () -> failSite(cluster)));
           load(cluster, feeds, 50_000);
           cluster.finish(feeds);
 
@@ -91,7 +99,9 @@ class FaultSimulationTest {
           World world = cluster.world;
           Feed feed = cluster.feed("a");
           Runnable fault =
-              sites ? () -> atAStep(world, () -> failSite(cluster)) : () -> failOneAtAStep(cluster);
+              sites
+                  ? () -> atAStep(cluster, () -> failSite(cluster))
+                  : () -> failOneAtAStep(cluster);
           world.schedule(45_000 + world.random().nextInt(10_000), fault);
           for (int step = 0; step < 200; step++) {
             int first = step / 20 * 12;
@@ -130,6 +140,7 @@ class FaultSimulationTest {
         seed -> {
           ProxyCluster cluster = cluster(seed, 2000);
           Feed[] feeds = {cluster.feed("a"), cluster.feed("b")};
+          letStandbysRest(cluster, feeds);
           for (int faults = 1 + cluster.world.random().nextInt(12); faults > 0; faults--) {
             cluster.world.schedule(
                 cluster.world.random().nextInt(15_000), () -> failAnyhow(cluster));
@@ -197,7 +208,9 @@ class FaultSimulationTest {
 
   private static void forSeeds(int seeds, LongConsumer run) {
     Long only = Long.getLong("seed");
-    (only == null ? LongStream.range(0, Long.getLong("seeds", seeds)) : LongStream.of(only))
+    long count = Long.getLong("seeds", seeds);
+    LongStream resting = LongStream.range(0, count / 20).map(seed -> ProxyCluster.RESTING + seed);
+    (only == null ? LongStream.concat(LongStream.range(0, count), resting) : LongStream.of(only))
         .parallel()
         .forEach(
             seed -> {
@@ -207,6 +220,16 @@ class FaultSimulationTest {
                 throw new AssertionError("replay with -Dseed=" + seed, e);
               }
             });
+  }
+
+  private static void letStandbysRest(ProxyCluster cluster, Feed[] feeds) {
+    if (cluster.rests) {
+      int[] fetches = {0};
+      cluster.world.tap(
+          call -> fetches[0] += call.request(JournalProtocol.FETCH).isPresent() ? 1 : 0);
+      load(cluster, feeds, 5 * cluster.parameters.epochMillis());
+      assertThat(fetches[0]).isPositive();
+    }
   }
 
   /** Each phone reports about once an epoch, at random, so some report twice, through two feeds. */
@@ -225,7 +248,7 @@ class FaultSimulationTest {
     World world = cluster.world;
     RandomGenerator random = world.random();
     atAStep(
-        world,
+        cluster,
         () -> {
           SimMachine<?> proxy =
               random.nextBoolean()
@@ -236,8 +259,10 @@ class FaultSimulationTest {
         });
   }
 
-  private static void atAStep(World world, Runnable fault) {
-    String step = STEPS.get(world.random().nextInt(STEPS.size()));
+  private static void atAStep(ProxyCluster cluster, Runnable fault) {
+    World world = cluster.world;
+    List<String> steps = cluster.rests ? RESTING_STEPS : STEPS;
+    String step = steps.get(world.random().nextInt(steps.size()));
     boolean[] done = {false};
     world.tap(
         delivery -> {

@@ -43,6 +43,12 @@ public final class ProxyCluster {
   public static final int K = 4;
   public static final int STORAGE = 5;
 
+  /**
+   * From this seed up to twice it, standbys rest however few the phones. So they do with any seed
+   * under {@code -Dresting=true}.
+   */
+  public static final long RESTING = 1_200_000;
+
   /** Three proxies start with a limit of about 1,000 phones. */
   private static final int UNPROVED_REPORTS = 700;
 
@@ -56,6 +62,7 @@ public final class ProxyCluster {
           Place.FOREVER);
 
   public final World world;
+  public final boolean rests;
   public final Parameters parameters;
   public final ModelLedger ledger;
   public final FakeStorage archive = new FakeStorage(STORAGE);
@@ -172,6 +179,12 @@ public final class ProxyCluster {
     return new ProxyCluster(1, racks, parameters.withHoldback(0.05), maxBytes, maxReports);
   }
 
+  /** With 10 s epochs and some carry. */
+  static ProxyCluster carrying(long seed, String racks, long carryMillis) {
+    Parameters parameters = small(10_000, ClockSource.WALL).withCarry(carryMillis);
+    return new ProxyCluster(seed, racks, parameters.withHoldback(0.05), 1 << 26, Long.MAX_VALUE);
+  }
+
   /** Three proxies under the feed clock, with the longest carry. */
   static ProxyCluster replayingWithAnHoursCarry(long maxBytes) {
     Parameters parameters = small(10_000, ClockSource.FEED).withCarry(Parameters.MAX_CARRY_MILLIS);
@@ -221,6 +234,7 @@ public final class ProxyCluster {
       long fewReports,
       int version) {
     int proxyCount = racks.length();
+    rests = (seed >= RESTING && seed < 2 * RESTING) || Boolean.getBoolean("resting");
     this.parameters = parameters;
     List<Node> nodes = new ArrayList<>();
     for (int i = 0; i < proxyCount + STORAGE; i++) {
@@ -245,7 +259,12 @@ public final class ProxyCluster {
                         context,
                         world.signingKey(),
                         new byte[16],
-                        new Capacity(maxHeldBytes, maxReports, fewReports, UNPROVED_REPORTS),
+                        new Capacity(
+                            maxHeldBytes,
+                            maxReports,
+                            fewReports,
+                            UNPROVED_REPORTS,
+                            rests ? 0 : fewReports),
                         notesOf(context.data()),
                         replica -> ledger.join(node.name(), replica))));
       }

@@ -135,12 +135,10 @@ class RandomStallsTest {
   }
 
   private long cost(Object result) {
+    double millisAPhone = (double) slowdown * SCAN_MILLIS / PHONES;
     return result instanceof EpochScanner.Output scan
-        ? scan.shards().stream().mapToLong(EpochScanner.Scanned::phones).sum()
-            * slowdown
-            * SCAN_MILLIS
-            / PHONES
-        : 0;
+        ? (long) (ScanCosts.phones(scan) * millisAPhone)
+        : ScanCosts.ofJournals(result, millisAPhone);
   }
 
   /** Gives what ends it. */

@@ -223,13 +223,11 @@ class ScarceCoresTest {
     if (result instanceof Geography) {
       return indexingMillis;
     }
-    return result instanceof EpochScanner.Output scan
-        ? (scan.shards().stream().mapToLong(EpochScanner.Scanned::phones).sum()
-                + extraForNewPhones
-                    * scan.counts().senders().stream().mapToLong(SenderCount::newcomers).sum())
-            * 2000
-            / BEST
-        : 0;
+    if (!(result instanceof EpochScanner.Output scan)) {
+      return ScanCosts.ofJournals(result, 2000.0 / BEST);
+    }
+    long newcomers = scan.counts().senders().stream().mapToLong(SenderCount::newcomers).sum();
+    return (long) ((ScanCosts.phones(scan) + (double) extraForNewPhones * newcomers) * 2000 / BEST);
   }
 
   private void at(int epoch, Runnable change) {

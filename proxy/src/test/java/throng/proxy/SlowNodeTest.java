@@ -63,6 +63,17 @@ class SlowNodeTest {
             (cluster, name) -> cluster.world.throttle(name, LOAD_BYTES_PER_SECOND * percent / 100));
   }
 
+  /** Their parcels only just fit, and journals must give way. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void norDoThoseOfRestingStandbys(int seed) {
+    Fault thin =
+        percent ->
+            (cluster, name) -> cluster.world.throttle(name, LOAD_BYTES_PER_SECOND * percent / 100);
+
+    assertThat(run((int) ProxyCluster.RESTING + seed, "abc", Victim.LEADER, 60, thin)).isEmpty();
+  }
+
   /** Its links show as thin only once it seals, and then to it all its peers seem slow. */
   @ParameterizedTest
   @ValueSource(ints = {104, 106, 120})

@@ -30,7 +30,7 @@ class StarvedStandbysTest {
 
   private static final int BUSY_PHONES = 300;
 
-  private final ProxyCluster cluster = ProxyCluster.withLongCarry(30, Long.MAX_VALUE);
+  private final ProxyCluster cluster = ProxyCluster.carrying(seed(), "   ", 300_000);
   private final World world = cluster.world;
   private final Feed feed = cluster.feed("feed");
   private final SimMachine<?> leader = world.machine(cluster.ledger.leader());
@@ -41,7 +41,7 @@ class StarvedStandbysTest {
   @Test
   void whenTheirScansAreFarBehind() {
     for (SimMachine<?> proxy : cluster.proxies) {
-      proxy.workOn(new SimCore(world, result -> leader.isUp() && isStandbys(result) ? 45_000 : 0));
+      proxy.workOn(new SimCore(world, result -> leader.isUp() ? starved(result) : 0));
     }
     loseAfter(5, leader);
   }
@@ -86,8 +86,16 @@ class StarvedStandbysTest {
     loseAfter(5, followers.get(1));
   }
 
-  private static boolean isStandbys(Object result) {
-    return result instanceof EpochScanner.Output scan && scan.tallies().isEmpty();
+  long seed() {
+    return 1;
+  }
+
+  /** A standby's scan of its third of the phones takes 45 s, and a journal its part of that. */
+  private static long starved(Object result) {
+    if (result instanceof EpochScanner.Output scan) {
+      return scan.tallies().isEmpty() ? 45_000 : 0;
+    }
+    return ScanCosts.ofJournals(result, 45_000.0 * 3 / PHONES);
   }
 
   private List<Sent> load() {

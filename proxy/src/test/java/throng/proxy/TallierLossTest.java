@@ -2,6 +2,7 @@ package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -10,7 +11,11 @@ import org.junit.jupiter.api.Test;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
+import throng.client.wire.Shards;
 import throng.model.Manifest;
+import throng.model.Parameters;
+import throng.proxy.phones.EpochScanner;
+import throng.testkit.SimCore;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
 
@@ -25,14 +30,35 @@ class TallierLossTest {
 
   @Test
   void theSameBlocksAndVerdictsComeInTime() {
-    List<?> unharmed = run(cluster -> {});
+    List<?> unharmed = run(1, cluster -> {});
     LongStream.range(0, Long.getLong("seeds", 24))
         .parallel()
         .forEach(
             seed ->
-                assertThat(run(cluster -> fail(cluster, seed)))
+                assertThat(run(1, cluster -> fail(cluster, seed)))
                     .as("seed %d", seed)
                     .isEqualTo(unharmed));
+  }
+
+  @Test
+  void soTheyDoIfTheStandbysHaveRested() {
+    List<?> scanned = run(1, cluster -> {});
+    LongStream.range(0, Long.getLong("seeds", 12))
+        .parallel()
+        .forEach(
+            seed -> {
+              List<Object> work = new ArrayList<>();
+              Consumer<ProxyCluster> faults =
+                  cluster -> {
+                    SimCore core = new SimCore(cluster.world, result -> work.add(result) ? 0 : 1);
+                    cluster.proxies.forEach(proxy -> proxy.workOn(core));
+                    fail(cluster, seed);
+                  };
+              assertThat(run(ProxyCluster.RESTING, faults)).as("seed %d", seed).isEqualTo(scanned);
+              assertThat(work)
+                  .filteredOn(EpochScanner.Followed.class::isInstance)
+                  .hasSizeGreaterThan(3 * Shards.COUNT);
+            });
   }
 
   /** Three in four faults come while an epoch is being decided, or just after. */
@@ -50,8 +76,8 @@ class TallierLossTest {
     world.schedule(close + random.nextInt(seed % 4 == 0 ? 10_000 : 250) - world.nowMillis(), fault);
   }
 
-  private static List<?> run(Consumer<ProxyCluster> faults) {
-    ProxyCluster cluster = ProxyCluster.withAnHoursCarry("abcab", 10_000, Long.MAX_VALUE, 1 << 26);
+  private static List<?> run(long seed, Consumer<ProxyCluster> faults) {
+    ProxyCluster cluster = ProxyCluster.carrying(seed, "abcab", Parameters.MAX_CARRY_MILLIS);
     World world = cluster.world;
     Feed feed = cluster.feed("feed");
     faults.accept(cluster);

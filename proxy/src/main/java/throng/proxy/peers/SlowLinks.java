@@ -119,6 +119,14 @@ public final class SlowLinks {
     return peers.peer(node).probes.millis();
   }
 
+  /**
+   * Whether calls queue on the link to a proxy, so that it has no room for any that can be spared.
+   */
+  public boolean isBackedUp(String proxy) {
+    return Math.max(peers.peer(proxy).probes.millis(), linkMillis(proxy))
+        >= peers.hedgeMillis(SLOW_TO_STAND_IN_MILLIS);
+  }
+
   long meanMillis(String proxy) {
     return peers.peer(proxy).meanMillis;
   }

@@ -42,6 +42,17 @@ final class TableAge {
     return aged(times, slept(standing) + millis(), nowMillis);
   }
 
+  /** Restates all entries as of the last table's tick, so that none grows too old to tell. */
+  void bringUp(PhoneEntries entries) {
+    for (int slot = 0; slot < entries.size(); slot++) {
+      long times = entries.word(slot, PhoneEntries.TIMES);
+      long standing = entries.word(slot, PhoneEntries.STANDING);
+      entries.setTimes(slot, times == EntryTimes.NONE ? times : before(times, standing));
+      entries.setStanding(
+          slot, Standing.settledAt(baseTick, standing & (Standing.FLAGS | Standing.KEY)));
+    }
+  }
+
   private long slept(long standing) {
     return ((baseTick - Standing.tick(standing)) & Alarms.TICK_MASK) * epochMillis;
   }

@@ -60,6 +60,25 @@ final class TableSums {
     return all;
   }
 
+  /** Writes what {@link #next} reads of an epoch's changes. */
+  static void writeNews(ScanSums changes, Journal journal) {
+    Map<Integer, Long2IntMap> summed = new HashMap<>();
+    changes.senders().forEach(sum -> summed.put(sum.sender, sum.summed));
+    LongArrayList all = new LongArrayList();
+    write(0, summed, all);
+    write(1, Map.of(0, changes.newNameless), all);
+    journal.addCounted(all.elements(), all.size());
+  }
+
+  /** Undoes {@link #writeNews}. */
+  static ScanSums readNews(Journal journal) {
+    TableSums news = of(List.of(journal.nextCounted()));
+    ScanSums changes = new ScanSums();
+    news.missing.forEach((sender, sums) -> changes.of(sender).summed.putAll(sums));
+    news.nameless.values().forEach(changes.newNameless::putAll);
+    return changes;
+  }
+
   List<long[]> pieces() {
     LongArrayList all = new LongArrayList();
     write(0, missing, all);

@@ -53,6 +53,12 @@ final class EpochLoad {
 
   int tallies;
 
+  /** The reports that it did not scan, as a resting standby. */
+  long rested;
+
+  /** Its scans would take so many times as long after the loss of a site. */
+  double reserve = 1;
+
   private double tallyMillis;
   private double busyMillis;
 
@@ -64,6 +70,14 @@ final class EpochLoad {
   /** What came after the next epoch's share was set, had so much come before that. */
   double tailAfter(double atNotice) {
     return (offered - offeredAtNotice) * (offeredAtNotice > 0 ? atNotice / offeredAtNotice : 1);
+  }
+
+  double held() {
+    return offered * share / Shedding.ALL;
+  }
+
+  double tallyMillis() {
+    return tallyMillis;
   }
 
   double busyMillis() {
@@ -92,7 +106,7 @@ final class EpochLoad {
     return new Pace.Work(
         (long) (reports / Shedding.ALL),
         large && (behind || leapt) ? 0 : Math.round(tallyMillis),
-        Math.round(busyMillis),
+        Math.round(reserve * busyMillis),
         share < Shedding.ALL,
         behind);
   }

@@ -39,11 +39,11 @@ final class NewPhones {
 
   /** Takes an epoch whose scans have all ended. */
   void scanned(EpochLoad load) {
-    double work = load.offered * load.share / Shedding.ALL + EXTRA_REPORTS * load.newPhones();
+    double work = load.held() + EXTRA_REPORTS * load.newPhones();
     shown.add(
         load.offered < TELLING_REPORTS
             ? Double.POSITIVE_INFINITY
-            : work * Pace.BUSY * epochMillis / Math.max(1, load.busyMillis()));
+            : work * Pace.BUSY * epochMillis / Math.max(1, load.reserve * load.busyMillis()));
   }
 
   boolean isMeasured() {

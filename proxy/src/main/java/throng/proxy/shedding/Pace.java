@@ -71,6 +71,11 @@ final class Pace {
     this.epochMillis = epochMillis;
   }
 
+  /** The time that an epoch's tally may take. */
+  static long tallyMillis(long epochMillis) {
+    return Math.min(TALLY_MILLIS, epochMillis / 4);
+  }
+
   /** A proxy that joins a running cluster takes itself to be as fast, until it has scanned. */
   void assume(long anothersPace) {
     if (getLast(last).reports == 0) {
@@ -141,7 +146,7 @@ final class Pace {
   /** How many times its reports would be in time. */
   private double room(Work work) {
     return Math.min(
-        Math.min(TALLY_MILLIS, epochMillis / 4.0) / Math.max(1, work.tallyMillis),
+        (double) tallyMillis(epochMillis) / Math.max(1, work.tallyMillis),
         BUSY * epochMillis / Math.max(1, work.busyMillis));
   }
 

@@ -23,6 +23,7 @@ final class ScanTimes {
 
   private final Pace pace;
   private final NewPhones newPhones;
+  private final Takeovers takeovers;
   private final LongSupplier elapsedMillis;
   private final Set<EpochLoad> busy = new LinkedHashSet<>();
 
@@ -34,7 +35,8 @@ final class ScanTimes {
 
   private long countedThrough;
 
-  ScanTimes(Pace pace, NewPhones newPhones, LongSupplier elapsedMillis) {
+  ScanTimes(Pace pace, NewPhones newPhones, Takeovers takeovers, LongSupplier elapsedMillis) {
+    this.takeovers = takeovers;
     this.pace = pace;
     this.newPhones = newPhones;
     this.elapsedMillis = elapsedMillis;
@@ -87,6 +89,7 @@ final class ScanTimes {
     while (ending.size() > MAX_ENDING || (!ending.isEmpty() && ending.getFirst().scans == 0)) {
       pace.add(ending.getFirst().work(ended));
       newPhones.scanned(ending.getFirst());
+      takeovers.scanned(ending.getFirst());
       ended.addFirst(ending.removeFirst());
       if (ended.size() > RECENT_EPOCHS) {
         ended.removeLast();

@@ -3,6 +3,7 @@ package throng.proxy.warming;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import throng.client.Verdict;
 import throng.client.wire.Shedding;
@@ -20,6 +21,7 @@ import throng.proxy.catalog.Geography;
 import throng.proxy.phones.BufferPool;
 import throng.proxy.phones.EpochScanner;
 import throng.proxy.phones.HeldParcel;
+import throng.proxy.phones.Journal;
 import throng.proxy.phones.PhoneTable;
 import throng.proxy.phones.ScanContext;
 import throng.proxy.places.PlaceIndex;
@@ -28,8 +30,9 @@ import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.ProxyProtocol.Terms;
 
 /**
- * Takes one shard of {@link MadeUpPhones} through the epochs of a cold start. Compiled code is
- * thrown away when it first meets a branch that it has not seen, so these have all the usual ones.
+ * Takes one shard of {@link MadeUpPhones} through the epochs of a cold start, on a tallier and a
+ * resting standby. Compiled code is thrown away when it first meets a branch that it has not seen,
+ * so these have all the usual ones.
  */
 final class Drill {
   /** The share of each epoch of a round, and then of all its others. */
@@ -38,6 +41,7 @@ final class Drill {
   private static final int EPOCHS_A_ROUND = 14;
   private static final int CARRIED_EPOCHS = 3;
   private static final int PASSES = 4;
+  private static final int EPOCHS_A_TAKEOVER = 7;
   private static final int EPOCHS_A_CLOAK = 4;
 
   private final Parameters parameters;
@@ -66,19 +70,38 @@ final class Drill {
   /** Runs one round from an empty table, and gives how many rows got each verdict, by its code. */
   long[] run() {
     long[] verdicts = new long[Verdict.values().length];
-    PhoneTable table = scanner.emptyTable();
+    PhoneTable tallier = scanner.emptyTable();
+    PhoneTable standby = scanner.emptyTable();
     for (int turn = 0; turn < EPOCHS_A_ROUND; turn++) {
       BufferPool.Arena arena = pool.arena();
-      PhoneTable next = scan(table, turn, phones.parcels(++epoch, arena), verdicts);
-      table.free();
-      table = next;
+      List<HeldParcel> parcels = phones.parcels(++epoch, arena);
+      EpochScanner.Kept kept = scan(tallier, turn, parcels);
+      kept.shard().outcomes().rule(dense, verdicts);
+      PhoneTable next = standBy(standby, turn, parcels, kept.journal());
+      tallier.free();
+      standby.free();
+      tallier = kept.shard().table();
+      standby = next;
       arena.release();
     }
-    table.free();
+    tallier.free();
+    standby.free();
     return verdicts;
   }
 
-  private PhoneTable scan(PhoneTable base, int turn, List<HeldParcel> parcels, long[] verdicts) {
+  private PhoneTable standBy(
+      PhoneTable base, int turn, List<HeldParcel> parcels, Optional<Journal> journal) {
+    EpochScanner.Input input = new EpochScanner.Input(0, base, parcels);
+    EpochScanner.Scanned made =
+        journal.isEmpty() || (turn + 1) % EPOCHS_A_TAKEOVER == 0
+            ? scanner.scan(context(turn), List.of(input), true).shards().get(0)
+            : scanner.follow(context(turn), input, journal.get()).shard();
+    made.table().keep();
+    journal.ifPresent(Journal::free);
+    return made.table();
+  }
+
+  private EpochScanner.Kept scan(PhoneTable base, int turn, List<HeldParcel> parcels) {
     // A first epoch's share falls after its early scans have begun.
     ScanContext guess = turn == 0 ? context(Shedding.ALL, Shedding.ALL) : context(turn);
     for (int pass = 1; pass <= PASSES; pass++) {
@@ -90,10 +113,7 @@ final class Drill {
     if (turn % EPOCHS_A_CLOAK == 0) {
       cloak(output);
     }
-    EpochScanner.Scanned made = output.shards().get(0);
-    made.table().keep();
-    made.outcomes().rule(dense, verdicts);
-    return made.table();
+    return scanner.keep(output.shards(), shard -> true, dense).shards().get(0);
   }
 
   private ScanContext context(int turn) {

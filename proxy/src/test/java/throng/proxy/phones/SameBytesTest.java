@@ -30,7 +30,8 @@ import throng.proxy.wire.SenderCount;
 /**
  * Holds the product's tables, which settle only the phones that are due, to {@link PlainTable}s,
  * which settle them all. Two holders take each epoch in their own ways: ahead of the close or not,
- * as tallier or standby, with attempts that lose, and from each other's copies.
+ * as tallier or standby, with attempts that lose, and from each other's copies. A third follows
+ * their journals, and now and then takes over.
  */
 class SameBytesTest {
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -41,7 +42,15 @@ class SameBytesTest {
       IntStream.range(0, SHARDS).mapToObj(PlainTable::new).toList();
   private final PlainCounts[] counts = new PlainCounts[SHARDS];
   private final RowOutcomes[] outcomes = new RowOutcomes[SHARDS];
-  private final PhoneTable[][] holders = new PhoneTable[2][SHARDS];
+  private final PhoneTable[][] holders = new PhoneTable[3][SHARDS];
+  private final Journal[] journals = new Journal[SHARDS];
+
+  /** By shard, the holder whose journal is followed. */
+  private final int[] talliers = new int[SHARDS];
+
+  /** One epoch in so many ends a rest, or changes its tallier. */
+  private int restless;
+
   private Random random;
   private RandomEpochs epochs;
 
@@ -57,6 +66,7 @@ class SameBytesTest {
     boolean large = seed % 30 == 0;
     epochs =
         new RandomEpochs(random, large ? 20_000 : 1 + random.nextInt(seed % 3 == 1 ? 60 : 600));
+    restless = List.of(4, 30, 2000).get(random.nextInt(3));
     List<List<List<Integer>>> tasks = new ArrayList<>(List.of(tasks(), tasks()));
     for (int left = large ? 25 : seed % 3 == 1 ? 1100 : 120; left > 0; left--) {
       ScanContext context = epochs.next();
@@ -65,7 +75,7 @@ class SameBytesTest {
       Arrays.setAll(counts, shard -> new PlainCounts(context));
       Arrays.setAll(
           outcomes, shard -> reference.get(shard).scan(context, parcels.get(shard), counts[shard]));
-      for (int holder = 0; holder < holders.length; holder++) {
+      for (int holder = 0; holder < tasks.size(); holder++) {
         if (random.nextInt(10) == 0) {
           tasks.set(holder, tasks());
         }
@@ -73,6 +83,7 @@ class SameBytesTest {
           take(holder, task, context, parcels);
         }
       }
+      IntStream.range(0, SHARDS).forEach(shard -> rest(shard, context, parcels));
     }
     Arrays.stream(holders).flatMap(Arrays::stream).forEach(PhoneTable::free);
     assertThat(pool.usedBytes()).isZero();
@@ -104,14 +115,12 @@ class SameBytesTest {
 
     for (int i = 0; i < task.size(); i++) {
       EpochScanner.Scanned shard = found.shards().get(i);
-      assertThat(shard.vague()).isEqualTo(counts[task.get(i)].vague());
-      assertThat(shard.table().size()).isEqualTo(reference.get(task.get(i)).size());
-      assertThat(verdicts(shard.outcomes())).isEqualTo(verdicts(outcomes[task.get(i)]));
-      shard.table().keep();
-      if (tables[task.get(i)] != null) {
-        tables[task.get(i)].free();
-      }
-      tables[task.get(i)] = shard.table();
+      boolean journaled = holder == talliers[task.get(i)] && random.nextInt(restless) > 0;
+      int number = task.get(i);
+      EpochScanner.Kept kept =
+          scanner.keep(List.of(shard), index -> journaled, dense()).shards().get(0);
+      kept.journal().ifPresent(journal -> journals[number] = journal);
+      replace(tables, number, shard);
     }
     if (tally) {
       assertThat(Maps.transformValues(found.tallies(), ByteBuffer::wrap))
@@ -120,6 +129,51 @@ class SameBytesTest {
           .isEqualTo(
               tree(ScanCounts.sum(task.stream().map(shard -> counts[shard].counts()).toList())));
     }
+  }
+
+  private void rest(int shard, ScanContext context, List<List<HeldParcel>> parcels) {
+    Journal journal = journals[shard];
+    journals[shard] = null;
+    PhoneTable[] tables = holders[2];
+    List<Integer> task = List.of(shard);
+    if (journal == null || tables[shard] == null || random.nextInt(restless) == 0) {
+      take(2, task, context, parcels);
+    } else {
+      if (random.nextInt(4 * restless) == 0) {
+        PhoneTable copy = tables[shard].image().toTable(pool);
+        boolean lent = random.nextBoolean();
+        (lent ? holders[1] : tables)[shard].free();
+        (lent ? holders[1] : tables)[shard] = lent ? catchUp(copy, shard, context, parcels) : copy;
+      }
+      if (random.nextInt(restless) < 4) {
+        perhapsLose(tables, task, context);
+      }
+      EpochScanner.Input input = inputs(tables, task, parcels::get).get(0);
+      replace(tables, shard, scanner.follow(context, input, journal).shard());
+    }
+    if (journal != null) {
+      journal.free();
+    }
+    talliers[shard] ^= random.nextInt(Math.min(100, restless)) == 0 ? 1 : 0;
+  }
+
+  private PhoneTable catchUp(
+      PhoneTable copy, int shard, ScanContext context, List<List<HeldParcel>> parcels) {
+    EpochScanner.Input input = new EpochScanner.Input(shard, copy, parcels.get(shard));
+    PhoneTable next = scanner.scan(context, List.of(input), false).shards().get(0).table();
+    next.keep();
+    copy.free();
+    return next;
+  }
+
+  private void replace(PhoneTable[] tables, int shard, EpochScanner.Scanned made) {
+    assertThat(made.vague()).isEqualTo(counts[shard].vague());
+    assertThat(made.table().size()).isEqualTo(reference.get(shard).size());
+    assertThat(verdicts(made.outcomes())).isEqualTo(verdicts(outcomes[shard]));
+    if (tables[shard] != null) {
+      tables[shard].free();
+    }
+    tables[shard] = made.table();
   }
 
   private void workAhead(PhoneTable[] tables, List<Integer> task, List<List<HeldParcel>> parcels) {
@@ -165,10 +219,12 @@ class SameBytesTest {
   }
 
   /** Every other tile is dense, so a verdict shows its row's tile. */
+  private static BitSet dense() {
+    return BitSet.valueOf(LongStream.generate(() -> 0x5555555555555555L).limit(8).toArray());
+  }
+
   private static Object verdicts(RowOutcomes outcomes) {
-    BitSet dense =
-        BitSet.valueOf(LongStream.generate(() -> 0x5555555555555555L).limit(8).toArray());
-    return JSON.valueToTree(outcomes.rule(dense, new long[Verdict.values().length]));
+    return JSON.valueToTree(outcomes.rule(dense(), new long[Verdict.values().length]));
   }
 
   /** As a tree, since records compare their arrays by identity. */
