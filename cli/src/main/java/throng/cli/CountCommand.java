@@ -25,7 +25,7 @@ import throng.model.Json;
         "%nA time is RFC 3339, now, or relative to now, such as -1h or +15m. A local time or a date is in the cluster's time zone, or in --time-zone.")
 final class CountCommand implements Callable<Integer> {
   @Mixin private PartnerOptions partner;
-  @Mixin private QuestionOptions question;
+  @Mixin private CountOptions question;
 
   @Option(
       names = "--format",

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -48,7 +49,7 @@ final class WatchCommand implements Callable<Integer> {
   private static final int DIGEST_LENGTH = 12;
 
   @Mixin private PartnerOptions partner;
-  @Mixin private QuestionOptions question;
+  @Mixin private Watched question;
 
   @Option(names = "--above", paramLabel = "N", required = true, description = "The limit.")
   private long above;
@@ -125,9 +126,7 @@ final class WatchCommand implements Callable<Integer> {
   }
 
   private ObjectNode body() throws IOException {
-    if (question.isGrid()) {
-      throw new IllegalArgumentException("a --grid can't be watched");
-    }
+
     ObjectNode body =
         question
             .body()
@@ -193,6 +192,16 @@ final class WatchCommand implements Callable<Integer> {
         }
       }
     };
+  }
+
+  private static final class Watched extends QuestionOptions {
+    @ArgGroup(multiplicity = "1")
+    private Where where;
+
+    @Override
+    Where where() {
+      return where;
+    }
   }
 
   private static final class Paging extends WatchProgress {

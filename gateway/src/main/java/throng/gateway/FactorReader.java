@@ -3,16 +3,15 @@ package throng.gateway;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import throng.gateway.answer.Estimate;
+import java.util.stream.LongStream;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Limits;
 import throng.gateway.question.Problem;
@@ -22,6 +21,7 @@ import throng.gateway.question.Window;
 import throng.gateway.scale.Factor;
 import throng.gateway.scale.Factors;
 import throng.gateway.scale.PhoneShares;
+import throng.gateway.scale.PhoneShares.Share;
 import throng.gateway.scale.Scales;
 import throng.gateway.scale.Zoning;
 import throng.index.area.Area;
@@ -37,22 +37,20 @@ record FactorReader(Loop loop, Supplier<Scales> scales, CountExecutor counts) {
   /** Some epochs that have one scale and one shape. */
   private record Cut(Window window, QuestionPlan.Part part, Zoning zoning) {}
 
+  /** The phones in each zone are followed through a window in no more steps than this. */
+  private static final int MAX_SLICES = 400;
+
   CompletableFuture<Factors> read(Caller caller, QuestionPlan plan) {
     Scales all = scales.get().required();
-    CompletableFuture<List<Factors.Run>> runs = completedFuture(new ArrayList<>());
+    CompletableFuture<Factors> factors = completedFuture(Factors.NONE);
     for (QuestionPlan.Part part : plan.parts()) {
       for (Scales.Stretch each :
           all.in(new Window(part.first(), part.end(), plan.window().newest()))) {
         Cut cut = new Cut(each.window(), part, each.zoning());
-        runs =
-            runs.thenCompose(
-                earlier ->
-                    run(caller, plan, cut)
-                        .thenApply(
-                            run -> Stream.concat(earlier.stream(), Stream.of(run)).toList()));
+        factors = factors.thenCompose(earlier -> run(caller, plan, cut).thenApply(earlier::then));
       }
     }
-    return runs.thenApply(Factors::new);
+    return factors;
   }
 
   private CompletableFuture<Factors.Run> run(Caller caller, QuestionPlan plan, Cut cut) {
@@ -77,7 +75,7 @@ record FactorReader(Loop loop, Supplier<Scales> scales, CountExecutor counts) {
   }
 
   private static Factors.Run even(Cut cut, Factor factor) {
-    return new Factors.Run(cut.window.first(), cut.window.end(), factor, List.of());
+    return Factors.Run.even(cut.window, factor);
   }
 
   private CompletableFuture<Factors.Run> byPhones(
@@ -90,69 +88,77 @@ record FactorReader(Loop loop, Supplier<Scales> scales, CountExecutor counts) {
               .formatted(pieces.size()));
     }
     Factor byGround = Zoning.byGround(pieces);
+    List<Long> starts = sliceStarts(plan, cut, pieces.size());
     return Lanes.map(
             loop,
             Lanes.Width.NARROW,
             pieces.size(),
-            at -> shares(caller, plan, cut, pieces.get(at)))
+            at -> shares(caller, plan, cut, pieces.get(at), starts))
         .thenCompose(
             shares ->
                 caller.readOn(
                     () -> {
-                      List<Factor> factors =
-                          IntStream.range(0, shares.get(0).size())
-                              .mapToObj(at -> Lists.transform(shares, its -> its.get(at)))
-                              .map(those -> PhoneShares.of(those, byGround))
-                              .toList();
-                      return new Factors.Run(
-                          cut.window.first(),
-                          cut.window.end(),
-                          factors.get(0),
-                          factors.subList(1, factors.size()));
+                      List<Factors.Slice> slices = new ArrayList<>();
+                      for (long first : starts) {
+                        int at = slices.size();
+                        List<Share> those = Lists.transform(shares, its -> its.get(at));
+                        slices.add(
+                            new Factors.Slice(
+                                first,
+                                Iterables.get(starts, at + 1, cut.window.end()),
+                                PhoneShares.of(those, byGround),
+                                those.stream()
+                                    .mapToDouble(each -> each.weight() * each.phones())
+                                    .sum()));
+                      }
+                      return new Factors.Run(cut.window, slices);
                     }));
   }
 
-  /** A piece's phones in all of the cut, and then in each of its points. */
-  private CompletableFuture<List<PhoneShares.Share>> shares(
-      Caller caller, QuestionPlan plan, Cut cut, Zoning.Piece piece) {
+  /**
+   * Each point of the series starts a slice, and so does each epoch, slot, hour or day: the
+   * shortest of those that gives few enough. They show when the people were most.
+   */
+  private static List<Long> sliceStarts(QuestionPlan plan, Cut cut, int pieces) {
+    long most = Math.min(MAX_SLICES, Limits.MAX_BATCH_POINTS / pieces);
+    long hour = cut.part.area().frame().epochsPerSpan();
+    long length =
+        LongStream.of(1, plan.epochs().perSlot(), hour)
+            .filter(each -> cut.window.length() <= each * most)
+            .findFirst()
+            .orElse(24 * hour);
+    SortedSet<Long> starts = new TreeSet<>(plan.during(cut.window).series().starts());
+    long first = cut.window.first();
+    starts.add(first);
+    for (long at = first - Math.floorMod(first, length) + length;
+        at < cut.window.end();
+        at += length) {
+      starts.add(at);
+    }
+    return List.copyOf(starts);
+  }
+
+  /** A piece's phones in each slice. */
+  private CompletableFuture<List<Share>> shares(
+      Caller caller, QuestionPlan plan, Cut cut, Zoning.Piece piece, List<Long> starts) {
+    Factor factor = Factor.of(piece.factor());
     return caller
         .readOn(() -> Area.of(cut.part.area().frame(), piece.shape(), "area"))
         .thenCompose(
             area ->
                 counts.count(
                     caller,
-                    plan.within(area, cut.window),
+                    QuestionPlan.inSlices(plan.epochs(), area, cut.window, starts),
                     answer ->
-                        Stream.concat(
-                                Stream.of(
-                                    share(
-                                        piece,
-                                        answer.mean().estimate(),
-                                        answer.mean().count(),
-                                        answer.mean().max())),
-                                requireNonNull(answer.series()).stream()
-                                    .map(
-                                        point ->
-                                            share(
-                                                piece,
-                                                point.estimate(),
-                                                point.count(),
-                                                point.max())))
+                        requireNonNull(answer.series()).stream()
+                            .map(
+                                point ->
+                                    Share.of(
+                                        factor,
+                                        point.dataShare().doubleValue(),
+                                        point.estimate(),
+                                        point.count(),
+                                        point.max()))
                             .toList()));
-  }
-
-  private static PhoneShares.Share share(
-      Zoning.Piece piece,
-      @Nullable Estimate estimate,
-      @Nullable BigDecimal count,
-      @Nullable BigDecimal max) {
-    return estimate != null && estimate.known()
-        ? new PhoneShares.Share(
-            piece.factor(), estimate.exactValue(), estimate.exactLow(), estimate.exactHigh())
-        : new PhoneShares.Share(
-            piece.factor(),
-            count == null ? 0 : count.doubleValue(),
-            0,
-            max == null ? 0 : max.doubleValue());
   }
 }

@@ -111,7 +111,11 @@ public record GridRoute(
                       .thenCompose(
                           grid ->
                               units.write(
-                                  caller, window, grid, map -> writer.response(question, map)))
+                                  caller,
+                                  window,
+                                  grid,
+                                  part -> whole(caller, question, body, part, memory),
+                                  map -> writer.response(question, map)))
                   : inSteps(caller, question, body, window, units, writer, memory);
             });
   }
@@ -158,7 +162,14 @@ public record GridRoute(
                       maps.size() < summed.size()
                           ? completedFuture(summed.get(maps.size()))
                           : means(caller, question, body, each, memory))
-              .thenCompose(grid -> units.write(caller, each, grid, Function.identity()))
+              .thenCompose(
+                  grid ->
+                      units.write(
+                          caller,
+                          each,
+                          grid,
+                          part -> whole(caller, question, body, part, memory),
+                          Function.identity()))
               .thenAccept(maps::add);
     }
     return counted

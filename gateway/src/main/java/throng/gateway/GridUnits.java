@@ -3,6 +3,7 @@ package throng.gateway;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -18,6 +19,7 @@ import throng.gateway.question.GridQuestion;
 import throng.gateway.question.Window;
 import throng.gateway.read.StorageReaders;
 import throng.gateway.scale.Factor;
+import throng.gateway.scale.PhoneShares;
 import throng.gateway.scale.Scales;
 import throng.gateway.scale.Zoning;
 
@@ -41,18 +43,34 @@ final class GridUnits {
     this.asked = asked;
   }
 
-  /** {@code finish} runs off the loop. */
+  /**
+   * {@code finish} runs off the loop.
+   *
+   * @param maps gives that of any part of the window, which a change of scale needs
+   */
   <T> CompletableFuture<T> write(
-      Caller caller, Window window, GridAnswer grid, Function<GridInUnit, T> finish) {
-    return statesUnit(window, grid)
-        .thenCompose(
-            stated ->
-                caller.readOn(
-                    () ->
-                        finish.apply(
-                            asked.inPeople()
-                                ? GridInUnit.inPeople(grid, question.raster(), factors(window))
-                                : GridInUnit.inPhones(grid, stated))));
+      Caller caller,
+      Window window,
+      GridAnswer grid,
+      Function<Window, CompletableFuture<GridAnswer>> maps,
+      Function<GridInUnit, T> finish) {
+    if (!asked.inPeople()) {
+      return statesUnit(window, grid)
+          .thenCompose(
+              stated -> caller.readOn(() -> finish.apply(GridInUnit.inPhones(grid, stated))));
+    }
+    List<Scales.Stretch> stretches = scales.in(window);
+    List<GridAnswer> parts = new ArrayList<>();
+    CompletableFuture<?> read = completedFuture(null);
+    for (Scales.Stretch each : stretches.size() > 1 ? stretches : List.<Scales.Stretch>of()) {
+      read = read.thenCompose(done -> maps.apply(each.window())).thenAccept(parts::add);
+    }
+    return read.thenCompose(
+        done ->
+            caller.readOn(
+                () ->
+                    finish.apply(
+                        GridInUnit.inPeople(grid, question.raster(), factors(stretches, parts)))));
   }
 
   /** By the rule of {@link Extras}. */
@@ -70,17 +88,33 @@ final class GridUnits {
                     .isPresent());
   }
 
-  private List<Factor> factors(Window window) {
-    List<Scales.Stretch> stretches = scales.in(window);
-    Zoning only = stretches.size() == 1 ? stretches.get(0).zoning() : null;
-    if (only == null || !only.equals(last)) {
+  /** Across a change, each cell's is weighted by its phones on each side. */
+  private List<Factor> factors(List<Scales.Stretch> stretches, List<GridAnswer> parts) {
+    List<List<Factor>> each = stretches.stream().map(some -> factors(some.zoning())).toList();
+    if (parts.isEmpty()) {
+      return each.get(0);
+    }
+    int columns = question.raster().columns();
+    List<Factor> cells = new ArrayList<>();
+    for (int cell = 0; cell < question.cells(); cell++) {
+      List<PhoneShares.Share> shares = new ArrayList<>();
+      for (int at = 0; at < parts.size(); at++) {
+        long epochs = stretches.get(at).window().length();
+        shares.add(
+            parts.get(at).share(cell % columns, cell / columns, each.get(at).get(cell), epochs));
+      }
+      cells.add(PhoneShares.of(shares));
+    }
+    return cells;
+  }
+
+  private List<Factor> factors(Zoning zoning) {
+    if (!zoning.equals(last)) {
       GeometryFactory shapes = new GeometryFactory();
-      last = only;
+      last = zoning;
       lastFactors =
           IntStream.range(0, question.cells())
-              .mapToObj(
-                  cell ->
-                      Scales.byGround(() -> shapes.toGeometry(question.square(cell)), stretches))
+              .mapToObj(cell -> zoning.byGround(() -> shapes.toGeometry(question.square(cell))))
               .toList();
     }
     return lastFactors;

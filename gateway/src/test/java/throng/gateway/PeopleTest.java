@@ -2,6 +2,7 @@ package throng.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static throng.gateway.GatewayCluster.BOUNDS;
 import static throng.gateway.GatewayCluster.KEY;
 import static throng.gateway.GatewayCluster.START;
@@ -14,6 +15,8 @@ import static throng.gateway.StationCrowds.SLOT;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Streams;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,6 +115,81 @@ class PeopleTest {
     assertThat(across.get("series").findValuesAsText("scale")).containsExactly("2", "2", "5", "3");
     StationCrowds.assertNear(across.get("mean"), 3000, 0.03);
     StationCrowds.assertHolds(across.get("peak"), 5000);
+  }
+
+  /** In the third slot a scale of 6 meets 1,000 phones, and in the fourth one of 2 meets 2,000. */
+  private void crowdGrowsAsTheScaleFalls() {
+    scale(2, 6);
+    scale(3, 2);
+    station.publish(2 * SLOT, 3 * SLOT);
+    station.stay("more", 1000, 3 * SLOT, ALWAYS).standing = 2000;
+    station.publish(3 * SLOT, 4 * SLOT);
+  }
+
+  @Test
+  void acrossAChangeOfScaleEachPartIsScaledBeforeThePeakAndTheMean() {
+    crowdGrowsAsTheScaleFalls();
+
+    String asked = PEOPLE + ",'step':'10m','people':true,'arrivals':true";
+    JsonNode across = place(2, 4, asked).json();
+    JsonNode later = place(3, 4, asked).json();
+
+    StationCrowds.assertNear(across.get("peak"), 6000, 0.06);
+    for (String mean : List.of("/mean", "/series/0")) {
+      StationCrowds.assertNear(across.at(mean), 5000, 0.03);
+    }
+    assertThat(across.at("/people/estimate/value").asInt())
+        .isGreaterThanOrEqualTo(across.at("/peak/estimate/value").asInt());
+    int arrivals = later.at("/arrivals/estimate/value").asInt();
+    assertThat(across.at("/arrivals/estimate/value").asInt())
+        .isGreaterThan(1800)
+        .isCloseTo(arrivals, withinPercentage(15));
+    String batch = "{'places':'*','from':'-10m','to':'now','unit':'people'}";
+    assertThat(cluster.post("/v1/counts", batch).json().findValue("peak"))
+        .isEqualTo(across.get("peak"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",'step':'10m'"})
+  void aHeatMapAcrossAChangeOfScaleHasTheMeanOfItsParts(String step) {
+    crowdGrowsAsTheScaleFalls();
+
+    String asked = "{'bbox':[10.07,45.05,10.09,45.06],'cell':3200,'from':'-10m','to':'now'%s%s}";
+    JsonNode map = cluster.post("/v1/grid", asked.formatted(step, PEOPLE)).json();
+
+    double sum = 0;
+    for (JsonNode row : map.at("/cells/estimate/value")) {
+      sum += Streams.stream(row).mapToDouble(JsonNode::asDouble).sum();
+    }
+    assertThat(sum).isCloseTo(5000, withinPercentage(4));
+  }
+
+  @Test
+  void aForecastPeaksWhereTheScaleIsHighest() {
+    scale(2, 2);
+    scale(3, 4);
+
+    JsonNode ahead =
+        cluster
+            .count(
+                "{'place':'Quay Station','to':'+10m','from':'now','forecast':true,'unit':'people'}")
+            .json();
+
+    assertThat(ahead.at("/forecast/peak").asDouble()).isCloseTo(4000, withinPercentage(5));
+    assertThat(ahead.at("/forecast/mean").asDouble()).isCloseTo(3000, withinPercentage(5));
+    assertThat(Instant.parse(ahead.at("/forecast/peak_time").asText()))
+        .isAfterOrEqualTo(Instant.parse(time(START + 3 * SLOT).toString()));
+  }
+
+  @Test
+  void anAreaInSeveralZonesPeaksWhenItsCrowdIsInTheHigher() {
+    zones(2, 6, WEST, EAST);
+    station.standing = 90_000;
+    station.publish(2 * SLOT, 2 * SLOT + 3);
+
+    JsonNode all = cluster.count(question(BOUNDS, START, START + 2 * SLOT + 3, PEOPLE)).json();
+
+    StationCrowds.assertNear(all.get("peak"), 6 * 90_000 + 2 * 10_000, 0.03);
   }
 
   @Test

@@ -9,6 +9,9 @@ import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.KeyClock;
+import throng.gateway.question.Window;
+import throng.gateway.scale.Factor;
+import throng.gateway.scale.PhoneShares.Share;
 
 /**
  * The answer to a count, field for field as partners get it. A number is null where there is no
@@ -214,6 +217,12 @@ public record Answer(
     /** As {@link Answer#mayBeShort}. */
     public boolean mayBeShort() {
       return hasLoss(complete, coverage) || dataShare.compareTo(BigDecimal.ONE) < 0;
+    }
+
+    /** Those present in its epochs, under one factor. */
+    public Share share(Factor factor, Window epochs) {
+      return Share.of(
+          factor, dataShare.doubleValue() * (double) epochs.length(), estimate, count, max);
     }
 
     Point with(BigDecimal mean) {

@@ -45,6 +45,15 @@ public record Estimate(double exactValue, double exactLow, double exactHigh, int
         : this;
   }
 
+  /** Of the higher of two numbers, which are both known. */
+  Estimate max(Estimate other) {
+    return new Estimate(
+        Math.max(exactValue, other.exactValue),
+        Math.max(exactLow, other.exactLow),
+        Math.max(exactHigh, other.exactHigh),
+        Math.max(estimator, other.estimator));
+  }
+
   public boolean known() {
     return exactValue >= 0;
   }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 import throng.gateway.question.GridQuestion;
 import throng.gateway.question.Window;
 import throng.gateway.read.EpochSnapshot;
+import throng.gateway.scale.Factor;
+import throng.gateway.scale.PhoneShares.Share;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.prediction.HeatMap;
 import throng.index.prediction.Raster;
@@ -92,6 +94,19 @@ public record GridAnswer(
         forecast,
         regions,
         excluded);
+  }
+
+  /** A cell's phones in this map, which is of so many epochs. */
+  public Share share(int column, int row, Factor factor, long epochs) {
+    if (cells == null) {
+      return Share.of(factor, 0, null);
+    }
+    return Share.of(
+        factor,
+        (double) epochs * (period == null ? 1 : period.dataShare.doubleValue()),
+        cells.estimate == null ? null : cells.estimate.at(column, row),
+        cells.count.get(row).get(column),
+        cells.max.get(row).get(column));
   }
 
   /** The answer for an epoch that is a gap. */

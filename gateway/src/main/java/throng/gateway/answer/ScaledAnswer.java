@@ -2,34 +2,87 @@ package throng.gateway.answer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.math.BigDecimal;
-import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.QuestionPlan;
 import throng.gateway.question.Window;
 import throng.gateway.scale.Factor;
 import throng.gateway.scale.Factors;
+import throng.gateway.scale.PhoneShares;
+import throng.gateway.scale.PhoneShares.Share;
 
-/** Turns an answer's estimates from phones into people. Its exact counts stay as they are. */
-public record ScaledAnswer(QuestionPlan plan, Factors factors) {
+/**
+ * Turns an answer's estimates from phones into people. Its exact counts stay as they are. Across a
+ * change of factor, a peak is the highest of the runs' own, and any other number's factor is
+ * weighted by that number in each run.
+ *
+ * @param ofRuns the answer about each of the factors' runs, unless there is only one
+ */
+public record ScaledAnswer(QuestionPlan plan, Factors factors, List<Answer> ofRuns) {
+  /** What a window has of one run, and its numbers there in phones. */
+  private record Piece(Factors.Run run, Window window, Answer.Point phones) {
+    Share present() {
+      return phones.share(run.ofMean(window), window);
+    }
+
+    Share forecast() {
+      Window ahead = window.closed() ? window : window.predictedPart();
+      return Share.of(run.ofMean(ahead), window.predicted(), phones.forecast());
+    }
+
+    Share usual() {
+      Answer.Usual usual = phones.usual();
+      return Share.of(
+          run.ofMean(window), (double) window.length(), usual == null ? null : usual.level());
+    }
+
+    Share visitors() {
+      Answer.People people = requireNonNull(phones.people());
+      return Share.of(run.ofMean(window), 1, people.estimate(), people.count(), people.max());
+    }
+
+    Share arrivals() {
+      Extras.Arrivals arrivals = requireNonNull(requireNonNull(phones.extras()).arrivals());
+      return Share.of(run.ofMean(window), 1, arrivals.estimate(), null, null);
+    }
+  }
+
   public Answer of(Answer answer) {
-    Factor whole = factors.over(plan.window());
+    List<Answer> parts = ofRuns.isEmpty() ? List.of(answer) : ofRuns;
+    List<Piece> pieces =
+        Streams.zip(
+                factors.runs().stream(),
+                parts.stream(),
+                (run, part) -> new Piece(run, run.window(), part.asPoint()))
+            .toList();
+    Answer.Point whole = scaled(answer.asPoint(), pieces);
     Answer.Mean mean = answer.mean();
-    Estimate average = times(mean.estimate(), whole);
+    Answer.Peak peak = answer.peak();
+    Estimate highest = peak(peak.estimate(), parts);
+    Answer.People people = requireNonNull(whole.people());
     List<Answer.Point> series = answer.series();
     return new Answer(
         answer.from(),
         answer.to(),
         answer.closed(),
         answer.asOf(),
-        times(answer.people(), whole),
-        peak(answer.peak(), whole, average),
-        new Answer.Mean(mean.count(), mean.min(), mean.max(), average),
-        times(answer.usual(), whole),
-        series == null ? null : Streams.mapWithIndex(series.stream(), this::point).toList(),
-        forecast(answer.forecast()),
+        people.with(atLeast(people.estimate(), highest)),
+        new Answer.Peak(peak.time(), peak.over(), peak.count(), peak.min(), peak.max(), highest),
+        new Answer.Mean(mean.count(), mean.min(), mean.max(), whole.estimate()),
+        whole.usual(),
+        series == null
+            ? null
+            : Streams.mapWithIndex(
+                    series.stream(), (point, at) -> scaled(point, piecesOf((int) at, parts)))
+                .toList(),
+        forecast(answer.forecast(), whole.forecast(), parts),
         answer.gaps(),
         answer.complete(),
         answer.coverage(),
@@ -39,48 +92,82 @@ public record ScaledAnswer(QuestionPlan plan, Factors factors) {
         answer.blur(),
         answer.uncounted(),
         answer.excluded(),
-        times(answer.extras(), whole));
+        whole.extras());
   }
 
-  /** Where the scale changes, a lower crowd of phones at another time may have been more people. */
-  private Answer.Peak peak(Answer.Peak peak, Factor whole, @Nullable Estimate mean) {
-    Estimate then = times(peak.estimate(), whole.at(factorAt(peak.time(), whole).value()));
-    boolean underMean =
-        then != null && mean != null && then.known() && mean.exactValue() > then.exactValue();
-    return new Answer.Peak(
-        peak.time(),
-        peak.over(),
-        peak.count(),
-        peak.min(),
-        peak.max(),
-        underMean && whole.least() < whole.most() ? times(peak.estimate(), whole) : then);
-  }
-
-  private Factor factorAt(@Nullable Instant time, Factor otherwise) {
-    if (time == null) {
-      return otherwise;
+  private List<Piece> piecesOf(int point, List<Answer> parts) {
+    Window step = plan.windowOf(point);
+    List<Piece> pieces = new ArrayList<>();
+    for (int at = 0; at < parts.size(); at++) {
+      Factors.Run run = factors.runs().get(at);
+      long first = Math.max(step.first(), run.window().first());
+      long end = Math.min(step.end(), run.window().end());
+      if (first < end) {
+        int own = point - plan.pointOf(run.window().first());
+        pieces.add(
+            new Piece(
+                run,
+                new Window(first, end, step.newest()),
+                requireNonNull(parts.get(at).series()).get(own)));
+      }
     }
-    long epoch = plan.epochs().at(time.toEpochMilli());
-    return factors.over(new Window(epoch, epoch + 1, plan.window().newest()));
+    return pieces;
   }
 
-  private Answer.@Nullable Outlook forecast(Answer.@Nullable Outlook forecast) {
-    if (forecast == null) {
-      return null;
+  private @Nullable Estimate peak(@Nullable Estimate ofPhones, List<Answer> parts) {
+    if (ofPhones == null || !ofPhones.known()) {
+      return ofPhones;
     }
-    Window window = plan.window();
-    Factor ahead = factors.over(new Window(window.split(), window.end(), window.newest()));
-    return new Answer.Outlook(
-        forecast.from(),
-        times(forecast.peak(), factorAt(forecast.peakTime(), ahead)),
-        forecast.peakTime(),
-        times(forecast.mean(), ahead),
-        forecast.earlierDays());
+    List<Factor> atPeaks = Lists.transform(factors.runs(), run -> run.ofPeak(run.window()));
+    return Streams.zip(
+            parts.stream(), atPeaks.stream(), (part, its) -> times(part.peak().estimate(), its))
+        .filter(Objects::nonNull)
+        .filter(Estimate::known)
+        .reduce(Estimate::max)
+        .orElseGet(
+            () ->
+                ofPhones.times(
+                    Factor.mean(Lists.transform(atPeaks, its -> new Factor.Weighted(its, 1)))));
   }
 
-  private Answer.Point point(Answer.Point point, long index) {
-    Factor factor = factors.ofPoint(plan, (int) index);
+  /** The visitors are no fewer than were there at once. */
+  private static @Nullable Estimate atLeast(@Nullable Estimate visitors, @Nullable Estimate peak) {
+    return visitors != null
+            && visitors.known()
+            && peak != null
+            && peak.exactValue() > visitors.exactValue()
+        ? visitors.max(peak)
+        : visitors;
+  }
+
+  private Answer.@Nullable Outlook forecast(
+      Answer.@Nullable Outlook whole, @Nullable BigDecimal mean, List<Answer> parts) {
+    if (whole == null || whole.peak() == null) {
+      return whole;
+    }
+    List<Answer.Outlook> peaks = new ArrayList<>();
+    for (int at = 0; at < parts.size(); at++) {
+      Answer.Outlook part = parts.get(at).forecast();
+      Factors.Run run = factors.runs().get(at);
+      if (part != null && part.peak() != null) {
+        BigDecimal peak = times(part.peak(), run.ofPeak(run.window().predictedPart()));
+        peaks.add(
+            new Answer.Outlook(whole.from(), peak, part.peakTime(), mean, whole.earlierDays()));
+      }
+    }
+    return peaks.stream()
+        .max(Comparator.comparing(each -> requireNonNull(each.peak())))
+        .orElseGet(() -> new Answer.Outlook(whole.from(), null, null, mean, whole.earlierDays()));
+  }
+
+  private static Answer.Point scaled(Answer.Point point, List<Piece> pieces) {
+    Factor present = weigh(pieces, Piece::present);
+    BigDecimal forecast = point.forecast();
     Answer.People people = point.people();
+    Answer.Usual usual = point.usual();
+    Long level = usual == null ? null : usual.level();
+    Extras extras = requireNonNull(point.extras());
+    Extras.Arrivals arrivals = extras.arrivals();
     return new Answer.Point(
         point.time(),
         point.count(),
@@ -88,44 +175,40 @@ public record ScaledAnswer(QuestionPlan plan, Factors factors) {
         point.max(),
         point.peak(),
         point.predicted(),
-        times(point.forecast(), factor),
+        forecast == null ? null : times(forecast, weigh(pieces, Piece::forecast)),
         point.complete(),
         point.coverage(),
         point.withheldAtMost(),
         point.dataShare(),
-        times(point.estimate(), factor),
-        times(point.usual(), factor),
-        people == null ? null : times(people, factor),
+        times(point.estimate(), present),
+        level == null
+            ? usual
+            : new Answer.Usual(
+                Math.round(level * weigh(pieces, Piece::usual).stated().doubleValue()), false),
+        people == null
+            ? null
+            : people.with(times(people.estimate(), weigh(pieces, Piece::visitors))),
         point.excluded(),
-        times(point.extras(), factor));
+        new Extras(
+            extras.unit(),
+            present,
+            extras.completeShare(),
+            arrivals == null
+                ? null
+                : new Extras.Arrivals(arrivals.estimate().times(weigh(pieces, Piece::arrivals)))));
   }
 
-  private static Answer.People times(Answer.People people, Factor factor) {
-    return people.with(times(people.estimate(), factor));
+  private static Factor weigh(List<Piece> pieces, Function<Piece, Share> number) {
+    return pieces.size() == 1
+        ? number.apply(pieces.get(0)).factor()
+        : PhoneShares.of(pieces.stream().map(number).toList());
   }
 
   private static @Nullable Estimate times(@Nullable Estimate estimate, Factor factor) {
     return estimate == null ? null : estimate.times(factor);
   }
 
-  private static @Nullable BigDecimal times(@Nullable BigDecimal phones, Factor factor) {
-    return phones == null ? null : Decimals.of(phones.multiply(factor.stated()).doubleValue());
-  }
-
-  private static Answer.@Nullable Usual times(Answer.@Nullable Usual usual, Factor factor) {
-    Long level = usual == null ? null : usual.level();
-    return level == null
-        ? usual
-        : new Answer.Usual(Math.round(level * factor.stated().doubleValue()), false);
-  }
-
-  private static Extras times(@Nullable Extras ofPhones, Factor factor) {
-    Extras extras = requireNonNull(ofPhones);
-    Extras.Arrivals arrivals = extras.arrivals();
-    return new Extras(
-        extras.unit(),
-        factor,
-        extras.completeShare(),
-        arrivals == null ? null : new Extras.Arrivals(arrivals.estimate().times(factor)));
+  private static BigDecimal times(BigDecimal phones, Factor factor) {
+    return Decimals.of(phones.multiply(factor.stated()).doubleValue());
   }
 }

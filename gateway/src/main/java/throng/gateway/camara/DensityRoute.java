@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,7 +36,9 @@ import throng.gateway.question.Window;
 import throng.gateway.read.EpochFrames;
 import throng.gateway.read.WindowResolver;
 import throng.gateway.scale.Factor;
+import throng.gateway.scale.PhoneShares;
 import throng.gateway.scale.Scales;
+import throng.gateway.scale.Zoning;
 import throng.index.area.Area;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Epochs;
@@ -229,9 +232,32 @@ record DensityRoute(
         .collect(Collectors.joining(", "));
   }
 
-  private static Factor factor(Scales scales, Area cell, Window counted) {
-    long hour = counted.first() - Math.floorMod(counted.first(), cell.frame().epochsPerSpan());
-    return scales.began(hour) ? Scales.byGround(cell::geometry, scales.in(counted)) : Factor.of(1);
+  /** An hour's factor. Across a change, it is weighted by the cell's phones on each side. */
+  private CompletableFuture<Factor> factor(
+      Scales scales, QuestionPlan plan, Window hour, QuestionWorker worker) {
+    Area cell = plan.area();
+    if (!scales.began(hour.first() - Math.floorMod(hour.first(), cell.frame().epochsPerSpan()))) {
+      return completedFuture(Factor.of(1));
+    }
+    List<Scales.Stretch> stretches = scales.in(hour);
+    if (stretches.size() == 1) {
+      Zoning only = stretches.get(0).zoning();
+      return only.hasZones()
+          ? worker.compute(() -> only.byGround(cell::geometry))
+          : completedFuture(only.byGround(cell::geometry));
+    }
+    List<Long> starts = stretches.stream().map(each -> each.window().first()).toList();
+    return countExecutor.answer(
+        QuestionPlan.inSlices(plan.epochs(), cell, hour, starts),
+        worker,
+        answer ->
+            PhoneShares.of(
+                Streams.zip(
+                        stretches.stream(),
+                        requireNonNull(answer.series()).stream(),
+                        (each, phones) ->
+                            phones.share(each.zoning().byGround(cell::geometry), each.window()))
+                    .toList()));
   }
 
   private static DensityAnswer answer(DensityQuestion question, Status status, List<Value> values) {
@@ -261,28 +287,33 @@ record DensityRoute(
     List<Window> hours = IntStream.range(0, part.hours()).mapToObj(plan::windowOf).toList();
     List<Integer> ks = hours.stream().map(countExecutor::k).toList();
     List<CompletableFuture<EpochFrames.Choice>> in = hours.stream().map(frames::of).toList();
-    return CompletableFuture.allOf(in.toArray(CompletableFuture<?>[]::new))
-        .thenCompose(
-            known ->
-                countExecutor.answer(
-                    plan,
-                    worker,
-                    answer ->
-                        IntStream.range(0, hours.size())
-                            .mapToObj(
-                                i ->
-                                    plan.area()
-                                        .in(in.get(i).join().own())
-                                        .map(
-                                            servedThen ->
-                                                Value.of(
-                                                    part.geohash(),
-                                                    servedThen,
-                                                    requireNonNull(answer.series()).get(i),
-                                                    ks.get(i),
-                                                    factor(scales, servedThen, hours.get(i)),
-                                                    version))
-                                        .orElse(none))
-                            .toList()));
+    List<Factor> factors = new ArrayList<>();
+    CompletableFuture<?> ready = CompletableFuture.allOf(in.toArray(CompletableFuture<?>[]::new));
+    for (Window hour : hours) {
+      ready =
+          ready.thenCompose(done -> factor(scales, plan, hour, worker)).thenAccept(factors::add);
+    }
+    return ready.thenCompose(
+        known ->
+            countExecutor.answer(
+                plan,
+                worker,
+                answer ->
+                    IntStream.range(0, hours.size())
+                        .mapToObj(
+                            i ->
+                                plan.area()
+                                    .in(in.get(i).join().own())
+                                    .map(
+                                        servedThen ->
+                                            Value.of(
+                                                part.geohash(),
+                                                servedThen,
+                                                requireNonNull(answer.series()).get(i),
+                                                ks.get(i),
+                                                factors.get(i),
+                                                version))
+                                    .orElse(none))
+                        .toList()));
   }
 }

@@ -156,37 +156,54 @@ public record QuestionPlan(
     return series.windowOf(window, point);
   }
 
-  /** A plan for the phones on other ground, in some of these epochs, which keep their points. */
-  public QuestionPlan within(Area other, Window some) {
-    List<Long> starts =
-        IntStream.rangeClosed(pointOf(some.first()), pointOf(some.end() - 1))
-            .mapToObj(point -> Math.max(some.first(), windowOf(point).first()))
-            .toList();
+  /** A plan for an area's phones, with a point from each of some epochs. */
+  public static QuestionPlan inSlices(Epochs epochs, Area area, Window window, List<Long> starts) {
     return new QuestionPlan(
         epochs,
-        List.of(new Part(some.first(), some.end(), other, null)),
-        some,
-        new Series(some.length(), starts, Additions.NONE, null, false, false),
+        List.of(new Part(window.first(), window.end(), area, null)),
+        window,
+        new Series(window.length(), starts, Additions.NONE, null, false, false),
         false,
         List.of(),
         List.of());
   }
 
+  /** The same question in phones, about some of its epochs, which keep their points. */
+  public QuestionPlan during(Window some) {
+    List<Long> starts =
+        points() == 0
+            ? List.of()
+            : IntStream.rangeClosed(pointOf(some.first()), pointOf(some.end() - 1))
+                .mapToObj(point -> Math.max(some.first(), windowOf(point).first()))
+                .toList();
+    Additions inPhones = new Additions(Unit.PHONES, series.additions().arrivals(), false);
+    return new QuestionPlan(
+        epochs,
+        partsIn(some),
+        some,
+        new Series(series.step(), starts, inPhones, series.zone(), series.usual(), series.people()),
+        forecast && !some.closed(),
+        events,
+        daysAgo);
+  }
+
   /** The plan of the same question about one point's step alone. */
   public QuestionPlan ofPoint(int point) {
     Window step = windowOf(point);
-    List<Part> within =
-        parts.stream()
-            .filter(part -> part.first < step.end() && step.first() < part.end)
-            .map(
-                part ->
-                    new Part(
-                        Math.max(part.first, step.first()),
-                        Math.min(part.end, step.end()),
-                        part.area,
-                        part.place))
-            .toList();
-    return new QuestionPlan(epochs, within, step, Series.NONE, false, events, daysAgo);
+    return new QuestionPlan(epochs, partsIn(step), step, Series.NONE, false, events, daysAgo);
+  }
+
+  private List<Part> partsIn(Window some) {
+    return parts.stream()
+        .filter(part -> some.shared(part.first, part.end) > 0)
+        .map(
+            part ->
+                new Part(
+                    Math.max(part.first, some.first()),
+                    Math.min(part.end, some.end()),
+                    part.area,
+                    part.place))
+        .toList();
   }
 
   /**

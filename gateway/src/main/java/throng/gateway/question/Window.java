@@ -28,4 +28,9 @@ public record Window(long first, long end, long newest) {
   public long split() {
     return Math.max(first, Math.min(end, newest + 1));
   }
+
+  /** How many of the epochs {@code [from, to)} it has. */
+  public long shared(long from, long to) {
+    return Math.max(0, Math.min(end, to) - Math.max(first, from));
+  }
 }

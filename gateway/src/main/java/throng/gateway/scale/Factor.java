@@ -40,11 +40,6 @@ public record Factor(double value, double least, double most) {
     return new Factor(sum / weights, least, most);
   }
 
-  /** The same range, around another value. */
-  public Factor at(double other) {
-    return new Factor(other, least, most);
-  }
-
   @JsonValue
   public BigDecimal stated() {
     BigDecimal number = BigDecimal.valueOf(Math.round(value * 1e3), DECIMALS).stripTrailingZeros();

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import org.locationtech.jts.geom.Geometry;
 import throng.gateway.question.Problem;
 import throng.gateway.question.Unit;
 import throng.gateway.question.Window;
@@ -84,15 +83,5 @@ public final class Scales {
       first = end;
     }
     return stretches;
-  }
-
-  /** The factor of a small shape, such as a cell, in some epochs. With zones, it may be slow. */
-  public static Factor byGround(Supplier<Geometry> shape, List<Stretch> stretches) {
-    return Factor.mean(
-        stretches.stream()
-            .map(
-                each ->
-                    new Factor.Weighted(each.zoning.byGround(shape), (double) each.window.length()))
-            .toList());
   }
 }
