@@ -45,7 +45,7 @@ Waiting in the last case saves the ballots that would otherwise have to choose.
 | The notice carries the manifest | A proxy that stands in may overwrite it with a later notice, and it leaves before the blocks have their copies. |
 
 **Tests.** In `LostHistoryTest`: `sealingGoesOnAfterALostLedgerThoughOneServerIsDead`, `aManifestThatOnlyTheDeadServerHasIsPublishedAgain`, and a seeded one that loses eight ledgers in turn.
-`ReconcilingTest.aLostEpochIsNoGapWhileAServerThatIsDownMayHaveItsManifest` holds the wait before `upgrade finish`, when nothing is prepared and the two pasts are still one input.
+`ReconcilingTest.aLostEpochIsNoGapWhileAServerThatIsDownMayHaveItsManifest` holds the wait after a notice from before version 6, when nothing is prepared and the two pasts are still one input.
 
 **Cost.** One more synced round to a majority in every epoch, the file `prepared` on each server, and version 2 of the notice.
 

@@ -145,8 +145,8 @@ class SavedDataIT {
     for (Path folder : ClusterFolder.open(saved).members()) {
       Settings settings = Settings.read(folder);
       boolean feed = catalog.node(settings.name()).isEmpty() && !folder.endsWith("operator");
-      // From version 6, a feed's folder has only what a feed needs.
-      if (feed && catalog.get(CatalogPart.CLUSTER_VERSION) > CatalogPart.CLUSTER_VERSION.absent()) {
+      // A feed's folder may have only what a feed needs.
+      if (feed) {
         assertThat(settings.catalog())
             .extracting(Catalog::version, Catalog::nodes, Catalog::revoked, Catalog::changes)
             .containsExactly(

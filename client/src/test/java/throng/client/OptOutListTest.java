@@ -44,7 +44,7 @@ class OptOutListTest {
 
   private PhoneHash hashOf(String kind) {
     IdKind ids = IdKind.parse(kind);
-    byte[] key = PhoneKey.of(new byte[16], upgraded ? 5 : IdKind.FIRST_VERSION, ids);
+    byte[] key = upgraded ? new byte[16] : PhoneKey.of(new byte[16], IdKind.FIRST_VERSION, ids);
     return new PhoneHash(key, ids.country(), ids);
   }
 

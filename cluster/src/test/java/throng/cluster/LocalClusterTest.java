@@ -141,10 +141,9 @@ class LocalClusterTest {
 
       assertThat(Json.MAPPER.readTree(file.toFile()).get("parameters"))
           .isEqualTo(old.get("parameters"));
-      // From cluster version 6, a feed is given only what an old one can read.
+      // A feed is given only what an old one can read.
       assertThat(Settings.read(dir.resolve("feed")).catalog())
-          .isEqualTo(
-              version == 5 ? next : new Catalog(2, next.nodes(), List.of(), List.of(), List.of()));
+          .isEqualTo(new Catalog(2, next.nodes(), List.of(), List.of(), List.of()));
     }
   }
 }

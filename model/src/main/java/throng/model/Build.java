@@ -11,6 +11,9 @@ public final class Build {
   /** The cluster version that release 0.7.0 brings. */
   public static final int VERSION_7 = 7;
 
+  /** That of the previous release. Nothing up to it waits for the cluster's version. */
+  public static final int PREVIOUS_VERSION = 6;
+
   private Build() {}
 
   /** The highest {@linkplain CatalogPart#CLUSTER_VERSION cluster version} that it knows. */

@@ -12,8 +12,7 @@ public sealed interface EpochTotals {
 
   /** The estimator for a new epoch. An older gateway would take a later one for its own. */
   static int estimatorUnder(Catalog catalog) {
-    int version = catalog.get(CatalogPart.CLUSTER_VERSION);
-    return version >= Build.VERSION_7 ? CURRENT_ESTIMATOR : version >= 6 ? 2 : 1;
+    return catalog.get(CatalogPart.CLUSTER_VERSION) >= Build.VERSION_7 ? CURRENT_ESTIMATOR : 2;
   }
 
   Rules rules(Parameters parameters);

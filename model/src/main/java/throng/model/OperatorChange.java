@@ -18,9 +18,6 @@ public record OperatorChange(long timeMillis, String operator, String what) {
   /** The trail travels in every catalog. This holds about 5,000 usual changes. */
   private static final int MAX_TRAIL_BYTES = 768 << 10;
 
-  /** Before this version of the cluster, the oldest change goes first, whoever made it. */
-  private static final int SHARED_FROM_VERSION = 6;
-
   /** Cuts a long description short. */
   public static OperatorChange of(long timeMillis, String operator, String what) {
     return new OperatorChange(
@@ -31,22 +28,17 @@ public record OperatorChange(long timeMillis, String operator, String what) {
             : what.substring(0, what.offsetByCodePoints(0, MAX_WHAT_LENGTH)) + "...");
   }
 
-  /** The changes that a catalog has room for, by the rule of its cluster's version. */
-  public static List<OperatorChange> keptIn(Catalog catalog, List<OperatorChange> trail) {
-    return isShared(catalog) ? kept(trail) : newest(trail);
-  }
-
   /** The newest changes that fit in a catalog, whoever made them. */
   static List<OperatorChange> newest(List<OperatorChange> trail) {
-    return kept(trail, false, MAX_TRAIL_BYTES);
+    return kept(trail, false);
   }
 
   /** The changes that fit in a catalog. Whoever has the most room loses its oldest first. */
   public static List<OperatorChange> kept(List<OperatorChange> trail) {
-    return kept(trail, true, MAX_TRAIL_BYTES);
+    return kept(trail, true);
   }
 
-  private static List<OperatorChange> kept(List<OperatorChange> trail, boolean shared, long room) {
+  private static List<OperatorChange> kept(List<OperatorChange> trail, boolean shared) {
     record Line(int index, int bytes, long withNewer) {}
     List<Line> lines = new ArrayList<>();
     Map<String, Long> used = new HashMap<>();
@@ -59,23 +51,12 @@ public record OperatorChange(long timeMillis, String operator, String what) {
     lines.sort(
         Comparator.comparingLong(line -> line.index == trail.size() - 1 ? 0 : line.withNewer));
     BitSet kept = new BitSet();
-    long left = room;
+    long left = MAX_TRAIL_BYTES;
     for (Line line : lines) {
       left -= line.bytes;
       kept.set(line.index, left >= 0);
     }
     return kept.stream().mapToObj(trail::get).toList();
-  }
-
-  /** A catalog's trail, less the change that is next to go. */
-  public static List<OperatorChange> oneFewer(Catalog catalog) {
-    List<OperatorChange> trail = catalog.get(CatalogPart.AUDIT);
-    return kept(
-        trail, isShared(catalog), trail.stream().mapToLong(OperatorChange::bytes).sum() - 1);
-  }
-
-  private static boolean isShared(Catalog catalog) {
-    return catalog.get(CatalogPart.CLUSTER_VERSION) >= SHARED_FROM_VERSION;
   }
 
   private int bytes() {

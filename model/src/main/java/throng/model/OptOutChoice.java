@@ -14,15 +14,12 @@ import java.util.regex.Pattern;
  * @param lastChange the end of that catalog's audit trail, by which its descendants are known
  */
 public record OptOutChoice(String path, long timeMillis, OperatorChange lastChange) {
-  private static final int FIRST_VERSION_WITH_TIME = 6;
-
-  /** Before that version, only the audit trail has the time. */
+  /** In a catalog from before version 6, only the audit trail has the time. */
   private static final Pattern IN_TRAIL =
       Pattern.compile("(^|; )set " + CatalogPart.JSON_OPT_OUT.name() + " to ");
 
-  private static final String HANDING_ON = "hands on the opt-out list chosen at Unix millisecond ";
-
-  private static final Pattern NOTE = Pattern.compile(HANDING_ON + "(\\d{1,18})");
+  private static final Pattern NOTE =
+      Pattern.compile("hands on the opt-out list chosen at Unix millisecond (\\d{1,18})");
 
   static Optional<OptOutChoice> of(Catalog catalog) {
     return Streams.findLast(catalog.get(CatalogPart.AUDIT).stream())
@@ -44,17 +41,10 @@ public record OptOutChoice(String path, long timeMillis, OperatorChange lastChan
         : catalog;
   }
 
-  /** A catalog with no part for the time of choosing is told it by a line in its trail. */
-  Optional<String> noteFor(Catalog catalog) {
-    return Optional.of(HANDING_ON + timeMillis)
-        .filter(note -> catalog.get(CatalogPart.CLUSTER_VERSION) < FIRST_VERSION_WITH_TIME);
-  }
-
   private static Catalog with(Catalog catalog, String path, long timeMillis) {
-    Catalog next = catalog.with(CatalogPart.JSON_OPT_OUT, path);
-    return catalog.get(CatalogPart.CLUSTER_VERSION) < FIRST_VERSION_WITH_TIME
-        ? next
-        : next.with(CatalogPart.JSON_OPT_OUT_CHOSEN, timeMillis);
+    return catalog
+        .with(CatalogPart.JSON_OPT_OUT, path)
+        .with(CatalogPart.JSON_OPT_OUT_CHOSEN, timeMillis);
   }
 
   /** A list whose time is not known is later than none, and earlier than any other choice. */

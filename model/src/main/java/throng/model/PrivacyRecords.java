@@ -20,7 +20,6 @@ import java.util.stream.Stream;
  */
 public record PrivacyRecords(
     Map<Long, Exclusion> exclusions, Optional<OptOutChoice> optOut, List<OperatorChange> trail) {
-  private static final int FIRST_VERSION_WITH_PAUSE = 6;
   private static final Comparator<OperatorChange> BY_TIME =
       Comparator.comparingLong(OperatorChange::timeMillis);
 
@@ -54,21 +53,8 @@ public record PrivacyRecords(
             Stream.concat(catalog.get(CatalogPart.EXCLUSIONS).stream(), renewed).toList())
         .with(
             CatalogPart.COUNTS_FROM_SLOT,
-            hasPartForPause(catalog) && mustPause(catalog, freeSlot)
-                ? freeSlot
-                : catalog.get(CatalogPart.COUNTS_FROM_SLOT))
+            mustPause(catalog, freeSlot) ? freeSlot : catalog.get(CatalogPart.COUNTS_FROM_SLOT))
         .with(CatalogPart.AUDIT, trailWith(catalog));
-  }
-
-  /** The line that must stop the counting instead, in a catalog that has no part for that. */
-  public Optional<String> pauseNoteFor(Catalog catalog, long freeSlot) {
-    return !hasPartForPause(catalog) && mustPause(catalog, freeSlot)
-        ? Optional.of(RestoreNotes.pauseUntil(freeSlot))
-        : Optional.empty();
-  }
-
-  private static boolean hasPartForPause(Catalog catalog) {
-    return catalog.get(CatalogPart.CLUSTER_VERSION) >= FIRST_VERSION_WITH_PAUSE;
   }
 
   private boolean mustPause(Catalog catalog, long freeSlot) {
@@ -81,13 +67,6 @@ public record PrivacyRecords(
         lackedBy(catalog).stream()
             .anyMatch(each -> each.fromSlot() < freeSlot && !excluded.contains(each.shape()));
     return overdue && RestoreNotes.countsFrom(catalog) < freeSlot;
-  }
-
-  /** What the audit trail must say before these are proposed to a catalog, if anything. */
-  public Optional<String> noteFor(Catalog catalog) {
-    return optOut
-        .filter(choice -> !withOptOut(catalog).equals(catalog))
-        .flatMap(choice -> choice.noteFor(catalog));
   }
 
   /** Whether {@link #applyTo} changes a catalog. */
@@ -125,8 +104,8 @@ public record PrivacyRecords(
     List<OperatorChange> merged = mergedWith(catalog);
     Set<OperatorChange> had = Set.copyOf(own);
     // Proxies' clocks differ, so sorting alone could reorder a trail that lacks nothing.
-    return had.containsAll(merged) || had.containsAll(OperatorChange.keptIn(catalog, merged))
+    return had.containsAll(merged) || had.containsAll(OperatorChange.kept(merged))
         ? own
-        : OperatorChange.keptIn(catalog, merged);
+        : OperatorChange.kept(merged);
   }
 }

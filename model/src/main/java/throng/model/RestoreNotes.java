@@ -1,6 +1,5 @@
 package throng.model;
 
-import java.time.Instant;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,11 +16,7 @@ public final class RestoreNotes {
 
   private RestoreNotes() {}
 
-  static String pauseUntil(long slot) {
-    return PAUSE + slot + ", at " + Instant.ofEpochMilli(slot * Epochs.SLOT_MILLIS);
-  }
-
-  /** The slot before which every epoch is a gap. From version 6 the catalog has a part for it. */
+  /** The slot before which every epoch is a gap. Before version 6, a line gave it. */
   public static long countsFrom(Catalog catalog) {
     return lines(catalog)
         .filter(line -> line.startsWith(PAUSE))
@@ -51,9 +46,7 @@ public final class RestoreNotes {
                 catalog.get(CatalogPart.AUDIT).stream(),
                 notes.stream().map(note -> OperatorChange.of(timeMillis, AUTHOR, note)))
             .toList();
-    return notes.isEmpty()
-        ? catalog
-        : catalog.with(CatalogPart.AUDIT, OperatorChange.keptIn(catalog, trail));
+    return notes.isEmpty() ? catalog : catalog.with(CatalogPart.AUDIT, OperatorChange.kept(trail));
   }
 
   private static boolean isShunned(String proxy, Catalog catalog) {

@@ -14,8 +14,6 @@ public record ZoneChange(
     long fromSlot,
     String zone,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ZoneRulesUpdate rules) {
-  /** The first cluster version whose catalogs may have one. */
-  public static final int FIRST_VERSION = 6;
 
   public ZoneChange(long fromSlot, String zone) {
     this(fromSlot, zone, null);

@@ -1,20 +1,14 @@
 package throng.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Of two catalogs that have grown apart, the list that was chosen later holds. */
-@ParameterizedClass(name = "cluster version {0}")
-@ValueSource(ints = {5, 6})
 class OptOutChoiceTest {
-  @Parameter int version;
+  private static final String SET_OLD = "set jsonOptOut to \"/old\"";
 
   @Test
   void aLaterListReplacesARestoredOneAndNeverTheOtherWayRound() {
@@ -44,7 +38,6 @@ class OptOutChoiceTest {
 
   @Test
   void aListThatOneFolderBroughtBackYieldsToAnothersLaterOne() {
-    assumeTrue(version >= 6);
     Catalog one = set(first(), "/old", 10);
     Catalog another = set(one, "/new", 20);
     Catalog handedOn = PrivacyRecords.of(one).applyTo(first(), Place.ALWAYS).withoutTrail();
@@ -54,28 +47,31 @@ class OptOutChoiceTest {
   }
 
   @Test
-  void soDoesOneThatWasBroughtBackToABackupOfVersionFive() {
-    Catalog restored = first().with(CatalogPart.CLUSTER_VERSION, 5);
-    Catalog one = set(restored, "/old", 10);
-    Catalog another = set(one.with(CatalogPart.CLUSTER_VERSION, version), "/new", 20);
-    PrivacyRecords records = PrivacyRecords.of(one);
-    Catalog handedOn =
-        noted(
-            records.applyTo(restored, Place.ALWAYS).withoutTrail(),
-            records.noteFor(restored).orElseThrow(),
-            29);
+  void aCatalogOfVersionFiveHasTheTimeOnlyInItsTrail() {
+    Catalog chosen = noted(first().with(CatalogPart.JSON_OPT_OUT, "/old"), SET_OLD, 30);
+    Catalog announced =
+        noted(first(), "hands on the opt-out list chosen at Unix millisecond 10", 29);
+    Catalog handedOn = noted(announced.with(CatalogPart.JSON_OPT_OUT, "/old"), SET_OLD, 30);
+    Catalog another = set(first(), "/new", 20);
 
-    assertThat(pathAfter(another, noted(handedOn, "set jsonOptOut to \"/old\"", 30)))
-        .isEqualTo("/new");
+    assertThat(pathAfter(another, chosen)).isEqualTo("/old");
+    assertThat(pathAfter(another, handedOn)).isEqualTo("/new");
+  }
+
+  @Test
+  void andItsPauseForAnExclusionToo() {
+    String line =
+        "counts nobody until an exclusion begins again in slot 12, at 1970-01-01T01:00:00Z";
+
+    assertThat(RestoreNotes.countsFrom(noted(first(), line, 1))).isEqualTo(12);
   }
 
   private static String pathAfter(Catalog shown, Catalog live) {
     return PrivacyRecords.of(shown).applyTo(live, Place.ALWAYS).get(CatalogPart.JSON_OPT_OUT);
   }
 
-  private Catalog first() {
-    return new Catalog(1, List.of(), List.of(), List.of(), List.of())
-        .with(CatalogPart.CLUSTER_VERSION, version);
+  private static Catalog first() {
+    return new Catalog(1, List.of(), List.of(), List.of(), List.of());
   }
 
   private static Catalog set(Catalog catalog, String path, long time) {

@@ -10,9 +10,6 @@ import throng.model.Output;
  * knows that the manifest never left.
  */
 public record Prepared(Manifest manifest) {
-  /** The version of the cluster from which manifests are prepared. */
-  public static final int FIRST_VERSION = 6;
-
   private static final Format FORMAT = new Format("prepared manifest", "THPM", 1);
 
   public byte[] encode() {

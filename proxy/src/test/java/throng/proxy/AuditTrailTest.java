@@ -11,8 +11,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.ClockSource;
@@ -93,20 +91,18 @@ class AuditTrailTest {
     assertThat(OperatorChange.kept(trail).get(0)).isEqualTo(trail.get(0));
   }
 
-  @ParameterizedTest
-  @CsvSource({"5, busy", "6, quiet"})
-  void operatorsShareTheTrailOnlyOnceAllProxiesKnowThatRule(int version, String oldest) {
+  @Test
+  void operatorsShareATrailThatIsMerged() {
     List<OperatorChange> trail =
         new ArrayList<>(List.of(OperatorChange.of(1, "quiet", "added key bus")));
     IntStream.range(2, 1000)
         .forEach(time -> trail.add(OperatorChange.of(time, "busy", "x".repeat(1000))));
-    Catalog early =
-        first.with(CatalogPart.CLUSTER_VERSION, version).with(AUDIT, trail.subList(0, 600));
+    Catalog early = first.with(AUDIT, trail.subList(0, 600));
     PrivacyRecords records = PrivacyRecords.of(early);
 
     Catalog merged = records.applyTo(early.with(AUDIT, trail.subList(400, 999)), 0);
 
-    assertThat(merged.get(AUDIT).get(0).operator()).isEqualTo(oldest);
+    assertThat(merged.get(AUDIT).get(0).operator()).isEqualTo("quiet");
     assertThat(merged.get(AUDIT)).hasSizeLessThan(800).containsAll(trail.subList(400, 999));
     assertThat(records.addTo(merged)).isFalse();
   }

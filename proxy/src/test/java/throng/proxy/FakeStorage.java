@@ -128,6 +128,12 @@ public final class FakeStorage {
     refusingNotices = refuse;
   }
 
+  /** Leaves what a release before 0.6.0 would have: nothing prepared, and notices that say so. */
+  public void unprepare(PrivateKey key) {
+    prepared.clear();
+    notices.replaceAll((server, notice) -> Signed.sign(new Notice(epochOf(notice)).encode(), key));
+  }
+
   /** The last expiry mark that came without a manifest. */
   public long offeredMark() {
     return offeredMark;

@@ -242,8 +242,11 @@ class PhoneHashTest {
   }
 
   private static PhoneHash upgraded(int version, String country, String kind) {
+    byte[] secret = new byte[16];
     return new PhoneHash(
-        PhoneKey.of(new byte[16], version, IdKind.UNSTATED), country, IdKind.parse(kind));
+        version < 6 ? secret : PhoneKey.of(secret, version, IdKind.UNSTATED),
+        country,
+        IdKind.parse(kind));
   }
 
   private static String asBytes(String text) {

@@ -76,9 +76,6 @@ public final class ParameterAdmin {
                     TimeZones.of(current.catalog()).named(zone.getId()).isPresent(),
                     "the cluster has no rules for %s; first set time-zone-rules=java",
                     zone);
-                checkArgument(
-                    draft.get(CatalogPart.CLUSTER_VERSION) >= ZoneChange.FIRST_VERSION,
-                    "time-zone can't be set until 'throng upgrade finish' has been run");
                 List<ZoneChange> all = new ArrayList<>(draft.get(CatalogPart.ZONE_CHANGES));
                 long last = lastSlot(all);
                 all.add(new ZoneChange(Math.max(last, current.firstFreeSlot()), zone.getId()));

@@ -1,14 +1,10 @@
 package throng.cluster.admin;
 
-import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.model.Catalog;
-import throng.model.CatalogPart;
-import throng.model.OperatorChange;
 import throng.model.PrivacyRecords;
 import throng.model.RestoreNotes;
 import throng.net.rpc.RpcMethod;
@@ -63,20 +59,8 @@ final class RecordCourier {
     if (next.withoutTrail().equals(found.catalog().withoutTrail())) {
       return found;
     }
-    long version = next.version() + 1;
-    Optional<String> pause = privacy.pauseNoteFor(found.catalog(), found.firstFreeSlot());
-    Optional<String> note = pause.isPresent() ? pause : privacy.noteFor(found.catalog());
     return withPrivacyRecords(
-        note.isPresent() && !note.equals(lastActIn(found.catalog()))
-            ? change(Member::ready, AdminProtocol.NOTE, new Note(version, note.get()))
-            : change(Member::ready, AdminProtocol.PROPOSE, next.withVersion(version)));
-  }
-
-  private Optional<String> lastActIn(Catalog catalog) {
-    return Streams.findLast(
-            catalog.get(CatalogPart.AUDIT).stream()
-                .filter(line -> line.operator().equals(admin.name())))
-        .map(OperatorChange::what);
+        change(Member::ready, AdminProtocol.PROPOSE, next.withVersion(next.version() + 1)));
   }
 
   private <Q> Current change(Predicate<Member> fit, RpcMethod<Q, Current> method, Q request)

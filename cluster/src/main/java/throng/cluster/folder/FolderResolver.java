@@ -166,12 +166,11 @@ public final class FolderResolver {
   }
 
   /**
-   * What a folder's settings hold of a catalog. A feed may stay on an old release, so once the
-   * cluster's version is raised it gets only what it needs, and not the version.
+   * What a folder's settings hold of a catalog. A feed may stay on an old release, so it gets only
+   * what it needs, and not the version.
    */
   static Catalog heldIn(Path folder, Catalog catalog) throws IOException {
-    if (catalog.get(CatalogPart.CLUSTER_VERSION).equals(CatalogPart.CLUSTER_VERSION.absent())
-        || Credentials.load(folder).role() != Role.FEED) {
+    if (Credentials.load(folder).role() != Role.FEED) {
       return catalog;
     }
     return new Catalog(

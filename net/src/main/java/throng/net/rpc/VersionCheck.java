@@ -110,6 +110,9 @@ public final class VersionCheck {
           "its release is too old for the cluster's version, %d; upgrade it"
               .formatted(clusterVersion));
     }
+    if (greeting.path(NEWEST).asInt() < Build.PREVIOUS_VERSION && self != Role.FEED) {
+      return Optional.of("only the previous release can run beside this one; upgrade to it first");
+    }
     int stated = greeting.path(CLUSTER).asInt();
     // A feed stores nothing, so it may go on for as long as the proxies answer its calls.
     if (stated <= Build.newestVersion() || self == Role.FEED) {

@@ -19,9 +19,6 @@ public final class PhoneKey {
 
   static final int SECRET_BYTES = 16;
 
-  /** Before this version of the cluster, a proxy may run that knows only the first rules. */
-  private static final int STATED_FROM = 6;
-
   private PhoneKey() {}
 
   /** The key for a cluster of some version. */
@@ -30,9 +27,7 @@ public final class PhoneKey {
       byte[] kind = ids.withoutPattern().toString().getBytes(UTF_8);
       return Bytes.concat(secret, new byte[] {SPELLING_OF_A_KIND}, kind);
     }
-    return clusterVersion < STATED_FROM
-        ? secret
-        : Bytes.concat(secret, new byte[] {SECOND_SPELLING});
+    return Bytes.concat(secret, new byte[] {SECOND_SPELLING});
   }
 
   /** Throws an {@link IllegalArgumentException} if this release does not know the key's rules. */

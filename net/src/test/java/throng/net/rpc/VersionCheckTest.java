@@ -49,6 +49,13 @@ class VersionCheckTest {
   }
 
   @Test
+  void onlyThePreviousReleaseRunsBesideThisOne() throws IOException {
+    assertThat(node().refusal(PROXY, greeting(Build.PREVIOUS_VERSION, 5))).isEmpty();
+    assertThat(node().refusal(PROXY, greeting(Build.PREVIOUS_VERSION - 1, 5)).orElseThrow())
+        .contains("only the previous release");
+  }
+
+  @Test
   void aNodeThatStatesNoVersionIsNotCalled() throws IOException {
     assertThat(node().refusal(PROXY, Json.MAPPER.createObjectNode()).orElseThrow())
         .contains("upgrade it");

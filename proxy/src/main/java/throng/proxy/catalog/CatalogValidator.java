@@ -38,14 +38,13 @@ import throng.proxy.places.PlaceShapes;
  * IllegalArgumentException} that says what is wrong.
  */
 public final class CatalogValidator {
-  /** What places may fill. Before cluster version 6, storage may take no longer catalog. */
+  /** What places may fill. */
   static final int MAX_BYTES = 4 << 20;
 
   /** Kept once for changes that add no place, and once more for those as short as a revocation. */
   private static final int RESERVE_BYTES = 256 << 10;
 
   private static final int REVOCATION_BYTES = 128;
-  private static final int FIRST_VERSION_WITH_RESERVE = 6;
 
   /** Those that are retired count only towards {@link #MAX_BYTES}. */
   private static final int MAX_PLACES = 10_000;
@@ -109,15 +108,11 @@ public final class CatalogValidator {
         "the places, keys and nodes would take over 4 MiB; draw places with fewer points");
   }
 
-  static boolean hasReserve(Catalog catalog) {
-    return catalog.get(CatalogPart.CLUSTER_VERSION) >= FIRST_VERSION_WITH_RESERVE;
-  }
-
   /**
    * Checks a change's bytes, so that a catalog which is full of places still takes a revocation.
    */
   static void checkRoom(Catalog current, Catalog next) {
-    if (!hasReserve(next) || next.places().size() > current.places().size()) {
+    if (next.places().size() > current.places().size()) {
       checkSize(next);
       return;
     }

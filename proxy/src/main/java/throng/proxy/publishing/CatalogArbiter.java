@@ -200,8 +200,7 @@ final class CatalogArbiter {
 
   private Catalog withRecords(Catalog live, long freeSlot) {
     Catalog next = records.applyTo(live, freeSlot);
-    List<String> notes = new ArrayList<>(RestoreNotes.ofRemovals(revocations, next));
-    records.pauseNoteFor(live, freeSlot).ifPresent(notes::add);
+    List<String> notes = RestoreNotes.ofRemovals(revocations, next);
     return RestoreNotes.addTo(next, notes, context.loop().wallMillis());
   }
 

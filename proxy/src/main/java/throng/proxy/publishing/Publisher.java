@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import throng.model.CatalogPart;
 import throng.model.Epochs;
 import throng.model.Manifest;
 import throng.model.Node;
@@ -197,8 +196,7 @@ public final class Publisher {
                         Phase.STORED,
                         epoch,
                         turn.awaiting(BlockUpload.start(loop, storage, placement, release))))
-            .thenCompose(
-                stored -> prepares() ? prepare(prepared) : CompletableFuture.completedFuture(null))
+            .thenCompose(stored -> prepare(prepared))
             .thenCompose(ready -> manifest)
             .thenCompose(signed -> toMajority(PublishProtocol.MANIFEST, signed))
             .whenComplete((done, failure) -> turn.ended()),
@@ -218,10 +216,6 @@ public final class Publisher {
 
   private CompletableFuture<Void> toMajority(RpcMethod<Signed, Empty> step, Signed signed) {
     return turn.awaiting(storage.toMajority(step, signed));
-  }
-
-  private boolean prepares() {
-    return ledgerClient.catalog().get(CatalogPart.CLUSTER_VERSION) >= Prepared.FIRST_VERSION;
   }
 
   private CompletableFuture<Void> prepare(CompletableFuture<Signed> prepared) {
@@ -257,7 +251,7 @@ public final class Publisher {
       return CompletableFuture.completedFuture(null);
     }
     long epoch = ledgerClient.now().lastEpoch();
-    return sign(new Notice(epoch, prepares()).encode())
+    return sign(new Notice(epoch, true).encode())
         .thenCompose(signed -> toMajority(PublishProtocol.NOTICE, signed))
         // Any later ledger will see the notice. One that began before it must not exist.
         .thenCompose(given -> ledgerClient.confirmHistory())

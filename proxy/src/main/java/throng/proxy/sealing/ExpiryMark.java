@@ -4,7 +4,6 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import org.jspecify.annotations.Nullable;
 import throng.model.Catalog;
-import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
@@ -26,8 +25,6 @@ record ExpiryMark(Parameters parameters, Catalog catalog, long least) {
   /** Releases that wrote earlier rules made up a shorter retention by the minute too. */
   private static final int FIRST_PROMPT_RULES = 3;
 
-  private static final int FIRST_VERSION_WITH_LAG = 6;
-
   long at(long epoch, @Nullable Manifest last) {
     return last == null
         ? due(epoch)
@@ -45,20 +42,15 @@ record ExpiryMark(Parameters parameters, Catalog catalog, long least) {
     long retention = Math.min(retentionMillis(now), catalog.retentionAt(parameters, Epochs.MAX));
     long lag = lag(next, last);
     long mark = Math.min(next, due(now, retention) - lag);
-    // A lag that only the mark shows would be forgotten.
-    return (lag == 0 || statesLag()) && mark >= last.expiredBefore() + hour() ? mark : Epochs.NONE;
+    return mark >= last.expiredBefore() + hour() ? mark : Epochs.NONE;
   }
 
   /** An epoch's totals, with its lag if the next decision could not tell that from the mark. */
   EpochTotals.V2 statedIn(EpochTotals.V2 totals, long epoch, @Nullable Manifest last) {
     long lag = last == null ? 0 : lag(epoch, last);
-    return lag > Math.max(0, due(epoch) - at(epoch, last)) && statesLag()
+    return lag > Math.max(0, due(epoch) - at(epoch, last))
         ? totals.with(ManifestPart.EXPIRY_LAG, Ints.saturatedCast(lag))
         : totals;
-  }
-
-  private boolean statesLag() {
-    return catalog.get(CatalogPart.CLUSTER_VERSION) >= FIRST_VERSION_WITH_LAG;
   }
 
   private long due(long epoch) {

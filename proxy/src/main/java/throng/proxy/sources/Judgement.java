@@ -38,8 +38,7 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
     List<SourceMemory.Shed> shed = memory.shedThrough(facts, patches.noise());
     double shedMillis = memory.shedMillisThrough(facts, patches.noise());
     if (!facts.namesSenders()) {
-      State state =
-          facts.shed() ? State.UNKNOWN : facts.inVersion(6) ? State.FALLEN : State.UNDECLARED;
+      State state = facts.shed() ? State.UNKNOWN : State.FALLEN;
       return new Judgement(
           Completeness.unlisted(facts.admitted(), Completeness.WHOLE, state),
           new SourceMemory(

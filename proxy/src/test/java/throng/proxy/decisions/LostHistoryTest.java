@@ -252,9 +252,10 @@ class LostHistoryTest {
 
   @Test
   void removingTheDeadServerAsStatusSaysEndsTheWaitAfterALostLedger() {
-    // Later versions need not wait.
     ProxyCluster cluster = ProxyCluster.ofVersion(5, ClockSource.WALL);
     loseTheLedgerAt(PublishProtocol.BLOCKS, cluster, cluster.world.nowMillis());
+    // What later releases have published needs no wait.
+    cluster.archive.unprepare(cluster.world.signingKey());
     Node dead = cluster.storage.get(0).node();
     cluster.storage.get(0).crash();
     int published = cluster.archive.manifests().size();

@@ -86,8 +86,7 @@ class PrivacyRecordsTest {
 
     Catalog live = live();
     assertThat(live.get(CatalogPart.JSON_OPT_OUT)).isEqualTo(optOut);
-    // Version 5 has no part for the pause, and notes it in the trail.
-    assertThat(live.get(CatalogPart.AUDIT)).startsWith(LINE).hasSize(version == 5 ? 2 : 1);
+    assertThat(live.get(CatalogPart.AUDIT)).containsExactly(LINE);
     assertThat(RestoreNotes.countsFrom(live)).isEqualTo(epochs.slot(LATER + 4) + 1);
     assertThat(live.get(CatalogPart.EXCLUSIONS))
         .containsExactly(clinic.withSlots(epochs.slot(LATER + 4) + 1, Place.FOREVER));

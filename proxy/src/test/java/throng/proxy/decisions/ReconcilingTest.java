@@ -263,10 +263,11 @@ class ReconcilingTest {
 
   @Test
   void aLostEpochIsNoGapWhileAServerThatIsDownMayHaveItsManifest() {
-    // Later versions need not wait.
     ProxyCluster cluster = ProxyCluster.ofVersion(5, ClockSource.FEED);
     SimMachine<?> only =
         cluster.world.machine(loseTheLedgerAt(PublishProtocol.MANIFEST, cluster, EPOCH * 10_000));
+    // What later releases have published needs no wait.
+    cluster.archive.unprepare(cluster.world.signingKey());
     cluster.storage.stream()
         .filter(server -> !server.equals(only))
         .forEach(server -> cluster.archive.forgetManifests(server.name()));

@@ -17,9 +17,9 @@ import throng.model.Parameters;
 import throng.proxy.decisions.LedgerState;
 
 class EstimatorStampTest {
-  /** Until then a gateway of release 0.5.0 may answer too, and both must give the same bytes. */
+  /** Until then a gateway of release 0.6.0 may answer too, and both must give the same bytes. */
   @ParameterizedTest
-  @CsvSource({"5, 1", "6, 2", "7, 3"})
+  @CsvSource({"5, 2", "6, 2", "7, 3"})
   void anEpochNamesTheNewEstimatorOnlyOnceTheUpgradeIsFinished(int version, int estimator) {
     Parameters parameters = Parameters.defaults(new Bounds(10, 45, 10.02, 45.01), ClockSource.WALL);
     Catalog catalog =

@@ -1,18 +1,13 @@
 package throng.proxy.sealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.wire.Shedding;
 import throng.model.Bounds;
 import throng.model.Catalog;
-import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.EpochTotals;
 import throng.model.Manifest;
@@ -22,8 +17,6 @@ import throng.model.RuleChange;
 import throng.proxy.decisions.LedgerState;
 
 /** A cluster that keeps 92 days, in epochs of ten seconds. */
-@ParameterizedClass(name = "cluster version {0}")
-@ValueSource(ints = {5, 6})
 class ExpiryMarkTest {
   private static final long HOUR = 360;
   private static final long DAY = 24 * HOUR;
@@ -33,8 +26,6 @@ class ExpiryMarkTest {
       Parameters.defaults(new Bounds(10, 45, 10.02, 45.01), ClockSource.WALL);
   private List<RuleChange> changes = List.of();
   private LedgerState state = LedgerState.NOTHING;
-
-  @Parameter int version;
 
   @Test
   void aShorterRetentionIsInFullEffectAnHourAfterItComesIntoForce() {
@@ -90,7 +81,6 @@ class ExpiryMarkTest {
 
   @Test
   void norIfTheClockWentAheadBeforeItFell() {
-    assumeTrue(version >= 6, "no earlier manifest can state the lag");
     keep(200 * DAY, START + HOUR);
     List<RuleChange> longer = changes;
     keep(100 * DAY, START + 40 * DAY + HOUR);
@@ -156,8 +146,7 @@ class ExpiryMarkTest {
   /** Gives the last mark. */
   private long seal(long first, long end) {
     Catalog catalog =
-        new Catalog(1, List.of(), List.of(), List.of(), List.of(), List.of(), changes)
-            .with(CatalogPart.CLUSTER_VERSION, version);
+        new Catalog(1, List.of(), List.of(), List.of(), List.of(), List.of(), changes);
     for (long epoch = first; epoch < end; epoch++) {
       EpochDraft draft = new EpochDraft(epoch, Shedding.ALL, parameters, catalog, state);
       Manifest manifest = draft.manifest(Map.of(), EpochTotals.V2.ofGap(draft.rules()));
