@@ -31,5 +31,13 @@ That mark follows the feeds for at most an hour past the last decision, and take
 
 **Tests.** `FullStorageInAReplayTest`. On real processes whose syncs failed, four servers deleted two of their three hours 80 s after `set retention=1h`, and `status --check` passed once they had room.
 
-**What is left.** The mark needs an epoch to ride on. A stalled `feed` ends none for about 90 s, and then gives the rows that it waited for `unknown`. If no feed runs, room is made when the next one starts.
-`andSoItDoesWhenNoEpochIsLeftToSeal` is expected to fail. A ledger entry that decides only a mark was not tried.
+## When no epoch is left to seal
+
+**Cause.** The mark needed an epoch to ride on. A stalled `feed` ends none for about 90 s, and then gives the rows that it waited for `unknown`.
+
+**Fix.** From version 7, the leader then decides the mark alone, as the ledger's entry `Expired`. No later release has a lower one, even if the retention is raised again.
+A ledger that goes on from storage's manifest forgets it, as it does the marks of the releases that it drops.
+
+**The option that lost** was a part of the catalog. A restore or an operator's proposal could then set the mark.
+
+**Test.** `andSoItDoesWhenNoEpochIsLeftToSeal`, which also restarts every proxy. It has not been run on real processes. **Cost.** One small entry for each new mark, and only while storage is full.

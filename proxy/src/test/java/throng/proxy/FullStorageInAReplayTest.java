@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.Verdict;
 import throng.model.Catalog;
@@ -17,6 +16,7 @@ import throng.model.RuleChange;
 import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
 import throng.protocol.AdminProtocol;
+import throng.testkit.SimMachine;
 import throng.testkit.World;
 
 /** As {@link FullStorageTest}, under the feed clock. Data is kept for an hour. */
@@ -59,20 +59,33 @@ class FullStorageInAReplayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "core-8: full storage expires nothing until a feed ends another epoch",
-      withExceptions = AssertionError.class)
   void andSoItDoesWhenNoEpochIsLeftToSeal() {
     ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.FEED);
     RuleChange aDay = retention(cluster, NEXT_HOUR, 24);
     propose(cluster, List.of(aDay));
     long first = NEXT_HOUR + 2 * HOUR;
-    fillAfterThreeEpochs(cluster, cluster.feed("a"), first, 1, 7);
+    Feed feed = cluster.feed("a");
+    fillAfterThreeEpochs(cluster, feed, first, 1, 7);
 
     propose(cluster, List.of(aDay, retention(cluster, first + HOUR, 2)));
     cluster.world.runFor(60_000);
 
-    assertThat(cluster.archive.offeredMark()).isGreaterThanOrEqualTo(first - 2 * HOUR);
+    long offered = cluster.archive.offeredMark();
+    assertThat(offered).isGreaterThanOrEqualTo(first - 2 * HOUR);
+
+    // What storage has deleted stays expired, though every proxy restarts and the day comes back.
+    cluster.proxies.forEach(SimMachine::crash);
+    cluster.proxies.forEach(SimMachine::start);
+    cluster.archive.refuseNotices(false);
+    cluster.awaitReady();
+    propose(
+        cluster,
+        List.of(aDay, retention(cluster, first + HOUR, 2), retention(cluster, first + HOUR, 24)));
+    feed.advanceTo(first + 8);
+    cluster.sendCrowd(feed, 100, (first + 8) * 10_000);
+    cluster.finish(feed);
+
+    assertThat(Iterables.getLast(cluster.archive.manifests()).expiredBefore()).isEqualTo(offered);
   }
 
   @Test

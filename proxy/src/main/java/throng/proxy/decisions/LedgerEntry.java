@@ -18,6 +18,7 @@ import throng.proxy.decisions.legacy.LegacyLedger;
   @JsonSubTypes.Type(name = "resume", value = LedgerEntry.Resume.class),
   @JsonSubTypes.Type(name = "closed", value = LedgerEntry.Closed.class),
   @JsonSubTypes.Type(name = "nothingLost", value = LedgerEntry.NothingLost.class),
+  @JsonSubTypes.Type(name = "expired", value = LedgerEntry.Expired.class),
   @JsonSubTypes.Type(name = "startOver", value = LedgerEntry.StartOver.class)
 })
 public sealed interface LedgerEntry {
@@ -49,6 +50,9 @@ public sealed interface LedgerEntry {
 
   /** As {@link Resume}, for a recovered ledger whose storage has no manifest yet. */
   record StartOver() implements LedgerEntry {}
+
+  /** From version 7: a mark that makes room in full storage, while no release can carry it. */
+  record Expired(long before) implements LedgerEntry {}
 
   default byte[] encode() {
     return LedgerCodec.encode(LedgerCodec.ENTRY, this);

@@ -1,5 +1,6 @@
 package throng.proxy.decisions;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import throng.model.Epochs;
 import throng.model.Manifest;
 import throng.proxy.decisions.LedgerEntry.Change;
 import throng.proxy.decisions.LedgerEntry.Closed;
+import throng.proxy.decisions.LedgerEntry.Expired;
 import throng.proxy.decisions.LedgerEntry.NothingLost;
 import throng.proxy.decisions.LedgerEntry.Published;
 import throng.proxy.decisions.LedgerEntry.Release;
@@ -27,18 +29,35 @@ import throng.proxy.sources.SourceMemory;
  * @param recent the newest decisions, oldest first
  * @param unpublished the releases that storage may not have yet, oldest first
  * @param recovered whether decisions after {@code last} may have been made, and lost in a disaster
+ * @param expired the last {@link Expired} mark, which no later release falls below
  */
 public record LedgerState(
     @Nullable Catalog catalog,
     @Nullable Manifest last,
     List<Decision> recent,
     List<Release> unpublished,
-    boolean recovered) {
+    boolean recovered,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long expired) {
   public static final LedgerState NOTHING =
       new LedgerState(null, null, List.of(), List.of(), false);
 
   /** Enough for over a minute of the shortest epochs. */
   public static final int RECENT = 128;
+
+  public LedgerState(
+      @Nullable Catalog catalog,
+      @Nullable Manifest last,
+      List<Decision> recent,
+      List<Release> unpublished,
+      boolean recovered) {
+    this(catalog, last, recent, unpublished, recovered, null);
+  }
+
+  /** The highest expiry mark that is decided, or {@link Epochs#NONE}. */
+  public long expiredBefore() {
+    return Math.max(
+        last == null ? Epochs.NONE : last.expiredBefore(), expired == null ? Epochs.NONE : expired);
+  }
 
   public long lastEpoch() {
     return last == null ? Epochs.NONE : last.epoch();
@@ -109,23 +128,26 @@ public record LedgerState(
             manifest,
             with(kept, release.decision()),
             with(unpublished, release),
-            false);
+            false,
+            expired);
       }
     } else if (entry instanceof Published published) {
       List<Release> left =
           unpublished.stream().filter(each -> each.decision().epoch() > published.epoch()).toList();
-      return new LedgerState(catalog, last, recent, left, recovered);
+      return new LedgerState(catalog, last, recent, left, recovered, expired);
     } else if (entry instanceof Closed closed && !recent.isEmpty()) {
       Decision newest = recent.get(recent.size() - 1).withClosed(closed.sources());
       List<Decision> marked = with(recent.subList(0, recent.size() - 1), newest);
-      return new LedgerState(catalog, last, marked, unpublished, recovered);
+      return new LedgerState(catalog, last, marked, unpublished, recovered, expired);
+    } else if (entry instanceof Expired mark && mark.before() > expiredBefore()) {
+      return new LedgerState(catalog, last, recent, unpublished, recovered, mark.before());
     } else if (entry instanceof NothingLost nothing && nothing.epoch() == lastEpoch()) {
-      return new LedgerState(catalog, last, recent, unpublished, false);
+      return new LedgerState(catalog, last, recent, unpublished, false, expired);
     } else if (entry instanceof TimelyChange timely && lastEpoch() <= timely.latest()) {
       return apply(timely.change(), epochs);
     } else if (entry instanceof Change change) {
       if (catalog == null || change.catalog().version() > catalog.version()) {
-        return new LedgerState(change.catalog(), last, recent, unpublished, recovered);
+        return new LedgerState(change.catalog(), last, recent, unpublished, recovered, expired);
       }
     } else if (entry instanceof Resume resume && mayResumeFrom(resume.manifest())) {
       // Releases that it drops may have begun to leave, so their epochs must become a gap.
@@ -166,7 +188,7 @@ public record LedgerState(
   }
 
   LedgerState afterDisaster() {
-    return new LedgerState(catalog, last, recent, unpublished, true);
+    return new LedgerState(catalog, last, recent, unpublished, true, expired);
   }
 
   byte[] encode() {

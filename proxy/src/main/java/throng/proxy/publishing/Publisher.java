@@ -273,7 +273,7 @@ public final class Publisher {
     }
     PublishProtocol.Expiry expiry =
         new PublishProtocol.Expiry(
-            now.last().expiredBefore(), now.unpublished().get(0).decision().manifest().parent());
+            now.expiredBefore(), now.unpublished().get(0).decision().manifest().parent());
     long stuck = oldest;
     for (Node server : ledgerClient.catalog().nodes(Role.STORAGE)) {
       loop.when(

@@ -180,7 +180,8 @@ record EpochDraft(
   Manifest manifest(Map<Integer, Digest> blocks, EpochTotals.V2 totals) {
     Manifest last = before.last();
     ManifestId parent = last == null ? new ManifestId(Epochs.NONE, Digest.NONE) : last.id();
-    ExpiryMark mark = new ExpiryMark(parameters, catalog, leastMark);
+    ExpiryMark mark =
+        new ExpiryMark(parameters, catalog, Math.max(leastMark, before.expiredBefore()));
     return Manifest.of(
         epoch,
         parent,

@@ -9,6 +9,8 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import throng.client.wire.Shedding;
+import throng.model.Build;
+import throng.model.CatalogPart;
 import throng.model.Epochs;
 import throng.model.Parameters;
 import throng.net.CallException;
@@ -17,6 +19,7 @@ import throng.net.node.NodeContext;
 import throng.proxy.catalog.GeographyCache;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.LedgerClient;
+import throng.proxy.decisions.LedgerEntry;
 import throng.proxy.decisions.LedgerEntry.Release;
 import throng.proxy.decisions.LedgerState;
 import throng.proxy.holding.SealerActivity;
@@ -122,6 +125,9 @@ public final class Sealer {
       keepExpiring(state);
     } else if (through <= Math.max(state.lastEpoch(), sealing.emptyThrough)) {
       standInTurn.reset();
+      if (leading) {
+        makeRoom(state);
+      }
     } else if (leading && state.recovered()) {
       // Any closed epoch may have been cloaked by a lost decision, so all of them become a gap.
       underWay = skip(state, through);
@@ -188,6 +194,15 @@ public final class Sealer {
         ? Epochs.NONE
         : new ExpiryMark(parameters, ledgerClient.catalog(), Epochs.NONE)
             .forRoom(state.last(), clock.closed());
+  }
+
+  /** Decides such a mark by itself, since no epoch is left to seal. */
+  private void makeRoom(LedgerState state) {
+    long mark = markForRoom(state);
+    if (mark > state.expiredBefore()
+        && ledgerClient.catalog().get(CatalogPart.CLUSTER_VERSION) >= Build.VERSION_7) {
+      underWay = ledgerClient.append(new LedgerEntry.Expired(mark));
+    }
   }
 
   /** Makes a gap of every undecided epoch up to one. */

@@ -47,7 +47,8 @@ class LedgerCodecTest {
             new LedgerEntry.Resume(MANIFEST),
             new LedgerEntry.Closed(Set.of(-1, 5)),
             new LedgerEntry.NothingLost(4),
-            new LedgerEntry.StartOver());
+            new LedgerEntry.StartOver(),
+            new LedgerEntry.Expired(7));
     assertThat(entries)
         .<Class<?>>extracting(Object::getClass)
         .containsExactlyInAnyOrderElementsOf(
@@ -65,7 +66,11 @@ class LedgerCodecTest {
   void aStateComesBack() {
     LedgerState full =
         new LedgerState(CATALOG, MANIFEST, List.of(RELEASE.decision()), List.of(RELEASE), false);
-    for (LedgerState state : List.of(LedgerState.NOTHING, full.afterDisaster())) {
+    for (LedgerState state :
+        List.of(
+            LedgerState.NOTHING,
+            full.afterDisaster(),
+            new LedgerState(null, null, List.of(), List.of(), false, 7L))) {
       assertThat(LedgerState.decode(state.encode()))
           .usingRecursiveComparison()
           .withEqualsForType(Manifest::equals, Manifest.class)
