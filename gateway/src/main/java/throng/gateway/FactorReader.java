@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import throng.gateway.answer.Estimate;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Limits;
 import throng.gateway.question.Problem;
@@ -153,7 +154,7 @@ record FactorReader(Loop loop, Supplier<Scales> scales, CountExecutor counts) {
                         requireNonNull(answer.series()).stream()
                             .map(
                                 point ->
-                                    Share.of(
+                                    Estimate.share(
                                         factor,
                                         point.dataShare().doubleValue(),
                                         point.estimate(),

@@ -221,7 +221,7 @@ public record Answer(
 
     /** Those present in its epochs, under one factor. */
     public Share share(Factor factor, Window epochs) {
-      return Share.of(
+      return Estimate.share(
           factor, dataShare.doubleValue() * (double) epochs.length(), estimate, count, max);
     }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.scale.Factor;
+import throng.gateway.scale.PhoneShares.Share;
 
 /**
  * The number to use. Nine times in ten the true one is from {@code low} to {@code high}. An answer
@@ -43,6 +44,20 @@ public record Estimate(double exactValue, double exactLow, double exactHigh, int
             high == null ? exactHigh : high.doubleValue() * factor.most(),
             estimator)
         : this;
+  }
+
+  /**
+   * Some phones under a factor: by their estimate or, where there is none, by the exact numbers.
+   */
+  public static Share share(
+      Factor factor,
+      double weight,
+      @Nullable Estimate estimate,
+      @Nullable BigDecimal count,
+      @Nullable BigDecimal max) {
+    return estimate != null && estimate.known()
+        ? new Share(factor, weight, estimate.exactValue, estimate.exactLow, estimate.exactHigh)
+        : Share.upTo(factor, weight, count, max);
   }
 
   /** Of the higher of two numbers, which are both known. */

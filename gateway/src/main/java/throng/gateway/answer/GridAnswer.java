@@ -101,7 +101,7 @@ public record GridAnswer(
     if (cells == null) {
       return Share.of(factor, 0, null);
     }
-    return Share.of(
+    return Estimate.share(
         factor,
         (double) epochs * (period == null ? 1 : period.dataShare.doubleValue()),
         cells.estimate == null ? null : cells.estimate.at(column, row),

@@ -45,12 +45,12 @@ public record ScaledAnswer(QuestionPlan plan, Factors factors, List<Answer> ofRu
 
     Share visitors() {
       Answer.People people = requireNonNull(phones.people());
-      return Share.of(run.ofMean(window), 1, people.estimate(), people.count(), people.max());
+      return Estimate.share(run.ofMean(window), 1, people.estimate(), people.count(), people.max());
     }
 
     Share arrivals() {
       Extras.Arrivals arrivals = requireNonNull(requireNonNull(phones.extras()).arrivals());
-      return Share.of(run.ofMean(window), 1, arrivals.estimate(), null, null);
+      return Estimate.share(run.ofMean(window), 1, arrivals.estimate(), null, null);
     }
   }
 

@@ -1,11 +1,9 @@
 package throng.gateway.scale;
 
 import com.google.common.collect.Lists;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
-import throng.gateway.answer.Estimate;
 
 /** The factor of some ground or time that has several, by the phones under each. */
 public final class PhoneShares {
@@ -15,17 +13,10 @@ public final class PhoneShares {
    * @param weight how often they count in the whole, such as their epochs in a mean
    */
   public record Share(Factor factor, double weight, double phones, double low, double high) {
-    /** By an estimate or, where there is none, by the exact numbers. */
-    public static Share of(
-        Factor factor,
-        double weight,
-        @Nullable Estimate estimate,
-        @Nullable BigDecimal count,
-        @Nullable BigDecimal max) {
-      return estimate != null && estimate.known()
-          ? new Share(
-              factor, weight, estimate.exactValue(), estimate.exactLow(), estimate.exactHigh())
-          : new Share(factor, weight, orZero(count), 0, orZero(max));
+    /** By the exact numbers, for phones that have no estimate. */
+    public static Share upTo(
+        Factor factor, double weight, @Nullable Number count, @Nullable Number max) {
+      return new Share(factor, weight, orZero(count), 0, orZero(max));
     }
 
     /** Of a number that has no range. */
