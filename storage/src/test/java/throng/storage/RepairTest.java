@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static throng.storage.StorageCluster.FIRST;
 import static throng.storage.StorageCluster.SPAN;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +18,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.index.geometry.ReferenceFrame;
+import throng.index.history.LiveHistory;
+import throng.index.history.Segment;
+import throng.model.Digest;
 import throng.model.Node;
+import throng.model.Partitions;
 import throng.protocol.ReadProtocol;
+import throng.protocol.RepairProtocol;
+import throng.protocol.Slice;
 import throng.testkit.SimMachine;
 
 class RepairTest {
@@ -86,6 +95,56 @@ class RepairTest {
       assertThat(Hashing.farmHashFingerprint64().hashBytes(Files.readAllBytes(segment)).asLong())
           .isEqualTo(digests.get(segment));
     }
+  }
+
+  /** Its checksums are sound, and it names the right manifest. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void oneServersWrongSegmentIsNotCopied(int rank) throws IOException {
+    settleAndCheck();
+    int partition = StorageCluster.PARTITIONS.get(0);
+    long span = cluster.placement().span(FIRST);
+    List<Node> keepers = cluster.rank(partition, FIRST);
+    SimMachine<StorageService> server = cluster.machine(keepers.get(0));
+    String name = span + "." + partition + ".segment";
+    Path own = Iterables.getOnlyElement(StorageCluster.files(server, name));
+    byte[] right = Files.readAllBytes(own);
+    ReferenceFrame frame = cluster.releases.frameAt(FIRST);
+    Digest last = Segment.of(frame, right).lastManifest().orElseThrow();
+    Files.write(
+        Iterables.getOnlyElement(StorageCluster.files(cluster.machine(keepers.get(rank)), name)),
+        new LiveHistory(frame, partition, span)
+            .compact(new Segment.Origin(last, Partitions.version(partition))));
+    server.crash();
+    server.disk().wipe();
+    server.start();
+
+    cluster.world.runFor(HEALING_MILLIS);
+
+    assertThat(own).hasBinaryContent(right);
+  }
+
+  @Test
+  void eachSegmentThatIsCopiedIsComparedWithAnotherServers() {
+    settleAndCheck();
+    SimMachine<StorageService> server = cluster.server(0);
+    List<Slice> compared = new ArrayList<>();
+    cluster.world.tap(
+        delivery ->
+            delivery
+                .request(RepairProtocol.SEGMENT_DIGESTS)
+                .ifPresent(call -> compared.addAll(call.request())));
+    server.crash();
+    server.disk().wipe();
+    server.start();
+
+    settleAndCheck();
+
+    assertThat(StorageCluster.files(server, ".segment"))
+        .isNotEmpty()
+        .extracting(file -> file.getFileName().toString())
+        .isSubsetOf(
+            compared.stream().map(at -> at.span() + "." + at.partition() + ".segment").toList());
   }
 
   @Test

@@ -139,7 +139,13 @@ public final class ManifestChain {
   /** What to name in a call about some slices: the oldest manifest that vouches for them. */
   public ManifestId anchorFor(List<Slice> slices) {
     RangeSet<Long> declared = catalog.get().gapEpochs();
-    ChainedManifest chained = files.from(Slice.end(spans, slices) - 1);
+    long epoch = Slice.end(spans, slices) - 1;
+    ManifestId last = files.lastOfSealed(spans.span(epoch));
+    // That spares reading the span's file.
+    if (last != null && last.epoch() == epoch && files.has(last) && !declared.contains(epoch)) {
+      return last;
+    }
+    ChainedManifest chained = files.from(epoch);
     // Other servers need not have the manifests of a declared gap.
     while (chained != null && declared.contains(chained.epoch())) {
       chained = files.from(chained.epoch() + 1);

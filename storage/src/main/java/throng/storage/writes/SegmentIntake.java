@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import throng.index.geometry.ReferenceFrames;
 import throng.index.history.SegmentCheck;
+import throng.model.Digest;
 import throng.model.Manifest;
 import throng.net.loop.Loop;
 import throng.storage.common.BoundedExecutor;
@@ -11,10 +12,14 @@ import throng.storage.common.StorageErrors;
 import throng.storage.store.LocalStore;
 import throng.storage.store.ManifestChain;
 
-/** Takes a segment from a peer or a backup, if it has just the blocks that the manifests name. */
+/**
+ * Takes a segment from a peer or a backup, if it has just the blocks that the manifests name.
+ * Decoding shows that, and so does a second server that holds the same bytes.
+ */
 public final class SegmentIntake {
   private static final int WORKERS = 3;
 
+  private final Loop loop;
   private final ReferenceFrames frames;
   private final LocalStore store;
   private final ManifestChain chain;
@@ -24,6 +29,7 @@ public final class SegmentIntake {
   private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
 
   public SegmentIntake(Loop loop, ReferenceFrames frames, LocalStore store) {
+    this.loop = loop;
     this.frames = frames;
     this.store = store;
     chain = store.chain();
@@ -43,6 +49,28 @@ public final class SegmentIntake {
               return bytes;
             })
         .thenCompose(sound -> write(span, partition, sound, history));
+  }
+
+  /**
+   * As {@link #take}, with the digest of another server's copy. Every copy was decoded, or is equal
+   * to two earlier ones, so one server's wrong segment can't spread.
+   */
+  public CompletableFuture<?> take(long span, int partition, byte[] bytes, Digest ofAnother) {
+    int history = chain.history();
+    return workers
+        .run(
+            () ->
+                Digest.of(bytes).equals(ofAnother)
+                    && store.blockStore().wouldKeep(span, partition, bytes))
+        .thenCompose(
+            agreed ->
+                agreed
+                    ? write(span, partition, bytes, history).thenAccept(done -> {})
+                    : chain
+                        .files()
+                        .preload(loop, span)
+                        .thenCompose(read -> take(span, partition, bytes))
+                        .thenAccept(done -> {}));
   }
 
   private CompletableFuture<?> write(long span, int partition, byte[] bytes, int history) {
