@@ -46,10 +46,12 @@ import throng.cluster.partner.GatewayClient;
 import throng.model.Catalog;
 import throng.model.ClockSource;
 import throng.model.Durations;
+import throng.model.Epochs;
 import throng.model.Json;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
+import throng.model.RuleChange;
 import throng.net.tls.Credentials;
 
 /** {@code throng bench}. */
@@ -89,13 +91,21 @@ public final class BenchCommand implements Callable<Integer> {
 
   private ClusterSpec ownNodes() {
     ClusterSpec nodes =
-        ScratchCluster.specFor(phones.city, ClockSource.WALL, phones.carryMillis())
+        ScratchCluster.specFor(phones.city, parameters())
             .withNodes(options.proxies, options.storage, options.gateways)
             .withBasePort(options.basePort);
     return options.places == null
         ? nodes
         : nodes.withPlaces(
             PlaceDefinition.byId(BusyPlaces.of(phones.city, phones.seed, options.places)));
+  }
+
+  /** The defaults, but all of the history is kept. */
+  private Parameters parameters() {
+    Parameters usual = Parameters.defaults(phones.city.bounds(), ClockSource.WALL);
+    long retention = Math.max(usual.retentionMillis(), options.history.toMillis());
+    return usual.after(
+        new RuleChange(Epochs.NONE, usual.bounds(), usual.k(), phones.carryMillis(), retention));
   }
 
   private void writeHistory(LocalCluster cluster) throws IOException, InterruptedException {

@@ -62,7 +62,7 @@ import throng.storage.store.ChainedManifest;
  * servers would have, with their code. A file's copies are hard links, so they take no room.
  */
 public final class HistoryWriter {
-  public static final Duration MAX_LENGTH = Duration.ofMillis(Parameters.DEFAULT_RETENTION_MILLIS);
+  public static final Duration MAX_LENGTH = Duration.ofDays(366);
 
   /** What a manifest says, before it has its place in the chain. */
   private record Unchained(long epoch, Map<Integer, Digest> blocks, EpochTotals.V2 totals) {}

@@ -37,12 +37,11 @@ public final class ScratchCluster implements Closeable {
 
   /** The smallest cluster for a city, with default settings and its landmarks as named places. */
   public static ClusterSpec specFor(City city, ClockSource clock) {
-    return specFor(city, clock, Parameters.DEFAULT_CARRY_MILLIS);
+    return specFor(city, Parameters.defaults(city.bounds(), clock));
   }
 
-  public static ClusterSpec specFor(City city, ClockSource clock, long carryMillis) {
-    return ClusterSpec.of(Parameters.defaults(city.bounds(), clock).withCarry(carryMillis))
-        .withPlaces(PlaceDefinition.byId(city.places()));
+  public static ClusterSpec specFor(City city, Parameters parameters) {
+    return ClusterSpec.of(parameters).withPlaces(PlaceDefinition.byId(city.places()));
   }
 
   public LocalCluster cluster() {

@@ -21,7 +21,11 @@ import throng.protocol.ReplicaReader;
  */
 public final class ServiceAreaSums {
   private static final int HOURS_AT_ONCE = 24;
-  private static final int MOST_HOURS = 92 * 24;
+
+  /** An hour's sums keep three numbers for each epoch. The rest of the cache is left to others. */
+  private static final long BYTES_PER_EPOCH = 28;
+
+  private static final long MOST_BYTES = SumCache.MAX_BYTES * 3 / 4;
 
   /** It works for a fifth of the time at most. */
   private static final int REST_TIMES_WORK = 4;
@@ -42,11 +46,12 @@ public final class ServiceAreaSums {
   }
 
   /**
-   * Goes through the stored hours from the newest back, and does so again an hour after it ends.
+   * Goes through the stored hours from the newest back, as far as there is room, and does so again
+   * an hour after it ends. The default heap has room for over a year.
    */
   public void start() {
     long end = Math.floorDiv(readers.follower().range().newest() - 1, length);
-    long first = Math.max(end - MOST_HOURS, firstKept());
+    long first = Math.max(end - MOST_BYTES / (BYTES_PER_EPOCH * length), firstKept());
     // A day is quick enough to read when it is asked about.
     next(end - first > HOURS_AT_ONCE ? first : end, end);
   }

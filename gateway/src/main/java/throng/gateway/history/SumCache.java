@@ -25,7 +25,7 @@ import throng.model.Place;
  * holds nothing that storage can't give again. Use it on the loop.
  */
 public final class SumCache {
-  private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 8;
+  static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 8;
   private static final int BYTES_PER_ENTRY = 200;
   private static final int BYTES_OF_VISITORS = 340;
 

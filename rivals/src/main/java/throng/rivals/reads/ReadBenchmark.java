@@ -37,7 +37,8 @@ import throng.net.rpc.Empty;
  *
  * For each kind whose name matches, it prints the milliseconds of the first question, the median
  * and the slowest of four more that are all new, and the median when each is asked a second time.
- * The digest is of all their answers, so two releases on the same data must print the same.
+ * Those about a year need 366 days, and are asked only by a pattern. The digest is of all their
+ * answers, so two releases on the same data must print the same.
  */
 public final class ReadBenchmark {
   private static final int QUESTIONS = Integer.getInteger("questions", 5);
@@ -54,7 +55,7 @@ public final class ReadBenchmark {
       run(
           cluster,
           arguments.length > 1 ? Long.parseLong(arguments[1]) : 1,
-          arguments.length > 2 ? arguments[2] : ".*");
+          arguments.length > 2 ? arguments[2] : "(?!year).*");
     }
   }
 

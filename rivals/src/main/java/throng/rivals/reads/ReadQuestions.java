@@ -45,6 +45,8 @@ final class ReadQuestions {
     return List.of(
         new Kind("place 90d", COUNT, n -> unaligned(90).put("place", place())),
         new Kind("place 90d/1h", COUNT, n -> hourly(90, 0).put("place", place())),
+        new Kind("year of a place", COUNT, n -> hourly(365, 0).put("place", place())),
+        new Kind("year of the area", COUNT, n -> hourly(365, 0).set("area", everywhere(n))),
         new Kind("place 1d/5m", COUNT, n -> days(1, n).put("step", "5m").put("place", place())),
         new Kind("district 7d/1h", COUNT, n -> hourly(7, n).set("area", circle(DISTRICT_METRES))),
         new Kind("district 90d/1h", COUNT, n -> hourly(90, 0).set("area", circle(DISTRICT_METRES))),
@@ -59,6 +61,8 @@ final class ReadQuestions {
         new Kind(
             "map of a moment", GRID, n -> object().put("time", before(Duration.ofDays(80 - n)))),
         new Kind("map of a day", GRID, n -> days(1, 30 + n).put("cell", 400).set("bbox", view())),
+        new Kind("city's hour", GRID, n -> hour(n)),
+        new Kind("city's day", GRID, n -> days(1, 1 + n)),
         new Kind("density 1d", DENSITY, n -> density(1, 40 + n, 0.02)),
         new Kind("density 7d", DENSITY, n -> density(7, 50 + 7 * n, 0.004)),
         new Kind("devices 7d", "/region-device-count/v0.2/count", n -> devices(7, 7 * n)));
@@ -80,6 +84,11 @@ final class ReadQuestions {
     return object()
         .put(start, before(Duration.ofDays(ago + days)))
         .put(end, before(Duration.ofDays(ago)));
+  }
+
+  private ObjectNode hour(int daysAgo) {
+    Duration ago = Duration.ofDays(daysAgo);
+    return object().put("from", before(ago.plusHours(1))).put("to", before(ago));
   }
 
   private ObjectNode hourly(int days, int ago) {
