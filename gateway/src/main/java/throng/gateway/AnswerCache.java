@@ -1,20 +1,26 @@
 package throng.gateway;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
+import com.google.common.base.Equivalence;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.Footprint;
 import throng.gateway.question.Question;
 import throng.gateway.question.QuestionPlan;
+import throng.gateway.question.Where;
 import throng.gateway.question.Window;
 import throng.gateway.read.SlidingCounts;
+import throng.index.area.Area;
 import throng.net.MemoryBudget;
 import throng.net.http.Response;
 
 /**
  * Remembers the counts that partners ask again and again. A repeat skips reading its area and
- * cutting the quadtree, and if its window has not moved, it skips counting too.
+ * cutting the quadtree, and if its window has not moved, it skips counting too. A key's questions
+ * about one area share it. Use it on the loop.
  */
 final class AnswerCache {
   private static final long MAX_BYTES = MemoryBudget.partOfMemory(8);
@@ -39,15 +45,31 @@ final class AnswerCache {
    */
   record Last(Question question, QuestionPlan plan, long usualFrom, Response response) {}
 
-  private final SlidingCounts sliding;
+  private record AreaKey(String keyHash, Object drawing, boolean estimates) {}
 
-  private final Cache<Asking, Last> cache =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(MAX_BYTES)
-          .weigher(AnswerCache::weigh)
-          .removalListener(gone -> noteRemoval(gone.wasEvicted()))
-          .build();
+  /** A drawn area, which is charged once for all the entries that use it. */
+  private static final class SharedArea {
+    final AreaKey key;
+    final Area area;
+    int users;
+    long bytes;
+
+    SharedArea(AreaKey key, Area area) {
+      this.key = key;
+      this.area = area;
+    }
+  }
+
+  private record Entry(Last last, long bytes, @Nullable SharedArea shared) {}
+
+  private final SlidingCounts sliding;
+  private final long maxBytes;
+
+  /** The least recently used comes first. */
+  private final Map<Asking, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final Map<AreaKey, SharedArea> areas = new HashMap<>();
+  private long bytes;
 
   /** Hashes of questions. Keeping those asked only once would fill the old generation. */
   private final int[] sightings = new int[SIGHTINGS];
@@ -58,11 +80,30 @@ final class AnswerCache {
   private long now;
 
   AnswerCache(SlidingCounts sliding) {
+    this(sliding, MAX_BYTES);
+  }
+
+  AnswerCache(SlidingCounts sliding, long maxBytes) {
     this.sliding = sliding;
+    this.maxBytes = maxBytes;
   }
 
   @Nullable Last find(Asking asking) {
-    return cache.getIfPresent(asking);
+    Entry entry = entries.get(asking);
+    return entry == null ? null : entry.last;
+  }
+
+  /** The same question, about the area that is kept for the key if it has drawn that before. */
+  Question withKeptArea(Asking asking, Question question) {
+    SharedArea shared =
+        question.where() instanceof Where.Drawn drawn
+            ? areas.get(keyOf(asking, question, drawn.area()))
+            : null;
+    return shared == null ? question : new Question(new Where.Drawn(shared.area), question.terms());
+  }
+
+  long heapBytes() {
+    return bytes;
   }
 
   /**
@@ -73,33 +114,68 @@ final class AnswerCache {
   void offer(Asking asking, Last last) {
     int hash = asking.hashCode();
     int slot = Math.floorMod(hash, SIGHTINGS);
-    boolean full = ++now - evictedAt <= cache.size();
-    boolean soon = now - sightedAt[slot] <= cache.size() / 2;
-    if (sightings[slot] == hash && (soon || !full) && weigh(asking, last) <= MAX_ENTRY_BYTES) {
-      cache.put(asking, last);
-      if (last.plan.place() == null) {
-        sliding.keep(last.plan.area());
-      }
+    boolean full = ++now - evictedAt <= entries.size();
+    boolean soon = now - sightedAt[slot] <= entries.size() / 2;
+    if (sightings[slot] == hash
+        && (soon || !full)
+        && ownBytes(asking, last) + Footprint.ofAreas(last.plan) <= MAX_ENTRY_BYTES) {
+      put(asking, last);
     }
     sightings[slot] = hash;
     sightedAt[slot] = now;
   }
 
-  private void noteRemoval(boolean evicted) {
-    evictedAt = evicted ? now : evictedAt;
+  private void put(Asking asking, Last last) {
+    SharedArea shared = null;
+    if (last.question.where() instanceof Where.Drawn drawn) {
+      shared =
+          areas.computeIfAbsent(
+              keyOf(asking, last.question, drawn.area()), key -> new SharedArea(key, drawn.area()));
+      if (!Equivalence.identity().equivalent(shared.area, drawn.area())) {
+        // It was read before the other was kept. Its next asking will find that one.
+        return;
+      }
+      long needed = (long) Footprint.ofAreas(last.plan) + keepCounts(last.plan);
+      bytes += Math.max(0, needed - shared.bytes);
+      shared.bytes = Math.max(shared.bytes, needed);
+      shared.users++;
+    }
+    long own = ownBytes(asking, last) + (shared == null ? Footprint.ofAreas(last.plan) : 0);
+    bytes += own;
+    release(entries.put(asking, new Entry(last, own, shared)));
+    for (Iterator<Entry> oldest = entries.values().iterator(); bytes > maxBytes; ) {
+      release(oldest.next());
+      oldest.remove();
+      evictedAt = now;
+    }
   }
 
-  private static int weigh(Asking asking, Last last) {
-    Window window = last.plan.window();
+  private void release(@Nullable Entry entry) {
+    if (entry != null) {
+      bytes -= entry.bytes;
+      if (entry.shared != null && --entry.shared.users == 0) {
+        bytes -= entry.shared.bytes;
+        areas.remove(entry.shared.key);
+      }
+    }
+  }
+
+  /** Gives the bytes that they may take. */
+  private int keepCounts(QuestionPlan plan) {
+    Window window = plan.window();
     // A forecast also counts the last five minutes.
-    long counted =
+    return sliding.keep(
+        plan.area(),
         Math.max(
             window.length() - window.predicted(),
-            window.closed() ? 0 : last.plan.epochs().perSlot() + 1);
-    return BYTES_PER_ENTRY
-        + SlidingCounts.heapBytes(counted)
-        + Footprint.ofAreas(last.plan)
-        + 10 * asking.body.capacity()
-        + last.response.body().length;
+            window.closed() ? 0 : plan.epochs().perSlot() + 1));
+  }
+
+  private static AreaKey keyOf(Asking asking, Question question, Area area) {
+    return new AreaKey(asking.keyHash, area.drawing(), question.terms().estimate());
+  }
+
+  private static long ownBytes(Asking asking, Last last) {
+    return BYTES_PER_ENTRY + 10L * asking.body.capacity() + last.response.body().length;
   }
 }

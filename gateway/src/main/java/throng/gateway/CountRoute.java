@@ -61,10 +61,12 @@ public final class CountRoute implements RequestPipeline.Handler {
           request.body(),
           body -> read(body, csv),
           Question::vertices,
-          question ->
-              countExecutor
-                  .plan(caller, question)
-                  .thenCompose(plan -> count(caller, asking, question, plan)));
+          read -> {
+            Question question = answerCache.withKeptArea(asking, read);
+            return countExecutor
+                .plan(caller, question)
+                .thenCompose(plan -> count(caller, asking, question, plan));
+          });
     }
     return countExecutor
         .plan(caller, last.question())

@@ -5,6 +5,10 @@ import static throng.gateway.GatewayCluster.START;
 import static throng.gateway.GatewayCluster.question;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,12 +57,16 @@ class RecentTest {
     assertThat(fanOuts).isPositive();
   }
 
-  /** It slides out of the hour before, over a gap, and over epochs that came late. */
+  /** They slide out of the hour before, over a gap, and over epochs that came late. */
   @Test
-  void soDoesAWindowThatSlides() {
-    String body =
-        "{'area':%s,'from':'-1m','to':'now','step':'10s'}"
-            .formatted(GatewayCluster.polygon(PublishedScan.randomBox(random)));
+  void soDoWindowsThatSlideOverOneArea() {
+    String area = GatewayCluster.polygon(PublishedScan.randomBox(random));
+    List<String> windows =
+        Arrays.asList(
+            "'from':'-1m','to':'now','step':'10s'",
+            "'from':'-20s','to':'now'",
+            "'from':'-50s','to':'-20s'",
+            "'from':'-10s','to':'+1m'");
     for (long epoch = START + 2; epoch < START + 14; epoch++) {
       if (epoch == START + 6) {
         cluster.publisher.publishGap(epoch);
@@ -72,7 +80,11 @@ class RecentTest {
       }
       cluster.world.runFor(2000);
 
-      assertThat(cluster.count(0, body).text()).isEqualTo(cluster.count(1, body).text());
+      Collections.shuffle(windows, new Random(epoch));
+      for (String window : windows) {
+        String body = "{'area':%s,%s}".formatted(area, window);
+        assertThat(cluster.count(0, body).text()).isEqualTo(cluster.count(1, body).text());
+      }
     }
   }
 

@@ -2,9 +2,7 @@ package throng.model;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 
@@ -92,8 +90,17 @@ public record PositionDoubt(
   }
 
   private int crowdsBefore(long region) {
-    int found = Collections.binarySearch(Lists.transform(crowds, Crowd::region), region);
-    return found < 0 ? -found - 1 : found;
+    // Every epoch of every count comes here, and a library's search would box each region.
+    int low = 0;
+    for (int high = crowds.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (crowds.get(middle).region < region) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   /** All that are stated to be in no region, for lack of witnesses. */

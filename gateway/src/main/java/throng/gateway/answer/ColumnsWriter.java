@@ -8,7 +8,6 @@ import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Answer.People;
 import throng.gateway.answer.Answer.Point;
@@ -70,10 +69,13 @@ final class ColumnsWriter extends JsonSerializer<List<Point>> {
   private record Columns<T>(List<@Nullable T> rows, JsonGenerator json, SerializerProvider others) {
     <P> Columns<P> of(Field<T, P> part) {
       List<@Nullable P> parts = new ArrayList<>(rows.size());
+      boolean any = false;
       for (T row : rows) {
-        parts.add(row == null ? null : part.of(row));
+        P own = row == null ? null : part.of(row);
+        any |= own != null;
+        parts.add(own);
       }
-      if (parts.stream().allMatch(Objects::isNull)) {
+      if (!any) {
         parts.clear();
       }
       return new Columns<P>(parts, json, others);
@@ -84,9 +86,20 @@ final class ColumnsWriter extends JsonSerializer<List<Point>> {
         return;
       }
       json.writeArrayFieldStart(name);
+      Object last = null;
+      String lastText = "";
       for (T row : rows) {
         Object value = row == null ? null : field.of(row);
-        if (value instanceof BigDecimal number) {
+        if (value instanceof Double share) {
+          // It is slow to print, and seldom changes.
+          lastText = share.equals(last) ? lastText : share.toString();
+          last = share;
+          json.writeNumber(lastText);
+        } else if (value instanceof Long whole) {
+          json.writeNumber(whole);
+        } else if (value instanceof String text) {
+          json.writeString(text);
+        } else if (value instanceof BigDecimal number) {
           PointWriter.write(json, number);
         } else if (value instanceof Boolean flag) {
           json.writeBoolean(flag);

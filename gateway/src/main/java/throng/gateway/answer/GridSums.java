@@ -14,6 +14,7 @@ import throng.gateway.question.QuestionWorker;
 import throng.gateway.read.EpochSnapshot;
 import throng.gateway.read.SnapshotCache;
 import throng.index.estimate.AreaDoubt;
+import throng.index.estimate.Surroundings;
 import throng.index.forecast.Vectors;
 import throng.index.geometry.Figure;
 import throng.index.geometry.Rectangle;
@@ -104,7 +105,7 @@ public final class GridSums {
         Figure.of(grid, cell),
         now.min(column, row),
         now.max(column, row),
-        AreaDoubt.of(source.summary().totals(), grid, cell, () -> AreaDoubt.squaresOf(grid, cell)));
+        AreaDoubt.of(source.summary().totals(), new Surroundings(grid, cell)));
   }
 
   GridQuestion question() {

@@ -1,13 +1,15 @@
 package throng.gateway.forecast;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import throng.gateway.answer.Lessons;
 import throng.gateway.read.RulesRun;
 import throng.index.area.Area;
+import throng.index.history.SampledTile;
 import throng.model.Coverage;
 import throng.model.EpochTotals;
 import throng.model.VaguePhones;
@@ -23,7 +25,7 @@ final class Marks {
   final boolean isEveryEpoch;
 
   /** The tiles that the {@link MarkCache} has of them, or is reading. Use it on the loop. */
-  final IntSet held = new IntOpenHashSet();
+  final Int2ObjectMap<CompletableFuture<SampledTile>> held = new Int2ObjectOpenHashMap<>();
 
   /** What each one's counts are scaled up by, for an area like any other. */
   private final double[] scales;

@@ -10,7 +10,8 @@ import throng.index.counts.Counts;
 
 /**
  * Keeps the last counts of areas that are asked about again and again, so that a window which has
- * moved on by an epoch needs only that one counted. Threads may share it.
+ * moved on by an epoch needs only that one counted. An area's shorter windows read from its
+ * longest. Threads may share it.
  */
 public final class SlidingCounts {
   /** Of each span. Longer counts are not kept. */
@@ -26,22 +27,27 @@ public final class SlidingCounts {
    */
   private record Last(Object source, BitSet whole, Counts counts) {}
 
-  private final Map<Area, AtomicReferenceArray<Last>> areas = new MapMaker().weakKeys().makeMap();
+  /** An area's last counts of each span, which are of at most so many epochs. */
+  private record Kept(int epochs, AtomicReferenceArray<Last> bySpan) {}
 
-  /** The most that is kept for an area whose questions each read so many stored epochs. */
-  public static int heapBytes(long epochs) {
-    return (int) Math.min(SPANS * MAX_EPOCHS, epochs) * Counts.BYTES_PER_EPOCH;
-  }
+  private final Map<Area, Kept> areas = new MapMaker().weakKeys().makeMap();
 
   /**
-   * Keeps an area's counts for as long as the caller, which is charged for them, keeps the area.
+   * Keeps an area's counts, for questions that each read so many stored epochs, for as long as the
+   * caller keeps the area. It gives the most bytes that this takes, which the caller is charged.
    */
-  public void keep(Area area) {
-    areas.computeIfAbsent(area, absent -> new AtomicReferenceArray<>(SPANS));
+  public int keep(Area area, long epochs) {
+    int wanted = (int) Math.min(MAX_EPOCHS, epochs);
+    Kept kept = areas.get(area);
+    if (kept == null || kept.epochs < wanted) {
+      kept = new Kept(wanted, new AtomicReferenceArray<>(SPANS));
+      areas.put(area, kept);
+    }
+    return SPANS * kept.epochs * Counts.BYTES_PER_EPOCH;
   }
 
   /**
-   * The counts of some epochs of a span, from the first of them to the last.
+   * Counts that have some epochs of a span. The caller must not change them.
    *
    * @param wanted counted from {@code firstEpoch}, the span's first
    * @param counter adds an area's numbers to the counts that it is given
@@ -55,31 +61,35 @@ public final class SlidingCounts {
       Consumer<Counts> counter) {
     long from = firstEpoch + wanted.nextSetBit(0);
     long to = firstEpoch + wanted.length();
-    Counts counts = new Counts(from, (int) (to - from));
-    AtomicReferenceArray<Last> kept = to - from <= MAX_EPOCHS ? areas.get(area) : null;
-    if (kept == null) {
-      counter.accept(counts);
-      return counts;
-    }
-    Last last = kept.get(Math.floorMod(span, SPANS));
+    Kept kept = areas.get(area);
+    int slot = Math.floorMod(span, SPANS);
+    Last last = kept == null ? null : kept.bySpan.get(slot);
+    last = last != null && last.source.equals(source) ? last : null;
     BitSet unknown = (BitSet) wanted.clone();
-    if (last != null && last.source.equals(source)) {
+    if (last != null) {
       unknown.andNot(last.whole);
+      if (unknown.isEmpty()) {
+        return last.counts;
+      }
+    }
+    int first = unknown.nextSetBit(0);
+    Counts counts = new Counts(firstEpoch + first, unknown.length() - first);
+    counter.accept(counts);
+    if (last != null && counts.length() < to - from) {
+      Counts fresh = counts;
+      counts = new Counts(from, (int) (to - from));
       counts.copyFrom(last.counts);
+      counts.copyFrom(fresh);
     }
-    if (!unknown.isEmpty()) {
-      int first = unknown.nextSetBit(0);
-      Counts others = new Counts(firstEpoch + first, unknown.length() - first);
-      counter.accept(others);
-      counts.copyFrom(others);
+    if (kept != null && to - from <= kept.epochs && (last == null || supersedes(wanted, last))) {
+      kept.bySpan.set(slot, new Last(source, wanted, counts));
     }
-    if (!wanted.get(0)) {
-      // The window has left the span before.
-      kept.updateAndGet(
-          Math.floorMod(span - 1, SPANS),
-          old -> old == null || old.counts.first() < from ? null : old);
-    }
-    kept.set(Math.floorMod(span, SPANS), new Last(source, wanted, counts));
     return counts;
+  }
+
+  /** Whether some epochs are about as many as the last, or those are of no more use. */
+  private static boolean supersedes(BitSet wanted, Last last) {
+    int epochs = wanted.cardinality();
+    return 2 * epochs > last.counts.length() || (epochs > 1 && !wanted.intersects(last.whole));
   }
 }

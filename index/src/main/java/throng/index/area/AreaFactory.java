@@ -32,6 +32,23 @@ final class AreaFactory {
   private static final int CIRCLE = 2;
   private static final double MIN_RADIUS = 0.1;
 
+  // These are records, so that two areas can tell whether they were drawn alike.
+  private record DrawnPolygons(Geometry lonLat, String field)
+      implements Function<ReferenceFrame, Area> {
+    @Override
+    public Area apply(ReferenceFrame other) {
+      return Area.of(other, lonLat, field);
+    }
+  }
+
+  private record DrawnCircle(double longitude, double latitude, double radius, String field)
+      implements Function<ReferenceFrame, Area> {
+    @Override
+    public Area apply(ReferenceFrame other) {
+      return Area.circle(other, longitude, latitude, radius, field);
+    }
+  }
+
   private final ReferenceFrame frame;
   private final boolean anyLength;
   private final Grid grid;
@@ -66,7 +83,7 @@ final class AreaFactory {
   }
 
   Area polygons(Geometry lonLat, String field) {
-    return polygons(lonLat, field, other -> Area.of(other, lonLat, field));
+    return polygons(lonLat, field, new DrawnPolygons(lonLat, field));
   }
 
   Area view(Envelope view) {
@@ -103,8 +120,7 @@ final class AreaFactory {
       throw AreaException.invalid(
           field + ".radius", "must be a number of metres, at least " + MIN_RADIUS);
     }
-    Function<ReferenceFrame, Area> source =
-        other -> Area.circle(other, longitude, latitude, radius, field);
+    Function<ReferenceFrame, Area> source = new DrawnCircle(longitude, latitude, radius, field);
     GeodesicCircle circle = new GeodesicCircle(grid, longitude, latitude, radius);
     if (!circle.isOval()) {
       return polygons(LargeCircle.draw(centre, radius, degrees), field, source);

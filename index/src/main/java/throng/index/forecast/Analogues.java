@@ -1,7 +1,6 @@
 package throng.index.forecast;
 
 import static throng.index.forecast.Rows.orZero;
-import static throng.index.forecast.Rows.square;
 
 import java.util.Arrays;
 
@@ -14,16 +13,13 @@ final class Analogues {
   private static final int MOST = SmallMedian.MOST;
   private static final int PER_DAY = 3;
 
-  /** Being so many slots earlier or later in the day is as unlike as a difference of 1 in roots. */
-  private static final double SLOTS_APART = 2;
-
   /** An analogue is at most so many times as far as the nearest, and so much more. */
   private static final double FURTHER = 4;
 
   private static final double NEAR_ENOUGH = 50;
 
   /** What being another weekday adds to a distance, which is in squared roots. */
-  private static final double OTHER_WEEKDAY = 4;
+  private static final float OTHER_WEEKDAY = 4;
 
   private static final int WEEKS_IN_PROFILE = 4;
   private static final int DAYS_IN_PROFILE = 7;
@@ -45,12 +41,12 @@ final class Analogues {
    */
   @SuppressWarnings("ArrayRecordComponent") // Nobody compares these.
   record Others(
-      int ago, Days days, int week, int window, double[] unlike, double[] weekly, double[] daily) {
+      int ago, Days days, int week, int window, float[] unlike, double[] weekly, double[] daily) {
     static Others of(int ago, Days days, int week, int window) {
-      double[] unlike = new double[days.size()];
+      float[] unlike = new float[days.size()];
       for (int day = 0; day < unlike.length; day++) {
         int apart = days.ago(day) - ago;
-        unlike[day] = apart == 0 ? Double.NaN : apart % week == 0 ? 0 : OTHER_WEEKDAY;
+        unlike[day] = apart == 0 ? Float.NaN : apart % week == 0 ? 0 : OTHER_WEEKDAY;
       }
       return new Others(
           ago,
@@ -91,12 +87,11 @@ final class Analogues {
     private static double[] mean(Days days, int[] some) {
       double[] means = new double[Experience.ROW_LENGTH];
       for (int slot = 0; slot < means.length; slot++) {
-        float[] roots = days.column(slot);
         double sum = 0;
         int known = 0;
         for (int day : some) {
-          sum += orZero(roots[day]);
-          known += Float.isNaN(roots[day]) ? 0 : 1;
+          sum += orZero(days.root(slot, day));
+          known += Float.isNaN(days.root(slot, day)) ? 0 : 1;
         }
         means[slot] = sum / known;
       }
@@ -117,21 +112,8 @@ final class Analogues {
   private final Others others;
   private final Moment moment;
 
-  // The moment is so far into this slot.
-  private final int slot;
-  private final double share;
-
-  // The nearest so far, in order. Of two that are as near, the one found first stays.
-  private final double[] distances;
-
-  /** Each is its slot in the high half, and its day in the low. */
-  private final int[] moments;
-
-  private int found;
-
-  /** An analogue has to be nearer than this to get in. */
-  private double furthest = Double.POSITIVE_INFINITY;
-
+  private final Nearest nearest;
+  private final int found;
   private final double[] levels;
   private final double[] scratch;
   private final SmallMedian medians = new SmallMedian();
@@ -140,23 +122,15 @@ final class Analogues {
   Analogues(Others others, Moment moment) {
     this.others = others;
     this.moment = moment;
-    slot = (int) Math.floor(moment.position());
-    share = moment.position() - slot;
     int wanted = Math.min(MOST, PER_DAY * (others.days.size() - (others.ago == 0 ? 0 : 1)));
-    distances = new double[wanted];
-    moments = new int[wanted];
-    search(0);
-    for (int apart = 1; apart <= others.window && square(apart / SLOTS_APART) < furthest; apart++) {
-      search(-apart);
-      search(apart);
-    }
+    Days days = others.days.later(moment.position() - Math.floor(moment.position()));
+    nearest = new Nearest(days, others.unlike, moment, others.window, wanted);
     // On a steep slope only a few moments are alike, and the others would outvote them.
-    while (found > 1 && distances[found - 1] > FURTHER * distances[0] + NEAR_ENOUGH) {
-      found--;
-    }
+    nearest.keepWithin(FURTHER, NEAR_ENOUGH);
+    found = nearest.size();
     levels = new double[found];
     for (int i = 0; i < found; i++) {
-      levels[i] = at(i, 0);
+      levels[i] = nearest.root(i, 0);
     }
     scratch = new double[found];
     mismatch =
@@ -191,7 +165,7 @@ final class Analogues {
     for (int i = 0; i < known; i++) {
       second = Math.max(second, Math.min(greatest, scratch[i]));
       greatest = Math.max(greatest, scratch[i]);
-      disagreement += Math.abs(scratch[i] - median) / known;
+      disagreement += Math.abs(scratch[i] - median);
     }
     double weekly = Rows.at(others.weekly, moment.position());
     double daily = Rows.at(others.daily, moment.position());
@@ -211,72 +185,17 @@ final class Analogues {
         signals,
         known == 0
             ? Double.NaN
-            : LEAST_SPREAD + disagreement + SPREAD_OF_MISMATCH * Math.sqrt(slots / 3.0) * mismatch,
+            : LEAST_SPREAD
+                + disagreement / known
+                + SPREAD_OF_MISMATCH * Math.sqrt(slots / 3.0) * mismatch,
         known < FEWEST_TO_REPEAT ? Double.NEGATIVE_INFINITY : second);
-  }
-
-  /**
-   * Looks at every day, so many slots later than the moment. A fit spends most of its time here.
-   */
-  private void search(int offset) {
-    int at = slot + offset;
-    float[] roots = column(at);
-    float[] before15 = column(at - 3);
-    float[] before60 = column(at - 12);
-    double[] unlike = others.unlike;
-    double apart = square(offset / SLOTS_APART);
-    for (int day = 0; day < roots.length; day++) {
-      double level = roots[day];
-      double distance =
-          unlike[day]
-              + apart
-              + square(moment.level() - level)
-              + orZero(square(moment.in15() - level + before15[day]))
-              + orZero(square(moment.in60() - level + before60[day]));
-      if (distance < furthest) {
-        add(distance, (at << Short.SIZE) | day);
-      }
-    }
-  }
-
-  /** Each day's root, as far into a slot as the moment is. */
-  private float[] column(int at) {
-    float[] first = others.days.column(at);
-    if (share == 0) {
-      return first;
-    }
-    float[] second = others.days.column(at + 1);
-    float[] between = new float[first.length];
-    for (int day = 0; day < between.length; day++) {
-      between[day] = first[day] + (float) share * (second[day] - first[day]);
-    }
-    return between;
-  }
-
-  private void add(double distance, int itsMoment) {
-    found = Math.min(distances.length, found + 1);
-    int at = found - 1;
-    for (; at > 0 && distances[at - 1] > distance; at--) {
-      distances[at] = distances[at - 1];
-      moments[at] = moments[at - 1];
-    }
-    distances[at] = distance;
-    moments[at] = itsMoment;
-    furthest = found == distances.length ? distances[found - 1] : furthest;
-  }
-
-  /** An analogue's root, so many slots after it. */
-  private double at(int analogue, int slots) {
-    int at = (moments[analogue] >> Short.SIZE) + slots;
-    int day = (short) moments[analogue];
-    return Rows.between(others.days.column(at)[day], others.days.column(at + 1)[day], share);
   }
 
   /** Puts in {@link #scratch} the change of each that reaches so far, and gives how many do. */
   private int changes(int slots) {
     int known = 0;
     for (int i = 0; i < found; i++) {
-      scratch[known] = at(i, slots) - levels[i];
+      scratch[known] = nearest.root(i, slots) - levels[i];
       known += Double.isNaN(scratch[known]) ? 0 : 1;
     }
     return known;

@@ -68,6 +68,15 @@ public record Calibration(double intercept, double slope, double error) {
     return sample(wanted);
   }
 
+  /** So many phones change none of some counts by more than chance does. */
+  public static double negligible(double[] rough) {
+    double least = Double.POSITIVE_INFINITY;
+    for (double phones : rough) {
+      least = phones < least ? phones : least;
+    }
+    return Double.isInfinite(least) ? 0 : 2 * MOST_ERROR * root(least);
+  }
+
   /** Takes the estimate at each of a sample's positions. */
   public static Calibration fit(double[] rough, int[] sample, double[] estimates) {
     double weights = 0;

@@ -17,21 +17,26 @@ final class Days {
   record Day(int ago, double[] row) {}
 
   private final int[] ago;
-  private final float[][] columns;
-  private final float[] unknown;
+
+  /** By slot and then by day. One more slot, of NaN, stands for all outside the rows. */
+  private final float[] roots;
 
   Days(List<Day> days) {
     ago = new int[days.size()];
-    columns = new float[Experience.ROW_LENGTH][days.size()];
-    unknown = new float[days.size()];
-    Arrays.fill(unknown, Float.NaN);
+    roots = new float[(Experience.ROW_LENGTH + 1) * ago.length];
+    Arrays.fill(roots, Float.NaN);
     for (int day = 0; day < ago.length; day++) {
       ago[day] = days.get(day).ago;
       double[] row = days.get(day).row;
       for (int slot = 0; slot < row.length; slot++) {
-        columns[slot][day] = (float) row[slot];
+        roots[start(slot) + day] = (float) row[slot];
       }
     }
+  }
+
+  private Days(int[] ago, float[] roots) {
+    this.ago = ago;
+    this.roots = roots;
   }
 
   int size() {
@@ -42,8 +47,29 @@ final class Days {
     return ago[day];
   }
 
-  /** Each day's root in one slot. The caller must not change the array. */
-  float[] column(int slot) {
-    return slot < 0 || slot >= columns.length ? unknown : columns[slot];
+  float root(int slot, int day) {
+    return roots[start(slot) + day];
+  }
+
+  /** The caller must not change the array. */
+  float[] roots() {
+    return roots;
+  }
+
+  /** Where a slot's {@link #roots} begin. */
+  int start(int slot) {
+    return (slot < 0 || slot > Experience.ROW_LENGTH ? Experience.ROW_LENGTH : slot) * ago.length;
+  }
+
+  /** The same days, some share of the way from each slot to the next. */
+  Days later(double share) {
+    if (share == 0) {
+      return this;
+    }
+    float[] between = roots.clone();
+    for (int at = 0; at < roots.length - ago.length; at++) {
+      between[at] += (float) share * (roots[at + ago.length] - roots[at]);
+    }
+    return new Days(ago, between);
   }
 }

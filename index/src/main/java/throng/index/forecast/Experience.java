@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import java.util.function.LongToDoubleFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import throng.index.forecast.Precedents.Precedent;
 import throng.model.Epochs;
@@ -103,8 +104,7 @@ public final class Experience {
   /** Those of which it reads every epoch. Takes the people in those first epochs, or NaN. */
   public static List<Range<Long>> slotsInFull(
       Epochs epochs, Instant hour, Precedents precedents, LongToDoubleFunction people) {
-    LongFunction<double[]> rows = rows(epochs, hour, people);
-    return Timetable.Times.of(precedents, ago -> hasData(rows.apply(ago)))
+    return Timetable.Times.of(precedents, ago -> hasData(epochs, hour, people, ago))
         .all()
         .map(ago -> Ripple.slots(hour, ago))
         .toList();
@@ -120,6 +120,15 @@ public final class Experience {
       Arrays.setAll(row, i -> rootAt(bySlot, first + i * Epochs.SLOT_MILLIS));
       return row;
     };
+  }
+
+  /** Whether the row of the time so long before an hour {@link #hasData(double[])}. */
+  private static boolean hasData(
+      Epochs epochs, Instant hour, LongToDoubleFunction people, long millisAgo) {
+    LongToDoubleFunction bySlot = slot -> people.applyAsDouble(slot * epochs.perSlot());
+    long first = hour.toEpochMilli() - millisAgo;
+    return IntStream.range(0, SLOTS_AN_HOUR)
+        .anyMatch(slot -> Double.isFinite(rootAt(bySlot, first + slot * Epochs.SLOT_MILLIS)));
   }
 
   private static boolean hasData(double[] row) {
@@ -180,7 +189,7 @@ public final class Experience {
         others,
         Fit.of(others, fewest, 1, NEAR_HORIZONS),
         Suppliers.memoize(() -> Fit.of(others, fewest, NEAR_HORIZONS + 1, HORIZONS)),
-        Timetable.Times.of(precedents, ago -> hasData(rows.apply(ago)))
+        Timetable.Times.of(precedents, ago -> hasData(epochs, hour, people, ago))
             .read(
                 epochs,
                 ago -> new Ripple(epochs, hour, ago, rows.apply(ago), people, above),

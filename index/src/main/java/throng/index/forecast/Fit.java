@@ -51,7 +51,7 @@ record Fit(List<Regression> regressions, double usualMismatch) {
       mismatches.add(analogues.mismatch());
       for (int ahead = nearest; ahead <= furthest; ahead++) {
         Analogues.Outlook outlook = analogues.outlook(ahead);
-        double change = (double) days.column(slot + ahead)[day] - days.column(slot)[day];
+        double change = (double) days.root(slot + ahead, day) - days.root(slot, day);
         if (!Double.isNaN(change + outlook.spread())) {
           examples.get(ahead - nearest).add(new Regression.Example(outlook, change));
         }
@@ -73,7 +73,7 @@ record Fit(List<Regression> regressions, double usualMismatch) {
     int first = Experience.SLOTS_BEFORE - MARGIN;
     for (int day = 0; day < Math.min(DAYS, days.size()); day++) {
       for (int slot = first; slot < first + SLOTS; slot++) {
-        if (Rows.square(days.column(slot)[day]) >= fewest) {
+        if (Rows.square(days.root(slot, day)) >= fewest) {
           moments[found++] = day * Experience.ROW_LENGTH + slot;
         }
       }

@@ -8,12 +8,12 @@ package throng.index.forecast;
  */
 record Moment(double position, double level, double in5, double in15, double in60) {
   static Moment of(Days days, int day, int slot) {
-    double level = days.column(slot)[day];
+    double level = days.root(slot, day);
     return new Moment(
         slot,
         level,
-        level - days.column(slot - 1)[day],
-        level - days.column(slot - 3)[day],
-        level - days.column(slot - 12)[day]);
+        level - days.root(slot - 1, day),
+        level - days.root(slot - 3, day),
+        level - days.root(slot - 12, day));
   }
 }

@@ -3,8 +3,10 @@ package throng.index.forecast;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.Quantiles;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.locationtech.jts.math.Matrix;
 import throng.index.counts.Approximation;
 
@@ -33,10 +35,28 @@ record Regression(double[] weights, double below, double above) {
   /** A count's root moves so far by chance. */
   private static final double CHANCE = 1;
 
+  /** Each pair of signals, and each signal with the change, which stands after the last. */
+  private static final int[] FACTORS =
+      IntStream.range(0, Analogues.SIGNALS)
+          .flatMap(
+              i -> IntStream.rangeClosed(i, Analogues.SIGNALS).flatMap(j -> IntStream.of(i, j)))
+          .toArray();
+
   /** A past moment's outlook, and the change that followed. */
   record Example(Analogues.Outlook outlook, double change) {
     double error(double[] weights) {
       return change - sum(weights, outlook.signals());
+    }
+
+    /** What it adds to the normal equations, in the order of the {@link #FACTORS}. */
+    double[] terms() {
+      double[] factors = Arrays.copyOf(outlook.signals(), Analogues.SIGNALS + 1);
+      factors[Analogues.SIGNALS] = change;
+      double[] terms = new double[FACTORS.length / 2];
+      for (int at = 0; at < terms.length; at++) {
+        terms[at] = factors[FACTORS[2 * at]] * factors[FACTORS[2 * at + 1]];
+      }
+      return terms;
     }
   }
 
@@ -45,9 +65,11 @@ record Regression(double[] weights, double below, double above) {
     if (examples.isEmpty()) {
       return PRIOR;
     }
+    double[][] terms = new double[examples.size()][];
+    Arrays.setAll(terms, at -> examples.get(at).terms());
     double[] weights = PRIOR.weights;
     for (int pass = 0; pass < PASSES; pass++) {
-      weights = ridge(examples, weights, pass > 0);
+      weights = ridge(examples, terms, weights, pass > 0);
     }
     double[] errors = new double[examples.size()];
     for (int i = 0; i < errors.length; i++) {
@@ -73,30 +95,33 @@ record Regression(double[] weights, double below, double above) {
     return usual.plusAlike(new Approximation(0, 0, beyond * Course.belief(beyond, CHANCE)));
   }
 
-  private static double[] ridge(List<Example> examples, double[] last, boolean reweighted) {
+  private static double[] ridge(
+      List<Example> examples, double[][] terms, double[] last, boolean reweighted) {
+    double[] sums = new double[FACTORS.length / 2];
+    for (int at = 0; at < terms.length; at++) {
+      double error = reweighted ? Math.abs(examples.get(at).error(last)) : 1;
+      addTimes(sums, 1 / Math.max(LEAST_ERROR, error), terms[at]);
+    }
     double[][] products = new double[Analogues.SIGNALS][Analogues.SIGNALS];
     double[] targets = new double[Analogues.SIGNALS];
-    for (int i = 0; i < targets.length; i++) {
-      products[i][i] = RIDGE;
-      targets[i] = RIDGE * PRIOR.weights[i];
-    }
-    for (Example example : examples) {
-      double weight = reweighted ? 1 / Math.max(LEAST_ERROR, Math.abs(example.error(last))) : 1;
-      double[] signals = example.outlook.signals();
-      for (int i = 0; i < signals.length; i++) {
-        targets[i] += weight * signals[i] * example.change;
-        for (int j = 0; j <= i; j++) {
-          products[i][j] += weight * signals[i] * signals[j];
-        }
-      }
-    }
-    for (int i = 0; i < targets.length; i++) {
-      for (int j = 0; j < i; j++) {
+    for (int at = 0; at < sums.length; at++) {
+      int i = FACTORS[2 * at];
+      int j = FACTORS[2 * at + 1];
+      if (j == Analogues.SIGNALS) {
+        targets[i] = sums[at] + RIDGE * PRIOR.weights[i];
+      } else {
+        products[i][j] = sums[at] + (i == j ? RIDGE : 0);
         products[j][i] = products[i][j];
       }
     }
     // The ridge keeps the matrix from being singular.
     return requireNonNull(Matrix.solve(products, targets));
+  }
+
+  private static void addTimes(double[] sums, double factor, double[] terms) {
+    for (int i = 0; i < sums.length; i++) {
+      sums[i] += factor * terms[i];
+    }
   }
 
   private static double sum(double[] weights, double[] signals) {

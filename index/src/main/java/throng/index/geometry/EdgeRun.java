@@ -1,5 +1,6 @@
 package throng.index.geometry;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,6 +79,10 @@ final class EdgeRun {
   /** The position of the first point after one that is before the run's end. */
   double nextPoint(double position) {
     return across[MonotoneChain.edgeAt(across, position) + 1];
+  }
+
+  List<Coordinate> inRingOrder() {
+    return leads ? Arrays.asList(points) : Lists.reverse(Arrays.asList(points));
   }
 
   /** The part between two positions, in the ring's order. */

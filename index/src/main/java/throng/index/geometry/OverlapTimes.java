@@ -1,5 +1,7 @@
 package throng.index.geometry;
 
+import throng.model.Box;
+
 /**
  * Works out when boxes that move along one vector overlap a target rectangle. Time is in epochs
  * after the reference time. It errs towards overlap: it only picks the boxes worth measuring.
@@ -66,6 +68,13 @@ public final class OverlapTimes {
     enters = Math.max(enters, Math.min(a, b));
     leaves = Math.min(leaves, Math.max(a, b));
     return enters <= leaves;
+  }
+
+  /** False if the target is too narrow, across the motion, for all of a box to pass through it. */
+  public boolean mayHold(Box box) {
+    return (target.east() - target.west() - (box.east() - box.west())) * Math.abs(north)
+            + (target.north() - target.south() - (box.north() - box.south())) * Math.abs(east)
+        >= 0;
   }
 
   /** The first whole epoch in which the box just met overlaps. */

@@ -53,9 +53,35 @@ public final class SweptOutline {
       List<Coordinate[]> rings, double east, double north, Translation translation) {
     List<EdgeRun> runs = new ArrayList<>();
     rings.forEach(ring -> runs.addAll(EdgeRun.split(ring, translation)));
+    if (rings.size() == 1 && turns(runs) == 2) {
+      return List.<Coordinate[]>of(withNoGap(runs, east, north, translation));
+    }
     SweptOutline sweep = new SweptOutline(translation);
     sweep.cross(runs);
     return sweep.join(east, north);
+  }
+
+  /** How often one ring's runs change between facing forwards and backwards. */
+  private static int turns(List<EdgeRun> runs) {
+    int turns = 0;
+    for (int i = 0; i < runs.size(); i++) {
+      turns += runs.get(i).leads() == runs.get((i + 1) % runs.size()).leads() ? 0 : 1;
+    }
+    return turns;
+  }
+
+  /** For a ring with one front and one back, as any convex one has. */
+  private static Coordinate[] withNoGap(
+      List<EdgeRun> runs, double east, double north, Translation translation) {
+    CoordinateList ring = new CoordinateList();
+    for (EdgeRun run : runs) {
+      for (Coordinate point : run.inRingOrder()) {
+        Coordinate slid = run.leads() ? translation.apply(point) : point;
+        ring.add(new Coordinate(slid.x + east, slid.y + north), /* allowRepeated= */ false);
+      }
+    }
+    ring.closeRing();
+    return ring.toCoordinateArray();
   }
 
   private void cross(List<EdgeRun> runs) {

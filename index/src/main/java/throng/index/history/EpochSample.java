@@ -27,20 +27,19 @@ public record EpochSample(Area area, int size, Map<Integer, ? extends SampledTil
   /**
    * The phones in each epoch, with each region's spread evenly over it. That takes about a fiftieth
    * as long as an estimate does.
+   *
+   * @param negligible in epochs that follow each other, a region that never moves the sum by so
+   *     many phones within five minutes is taken at its mean
    */
-  public double[] roughly() {
-    long[] sums = new long[size];
-    Consumer<TileCover.TermVisitor> whole = terms -> terms.add(root(area), Share.WHOLE, 1, 1);
-    area.cover().forEachWhole(tile -> tile(tile).addTo(sums, whole));
-    for (TileCover cut : area.cover().cutTiles()) {
-      tile(cut.tile()).addTo(sums, cut::forEachTerm);
-    }
-    double[] phones = new double[size];
+  public double[] roughly(double negligible) {
     double unit = (double) area.frame().k() / Share.WHOLE;
-    for (int i = 0; i < size; i++) {
-      phones[i] = unit * sums[i];
+    RoughSum sum = new RoughSum(size, (long) (negligible / unit));
+    Consumer<TileCover.TermVisitor> whole = terms -> terms.add(root(area), Share.WHOLE, 1, 1);
+    area.cover().forEachWhole(tile -> tile(tile).addTo(sum, whole));
+    for (TileCover cut : area.cover().cutTiles()) {
+      tile(cut.tile()).addTo(sum, cut::forEachTerm);
     }
-    return phones;
+    return sum.times(unit);
   }
 
   /**

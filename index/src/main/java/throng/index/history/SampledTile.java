@@ -28,5 +28,5 @@ public abstract sealed class SampledTile permits TileWeights, TileSeries {
   abstract void get(int node, int[] positions, int[] into, int from);
 
   /** Adds each term's weight and leftover, times its factor, to each position's sum. */
-  abstract void addTo(long[] sums, Consumer<TileCover.TermVisitor> terms);
+  abstract void addTo(RoughSum sum, Consumer<TileCover.TermVisitor> terms);
 }
