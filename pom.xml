@@ -192,6 +192,11 @@
         <version>33.8.0-jre</version>
       </dependency>
       <dependency>
+        <groupId>dk.brics</groupId>
+        <artifactId>automaton</artifactId>
+        <version>1.12-4</version>
+      </dependency>
+      <dependency>
         <groupId>com.googlecode.libphonenumber</groupId>
         <artifactId>libphonenumber</artifactId>
         <!-- Its tables decide phones' hashes, so a new version needs a step in the changelog. -->

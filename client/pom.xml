@@ -25,8 +25,17 @@
       <artifactId>libphonenumber</artifactId>
     </dependency>
     <dependency>
+      <groupId>dk.brics</groupId>
+      <artifactId>automaton</artifactId>
+    </dependency>
+    <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>throng</groupId>
+      <artifactId>throng-testkit</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

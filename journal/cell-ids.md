@@ -46,5 +46,9 @@ The guess was that the wait is 80 ns. On this virtual machine, under others' loa
 | With transparent huge pages | 180 to 270 | 210 to 340 | 139 to 146 |
 | **A batch's slots are touched first** | | 181 to 229, once 265 | 132 to 149 |
 
-So a CSV meets the target in eleven runs of twelve. Kafka's records are parsed one at a time into one set of values, and the library is called so. There a plan of this size misses it, by about 100 ns.
+So a CSV met the target in eleven runs of twelve. Kafka's records were parsed one at a time into one set of values, and the library was called so. There a plan of this size missed it.
+
+Now a poll's records are copied aside and looked up 128 at a time, and the library has `reports` for a list. An id is hashed once, where the batch had done it twice.
+In the profile of a real member, with uneven traffic, the hash takes 51 ns, the wait 33 and the slot 29. That stands in for 95 ns or more of reading a position's numbers.
+A lone `report` still waits for memory, and no layout of two million cells would fit a cache.
 Huge pages were left off, since they would swell a small feed's memory.

@@ -1,21 +1,59 @@
 # What a row costs its feed, and as JSON
 
-A cluster's feeds should need no more cores than its proxies. These are single runs on three shared cores of a Xeon, with 200,000 phones, numbers under `--country IT`, and seven values in a row.
-On so few cores `up` gives its nodes only Java's quick compiler, so the proxies' figures are well above a deployment's.
+A cluster's feeds should need no more cores than its proxies, which take about 700 ns for a report. A CSV's row cost its feed about 3 µs, a topic's more, and JSON over HTTPS cost the proxies 10 to 15.
+**The aim is still missed.** A warm row of CSV now takes about 1.3 µs.
 
-| Way in | CPU for a row | Whose |
+Everything here was measured through the real command, on three cores of a Xeon that also ran the cluster and the broker, while the machine's load was 25 to 50 on 32 cores. The same build differs by a third from run to run.
+There are 300,000 phones, a fifth of whose rows go to a few busy ones, and 2% are in the feed's `--opt-out` file. A row has seven values and 75 bytes, or 135 as JSON. The plan has two million cells, and a tenth of them have half of the events.
+
+## The account
+
+These are nanoseconds a row, from async-profiler. The old CSV is of six million rows, and the new one of 24 million. The floor is an estimate: a cycle for each byte of each pass, and the rounds of the hash.
+
+| | Floor | CSV, before | After | Topic, before | After |
+|---|---|---|---|---|---|
+| Reading, or Kafka's consumer | 15; 100 | 55 | 50 | 480 | 455 |
+| Cutting and checking fields | 30; 55 | 470 | 140 | 950, with numbers | 625, with numbers |
+| Five numbers | 25 | 275 | 125 | | |
+| The time | 10 | 140 | 70 | 180 | 70 |
+| The id's parser | 20 | 235 | 150 | 370 | 155 |
+| The keyed hash | 20 | 110 | 60 | 115 | 65 |
+| Opt-outs, with the clock of the list's lease | 10 | 130 | 105 | 460, with packing and refusals | 225, likewise |
+| Numbering and packing | 25 | 365 | 210 | | |
+| The loop: TLS, receipts and verdicts | 25 | 270 | 160 | 425 | 315 |
+| Collecting garbage | 0 | 170 | 85 | 125 | 100 |
+| Java's compilers, which end | 0 | 835 | 275 | 1,360 | 1,105 |
+
+The floor adds up to about 180 ns for a CSV, and 290 for a topic. TLS itself is 22 ns. Each change was not timed alone, so the table's rows are the evidence for what each gains.
+
+| Seconds of CPU for six million rows, in turn | Before | After |
 |---|---|---|
-| A CSV of six million rows, with the start of Java | 3.1 µs | The feed's. The proxies took 1.9 to 2.8 µs, with their idle work. |
-| A topic of JSON, at 100,000 a second (`broker/run speed`, with its own phones) | 2.8 µs | The member's |
-| JSON, in bodies of 10,000, beyond an idle cluster's | 23 µs | The proxies' |
+| CSV, numbers | 19.5, 16.7, 18.2 | 13.4, 12.6, 12.3 |
+| CSV, UUIDs | 22.8, 22.4, 19.9 | 16.8, 14.8, 15.0 |
+| CSV, cells, with the plan's reading | 28.1, 20.6, 20.5 | 16.2, 14.8, 15.6 |
+| Topic, numbers | 27.0, 28.3, 32.6 | 20.0, 21.1, 26.4 |
+| Topic, cells | 34.2 | 20.6 |
 
-So JSON is the worst, and its cost falls on the proxies themselves.
+The compilers are 4 to 9 s of each. Every run gave the same verdicts. Two later changes are not in these figures: `FlatJson` searches bytes, where it took 445 ns in a string, and a UUID is cleaned once.
 
-| Change | Before | After |
-|---|---|---|
-| JSON: a report with the names of the one before is not sorted again. This is the parser alone, in three alternate runs. | 1,169 to 1,217 ns | 931, 969, and once 1,764 |
-| JSON: also, an epoch's time is written once, and not for each verdict on the loop. This is the whole route, in one run each. | 23 µs | 15 µs |
-| CSV: no stream for each row's line breaks, one test of its position, and no size of the times' cache for a hit. This is splitting, parsing and hashing. | 1,126, 1,163, and once 1,975 ns | 1,019 to 1,037 |
+## What changed
 
-**The aim is missed.** A warm row of CSV still costs about a microsecond: 18% in FastCSV's lenient parser, 17% for the phone's number and hash, and 11% for its time. No one part is large.
-Reading bytes in place, with no string for each field, is the next step, and was not tried. A JSON body is still read into a tree, which is half of its parser's time.
+A quick way never refuses anything. It gives the strict way's answer, or leaves the input to it, so each rule and message stands once. A property test holds each to its strict way.
+
+| Change | Why this one |
+|---|---|
+| A plain line is cut in place (`CsvRow`), and FastCSV is handed the others one line at a time. | Its quick parser can't trim spaces around quotes, and makes a string of each field. Cutting by a loop over characters took 143 ns, and by `indexOf` 72. |
+| Up to 15 digits are one exact division. | Jackson's parser needs a string, and two replacements first. |
+| A time is its minute's, from a small table, and its seconds. A Unix time takes no pattern. | The map of whole seconds needed three strings for each row. |
+| libphonenumber's patterns for the cluster's own country are automata, by dk.brics. | They were first made for roamers too. All countries' took 0.85 s, which a JSON body could have spent on a proxy's loop. |
+| SipHash of ASCII is computed in place. | Guava's takes buffers for each text. It still hashes other text, and is the test's reference. |
+| A flat JSON object is read with no parser (`FlatJson`), for a topic and for a body. | Jackson makes a parser for each record, and a tree for each body. Nested records still take it. |
+| Refusals are told together, if they come within a millisecond. | The surprise of the profile: each opted-out row woke the loop, for 5.7 µs. |
+| An opt-out list has a byte of filter for each phone. | It saves about 50 ns of searches in a CSV. The list takes an eighth more memory. |
+| A JSON answer is written once for all reports that share it. | |
+
+## What stands in the way
+
+No stage is over a sixth of a warm CSV's row, and each is three to ten times its floor. A row still passes three threads as five objects, and its id is read four times as a string.
+The next step is a batch of columns from the bytes to the parcel: one lock, one look at the lease's clock, which is now 75 ns a row, and no object for a row. That would change `RowParser`, `Replay` and `Feed` alike, and was not tried.
+For a topic it can't be enough, since Kafka's consumer alone takes 455 ns, which is more than the 360 that the proxies aim for.

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** An immutable set of phones' hashes, at little over 8 bytes each. */
+/** An immutable set of phones' hashes, at little over 9 bytes each. */
 public final class PhoneSet {
   public static final PhoneSet EMPTY = new PhoneSet(List.of());
 
@@ -14,6 +14,10 @@ public final class PhoneSet {
   private final long[] phones;
 
   private final int[] starts;
+
+  /** Eight bits for each phone, of which it sets one. Seven strangers in eight need no search. */
+  private final long[] filter;
+
   private final long digest;
 
   /** Takes batches, in which a phone may come more than once. */
@@ -33,6 +37,10 @@ public final class PhoneSet {
     }
     for (int bucket = 0; bucket + 1 < starts.length; bucket++) {
       Arrays.sort(phones, starts[bucket], starts[bucket + 1]);
+    }
+    filter = new long[phones.length / Long.BYTES + 1];
+    for (long phone : phones) {
+      filter[spread(phone, filter.length)] |= 1L << phone;
     }
     digest = Arrays.stream(phones).sum() | Long.MIN_VALUE;
   }
@@ -54,6 +62,9 @@ public final class PhoneSet {
 
   /** A number under {@link #places} that is this phone's alone; negative if it is not here. */
   int placeOf(long phone) {
+    if ((filter[spread(phone, filter.length)] & 1L << phone) == 0) {
+      return -1;
+    }
     int bucket = bucket(phone);
     return Arrays.binarySearch(phones, starts[bucket], starts[bucket + 1], phone);
   }
@@ -84,6 +95,10 @@ public final class PhoneSet {
   }
 
   private int bucket(long phone) {
-    return (int) (((phone >>> Integer.SIZE) * (starts.length - 1)) >>> Integer.SIZE);
+    return spread(phone, starts.length - 1);
+  }
+
+  private static int spread(long phone, int places) {
+    return (int) (((phone >>> Integer.SIZE) * places) >>> Integer.SIZE);
   }
 }

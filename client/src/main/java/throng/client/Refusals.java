@@ -12,11 +12,16 @@ import throng.net.loop.Loop;
 final class Refusals {
   private static final int MAX_UNTOLD = 128 * 1024;
 
+  /** Waking the loop costs as much as ten reports do, so a stream of refusals is told so often. */
+  private static final long GATHER_MILLIS = 10;
+
   private record Refusal(long tag, long epoch, Verdict verdict, long millis) {}
 
   private final Loop loop;
   private final VerdictListener listener;
   private List<Refusal> untold = new ArrayList<>();
+  private boolean due;
+  private long toldAt = Long.MIN_VALUE;
   private boolean closed;
   private volatile boolean full;
 
@@ -29,7 +34,8 @@ final class Refusals {
     Preconditions.checkState(!closed, "the feed is closed");
     untold.add(new Refusal(tag, epoch, verdict, loop.wallMillis()));
     full = untold.size() >= MAX_UNTOLD;
-    if (untold.size() == 1) {
+    if (!due) {
+      due = true;
       loop.execute(this::tell);
     }
   }
@@ -65,6 +71,12 @@ final class Refusals {
     untold = new ArrayList<>();
     full = false;
     notifyAll();
+    long now = loop.elapsedMillis();
+    due = now == toldAt;
+    toldAt = now;
+    if (due) {
+      loop.timeout(GATHER_MILLIS, this::tell);
+    }
     return taken;
   }
 }

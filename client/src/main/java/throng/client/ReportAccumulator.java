@@ -339,7 +339,7 @@ final class ReportAccumulator {
   private void added() {
     unreceipted++;
     unanswered++;
-    if (full()) {
+    if (isFull()) {
       filled = true;
     }
     if (++buffered == FLUSH_ROWS) {
@@ -395,6 +395,11 @@ final class ReportAccumulator {
   }
 
   synchronized boolean full() {
+    return isFull();
+  }
+
+  /** For each row, since taking a lock that is held costs as much as taking a free one. */
+  private boolean isFull() {
     if (unreceipted >= MAX_UNRECEIPTED_ROWS) {
       return true;
     }

@@ -1,6 +1,7 @@
 package throng.kafka;
 
 import com.google.common.util.concurrent.RateLimiter;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -34,6 +35,9 @@ final class FeedSink implements Sink, Rereader.Target {
   private final Consumer<String> notes;
   private final RateLimiter laterNotes = RateLimiter.create(LATER_NOTES_A_SECOND);
   private final RateLimiter laterGaps = RateLimiter.create(LATER_GAPS_A_SECOND);
+  private List<ConsumerRecord<byte[], byte[]>> expected = List.of();
+  private List<RowParser.Parsed> rows = List.of();
+  private int next;
   private long flawed;
   private long gaps;
   private long futureMillis;
@@ -98,9 +102,23 @@ final class FeedSink implements Sink, Rereader.Target {
   }
 
   @Override
+  public void expect(List<ConsumerRecord<byte[], byte[]>> records) {
+    expected = records;
+    rows = parser.parse(records, phoneId);
+    next = 0;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Even offsets may repeat.
+  private RowParser.Parsed parsed(ConsumerRecord<byte[], byte[]> record) {
+    while (expected.get(next) != record) {
+      next++;
+    }
+    return rows.get(next++);
+  }
+
+  @Override
   public long send(long row, ConsumerRecord<byte[], byte[]> record) {
-    RowParser.Parsed parsed =
-        parser.parse(record.offset(), record.value(), record.headers(), phoneId);
+    RowParser.Parsed parsed = parsed(record);
     listener.onRow(parsed);
     if (!(parsed instanceof RowParser.Valid valid)) {
       feed.noteInvalid();
@@ -134,8 +152,7 @@ final class FeedSink implements Sink, Rereader.Target {
 
   @Override
   public long resend(LongSupplier row, ConsumerRecord<byte[], byte[]> record, long oldestMillis) {
-    RowParser.Parsed parsed =
-        parser.parse(record.offset(), record.value(), record.headers(), phoneId);
+    RowParser.Parsed parsed = parsed(record);
     if (!(parsed instanceof RowParser.Valid valid) || valid.report().timeMillis() > futureMillis) {
       return NO_TIME;
     }

@@ -282,6 +282,7 @@ final class GroupMember implements ConsumerRebalanceListener {
   private void read(
       Partition partition, List<ConsumerRecord<byte[], byte[]>> records, long oldestMillis) {
     sink.turnTo(partition.id.partition());
+    sink.expect(records);
     for (ConsumerRecord<byte[], byte[]> record : records) {
       long expected = partition.position;
       partition.position = record.offset() + 1;

@@ -64,6 +64,9 @@ final class Rereader {
      */
     long resend(LongSupplier row, ConsumerRecord<byte[], byte[]> record, long oldestMillis);
 
+    /** As {@link Sink#expect}. */
+    void expect(List<ConsumerRecord<byte[], byte[]>> records);
+
     void noteReread(int partition, @Nullable Reread whole);
   }
 
@@ -216,6 +219,7 @@ final class Rereader {
     for (TopicPartition id : records.partitions()) {
       Reading reading = Objects.requireNonNull(readings.get(id));
       target.turnToPastOf(id.partition());
+      target.expect(records.records(id));
       for (ConsumerRecord<byte[], byte[]> record : records.records(id)) {
         if (record.offset() < reading.endOffset && !GroupMember.isTombstone(record)) {
           reading.add(target.resend(checkpoints::nextRow, record, oldestMillis), oldestMillis);

@@ -1,5 +1,6 @@
 package throng.kafka;
 
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -38,6 +39,9 @@ interface Sink {
 
   /** Says which partition the next calls are for. */
   void turnTo(int partition);
+
+  /** Says which records come next, of which some may be passed over. */
+  void expect(List<ConsumerRecord<byte[], byte[]>> records);
 
   /** Sends a record, whose row gets one verdict. Returns its report's time. */
   long send(long row, ConsumerRecord<byte[], byte[]> record);

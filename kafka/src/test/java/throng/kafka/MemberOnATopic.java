@@ -318,6 +318,9 @@ abstract class MemberOnATopic {
     }
 
     @Override
+    public void expect(List<ConsumerRecord<byte[], byte[]>> records) {}
+
+    @Override
     public long send(long row, ConsumerRecord<byte[], byte[]> record) {
       long time = timeOf.applyAsLong(record.offset());
       sentIn.add(now / 10_000);

@@ -142,6 +142,9 @@ class RereaderTest extends MemberOnATopic implements Rereader.Target {
   }
 
   @Override
+  public void expect(List<ConsumerRecord<byte[], byte[]>> records) {}
+
+  @Override
   public long resend(LongSupplier row, ConsumerRecord<byte[], byte[]> record, long oldestMillis) {
     long time = timeOf.applyAsLong(record.offset());
     if (time >= oldestMillis) {

@@ -50,7 +50,7 @@ public final class Times {
   private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
   private static final Pattern LOCAL = Pattern.compile(DATE + "([Tt ]+[\\d:.]+ ?)?");
   private static final int UNIX_DIGITS = 10;
-  private static final Pattern UNIX = Pattern.compile("[1-3]\\d{9}(?:\\d{3}){0,3}(?:[.,]\\d+)?");
+  private static final int NANOS_DIGITS = 19;
   private static final Pattern RELATIVE = Pattern.compile("(?i:now)|(?i:now)?([+-])(.+)");
 
   private Times() {}
@@ -138,13 +138,37 @@ public final class Times {
    * nanoseconds. In those years its length tells its unit. Empty for any other text.
    */
   public static Optional<Instant> unix(String text) {
-    // Spares the pattern for a date.
-    if (text.length() < UNIX_DIGITS || text.charAt(4) == '-' || !UNIX.matcher(text).matches()) {
+    int whole = endOfDigits(text, 0);
+    if (whole < UNIX_DIGITS
+        || whole > NANOS_DIGITS
+        || (whole - UNIX_DIGITS) % 3 != 0
+        || text.charAt(0) == '0'
+        || text.charAt(0) > '3'
+        || (whole < text.length() && !isFraction(text, whole))) {
       return Optional.empty();
     }
     // Whatever the unit, the first ten digits are the second and the next three the millisecond.
-    String digits = text.replace(".", "").replace(",", "") + "000";
-    return Optional.of(Instant.ofEpochMilli(Long.parseLong(digits, 0, UNIX_DIGITS + 3, 10)));
+    long millis = 0;
+    for (int digit = 0; digit < UNIX_DIGITS + 3; digit++) {
+      int at = digit < whole ? digit : digit + 1;
+      millis = 10 * millis + (at < text.length() ? text.charAt(at) - '0' : 0);
+    }
+    return Optional.of(Instant.ofEpochMilli(millis));
+  }
+
+  /** Whether a text ends, from some place on, in a point or a comma and digits. */
+  private static boolean isFraction(String text, int from) {
+    return (text.charAt(from) == '.' || text.charAt(from) == ',')
+        && from + 1 < text.length()
+        && endOfDigits(text, from + 1) == text.length();
+  }
+
+  private static int endOfDigits(String text, int from) {
+    int end = from;
+    while (end < text.length() && text.charAt(end) >= '0' && text.charAt(end) <= '9') {
+      end++;
+    }
+    return end;
   }
 
   /** A time that would be right, given its zone. */

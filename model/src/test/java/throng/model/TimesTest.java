@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Optional;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -92,5 +93,23 @@ class TimesTest {
     assertThatExceptionOfType(DateTimeException.class)
         .isThrownBy(() -> Times.parse(text))
         .withMessageStartingWith(cause);
+  }
+
+  @Test
+  void aUnixTimeIsWhatItsPatternSays() {
+    Random random = new Random(1);
+    for (int i = 0; i < 50_000; i++) {
+      StringBuilder drawn = new StringBuilder();
+      for (int left = 8 + random.nextInt(16); left > 0; left--) {
+        drawn.append("01234.,-".charAt(random.nextInt(random.nextInt(5) == 0 ? 8 : 5)));
+      }
+      String text = drawn.toString();
+      assertThat(Times.unix(text).map(time -> Long.toString(time.toEpochMilli())).orElse(""))
+          .as(text)
+          .isEqualTo(
+              text.matches("[1-3]\\d{9}(\\d{3}){0,3}([.,]\\d+)?")
+                  ? (text.replaceAll("[.,]", "") + "000").substring(0, 13)
+                  : "");
+    }
   }
 }

@@ -50,7 +50,7 @@ public final class CellPlanBenchmark {
   public static void main(String[] arguments) throws IOException {
     int cells = arguments.length > 0 ? Integer.parseInt(arguments[0]) : 2_000_000;
     System.out.println(
-        "| Plan | Read, s | Events | A lookup, ns | A row by cell, alone | In a batch | A joined row |\n|---|---|---|---|---|---|---|");
+        "| Plan | Read, s | Events | A lone report, ns | In a list | A row by cell | A joined row |\n|---|---|---|---|---|---|---|");
     run(
         "multimno",
         cells,
@@ -118,17 +118,19 @@ public final class CellPlanBenchmark {
                         "p", time, rounded(at.lat()), rounded(at.lon()), rounded(at.accuracy())))
             .map(values -> new Row(joined, values))
             .toList();
+    List<CellPlan.Event> listed =
+        ids.stream().map(cell -> new CellPlan.Event("p", TIME, cell)).toList();
     RowParser parser = new RowParser(null);
     System.out.printf(
         "%s %.0f | %.0f | %.0f | %.0f |%n",
         start,
         1000 * Stopwatch.micros(ids, cell -> plan.report("p", TIME, cell)),
-        1000 * Stopwatch.micros(events, row -> parser.parse(row, phone -> 1)),
+        1000 * Stopwatch.micros(Lists.partition(listed, BATCH), plan::reports) / BATCH,
         inBatches(parser, events),
         inBatches(parser, fixes));
   }
 
-  /** Nanoseconds for a row, as a CSV's are parsed. */
+  /** Nanoseconds for a row, as a CSV's and a topic's are parsed. */
   private static double inBatches(RowParser parser, List<Row> rows) {
     return 1000
         * Stopwatch.micros(Lists.partition(rows, BATCH), some -> parser.parse(some, phone -> 1))

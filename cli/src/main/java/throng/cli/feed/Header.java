@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Optional;
 import throng.client.ids.IdText;
 import throng.client.input.ColumnAdvice;
+import throng.client.input.CsvRow;
+import throng.client.input.Numbers;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout;
 import throng.client.input.ReportLayout.Choices;
@@ -25,8 +27,6 @@ final class Header {
 
   private static final CharMatcher PADDING = CharMatcher.whitespace().or(CharMatcher.is('"'));
   private static final CharMatcher NOT_TEXT = CharMatcher.anyOf("\0\uFFFD");
-  private static final CharMatcher NUMERIC = CharMatcher.anyOf("0123456789+-−.,eE ").precomputed();
-  private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
   private static final List<ReportField> MEASURES =
       List.of(ReportField.SPEED, ReportField.HEADING, ReportField.ACCURACY);
   private static final Comparator<Header> LIKELIER =
@@ -119,14 +119,9 @@ final class Header {
             || (choices.cells() != null && names.stream().anyMatch(RowParser::isTime)));
   }
 
-  static boolean startsLikeATime(String text) {
-    String time = text.stripLeading();
-    return !time.isEmpty() && DIGIT.matches(time.charAt(0));
-  }
-
   /** Whether a text is made of what numbers are. */
   static boolean isNumber(String text) {
-    return NUMERIC.matchesAllOf(text) && DIGIT.matchesAnyOf(text);
+    return Numbers.isNumeric(text, 0, text.length());
   }
 
   static CsvReader.CsvReaderBuilder parser(char separator) {
@@ -148,7 +143,7 @@ final class Header {
    * Whether a row gives the units, as some exports do under the header. Throws an {@link
    * IllegalArgumentException} if they are not the units that would be read.
    */
-  boolean isUnits(CsvRecord row, long number) {
+  boolean isUnits(CsvRow row, long number) {
     boolean units =
         IdText.isNoValue(text(row, ReportField.PHONE).strip())
             || Arrays.stream(ReportField.values())
@@ -193,22 +188,12 @@ final class Header {
   }
 
   /** Whether a row has a field for each name, and nothing beyond the last column. */
-  boolean fits(CsvRecord row) {
-    return row.getFieldCount() >= width && blankFrom(row, names.size());
-  }
-
-  static boolean blankFrom(CsvRecord row, int first) {
-    for (int i = first; i < row.getFieldCount(); i++) {
-      if (!row.getField(i).isBlank()) {
-        return false;
-      }
-    }
-    return true;
+  boolean fits(CsvRow row) {
+    return row.size() >= width && row.isBlankFrom(names.size());
   }
 
   /** A row's text for a field; empty if the column is not there, or the row is too short. */
-  String text(CsvRecord row, ReportField field) {
-    int index = layout.index(field);
-    return index < 0 || index >= row.getFieldCount() ? "" : row.getField(index);
+  String text(CsvRow row, ReportField field) {
+    return row.field(layout.index(field));
   }
 }

@@ -2,9 +2,6 @@ package throng.cli.feed;
 
 import com.google.common.base.Splitter;
 import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.LinkedHashSet;
@@ -15,6 +12,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import throng.client.ids.IdText;
+import throng.client.input.CsvRow;
+import throng.client.input.Numbers;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout;
 import throng.client.input.ReportLayout.Choices;
@@ -37,7 +36,7 @@ final class ReportCsv {
    *
    * @param problem why its fields can't be told apart, if so
    */
-  record Fields(Header header, CsvRecord record, long line, @Nullable String problem)
+  record Fields(Header header, CsvRow record, long line, @Nullable String problem)
       implements RowParser.Fields {
     @Override
     public ReportLayout layout() {
@@ -49,8 +48,13 @@ final class ReportCsv {
       return header.text(record, field);
     }
 
+    @Override
+    public double number(ReportField field) {
+      return record.number(header.layout.index(field));
+    }
+
     boolean hasNumber(ReportField field) {
-      return Header.isNumber(text(field));
+      return record.isNumeric(header.layout.index(field));
     }
 
     /** Whether it is a row that has no fix. No header has blanks there. */
@@ -68,7 +72,8 @@ final class ReportCsv {
 
     /** A cell's id may be any word, so its time is what tells a row from a header. */
     boolean hasCell() {
-      return !text(ReportField.CELL).isEmpty() && Header.startsLikeATime(text(ReportField.TIME));
+      return record.length(header.layout.index(ReportField.CELL)) > 0
+          && Numbers.isDigit(record.first(header.layout.index(ReportField.TIME)));
     }
   }
 
@@ -112,26 +117,18 @@ final class ReportCsv {
    * @throws IllegalArgumentException at a line that could be read in two ways
    */
   void split(Consumer<Fields> rows) throws IOException {
-    CsvReader<CsvRecord> parser =
-        Header.parser(first.separator)
-            .trimWhitespacesAroundQuotes(true)
-            .maxBufferSize(CsvText.MAX_CHARS)
-            .skipEmptyLines(false)
-            .build(
-                CsvRecordHandler.of(
-                    row -> row.maxFieldSize(CsvText.MAX_CHARS).maxRecordSize(CsvText.MAX_CHARS)),
-                text);
+    CsvRows input = new CsvRows(text, first.separator);
     long line = first.line - 1;
-    List<String> last = List.of();
+    CsvRow last = CsvRow.of(List.of());
     try {
-      for (CsvRecord row : parser) {
-        line = first.line - 1 + row.getStartingLineNumber();
-        last = row.getFields();
+      for (CsvRow row = input.next(); row != null; row = input.next()) {
+        line = first.line - 1 + input.line();
+        last = row;
         if (line == first.line) {
           // A spreadsheet may have wrapped a name, with its unit on the next line.
           unused.clear();
-          follow(new Header(line, first.separator, row.getFields(), choices));
-        } else if (!Header.blankFrom(row, 0)) {
+          follow(new Header(line, first.separator, row.fields(), choices));
+        } else if (!row.isBlankFrom(0)) {
           take(new Fields(header, row, line, header.fits(row) ? null : misfit(row)), rows);
         }
       }
@@ -140,7 +137,7 @@ final class ReportCsv {
           ("line %d is not CSV: it has a stray quote, over %d characters, or over %d fields."
                   + " A quote inside a quoted field is written twice, not with a backslash")
               .formatted(
-                  line + (String.join(",", last) + ",").lines().count(),
+                  line + (String.join(",", last.fields()) + ",").lines().count(),
                   CsvText.MAX_CHARS,
                   Header.MAX_FIELDS),
           e);
@@ -148,25 +145,25 @@ final class ReportCsv {
   }
 
   private void take(Fields fields, Consumer<Fields> rows) throws IOException {
-    CsvRecord row = fields.record;
+    CsvRow row = fields.record;
     boolean placed = fields.hasPosition();
-    if (!placed && row.getFields().stream().anyMatch(Gzip::startsIn)) {
+    if (!placed && row.fields().stream().anyMatch(Gzip::startsIn)) {
       throw new IOException(
           "line " + fields.line + " starts gzip data; unpack files before joining them");
     }
     checkQuotes(fields);
     if (placed) {
       checkWhole(row, fields.line);
-      shortestEnd = Math.min(shortestEnd, row.getField(header.width - 1).length());
+      shortestEnd = Math.min(shortestEnd, row.length(header.width - 1));
       rowsUnderHeader++;
       checkPossibleHeaders(fields);
       rows.accept(fields);
       return;
     }
     Header names =
-        row.getFieldCount() == 1
-            ? Header.of(fields.line, row.getField(0), choices)
-            : new Header(fields.line, first.separator, row.getFields(), choices);
+        row.size() == 1
+            ? Header.of(fields.line, row.field(0), choices)
+            : new Header(fields.line, first.separator, row.fields(), choices);
     boolean hasValue =
         fields.hasCell() || fields.hasNumber(ReportField.LAT) || fields.hasNumber(ReportField.LON);
     if (hasValue && fields.problem != null && names.layout.size() >= header.required() - 1) {
@@ -182,7 +179,7 @@ final class ReportCsv {
       checkWhole(row, fields.line);
       boolean units = rowsUnderHeader == 0 && header.isUnits(row, fields.line);
       // With another separator, a row's values run together and may pass for words.
-      String joined = String.join(String.valueOf(first.separator), row.getFields());
+      String joined = String.join(String.valueOf(first.separator), row.fields());
       if (!units
           && !fields.lacksPosition()
           && isWords(names)
@@ -197,10 +194,10 @@ final class ReportCsv {
 
   /** Two stray quotes make one field of all that is between them, just as a note of many lines. */
   private void checkQuotes(Fields fields) {
-    if (!hasLineBreak(fields.record)) {
+    if (!fields.record.hasLineBreak()) {
       return;
     }
-    List<String> values = fields.record.getFields();
+    List<String> values = fields.record.fields();
     String joined = String.join(String.valueOf(first.separator), values);
     if (fields.problem != null
         || text.endedInQuotes(values.get(values.size() - 1))
@@ -210,15 +207,6 @@ final class ReportCsv {
                   + " stray quote, or the line breaks in that field")
               .formatted(fields.line));
     }
-  }
-
-  private static boolean hasLineBreak(CsvRecord row) {
-    for (int i = 0; i < row.getFieldCount(); i++) {
-      if (row.getField(i).indexOf('\n') >= 0 || row.getField(i).indexOf('\r') >= 0) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Whether a line has a time, and room for a cell or two numbers for a position. */
@@ -231,6 +219,9 @@ final class ReportCsv {
 
   /** A line of words is only a bad row if the row below it fits the header, and not that line. */
   private void checkPossibleHeaders(Fields next) {
+    if (possibleHeaders.isEmpty()) {
+      return;
+    }
     for (Header words : possibleHeaders.values()) {
       if (next.problem != null || words.fits(next.record)) {
         throw new IllegalArgumentException(
@@ -245,12 +236,12 @@ final class ReportCsv {
    * A last line with no line break is whole only if it has every field, and its last value is as
    * long as one above.
    */
-  private void checkWhole(CsvRecord row, long line) throws IOException {
+  private void checkWhole(CsvRow row, long line) throws IOException {
     int last = header.width - 1;
     if (text.endedInLine()
-        && (row.getFieldCount() <= last
+        && (row.size() <= last
             || (rowsUnderHeader >= SAMPLE_ROWS
-                && row.getField(last).length() < shortestEnd
+                && row.length(last) < shortestEnd
                 && !header.layout.unused().contains(last)))) {
       throw new IOException(
           ("the input seems cut short: line %d is shorter than the rows above, and has no line"
@@ -281,7 +272,7 @@ final class ReportCsv {
     header.unused().stream().takeWhile(name -> unused.size() < MAX_UNUSED).forEach(unused::add);
   }
 
-  private String misfit(CsvRecord row) {
-    return "it has " + row.getFieldCount() + " fields, and the header " + header.names.size();
+  private String misfit(CsvRow row) {
+    return "it has " + row.size() + " fields, and the header " + header.names.size();
   }
 }

@@ -2,6 +2,7 @@ package throng.client.cells;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,6 +54,9 @@ public final class CellPlan implements Cells, AutoCloseable {
           "a cell's range must be more than 0 metres");
     }
   }
+
+  /** A cell has served a phone. */
+  public record Event(String phone, long timeMillis, String cell) {}
 
   private record Stamp(@Nullable Object key, long size, @Nullable FileTime modified) {
     static final Stamp UNREADABLE = new Stamp(null, -1, null);
@@ -113,17 +117,13 @@ public final class CellPlan implements Cells, AutoCloseable {
   }
 
   @Override
-  public Site locate(RowParser.Fields row, long timeMillis) throws UnknownCellException {
-    CellTable cells = table;
-    return cells.get(key(row, cells), timeMillis);
-  }
-
-  @Override
-  public void prefetch(List<? extends RowParser.Fields> rows) {
+  public Lookup lookUp(List<? extends RowParser.Fields> rows) {
     CellTable cells = table;
     long[] keys = new long[rows.size()];
-    Arrays.setAll(keys, i -> key(rows.get(i), cells));
-    cells.prefetch(keys);
+    for (int i = 0; i < keys.length; i++) {
+      keys[i] = key(rows.get(i), cells);
+    }
+    return cells.lookUp(keys);
   }
 
   private static long key(RowParser.Fields row, CellTable cells) {
@@ -144,8 +144,29 @@ public final class CellPlan implements Cells, AutoCloseable {
    * position. Send it all the same: it is then invalid, and counts against its source.
    */
   public Report report(String phone, long timeMillis, String cell) {
+    return report(phone, timeMillis, table.lookUp(new long[] {CellIds.key(cell)}), 0);
+  }
+
+  /**
+   * The {@link #report} of each event, in order. A large plan fits no cache, and this waits for
+   * memory once for many events.
+   */
+  public List<Report> reports(List<Event> events) {
+    List<Report> reports = new ArrayList<>(events.size());
+    for (List<Event> some : Lists.partition(List.copyOf(events), BATCH)) {
+      long[] keys = new long[some.size()];
+      Arrays.setAll(keys, i -> CellIds.key(some.get(i).cell));
+      Lookup cells = table.lookUp(keys);
+      for (int i = 0; i < keys.length; i++) {
+        reports.add(report(some.get(i).phone, some.get(i).timeMillis, cells, i));
+      }
+    }
+    return reports;
+  }
+
+  private static Report report(String phone, long timeMillis, Lookup cells, int index) {
     try {
-      Site site = locate(cell, timeMillis);
+      Site site = cells.locate(index, timeMillis);
       return new Report(
           phone, timeMillis, site.lat(), site.lon(), Double.NaN, Double.NaN, site.accuracy());
     } catch (UnknownCellException e) {

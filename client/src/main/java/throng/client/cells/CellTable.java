@@ -3,6 +3,7 @@ package throng.client.cells;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
+import throng.client.input.Cells;
 import throng.client.input.Cells.Site;
 import throng.client.input.Cells.UnknownCellException;
 import throng.client.input.ReportField;
@@ -42,7 +43,10 @@ final class CellTable {
   private final long[] slots;
   private final int size;
 
-  /** Java has no prefetch, and would drop loads whose values are not used. */
+  /**
+   * Java has no prefetch, and would drop loads whose values are not used. It is hardly ever
+   * written, since that would take this object's line from the caches of other threads.
+   */
   @SuppressWarnings("UnusedVariable")
   private long prefetched;
 
@@ -98,13 +102,16 @@ final class CellTable {
    * Brings some keys' slots into the cache. No load here waits for another, so a processor has
    * about ten under way at once.
    */
-  void prefetch(long[] keys) {
+  Cells.Lookup lookUp(long[] keys) {
     long sum = 0;
     for (long key : keys) {
       int at = home(key);
       sum += slots[at] + slots[Math.min(at + LONGS_A_LINE, slots.length - 1)];
     }
-    prefetched = sum;
+    if (sum == 1) {
+      prefetched = sum;
+    }
+    return (row, timeMillis) -> get(keys[row], timeMillis);
   }
 
   /** Of the periods that hold a time, the one that began last stands. */

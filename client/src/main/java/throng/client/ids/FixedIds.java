@@ -2,7 +2,7 @@ package throng.client.ids;
 
 import static throng.client.ids.IdText.DIGIT;
 
-import com.google.common.base.Ascii;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,6 +28,10 @@ final class FixedIds {
 
   private static final int UUID_DIGITS = 32;
   private static final int UUID_LENGTH = 36;
+
+  /** The figures have this bit too. */
+  private static final int LOWER_CASE = 0x20;
+
   private static final Pattern WRAPPED_UUID = Pattern.compile("(?i)(?:urn:uuid:|0x)(.*)|\\{(.*)}");
 
   private FixedIds() {}
@@ -97,7 +101,8 @@ final class FixedIds {
     if (digits == null) {
       throw new InvalidIdException("is not one UUID, of 32 hexadecimal digits");
     }
-    return IdText.clean(digits);
+    IdText.refusePlaceholder(digits);
+    return digits;
   }
 
   private static String unwrapped(String text) {
@@ -111,20 +116,19 @@ final class FixedIds {
     if (!grouped && text.length() != UUID_DIGITS) {
       return null;
     }
-    char[] digits = new char[UUID_DIGITS];
+    byte[] digits = new byte[UUID_DIGITS];
     int taken = 0;
+    boolean valid = true;
     for (int i = 0; i < text.length(); i++) {
       char c = text.charAt(i);
       if (grouped && (i == 8 || i == 13 || i == 18 || i == 23)) {
-        if (c != '-') {
-          return null;
-        }
-      } else if (HexFormat.isHexDigit(c)) {
-        digits[taken++] = Ascii.toLowerCase(c);
+        valid &= c == '-';
       } else {
-        return null;
+        // Whether a digit is a letter can't be foreseen, so nothing here branches on that.
+        valid &= HexFormat.isHexDigit(c);
+        digits[taken++] = (byte) (c | LOWER_CASE);
       }
     }
-    return new String(digits);
+    return valid ? new String(digits, StandardCharsets.ISO_8859_1) : null;
   }
 }

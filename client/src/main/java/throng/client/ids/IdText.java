@@ -45,8 +45,6 @@ public final class IdText {
   private static final CharMatcher PADDING =
       CharMatcher.whitespace().or(CharMatcher.anyOf("\u200B\uFEFF\"'")).precomputed();
 
-  private static final CharMatcher ZEROS = CharMatcher.anyOf("0-:");
-
   /** An IMEI's digits without the check digit. Fewer zeros may be the first of a sequence. */
   private static final int SHORTEST_NIL_ID = 14;
 
@@ -59,9 +57,6 @@ public final class IdText {
   /** A few random bytes are often printable, so short texts get fewer characters. */
   private static final Pattern TEXT =
       Pattern.compile("([\\p{L}\\d _.:+-]+)|([^\\p{Cc}\uFFFD]{7,})[\\x00\\r\\n]*");
-
-  /** Spares most ids the patterns of the flaws, which cost more than the hash. */
-  private static final CharMatcher SIGN_OF_FLAW = CharMatcher.anyOf(".,+#\uFFFD").precomputed();
 
   private record Flaw(String cause, Pattern pattern) {
     Flaw(String cause, String pattern) {
@@ -90,23 +85,49 @@ public final class IdText {
 
   /** Whether a text stands for no phone at all, rather than being a damaged id. */
   public static boolean isPlaceholder(String text) {
-    String id = PADDING.trimFrom(text);
-    return isNoValue(id) || (id.length() >= SHORTEST_NIL_ID && ZEROS.matchesAllOf(id));
+    String id = trimmed(text);
+    return isNoValue(id) || (id.length() >= SHORTEST_NIL_ID && isZeros(id));
+  }
+
+  private static boolean isZeros(String id) {
+    for (int i = 0; i < id.length(); i++) {
+      if (id.charAt(i) != '0' && id.charAt(i) != '-' && id.charAt(i) != ':') {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static String trimmed(String text) {
+    return text.isEmpty()
+            || PADDING.matches(text.charAt(0))
+            || PADDING.matches(text.charAt(text.length() - 1))
+        ? PADDING.trimFrom(text)
+        : text;
+  }
+
+  /** Spares most ids the patterns of the flaws, which cost more than the hash. */
+  private static boolean hasSignOfFlaw(String id) {
+    for (int i = id.charAt(0) == '+' ? 1 : 0; i < id.length(); i++) {
+      char c = id.charAt(i);
+      if (c <= '.' ? c == '.' || c == ',' || c == '+' || c == '#' : c == '\uFFFD') {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A text with nothing around it. Throws if many phones may share it. */
   static String clean(String text) {
-    String id = PADDING.trimFrom(text);
+    String id = trimmed(text);
     if (id.isEmpty()) {
       throw new InvalidIdException("is missing");
     }
     if (id.length() > MAX_LENGTH) {
       throw new InvalidIdException("has over " + MAX_LENGTH + " characters");
     }
-    if (isPlaceholder(id)) {
-      throw new InvalidIdException("is a placeholder, which many phones may share");
-    }
-    if (SIGN_OF_FLAW.indexIn(id, id.charAt(0) == '+' ? 1 : 0) >= 0) {
+    refusePlaceholder(id);
+    if (hasSignOfFlaw(id)) {
       for (Flaw flaw : FLAWS) {
         if (flaw.pattern.matcher(id).matches()) {
           throw new InvalidIdException(flaw.cause);
@@ -114,6 +135,12 @@ public final class IdText {
       }
     }
     return id;
+  }
+
+  static void refusePlaceholder(String id) {
+    if (isPlaceholder(id)) {
+      throw new InvalidIdException("is a placeholder, which many phones may share");
+    }
   }
 
   /**

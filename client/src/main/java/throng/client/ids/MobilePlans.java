@@ -24,7 +24,7 @@ final class MobilePlans {
 
   private final Plan home;
   private final String homeCode;
-  private final Pattern exitCode;
+  private final DigitPattern exitCode;
   private final boolean hasSecondForms;
 
   /** Those of the mobile numbers of other countries that have the same code, a bit for each. */
@@ -34,9 +34,15 @@ final class MobilePlans {
    * @param lengths a bit for each that a mobile number may have
    * @param prefix what is dialled before a national number, and the library takes off
    * @param rewrites whether the library puts some of that back
+   * @param quick null for a roamer's, since making all countries' takes most of a second
    */
-  private record Plan(long lengths, Pattern mobile, @Nullable Pattern prefix, boolean rewrites) {
-    static final Plan NONE = new Plan(0, Pattern.compile(""), null, false);
+  private record Plan(
+      long lengths,
+      Pattern mobile,
+      @Nullable Pattern prefix,
+      boolean rewrites,
+      @Nullable Automata quick) {
+    static final Plan NONE = new Plan(0, Pattern.compile(""), null, false, null);
 
     static long lengthsOf(PhoneMetadata region) {
       PhoneNumberDesc mobile = region.getMobile();
@@ -49,13 +55,15 @@ final class MobilePlans {
       return lengths;
     }
 
-    static Plan of(PhoneMetadata region) {
+    static Plan of(PhoneMetadata region, boolean quick) {
+      String mobile = region.getMobile().getNationalNumberPattern();
       String prefix = region.getNationalPrefixForParsing();
       return new Plan(
           lengthsOf(region),
-          Pattern.compile(region.getMobile().getNationalNumberPattern()),
+          Pattern.compile(mobile),
           prefix.isEmpty() ? null : Pattern.compile(prefix),
-          !region.getNationalPrefixTransformRule().isEmpty());
+          !region.getNationalPrefixTransformRule().isEmpty(),
+          quick ? new Automata(DigitPattern.of(mobile), DigitPattern.of(prefix)) : null);
     }
 
     /** Whether a text is a mobile number from some place on, with no prefix. */
@@ -63,13 +71,15 @@ final class MobilePlans {
       int length = digits.length() - from;
       return length < Long.SIZE
           && (lengths >>> length & 1) == 1
-          && mobile.matcher(digits).region(from, digits.length()).matches()
+          && (quick == null
+              ? mobile.matcher(digits).region(from, digits.length()).matches()
+              : quick.mobile.matches(digits, from))
           && afterPrefix(digits, from) == from;
     }
 
     /** Where the national number begins; negative if the library would rewrite it. */
     int afterPrefix(String digits, int from) {
-      if (prefix == null) {
+      if (prefix == null || (quick != null && !quick.prefix.begins(digits, from))) {
         return from;
       }
       Matcher match = prefix.matcher(digits).region(from, digits.length());
@@ -80,11 +90,13 @@ final class MobilePlans {
     }
   }
 
+  private record Automata(DigitPattern mobile, DigitPattern prefix) {}
+
   MobilePlans(String country) {
     PhoneMetadata metadata = metadata(country);
-    home = Plan.of(metadata);
+    home = Plan.of(metadata, true);
     homeCode = String.valueOf(metadata.getCountryCode());
-    exitCode = exitCode(country);
+    exitCode = DigitPattern.of(metadata.getInternationalPrefix());
     hasSecondForms = SecondForms.COUNTRIES.contains(country);
     sharedLengths =
         NUMBERS.getRegionCodesForCountryCode(metadata.getCountryCode()).stream()
@@ -109,7 +121,7 @@ final class MobilePlans {
     if (digits.startsWith("+")) {
       return isMobileWithCode(digits) ? digits : null;
     }
-    if (exitCode.matcher(digits).lookingAt()) {
+    if (exitCode.begins(digits, 0)) {
       return null;
     }
     int start = home.afterPrefix(digits, 0);
@@ -143,7 +155,10 @@ final class MobilePlans {
     Plan plan = ABROAD.get(code);
     if (plan == null) {
       String region = NUMBERS.getRegionCodeForCountryCode(code);
-      plan = NUMBERS.getSupportedRegions().contains(region) ? Plan.of(metadata(region)) : Plan.NONE;
+      plan =
+          NUMBERS.getSupportedRegions().contains(region)
+              ? Plan.of(metadata(region), false)
+              : Plan.NONE;
       ABROAD.set(code, plan);
     }
     return plan;

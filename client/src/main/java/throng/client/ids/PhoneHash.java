@@ -1,9 +1,6 @@
 package throng.client.ids;
 
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.function.LongConsumer;
 import throng.model.IdKind;
 import throng.net.tls.PhoneKey;
@@ -17,7 +14,7 @@ import throng.net.tls.PhoneKey;
  * that the key hashes apart from its id's plain one.
  */
 public final class PhoneHash {
-  private final HashFunction function;
+  private final SipHash function;
   private final IdKind kind;
   private final IdParser stated;
   private final IdParser ofKey;
@@ -29,7 +26,7 @@ public final class PhoneHash {
   /** The country is that of the cluster's parameters, and may be empty. */
   public PhoneHash(byte[] key, String country, IdKind ids) {
     ByteBuffer halves = ByteBuffer.wrap(key);
-    function = Hashing.sipHash24(halves.getLong(), halves.getLong());
+    function = new SipHash(halves.getLong(), halves.getLong());
     keysKind = PhoneKey.kind(key);
     kind = ids.isStated() ? ids : keysKind;
     IdParser parser = IdParser.of(kind);
@@ -98,6 +95,6 @@ public final class PhoneHash {
   }
 
   private long hash(String name) {
-    return function.hashString(name, StandardCharsets.UTF_8).asLong();
+    return function.of(name);
   }
 }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class SecondForms {
   static final Set<String> COUNTRIES = Set.of("MX", "AR", "BR");
 
+  /** What their codes begin with. */
+  private static final String ZONE = "5";
+
   private static final List<Form> FORMS =
       List.of(
           new Form("52", Pattern.compile("(?:1|0?4[45])([2-9]\\d{9})"), "$1"),
@@ -28,6 +31,9 @@ final class SecondForms {
    * current form, or null if it is in no second form.
    */
   static @Nullable String current(String text, int from) {
+    if (!text.startsWith(ZONE, from)) {
+      return null;
+    }
     for (Form form : FORMS) {
       if (text.startsWith(form.code, from)) {
         Matcher match = form.national.matcher(text.substring(from + form.code.length()));

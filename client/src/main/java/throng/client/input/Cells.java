@@ -4,6 +4,9 @@ import java.util.List;
 
 /** Says where the phones of a row's cell are. Any thread may use it. */
 public interface Cells {
+  /** So many cells are looked up together. More would not all stay in the nearest caches. */
+  int BATCH = 128;
+
   /**
    * The middle of the ground that a cell serves.
    *
@@ -21,8 +24,12 @@ public interface Cells {
     }
   }
 
-  /** Says that these rows are about to be located, so that their waits for memory can overlap. */
-  void prefetch(List<? extends RowParser.Fields> rows);
+  /** The cells of some rows, in one reading of the plan. */
+  interface Lookup {
+    /** Takes a row's index. */
+    Site locate(int row, long timeMillis) throws UnknownCellException;
+  }
 
-  Site locate(RowParser.Fields row, long timeMillis) throws UnknownCellException;
+  /** Takes up to {@link #BATCH} rows, whose waits for memory then overlap. */
+  Lookup lookUp(List<? extends RowParser.Fields> rows);
 }

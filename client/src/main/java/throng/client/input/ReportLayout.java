@@ -3,9 +3,10 @@ package throng.client.input;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import throng.client.Report;
 
 /** Which of a CSV's columns, or of a JSON object's members, holds each field, and in what unit. */
+@SuppressWarnings("EnumOrdinal")
 public final class ReportLayout {
   /** What may stand between a CSV's fields. */
   public static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
@@ -65,7 +67,10 @@ public final class ReportLayout {
   private final @Nullable Cells cells;
   private final List<String> names;
   private final List<List<String>> words;
-  private final Map<ReportField, Source> sources = new EnumMap<>(ReportField.class);
+
+  /** By each field's ordinal, since every row asks many times. */
+  private final @Nullable Source[] sources = new Source[ReportField.values().length];
+
   private final List<Doubt> doubts = new ArrayList<>();
 
   public ReportLayout(List<String> names, Choices choices) {
@@ -160,7 +165,7 @@ public final class ReportLayout {
         doubt(field, "%s names another unit than %s", listed(found), choices.speedUnit);
       }
     }
-    sources.put(field, new Source(index, unit));
+    sources[field.ordinal()] = new Source(index, unit);
   }
 
   private static boolean unitIsChosen(ReportField field, Choices choices) {
@@ -174,7 +179,8 @@ public final class ReportLayout {
 
   private List<Integer> unusedWhere(IntPredicate test) {
     return IntStream.range(0, names.size())
-        .filter(i -> sources.values().stream().noneMatch(source -> source.index == i))
+        .filter(
+            i -> Arrays.stream(sources).noneMatch(source -> source != null && source.index == i))
         .filter(test)
         .boxed()
         .toList();
@@ -191,7 +197,7 @@ public final class ReportLayout {
 
   /** How many fields were found. */
   public int size() {
-    return sources.size();
+    return (int) Arrays.stream(sources).filter(Objects::nonNull).count();
   }
 
   /** The required fields that were not found. */
@@ -227,18 +233,18 @@ public final class ReportLayout {
   }
 
   public boolean has(ReportField field) {
-    return sources.containsKey(field);
+    return sources[field.ordinal()] != null;
   }
 
   /** The index of the name that holds a field, or -1. */
   public int index(ReportField field) {
-    Source source = sources.get(field);
+    Source source = sources[field.ordinal()];
     return source == null ? -1 : source.index;
   }
 
   /** A field's value in the unit that a {@link Report} takes. */
   public double convert(ReportField field, double value) {
-    Source source = sources.get(field);
+    Source source = sources[field.ordinal()];
     return source == null || value == Report.UNKNOWN ? value : value * source.unit;
   }
 

@@ -1,8 +1,10 @@
 package throng.client.input;
 
+import com.google.common.collect.Lists;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,7 @@ public final class RowParser {
     /** Empty if the row has no such value. */
     String text(ReportField field);
 
-    /** A value that the row holds as a finite number, and not as text; otherwise NaN. */
+    /** A finite number that no rule about its text could refuse; NaN to have its text read. */
     default double number(ReportField field) {
       return Double.NaN;
     }
@@ -94,14 +96,27 @@ public final class RowParser {
 
   /** Takes each phone's id from {@code phoneId}, which is as {@link Feed#parsePhone}. */
   public List<Parsed> parse(List<? extends Fields> rows, ToLongFunction<String> phoneId) {
-    Cells cells = rows.isEmpty() ? null : rows.get(0).layout().cells();
-    if (cells != null) {
-      cells.prefetch(rows);
+    List<Parsed> parsed = new ArrayList<>(rows.size());
+    for (List<? extends Fields> some : Lists.partition(rows, Cells.BATCH)) {
+      Cells.Lookup cells = null;
+      for (int i = 0; i < some.size(); i++) {
+        Fields row = some.get(i);
+        Cells plan = row.layout().cells();
+        cells = cells == null && plan != null ? plan.lookUp(some) : cells;
+        parsed.add(parse(row, phoneId, plan == null ? null : cells, i));
+      }
     }
-    return rows.stream().map(row -> parse(row, phoneId)).toList();
+    return parsed;
   }
 
+  /** A lone row waits for its cell's place in memory, so rows that name one are best in a list. */
   public Parsed parse(Fields row, ToLongFunction<String> phoneId) {
+    Cells plan = row.layout().cells();
+    return parse(row, phoneId, plan == null ? null : plan.lookUp(List.of(row)), 0);
+  }
+
+  private Parsed parse(
+      Fields row, ToLongFunction<String> phoneId, Cells.@Nullable Lookup cells, int index) {
     String phone = row.text(ReportField.PHONE);
     try {
       if (row.problem() != null) {
@@ -109,9 +124,8 @@ public final class RowParser {
       }
       long id = phoneId(row, phone, phoneId);
       long time = time(row);
-      Cells cells = row.layout().cells();
       if (cells != null && goesByCell(row)) {
-        return new Valid(atCell(row, phone, time, cells), id);
+        return new Valid(atCell(row, phone, time, cells, index), id);
       }
       return new Valid(
           new Report(
@@ -141,9 +155,10 @@ public final class RowParser {
     return !hasFix && !IdText.isNoValue(row.text(ReportField.CELL).strip());
   }
 
-  private static Report atCell(Fields row, String phone, long time, Cells cells) throws BadRow {
+  private static Report atCell(Fields row, String phone, long time, Cells.Lookup cells, int index)
+      throws BadRow {
     try {
-      Cells.Site site = cells.locate(row, time);
+      Cells.Site site = cells.locate(index, time);
       return new Report(
           phone, time, site.lat(), site.lon(), Double.NaN, Double.NaN, site.accuracy());
     } catch (Cells.UnknownCellException e) {
@@ -194,17 +209,16 @@ public final class RowParser {
 
   /** An optional value. Unlike a coordinate it may reach a thousand, and be written 2,200. */
   private static double measure(Fields row, ReportField field) throws BadRow {
-    if (!Double.isNaN(row.number(field))) {
-      return row.layout().convert(field, row.number(field));
+    double held = row.number(field);
+    if (!Double.isNaN(held)) {
+      return row.layout().convert(field, held);
     }
     String text = row.text(field).strip();
     if (text.isEmpty()) {
       return Double.NaN;
     }
-    char mark =
-        text.length() > ",000".length() ? text.charAt(text.length() - ",000".length()) : ' ';
-    if ((mark == ',' || mark == '.')
-        && row.text(ReportField.LAT).indexOf(mark == ',' ? '.' : ',') >= 0) {
+    char mark = Numbers.thousandsMark(text, 0, text.length());
+    if (mark != 0 && row.text(ReportField.LAT).indexOf(mark == ',' ? '.' : ',') >= 0) {
       throw new BadRow(row, field, "may have a thousands separator; write it without one");
     }
     return row.layout().convert(field, number(row, field));
@@ -212,8 +226,9 @@ public final class RowParser {
 
   /** NaN for no value. A comma is a decimal one. */
   private static double number(Fields row, ReportField field) throws BadRow {
-    if (!Double.isNaN(row.number(field))) {
-      return row.number(field);
+    double held = row.number(field);
+    if (!Double.isNaN(held)) {
+      return held;
     }
     String text = row.text(field).strip();
     double number = Numbers.parse(text);

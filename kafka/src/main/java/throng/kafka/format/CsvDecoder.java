@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import throng.client.input.CsvRow;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout;
 import throng.client.input.ReportLayout.Choices;
@@ -30,6 +31,7 @@ final class CsvDecoder implements Decoder {
 
   private final Values values;
   private final CsvReader.CsvReaderBuilder parser;
+  private final CsvRow.Cutter cutter;
   private final Map<Integer, Mapping> byWidth = new TreeMap<>();
 
   /** With no header, a line's width says which of the usual columns it has. */
@@ -41,6 +43,7 @@ final class CsvDecoder implements Decoder {
         Collections.max(
             ReportLayout.SEPARATORS,
             Comparator.comparingInt(each -> CharMatcher.is(each).countIn(headers.get(0))));
+    cutter = new CsvRow.Cutter(separator);
     parser =
         CsvReader.builder()
             .fieldSeparator(separator)
@@ -59,29 +62,18 @@ final class CsvDecoder implements Decoder {
 
   @Override
   public void decode(byte[] bytes, int from) {
-    CsvRecord line;
-    try {
-      Iterator<CsvRecord> lines =
-          parser
-              .ofCsvRecord(new String(bytes, from, bytes.length - from, StandardCharsets.UTF_8))
-              .iterator();
-      if (!lines.hasNext()) {
-        values.fail("it is empty");
-        return;
-      }
-      line = lines.next();
-      if (lines.hasNext()) {
-        values.fail("it has several lines; a record holds one report");
-      }
-    } catch (CsvParseException e) {
-      values.fail("it is not CSV: it has a stray quote, or is too long");
+    String text = new String(bytes, from, bytes.length - from, StandardCharsets.UTF_8);
+    cutter.turnTo(text);
+    CsvRow plain = cutter.cut(0);
+    CsvRow line = plain != null && cutter.end() >= text.length() - 1 ? plain : parse(text);
+    if (line == null) {
       return;
     }
-    Mapping mapping = byWidth.get(line.getFieldCount());
+    Mapping mapping = byWidth.get(line.size());
     if (mapping == null) {
       values.fail(
           "it has "
-              + line.getFieldCount()
+              + line.size()
               + " fields, not "
               + Joiner.on(" or ").join(byWidth.keySet())
               + "; name them in the property 'header'");
@@ -89,9 +81,28 @@ final class CsvDecoder implements Decoder {
     }
     for (ReportField field : FIELDS) {
       if (mapping.layout.has(field)) {
-        values.slot(field).set(line.getField(mapping.layout.index(field)));
+        values.slot(field).set(line.field(mapping.layout.index(field)));
       }
     }
     values.finish(mapping);
+  }
+
+  /** Null if the text has no line that can be read. */
+  private @Nullable CsvRow parse(String text) {
+    try {
+      Iterator<CsvRecord> lines = parser.ofCsvRecord(text).iterator();
+      if (!lines.hasNext()) {
+        values.fail("it is empty");
+        return null;
+      }
+      CsvRecord line = lines.next();
+      if (lines.hasNext()) {
+        values.fail("it has several lines; a record holds one report");
+      }
+      return CsvRow.of(line.getFields());
+    } catch (CsvParseException e) {
+      values.fail("it is not CSV: it has a stray quote, or is too long");
+      return null;
+    }
   }
 }

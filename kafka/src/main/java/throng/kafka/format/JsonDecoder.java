@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import throng.client.input.FlatJson;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout;
 import throng.client.input.ReportLayout.Choices;
@@ -43,6 +44,13 @@ final class JsonDecoder implements Decoder {
   private final List<String> mattering = new ArrayList<>();
 
   private final Map<Long, Mapping> shapes = new HashMap<>();
+  private final FlatJson flat = new FlatJson();
+
+  /** By the names of a flat record. */
+  private final Map<List<String>, Shortcut> shortcuts = new HashMap<>();
+
+  private List<String> lastNames = List.of();
+  private @Nullable Shortcut shortcut;
   private Member root = new Member("", true);
 
   /** Stands for every object that holds no field. */
@@ -108,7 +116,42 @@ final class JsonDecoder implements Decoder {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality") // The list is the same until the names change.
   public void decode(byte[] bytes, int from) {
+    flat.turnTo(bytes);
+    boolean isFlat = flat.read(from) == bytes.length;
+    if (isFlat && flat.names() != lastNames) {
+      lastNames = flat.names();
+      shortcut = shortcuts.get(lastNames);
+    }
+    if (isFlat && shortcut != null && shortcut.take(flat, values)) {
+      return;
+    }
+    parse(bytes, from);
+    if (isFlat && shortcut == null && values.problem() == null) {
+      learn();
+    }
+  }
+
+  /** Keeps what was made of the last record's names, unless their values have a say in that. */
+  private void learn() {
+    @Nullable Slot[] slots = new Slot[lastNames.size()];
+    for (int i = 0; i < slots.length; i++) {
+      Member member = member(root, lastNames.get(i));
+      if (member.field != null) {
+        slots[i] = member.equals(holders.get(member.field)) ? values.slot(member.field) : null;
+      } else if (member.qualifier != null || member.lookAlike != null) {
+        return;
+      }
+    }
+    if (shortcuts.size() == MAX_SHAPES) {
+      shortcuts.clear();
+    }
+    shortcut = new Shortcut(shapes.computeIfAbsent(shape, this::map), slots);
+    shortcuts.put(lastNames, shortcut);
+  }
+
+  private void parse(byte[] bytes, int from) {
     if (known > MAX_NAMES || mattering.size() > Long.SIZE / 2 || shapes.size() > MAX_SHAPES) {
       root = new Member("", true);
       unread.members.clear();

@@ -6,14 +6,19 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import java.util.zip.InflaterInputStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
+import throng.client.input.Cells;
 import throng.client.input.ReportLayout;
 import throng.client.input.ReportLayout.Choices;
 import throng.client.input.RowParser;
@@ -35,6 +40,10 @@ public final class RecordParser {
   private final Format format;
   private final RowParser rules;
   private final Values values = new Values();
+
+  /** Records whose cells are looked up together; none if there is no plan. */
+  private final List<Values> waiting;
+
   private final SchemaHeaders schemaHeaders = new SchemaHeaders();
   private final Decoder usual;
   private final Map<String, Decoder> byId = new HashMap<>();
@@ -48,6 +57,8 @@ public final class RecordParser {
       throws IOException {
     this.format = format;
     rules = new RowParser(zone);
+    waiting =
+        Stream.generate(Values::new).limit(choices.cells() == null ? 0 : Cells.BATCH).toList();
     usual = decoder(format.schema(), choices, notes);
     for (Map.Entry<String, Path> schema : format.schemas().entrySet()) {
       byId.put(schema.getKey(), decoder(schema.getValue(), choices, notes));
@@ -75,13 +86,37 @@ public final class RecordParser {
       byte @Nullable [] value,
       Iterable<Header> headers,
       ToLongFunction<String> phoneId) {
+    read(offset, value, headers);
+    return rules.parse(values, phoneId);
+  }
+
+  /** As the form above for each record, and quicker for those that name a cell. */
+  public List<RowParser.Parsed> parse(
+      List<ConsumerRecord<byte[], byte[]>> records, ToLongFunction<String> phoneId) {
+    List<RowParser.Parsed> parsed = new ArrayList<>(records.size());
+    int count = 0;
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      read(record.offset(), record.value(), record.headers());
+      if (waiting.isEmpty()) {
+        parsed.add(rules.parse(values, phoneId));
+        continue;
+      }
+      waiting.get(count++).copy(values);
+      if (count == waiting.size() || parsed.size() + count == records.size()) {
+        parsed.addAll(rules.parse(waiting.subList(0, count), phoneId));
+        count = 0;
+      }
+    }
+    return parsed;
+  }
+
+  private void read(long offset, byte @Nullable [] value, Iterable<Header> headers) {
     values.start(offset);
     if (value == null || value.length == 0) {
       values.fail("it has no value");
     } else {
       decode(offset, value, format.kind().needsSchema() ? schemaHeaders.find(headers) : null);
     }
-    return rules.parse(values, phoneId);
   }
 
   private void decode(long offset, byte[] value, SchemaHeaders.@Nullable Found header) {

@@ -1,11 +1,9 @@
 package throng.kafka.format;
 
 import java.math.BigDecimal;
-import java.util.EnumMap;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout;
@@ -16,8 +14,10 @@ import throng.client.input.RowParser;
 final class Values implements RowParser.Fields {
   private static final ReportLayout NO_LAYOUT = new ReportLayout(List.of(), Choices.NONE);
 
-  private final Map<ReportField, Slot> slots = new EnumMap<>(ReportField.class);
-  private final Slot[] all;
+  /** By each field's ordinal. */
+  private final Slot[] all =
+      Arrays.stream(ReportField.values()).map(Slot::new).toArray(Slot[]::new);
+
   private long offset;
   private @Nullable String problem;
   private ReportLayout layout = NO_LAYOUT;
@@ -95,11 +95,15 @@ final class Values implements RowParser.Fields {
     }
   }
 
-  Values() {
-    for (ReportField field : ReportField.values()) {
-      slots.put(field, new Slot(field));
+  /** Takes another record's values, so that its decoder can go on to the next. */
+  void copy(Values other) {
+    offset = other.offset;
+    problem = other.problem;
+    layout = other.layout;
+    for (int i = 0; i < all.length; i++) {
+      all[i].text = other.all[i].text;
+      all[i].number = other.all[i].number;
     }
-    all = slots.values().toArray(Slot[]::new);
   }
 
   void start(long recordOffset) {
@@ -110,8 +114,9 @@ final class Values implements RowParser.Fields {
     }
   }
 
+  @SuppressWarnings("EnumOrdinal")
   Slot slot(ReportField field) {
-    return Objects.requireNonNull(slots.get(field));
+    return all[field.ordinal()];
   }
 
   /** Ends a record whose names were those of a mapping. */

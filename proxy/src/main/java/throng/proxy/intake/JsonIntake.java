@@ -1,13 +1,18 @@
 package throng.proxy.intake;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.io.SerializedString;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +35,7 @@ import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.Epochs;
+import throng.model.Json;
 import throng.model.Node;
 import throng.model.Role;
 import throng.net.http.Admission;
@@ -97,7 +103,18 @@ public final class JsonIntake implements Admission {
 
   private record Outcome(long epoch, Verdict verdict, String problem) {}
 
-  private record Answers(List<Answer> verdicts) {}
+  private record Answers(List<RawValue> verdicts) {
+    /** Nearly all reports get the same few answers, and each of those is written once. */
+    static Answers of(List<Answer> answers) {
+      IdentityHashMap<Answer, RawValue> written = new IdentityHashMap<>();
+      return new Answers(
+          answers.stream().map(each -> written.computeIfAbsent(each, Answers::write)).toList());
+    }
+
+    private static RawValue write(Answer answer) {
+      return new RawValue(new SerializedString(new String(Json.write(answer), UTF_8)));
+    }
+  }
 
   /** {@code turnedAway} hears the source of each request that is refused as a whole. */
   public JsonIntake(
@@ -334,7 +351,7 @@ public final class JsonIntake implements Admission {
                         offer(feed, rows, answers);
                         request.early().complete(Response.json(200, new Answers(List.of())));
                         return feed.finish()
-                            .thenApply(done -> Response.json(200, new Answers(answers)));
+                            .thenApply(done -> Response.json(200, Answers.of(answers)));
                       });
             });
   }
@@ -364,8 +381,10 @@ public final class JsonIntake implements Admission {
 
   private static void offer(Feed feed, List<Row> rows, List<Answer> answers) {
     // In any other order, a body's times would seem to have holes.
-    Comparator<Integer> byTime = Comparator.comparingLong(tag -> rows.get(tag).timeMillis());
-    for (int tag : IntStream.range(0, rows.size()).boxed().sorted(byTime).toList()) {
+    long[] times = rows.stream().mapToLong(Row::timeMillis).toArray();
+    int[] tags = IntStream.range(0, times.length).toArray();
+    IntArrays.mergeSort(tags, (a, b) -> Long.compare(times[a], times[b]));
+    for (int tag : tags) {
       Row row = rows.get(tag);
       Report report = row.report();
       String problem = row.problem();

@@ -1,22 +1,34 @@
 package throng.proxy.intake;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Bytes;
+import java.io.IOException;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import throng.client.FeedSource;
 import throng.client.Report;
+import throng.client.input.FlatJson;
 import throng.client.input.ReportField;
 import throng.client.input.ReportLayout;
 import throng.client.input.ReportTimes;
+import throng.model.Json;
 import throng.model.JsonInput;
 
 /** Reads the body of {@code POST /v1/reports}. That is slow enough to be done off the loop. */
@@ -25,7 +37,9 @@ final class JsonReportParser {
   static final int MAX_REPORTS = 40_000;
 
   /** Bounds the tree, since a few bytes of text can make a far larger node. */
-  private static final JsonInput INPUT = JsonInput.upTo(12 * MAX_REPORTS);
+  private static final int MAX_TOKENS = 12 * MAX_REPORTS;
+
+  private static final JsonInput INPUT = JsonInput.upTo(MAX_TOKENS);
 
   private static final Set<String> BODY_MEMBERS = Set.of("reports", "source", "part", "received");
 
@@ -71,6 +85,87 @@ final class JsonReportParser {
   private JsonReportParser() {}
 
   static Body read(byte[] bytes) {
+    Body body = readFlat(bytes);
+    return body == null ? readTree(bytes) : body;
+  }
+
+  /**
+   * What {@link #readTree} gives for a sound body of flat reports, with no tree; otherwise null.
+   */
+  @SuppressWarnings("ReferenceEquality") // The list is the same until the names change.
+  static @Nullable Body readFlat(byte[] bytes) {
+    FlatJson json = new FlatJson();
+    json.turnTo(bytes);
+    int start = json.after(0, '{') == FlatJson.NOT_FLAT ? -1 : startOfReports(bytes);
+    Map<List<String>, ReportLayout> layouts = new HashMap<>();
+    ReportTimes times = new ReportTimes(null);
+    List<Row> rows = new ArrayList<>();
+    List<String> names = null;
+    Members members = null;
+    // The body has its braces, the array's brackets, and a name and a value for each member.
+    int tokens = 4 + 2 * BODY_MEMBERS.size();
+    int end = FlatJson.NOT_FLAT;
+    for (int at = json.after(start, '['); at != FlatJson.NOT_FLAT; at = json.after(end, ',')) {
+      end = json.read(at);
+      tokens += 2 + 2 * json.names().size();
+      if (end == FlatJson.NOT_FLAT || tokens > MAX_TOKENS || rows.size() == MAX_REPORTS) {
+        return null;
+      }
+      if (members == null || json.names() != names) {
+        names = json.names();
+        try {
+          ReportLayout layout = layouts.computeIfAbsent(names, JsonReportParser::layout);
+          members = new Members(layout, member -> node(json, member), times);
+        } catch (IllegalArgumentException e) {
+          return null;
+        }
+      }
+      if (layouts.size() > MAX_LAYOUTS) {
+        return null;
+      }
+      rows.add(members.row());
+    }
+    if (json.after(end, ']') == FlatJson.NOT_FLAT) {
+      return null;
+    }
+    Body rest =
+        readTree(
+            Bytes.concat(
+                Arrays.copyOf(bytes, start + 1), Arrays.copyOfRange(bytes, end, bytes.length)));
+    Long received = rest.declaration.received;
+    return rest.status == 200 && (received == null || received >= rows.size())
+        ? new Body(200, "", rows, rest.declaration)
+        : null;
+  }
+
+  /** The place of the array's bracket; negative if it is not the first member that is no scalar. */
+  private static int startOfReports(byte[] bytes) {
+    try (JsonParser body = Json.MAPPER.createParser(bytes)) {
+      body.nextToken();
+      for (int i = 0; i < BODY_MEMBERS.size() && body.nextFieldName() != null; i++) {
+        if (body.nextToken().isStructStart()) {
+          return body.currentName().equals("reports")
+              ? (int) body.currentTokenLocation().getByteOffset()
+              : -1;
+        }
+      }
+      return -1;
+    } catch (IOException e) {
+      return -1;
+    }
+  }
+
+  private static JsonNode node(FlatJson json, int member) {
+    return switch (json.kind(member)) {
+      case TEXT -> TextNode.valueOf(json.text(member));
+      case WHOLE -> LongNode.valueOf(json.whole(member));
+      case FRACTION -> DoubleNode.valueOf(json.number(member));
+      case NULL -> NullNode.getInstance();
+      case BOOLEAN -> BooleanNode.valueOf(Boolean.parseBoolean(json.text(member)));
+    };
+  }
+
+  static Body readTree(byte[] bytes) {
     JsonNode body;
     try {
       body = INPUT.read(bytes);
@@ -150,7 +245,7 @@ final class JsonReportParser {
       if (layouts.size() > MAX_LAYOUTS) {
         return refusal("the reports name their members in more than " + MAX_LAYOUTS + " ways");
       }
-      rows.add(new Members(layout, Lists.transform(names, report::get), times).row());
+      rows.add(new Members(layout, Lists.transform(names, report::get)::get, times).row());
     }
     return new Body(200, "", rows, declaration);
   }
@@ -186,7 +281,7 @@ final class JsonReportParser {
     return new Body(400, problem, List.of(), Declaration.NONE);
   }
 
-  private record Members(ReportLayout layout, List<JsonNode> values, ReportTimes times) {
+  private record Members(ReportLayout layout, IntFunction<JsonNode> values, ReportTimes times) {
     Row row() {
       try {
         Report report =
@@ -208,7 +303,7 @@ final class JsonReportParser {
     }
 
     private JsonNode get(ReportField field) {
-      return layout.has(field) ? values.get(layout.index(field)) : MissingNode.getInstance();
+      return layout.has(field) ? values.apply(layout.index(field)) : MissingNode.getInstance();
     }
 
     private String phone() {
