@@ -50,5 +50,7 @@ So a CSV met the target in eleven runs of twelve. Kafka's records were parsed on
 
 Now a poll's records are copied aside and looked up 128 at a time, and the library has `reports` for a list. An id is hashed once, where the batch had done it twice.
 In the profile of a real member, with uneven traffic, the hash takes 51 ns, the wait 33 and the slot 29. That stands in for 95 ns or more of reading a position's numbers.
+In three runs of `CellPlanBenchmark`, with two plans and even and uneven traffic, a row by cell took from 47 ns less to 77 more than a joined one.
+The library's list took 94 to 233 ns a report, typically 130, with the making of the report. **That misses the 100.** A lone one took 283 to 358.
 A lone `report` still waits for memory, and no layout of two million cells would fit a cache.
 Huge pages were left off, since they would swell a small feed's memory.

@@ -52,6 +52,21 @@ A quick way never refuses anything. It gives the strict way's answer, or leaves 
 | An opt-out list has a byte of filter for each phone. | It saves about 50 ns of searches in a CSV. The list takes an eighth more memory. |
 | A JSON answer is written once for all reports that share it. | |
 
+## JSON over HTTPS
+
+Each epoch had 60 bodies of 10,000 reports, and the proxies had the optimizing compiler, whose own time is left out. There was one run of each build, and the new one shared its cores with two small clusters.
+
+| The proxies' µs a report | Before | After |
+|---|---|---|
+| All of it, in the second, third and fourth epoch | 13.0, 10.4, 9.5 | 11.1, 10.1, 9.6 |
+| An idle epoch, over as many reports | 2.2 | 2.7 |
+| Reading the body | 1.44 | 0.86 |
+| Hashing, sorting and packing | 0.69 | 0.61 |
+| Writing the answer | 0.21 | 0.14 |
+
+**No gain shows in the whole.** The guess that JSON's text is the cost was wrong: it was a quarter. The rest is scans, garbage and calls, much of it in code that was still being compiled.
+Each request is a feed of its own, with a parcel for each shard and its own calls to every proxy. One feed for each source and proxy would share those, and was not tried.
+
 ## What stands in the way
 
 No stage is over a sixth of a warm CSV's row, and each is three to ten times its floor. A row still passes three threads as five objects, and its id is read four times as a string.
