@@ -2,14 +2,17 @@ package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
+import throng.client.wire.Shards;
 import throng.model.Manifest;
 import throng.proxy.wire.JournalProtocol;
 import throng.testkit.SimMachine;
@@ -52,6 +55,45 @@ class LostJournalsTest {
                 }
               });
     }
+  }
+
+  /** One shard's phones all turn to coarse fixes at once, so each entry is in the journal. */
+  @Test
+  void aJournalOfTwoPagesIsFollowed() {
+    ProxyCluster cluster = ProxyCluster.carrying(ProxyCluster.RESTING, "abc", 30_000);
+    World world = cluster.world;
+    Feed feed = cluster.feed("feed");
+    int count = JournalProtocol.PAGE_LONGS / 4;
+    List<String> phones =
+        Stream.iterate(0, id -> id + 1)
+            .map(id -> "p" + id)
+            .filter(id -> Shards.of(feed.phone(id)) == 0)
+            .limit(count)
+            .toList();
+    List<String> talliers = new ArrayList<>();
+    world.tap(
+        call ->
+            call.request(JournalProtocol.FETCH)
+                .filter(request -> request.from() > 0)
+                .ifPresent(request -> talliers.add(call.to())));
+    for (int epoch = 0; epoch < 6; epoch++) {
+      long time = START + epoch * 10_000L + 100;
+      world.runFor(time - world.nowMillis());
+      double accuracy = epoch < 5 ? 10 : 400;
+      phones.forEach(id -> cluster.send(feed, new Report(id, time, 45.01, 10.01, 0, 0, accuracy)));
+    }
+    world.runFor(15_000);
+    assertThat(talliers).hasSize(1);
+
+    world.machine(talliers.get(0)).crash();
+    cluster.send(feed, new Report(phones.get(0), world.nowMillis(), 45.01, 10.01, 0, 0));
+    cluster.finish(feed);
+
+    assertThat(cluster.archive.manifests())
+        .filteredOn(each -> !each.gap())
+        .extracting(cluster.archive::weight)
+        .hasSize(7)
+        .containsOnly(count);
   }
 
   private static void failAtAFetch(ProxyCluster cluster, Random random, int epoch, int[] struck) {

@@ -22,6 +22,14 @@ final class ScanCosts {
         .sum();
   }
 
+  /** The same, of only the shards that it woke. */
+  static double wokenPhones(EpochScanner.Output scan) {
+    return scan.shards().stream()
+        .filter(EpochScanner.Scanned::woke)
+        .mapToDouble(shard -> shard.phones() * TAKING_OVER)
+        .sum();
+  }
+
   /** The milliseconds of some work that writes or follows journals, and 0 for any other. */
   static long ofJournals(Object result, double scanMillisAPhone) {
     if (result instanceof EpochScanner.Followed followed) {

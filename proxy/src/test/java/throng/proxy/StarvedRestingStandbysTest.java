@@ -1,9 +1,51 @@
 package throng.proxy;
 
-/** The same, with standbys that rest whenever they have the time for a takeover. */
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import throng.proxy.phones.EpochScanner;
+import throng.testkit.SimCore;
+
+/** The same, with standbys that rest, and takeovers that use all of the 2 s that they have. */
 class StarvedRestingStandbysTest extends StarvedStandbysTest {
+  /** Each survivor wakes a sixth of the phones. */
+  private double scanMillisAPhone = 2000 / 1.9 / (PHONES / 6.0);
+
+  private int followed;
+  private double woken;
+
+  @BeforeEach
+  void chargeTakeovers() {
+    cluster.proxies.forEach(proxy -> proxy.workOn(new SimCore(world, this::takingOver)));
+  }
+
+  @AfterEach
+  void someRestedAndTookOver() {
+    assertThat(followed).as("shards that followed a journal").isPositive();
+    assertThat(woken).as("phones that were woken").isPositive();
+  }
+
+  /** They have rested on the strength of quick scans, and are starved as the leader is lost. */
+  @Test
+  void whenATakeoverIsTwentyTimesAsSlowAsWasReckoned() {
+    scanMillisAPhone *= 20;
+    loseAfter(5, leader);
+
+    assertThat(woken).isGreaterThan(PHONES / 3.0);
+  }
+
   @Override
   long seed() {
     return ProxyCluster.RESTING;
+  }
+
+  @Override
+  long takingOver(Object result) {
+    followed += result instanceof EpochScanner.Followed ? 1 : 0;
+    double phones = result instanceof EpochScanner.Output scan ? ScanCosts.wokenPhones(scan) : 0;
+    woken += phones;
+    return (long) (phones * scanMillisAPhone);
   }
 }

@@ -26,14 +26,14 @@ class StarvedStandbysTest {
   private static final int EPOCHS = 16;
 
   /** These report once, and a few of them in every epoch. */
-  private static final int PHONES = 150_000;
+  static final int PHONES = 150_000;
 
   private static final int BUSY_PHONES = 300;
 
-  private final ProxyCluster cluster = ProxyCluster.carrying(seed(), "   ", 300_000);
-  private final World world = cluster.world;
+  final ProxyCluster cluster = ProxyCluster.carrying(seed(), "   ", 300_000);
+  final World world = cluster.world;
   private final Feed feed = cluster.feed("feed");
-  private final SimMachine<?> leader = world.machine(cluster.ledger.leader());
+  final SimMachine<?> leader = world.machine(cluster.ledger.leader());
   private final List<SimMachine<ProxyService>> followers =
       cluster.proxies.stream().filter(proxy -> proxy != leader).toList();
   private final List<Sent> carried = load();
@@ -41,7 +41,8 @@ class StarvedStandbysTest {
   @Test
   void whenTheirScansAreFarBehind() {
     for (SimMachine<?> proxy : cluster.proxies) {
-      proxy.workOn(new SimCore(world, result -> leader.isUp() ? starved(result) : 0));
+      proxy.workOn(
+          new SimCore(world, result -> takingOver(result) + (leader.isUp() ? starved(result) : 0)));
     }
     loseAfter(5, leader);
   }
@@ -90,8 +91,13 @@ class StarvedStandbysTest {
     return 1;
   }
 
+  /** The milliseconds that some work takes to wake resting tables. */
+  long takingOver(Object result) {
+    return 0;
+  }
+
   /** A standby's scan of its third of the phones takes 45 s, and a journal its part of that. */
-  private static long starved(Object result) {
+  static long starved(Object result) {
     if (result instanceof EpochScanner.Output scan) {
       return scan.tallies().isEmpty() ? 45_000 : 0;
     }
@@ -116,7 +122,7 @@ class StarvedStandbysTest {
     world.schedule(2600, proxy::resume);
   }
 
-  private void loseAfter(int epoch, SimMachine<?> lost) {
+  void loseAfter(int epoch, SimMachine<?> lost) {
     world.runUntil(
         () ->
             LongStream.range(FIRST + epoch, FIRST + EPOCHS).anyMatch(cluster.archive::hasBlocksOf),
