@@ -27,6 +27,12 @@ public abstract class Link extends ByteToMessageDecoder {
   /** Long enough for two JVMs that are both starting on a crowded machine. */
   static final long HANDSHAKE_MILLIS = 20_000;
 
+  /** Room for so much of a frame is made before it comes, and counts as buffered. */
+  private static final int MOST_ROOM_AHEAD = 1 << 20;
+
+  /** A read that ends a frame may bring so much of the next. */
+  private static final int NEXT_FRAME_BYTES = 16 << 10;
+
   final NettyLoop loop;
 
   private final Channel channel;
@@ -86,7 +92,7 @@ public abstract class Link extends ByteToMessageDecoder {
     return unsentBytes;
   }
 
-  /** What is unsent, and what has arrived of an unfinished frame. */
+  /** What is unsent, and the room that an unfinished frame has. */
   final long bufferedBytes() {
     return unsentBytes + partialBytes;
   }
@@ -145,7 +151,7 @@ public abstract class Link extends ByteToMessageDecoder {
       discard(in);
     } else if (in.readableBytes() < Frames.HEADER + length) {
       onPartialFrame();
-      setPartial(in.readableBytes());
+      makeRoom(in, Frames.HEADER + (int) length);
     } else {
       setPartial(0);
       onFrame(
@@ -181,6 +187,15 @@ public abstract class Link extends ByteToMessageDecoder {
       loop.bug(failure);
     }
     close(describe(failure));
+  }
+
+  /** A buffer that grew as its frame came would copy every byte twice more. */
+  private void makeRoom(ByteBuf in, int frameBytes) {
+    int room = Math.max(in.readableBytes(), Math.min(frameBytes, MOST_ROOM_AHEAD));
+    setPartial(room);
+    if (!closed) {
+      in.ensureWritable(room - in.readableBytes() + NEXT_FRAME_BYTES, false);
+    }
   }
 
   private void discard(ByteBuf in) {
