@@ -21,9 +21,6 @@ import throng.model.Partitions;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record CellTally(byte[] bytes) {
-  /** A pass of the sort has at most two to this power of buckets, which fit the cache. */
-  private static final int MAX_DIGIT_BITS = 12;
-
   /** One number for a cell, as {@link Grid#cellAt} gives it, and a motion class. */
   public static long key(long cell, int motion) {
     return cell << Motions.BITS | motion;
@@ -61,7 +58,7 @@ public record CellTally(byte[] bytes) {
   /** Counts tile by tile, so that the counters stay in the processor's cache. */
   private static void count(Grid grid, long[] keys, int size, IntFunction<Writer> writerOfTile) {
     int shift = tileShift(grid);
-    long[] sorted = sortByTile(grid, keys, size);
+    long[] sorted = RadixSort.sort(Arrays.copyOf(keys, size), new long[size], size, shift);
     int[] users = new int[1 << shift];
     long[] classesAt = new long[grid.regionsPerTile(0)];
     long[] cellsUsed = new long[(classesAt.length + Long.SIZE - 1) / Long.SIZE];
@@ -88,36 +85,6 @@ public record CellTally(byte[] bytes) {
         cellsUsed[word] = 0;
       }
     }
-  }
-
-  /** A radix sort on the tile's bits alone: one pass for a city, and two for a country. */
-  private static long[] sortByTile(Grid grid, long[] keys, int size) {
-    int bits = Integer.SIZE - Integer.numberOfLeadingZeros(grid.tiles());
-    return sortByBits(Arrays.copyOf(keys, size), new long[size], size, tileShift(grid), bits);
-  }
-
-  /** Sorts some keys by so many of their bits from the lowest that is given, into either array. */
-  static long[] sortByBits(long[] keys, long[] spare, int size, int lowest, int bits) {
-    int passes = (bits + MAX_DIGIT_BITS - 1) / MAX_DIGIT_BITS;
-    int digitBits = (bits + passes - 1) / passes;
-    int mask = (1 << digitBits) - 1;
-    long[] from = keys;
-    for (int pass = 0; pass < passes; pass++) {
-      int shift = lowest + pass * digitBits;
-      int[] next = new int[mask + 2];
-      for (int i = 0; i < size; i++) {
-        next[((int) (from[i] >>> shift) & mask) + 1]++;
-      }
-      for (int digit = 1; digit < next.length; digit++) {
-        next[digit] += next[digit - 1];
-      }
-      long[] to = pass % 2 == 0 ? spare : keys;
-      for (int i = 0; i < size; i++) {
-        to[next[(int) (from[i] >>> shift) & mask]++] = from[i];
-      }
-      from = to;
-    }
-    return from;
   }
 
   static final class Writer {

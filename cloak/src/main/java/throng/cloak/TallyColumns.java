@@ -37,16 +37,15 @@ final class TallyColumns {
     size = 0;
   }
 
-  /** Takes a tally's keys, or {@code onlyStill} ones. */
-  void decode(CellTally tally, boolean onlyStill) {
+  /** Takes those of a tally's keys that have no vector. */
+  void decodeStill(CellTally tally) {
     int length = tally.bytes().length;
     bytes = ByteArrays.grow(bytes, length + Long.BYTES, 0);
     System.arraycopy(tally.bytes(), 0, bytes, 0, length);
     clear(length);
-    int all = onlyStill ? 0 : 1;
     int count = 0;
     long key = 0;
-    for (int at = 0; at < length; count += Doubt.stillness(key) | all) {
+    for (int at = 0; at < length; count += Doubt.stillness(key)) {
       long word = (long) LONGS.get(bytes, at);
       long ends = ~word & HIGH_BITS;
       int bits = Long.numberOfTrailingZeros(ends) + 1;

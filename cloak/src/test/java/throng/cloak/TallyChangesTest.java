@@ -23,17 +23,17 @@ class TallyChangesTest {
     SortedMap<Long, Integer> users = new TreeMap<>();
     CellTally tally = TallyChanges.EMPTY;
     for (int round = 0; round < 60; round++) {
-      boolean onlyStill = round % 3 == 2;
-      users.keySet().removeIf(key -> onlyStill && !isStill(key));
+      users.keySet().removeIf(key -> !isStill(key));
       for (Map.Entry<Long, Integer> each : Map.copyOf(users).entrySet()) {
         change(users, each.getKey(), -random.nextInt(each.getValue() + 1));
       }
       for (int left = random.nextInt(round % 2 == 0 ? 5 : 700); left > 0; left--) {
         int crowd = random.nextInt(50) == 0 ? random.nextInt(300) : 0;
-        change(users, random.nextLong(1L << keyBits), 1 + crowd);
+        long key = random.nextLong(1L << keyBits);
+        change(users, random.nextBoolean() ? key : key & -(1 << Motions.BITS), 1 + crowd);
       }
 
-      tally = onlyStill ? merger.applyToStill(tally) : merger.applyTo(tally);
+      tally = merger.applyToStill(tally);
 
       CellTally.Writer plain = new CellTally.Writer();
       users.forEach(plain::add);
@@ -46,7 +46,7 @@ class TallyChangesTest {
   void aUserCannotLeaveACellThatHasNone() {
     merger.changes().add(TallyChanges.of(64, -1));
 
-    assertThatIllegalStateException().isThrownBy(() -> merger.applyTo(TallyChanges.EMPTY));
+    assertThatIllegalStateException().isThrownBy(() -> merger.applyToStill(TallyChanges.EMPTY));
   }
 
   private static boolean isStill(long key) {

@@ -19,7 +19,7 @@ import throng.proxy.places.WatchedPhone;
  * save. See {@code journal/resting-standby.md}.
  *
  * <pre>
- * A report is four longs: the rank | the position | the motion | its time (high half) and tick
+ * A report is four longs: the rank | the position | the motion | its time (high half), note and tick
  * </pre>
  *
  * The entries' keys and alarms are not kept up, so the next scan must settle every phone.
@@ -66,7 +66,9 @@ final class PendingReports {
     resting = true;
     takeEntries(journal, age.nextTick(), totals, batch);
     keepOlder(journal.nextCounted(), older - size, batch);
+    int firstNew = size;
     addNew(journal.nextCounted(), ordered, context.window().start(), age.nextTick(), batch);
+    addNotes(journal, firstNew, batch.spare);
     reports.trim(size * REPORT_WORDS);
   }
 
@@ -112,8 +114,9 @@ final class PendingReports {
       long kept = Pages.load(entry, STANDING) & (Standing.FLAGS | Standing.KEY);
       Pages.store(entry, POSITION, block[at + 1]);
       Pages.store(entry, MOTION, block[at + 2]);
-      Pages.store(entry, TIMES, EntryTimes.of(time, time));
-      Pages.store(entry, STANDING, Standing.settledAt((int) block[at + 3], kept));
+      Pages.store(entry, TIMES, EntryTimes.of(time, time) | (int) block[at + 3] >>> Byte.SIZE);
+      Pages.store(
+          entry, STANDING, Standing.settledAt((int) block[at + 3] & Alarms.TICK_MASK, kept));
     }
   }
 
@@ -184,6 +187,16 @@ final class PendingReports {
         reports.put(size * REPORT_WORDS, batch.entries, count * REPORT_WORDS);
         size += count;
         number += rows.size;
+      }
+    }
+  }
+
+  /** Gives the reports from one on the notes of their young phones. */
+  private void addNotes(Journal journal, int first, long[] block) {
+    for (int count; (count = journal.nextCounted(block)) > 0; ) {
+      for (int i = 0; i < count; i++) {
+        int at = (first + Halves.high(block[i])) * REPORT_WORDS + 3;
+        reports.set(at, reports.get(at) | (int) block[i] << Byte.SIZE);
       }
     }
   }

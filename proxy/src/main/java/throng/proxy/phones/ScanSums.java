@@ -31,7 +31,7 @@ final class ScanSums {
 
   // These follow from the phones' standings and the {@link TableSums}, and so last from one epoch
   // to the next.
-  final List<TileSum> unplaced = List.of(new TileSum(), new TileSum());
+  final TileSum unplaced = new TileSum();
   final TileSum withoutVelocity = new TileSum();
   final TileSum lapsed = new TileSum();
   final TileSum marked = new TileSum();
@@ -43,8 +43,8 @@ final class ScanSums {
   final Map<Long, ScanCounts.Run> runs = new HashMap<>();
   final Long2IntOpenHashMap newNameless = new Long2IntOpenHashMap(0);
 
-  /** By side, what the phones that report take from the unplaced ones, to leave the carried. */
-  final List<TileSum> notCarried = List.of(new TileSum(), new TileSum());
+  /** The {@link CarriedPhones} of each side. */
+  final List<TileSum> carried = List.of(new TileSum(), new TileSum());
 
   long placedNameless;
   long forgotten;
@@ -92,9 +92,7 @@ final class ScanSums {
 
   void addStandings(ScanSums other) {
     other.senders().forEach(sum -> of(sum.sender).addStandings(sum));
-    for (int side = 0; side < unplaced.size(); side++) {
-      unplaced.get(side).add(other.unplaced.get(side));
-    }
+    unplaced.add(other.unplaced);
     withoutVelocity.add(other.withoutVelocity);
     lapsed.add(other.lapsed);
     marked.add(other.marked);
@@ -107,8 +105,8 @@ final class ScanSums {
     other.senders().forEach(sum -> of(sum.sender).addNews(sum));
     other.runs.forEach((feed, run) -> runs.merge(feed, run, ScanCounts.Run::plus));
     placedNameless += other.placedNameless;
-    for (int side = 0; side < notCarried.size(); side++) {
-      notCarried.get(side).add(other.notCarried.get(side));
+    for (int side = 0; side < carried.size(); side++) {
+      carried.get(side).add(other.carried.get(side));
     }
     forgotten += other.forgotten;
   }
@@ -116,8 +114,9 @@ final class ScanSums {
   /** {@linkplain TileSum#settle Settles} its counts by tile. */
   void settle() {
     senders().forEach(sum -> sum.missingByTile.settle());
-    unplaced.forEach(TileSum::settle);
-    List.of(withoutVelocity, lapsed, marked, outByPlot, nameless).forEach(TileSum::settle);
+    carried.forEach(TileSum::settle);
+    List.of(unplaced, withoutVelocity, lapsed, marked, outByPlot, nameless)
+        .forEach(TileSum::settle);
   }
 
   /** Drops the senders of which it has nothing, once it is no mere change. */

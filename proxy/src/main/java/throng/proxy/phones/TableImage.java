@@ -69,6 +69,7 @@ public record TableImage(
   /** Makes the table, and {@linkplain #free frees} this image. */
   public PhoneTable toTable(BufferPool pool) {
     PhoneEntries entries = new PhoneEntries(pool);
+    entries.expect(chunks.stream().mapToInt(chunk -> chunk.capacity() / PHONE_BYTES).sum());
     Standing.Totals totals = new Standing.Totals();
     NewRows rows = new NewRows();
     long[] words = new long[PhoneBatch.SIZE * WORDS];
