@@ -93,7 +93,8 @@ record CborCodec<T>(Class<T> type) implements Codec<T> {
   @Override
   public T read(ByteBuf in) {
     try {
-      T message = MAPPER.readValue(ByteBufUtil.getBytes(in), type);
+      byte[] bytes = ByteBufUtil.getBytes(in, in.readerIndex(), in.readableBytes(), false);
+      T message = MAPPER.readValue(bytes, type);
       if (message != null) {
         return message;
       }

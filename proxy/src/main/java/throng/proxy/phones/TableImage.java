@@ -29,7 +29,8 @@ public record TableImage(
     BufferPool.Arena arena) {
   public static final int PHONE_BYTES = WORDS * Long.BYTES;
 
-  private static final int CHUNK_PHONES = BufferPool.SLAB_BYTES / PHONE_BYTES;
+  /** Jackson copies a value of over 250,000 bytes twice more as it reads it. */
+  private static final int CHUNK_PHONES = BufferPool.SLAB_BYTES / 2 / PHONE_BYTES;
 
   /** Of the table from which a draft was begun, if there is one. */
   static TableImage of(
