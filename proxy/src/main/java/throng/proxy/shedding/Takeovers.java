@@ -14,13 +14,16 @@ final class Takeovers {
    */
   private static final double COST = 1.9;
 
+  /** Writing a report's journal and following it take at least this part of its scan's time. */
+  private static final double JOURNALS = 0.25;
+
   private final long allowedMillis;
   private final long leastReports;
 
   /** Like the {@link Pace}, it goes by the best of them. */
   private final Queue<Timed> last = EvictingQueue.create(Pace.REMEMBERED);
 
-  /** An epoch's scanned reports, the time of its tallies, and that of all its work. */
+  /** An epoch's work in scanned reports, the time of its tallies, and that of all its work. */
   private record Timed(double reports, double tallyMillis, double busyMillis) {}
 
   /** A proxy with fewer reports an epoch than {@code leastReports} does not rest. */
@@ -31,7 +34,8 @@ final class Takeovers {
 
   /** Takes an epoch whose scans have all ended. */
   void scanned(EpochLoad load) {
-    double reports = load.held() < leastReports ? 0 : Math.max(0, load.held() - load.rested);
+    double work = Math.max(0, load.held() - load.rested) + JOURNALS * (double) load.rested;
+    double reports = load.held() < leastReports ? 0 : work;
     last.add(new Timed(reports, load.tallyMillis(), load.busyMillis()));
   }
 
