@@ -14,7 +14,9 @@ import throng.client.Report;
 import throng.client.Verdict;
 import throng.client.wire.Shards;
 import throng.model.Manifest;
+import throng.proxy.phones.EpochScanner;
 import throng.proxy.wire.JournalProtocol;
+import throng.testkit.SimCore;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
 
@@ -64,12 +66,7 @@ class LostJournalsTest {
     World world = cluster.world;
     Feed feed = cluster.feed("feed");
     int count = JournalProtocol.PAGE_LONGS / 4;
-    List<String> phones =
-        Stream.iterate(0, id -> id + 1)
-            .map(id -> "p" + id)
-            .filter(id -> Shards.of(feed.phone(id)) == 0)
-            .limit(count)
-            .toList();
+    List<String> phones = ofOneShard(feed, count);
     List<String> talliers = new ArrayList<>();
     world.tap(
         call ->
@@ -94,6 +91,44 @@ class LostJournalsTest {
         .extracting(cluster.archive::weight)
         .hasSize(7)
         .containsOnly(count);
+  }
+
+  /** Its entries would all be in the journal of the epoch in which they run out. */
+  @Test
+  void noJournalIsWrittenOfASourceThatHasStopped() {
+    ProxyCluster cluster = ProxyCluster.carrying(ProxyCluster.RESTING, "abc", 30_000);
+    World world = cluster.world;
+    Feed feed = cluster.feed("feed");
+    List<String> phones = ofOneShard(feed, 2000);
+    List<Long> journals = new ArrayList<>();
+    SimCore core =
+        new SimCore(
+            world,
+            result -> {
+              if (result instanceof EpochScanner.Followed followed) {
+                journals.add(followed.shard().journalLongs());
+              }
+              return 0;
+            });
+    cluster.proxies.forEach(proxy -> proxy.workOn(core));
+    for (int epoch = 0; epoch < 12; epoch++) {
+      long time = START + epoch * 10_000L + 100;
+      world.runFor(time - world.nowMillis());
+      phones.stream()
+          .limit(epoch < 6 ? phones.size() : 100)
+          .forEach(id -> cluster.send(feed, new Report(id, time, 45.01, 10.01, 0, 0)));
+    }
+    cluster.finish(feed);
+
+    assertThat(journals).isNotEmpty().allMatch(longs -> longs < 2 * phones.size());
+  }
+
+  private static List<String> ofOneShard(Feed feed, int count) {
+    return Stream.iterate(0, id -> id + 1)
+        .map(id -> "p" + id)
+        .filter(id -> Shards.of(feed.phone(id)) == 0)
+        .limit(count)
+        .toList();
   }
 
   private static void failAtAFetch(ProxyCluster cluster, Random random, int epoch, int[] struck) {

@@ -88,6 +88,15 @@ final class RestingShards {
     sizes[shard] = small ? Math.max(rows, made.table().size()) : UNFIT;
   }
 
+  /**
+   * Whether a tallier should write a journal that its standby waits for. One that has turned out
+   * twice too long, as when a large source's phones run out, would hold up the tallier's next
+   * epoch.
+   */
+  static boolean isWorthWriting(EpochScanner.Scanned made, long rows) {
+    return made.journalLongs() <= 2 * (MOST_LONGS_A_ROW * rows + FEW);
+  }
+
   /** Chooses for the epoch after a decision, and tells the talliers. */
   void plan(Decision last, TableStore tables) {
     doubted.values().removeIf(epoch -> epoch < last.epoch());
