@@ -41,6 +41,12 @@ class StarvedRestingStandbysTest extends StarvedStandbysTest {
     return ProxyCluster.RESTING;
   }
 
+  /** So the standbys have followed a journal by the first fault. */
+  @Override
+  int epochsAhead() {
+    return 1;
+  }
+
   @Override
   long takingOver(Object result) {
     followed += result instanceof EpochScanner.Followed ? 1 : 0;

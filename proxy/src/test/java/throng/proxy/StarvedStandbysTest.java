@@ -22,7 +22,6 @@ import throng.testkit.World;
  */
 class StarvedStandbysTest {
   private static final long EPOCH_MILLIS = 10_000;
-  private static final long FIRST = World.START_MILLIS / EPOCH_MILLIS + 1;
   private static final int EPOCHS = 16;
 
   /** These report once, and a few of them in every epoch. */
@@ -30,6 +29,7 @@ class StarvedStandbysTest {
 
   private static final int BUSY_PHONES = 300;
 
+  private final long first = World.START_MILLIS / EPOCH_MILLIS + 1 + epochsAhead();
   final ProxyCluster cluster = ProxyCluster.carrying(seed(), "   ", 300_000);
   final World world = cluster.world;
   private final Feed feed = cluster.feed("feed");
@@ -82,13 +82,18 @@ class StarvedStandbysTest {
 
     for (int epoch = 3; epoch < 6; epoch++) {
       runTo(epoch, 15_000);
-      assertThat(cluster.archive.hasBlocksOf(FIRST + epoch)).as("epoch %d", epoch).isTrue();
+      assertThat(cluster.archive.hasBlocksOf(first + epoch)).as("epoch %d", epoch).isTrue();
     }
     loseAfter(5, followers.get(1));
   }
 
   long seed() {
     return 1;
+  }
+
+  /** The phones first report so long before the epoch from which the faults are counted. */
+  int epochsAhead() {
+    return 0;
   }
 
   /** The milliseconds that some work takes to wake resting tables. */
@@ -105,10 +110,10 @@ class StarvedStandbysTest {
   }
 
   private List<Sent> load() {
-    runTo(0, 1000);
+    runTo(-epochsAhead(), 1000);
     List<Sent> once = cluster.sendCrowd(feed, PHONES, world.nowMillis());
-    for (int i = BUSY_PHONES; i < EPOCHS * BUSY_PHONES; i++) {
-      long time = FIRST * EPOCH_MILLIS + i * EPOCH_MILLIS / BUSY_PHONES;
+    for (int i = (1 - epochsAhead()) * BUSY_PHONES; i < EPOCHS * BUSY_PHONES; i++) {
+      long time = first * EPOCH_MILLIS + i * EPOCH_MILLIS / BUSY_PHONES;
       Report report = new Report("p" + i % BUSY_PHONES, time, 45.0005, 10.0005, 0, 0);
       world.schedule(time - world.nowMillis(), () -> cluster.send(feed, report));
     }
@@ -125,7 +130,7 @@ class StarvedStandbysTest {
   void loseAfter(int epoch, SimMachine<?> lost) {
     world.runUntil(
         () ->
-            LongStream.range(FIRST + epoch, FIRST + EPOCHS).anyMatch(cluster.archive::hasBlocksOf),
+            LongStream.range(first + epoch, first + EPOCHS).anyMatch(cluster.archive::hasBlocksOf),
         120_000);
     lost.crash();
     world.heal();
@@ -133,7 +138,7 @@ class StarvedStandbysTest {
     cluster.finish(feed);
 
     assertThat(carried).extracting(each -> each.verdict).containsOnly(Verdict.COUNTED);
-    assertThat(cluster.archive.hasBlocksOf(FIRST + EPOCHS - 1)).isTrue();
+    assertThat(cluster.archive.hasBlocksOf(first + EPOCHS - 1)).isTrue();
     assertThat(cluster.archive.manifests())
         .filteredOn(each -> !each.gap())
         .extracting(cluster.archive::weight)
@@ -141,6 +146,6 @@ class StarvedStandbysTest {
   }
 
   private void runTo(int epoch, long millis) {
-    world.runFor((FIRST + epoch) * EPOCH_MILLIS + millis - world.nowMillis());
+    world.runFor((first + epoch) * EPOCH_MILLIS + millis - world.nowMillis());
   }
 }
