@@ -270,7 +270,7 @@ public final class BenchCommand implements Callable<Integer> {
         .put("time_of_day", phones.timeOfDay().toString())
         .put("rough", phones.rough)
         .put("history", Durations.text(options.history.toMillis()))
-        .put("places", catalog.places().size())
+        .put("places", catalog.placeIds().count())
         .put("seed", phones.seed)
         .put("warmup_s", schedule.seconds(schedule.first(), schedule.measured()))
         .put("duration_s", schedule.seconds(schedule.measured(), schedule.end()))

@@ -64,6 +64,7 @@ import throng.model.EpochTotals;
 import throng.model.Epochs;
 import throng.model.Node;
 import throng.model.Parameters;
+import throng.model.Place;
 import throng.model.Role;
 import throng.model.Source;
 import throng.protocol.BlockReader.StoredEpoch;
@@ -94,6 +95,7 @@ final class CheckedWorkload implements Closeable, LoadControl {
   private final UnrulyCorner corner;
   private final long[] hashes;
   private final Catalog catalog;
+  private final List<Place> places;
   private final Questions questions;
   private final Population population;
   private final PartnerLoad partnerLoad;
@@ -124,6 +126,8 @@ final class CheckedWorkload implements Closeable, LoadControl {
     parameters = admin.parameters();
     epochs = parameters.epochs();
     catalog = admin.catalog();
+    places = admin.sheets().places(catalog);
+
     exchanges = new Log<>(folder.resolve("answers.jsonl"), Exchange.class);
     population =
         new Population(
@@ -146,7 +150,7 @@ final class CheckedWorkload implements Closeable, LoadControl {
     for (Node gateway : catalog.nodes(Role.GATEWAY)) {
       gateways.put(gateway.name(), access.partners().apply(Addresses.url(gateway)));
     }
-    questions = new Questions(plan.seed(), parameters, catalog.places(), population, clock.now());
+    questions = new Questions(plan.seed(), parameters, places, population, clock.now());
     questions.alsoAsk(corner.south());
     partnerLoad = new PartnerLoad(plan.seed(), gateways, questions, epochs, clock, exchanges);
   }
@@ -289,7 +293,7 @@ final class CheckedWorkload implements Closeable, LoadControl {
               : new BitSet();
       new PatchCheck(parameters, declared, findings).check(reports, phones, stored);
     }
-    CountCheck counts = new CountCheck(history, catalog.places(), phones, findings);
+    CountCheck counts = new CountCheck(history, places, phones, findings);
     ExclusionCheck excluded = new ExclusionCheck(exclusions, findings);
     excluded.check(reports, stored.values(), asked);
     List<Exchange> scannable = excluded.scannable(asked);
@@ -369,7 +373,7 @@ final class CheckedWorkload implements Closeable, LoadControl {
 
   LeakCheck newLeakCheck() {
     LeakCheck leaks = new LeakCheck(List.of(hashes), reports, findings);
-    catalog.places().forEach(place -> leaks.allowCornersOf(place.shape()));
+    places.forEach(place -> leaks.allowCornersOf(place.shape()));
     return leaks;
   }
 

@@ -49,7 +49,8 @@ final class KeyCommands {
                     name,
                     rate,
                     cost,
-                    scope.read(admin.parameters().epochs(), admin.catalog().places()));
+                    scope.read(
+                        admin.parameters().epochs(), admin.sheets().places(admin.catalog())));
         OutputOption.noteUnreached(key.unreached());
         key.delay().ifPresent(OutputOption::note);
         output.print(

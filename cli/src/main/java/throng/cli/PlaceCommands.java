@@ -19,11 +19,11 @@ import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.PlaceAdmin;
 import throng.cluster.folder.PlaceDefinition;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.Json;
 import throng.model.Place;
-import throng.proxy.catalog.CatalogValidator;
 
 /** {@code throng place}. */
 @Command(
@@ -51,11 +51,13 @@ final class PlaceCommands {
         Catalog catalog = admin.catalog();
         Map<String, PlaceDefinition> places =
             PlaceFile.read(
-                file, options, PlaceFile.newest(admin.parameters(), catalog), catalog.places());
+                file,
+                options,
+                PlaceFile.newest(admin.parameters(), catalog),
+                admin.sheets().places(catalog),
+                catalog.get(CatalogPart.CLUSTER_VERSION));
         PlaceAdmin change = new PlaceAdmin(admin);
-        print(
-            output,
-            dryRun ? change.tryOut(places, CatalogValidator::checkSize) : change.add(places));
+        print(output, dryRun ? change.tryOut(places) : change.add(places));
         if (dryRun) {
           OutputOption.note(
               "Nothing was changed. Without --dry-run, this adds " + places.size() + ".");
@@ -86,7 +88,7 @@ final class PlaceCommands {
     @Override
     public void run() throws IOException {
       try (AdminClient admin = AdminClient.open(dir())) {
-        print(output, admin.catalog().places());
+        print(output, admin.sheets().places(admin.catalog()));
       }
     }
   }

@@ -23,6 +23,7 @@ import throng.cli.places.PlaceFile;
 import throng.cli.places.PlaceOptions;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
+import throng.cluster.admin.AdminClient;
 import throng.cluster.folder.ClusterFolder;
 import throng.cluster.folder.ClusterSpec;
 import throng.cluster.folder.PlaceDefinition;
@@ -32,6 +33,7 @@ import throng.model.ClockSource;
 import throng.model.Durations;
 import throng.model.IdKind;
 import throng.model.Parameters;
+import throng.model.Place;
 import throng.model.Role;
 import throng.model.RuleChange;
 
@@ -258,7 +260,7 @@ final class UpCommand extends ClusterCommand {
         catalog.timeZone(),
         name -> name);
     check("--clock", clock, fixed.clock(), source -> Ascii.toLowerCase(source.name()));
-    if (!Set.copyOf(PlaceDefinition.byId(catalog.places()).values())
+    if (!Set.copyOf(PlaceDefinition.byId(placesOf(catalog)).values())
         .containsAll(places(PlaceFile.newest(fixed, catalog)).values())) {
       contradictions.add(
           "--places: the cluster lacks some of these, or has another min_stay; use 'throng place add'");
@@ -282,6 +284,15 @@ final class UpCommand extends ClusterCommand {
     if (given != null && !given.equals(actual)) {
       contradictions.add(
           "%s %s: the cluster has %s".formatted(option, text.apply(given), text.apply(actual)));
+    }
+  }
+
+  private List<Place> placesOf(Catalog catalog) throws IOException {
+    if (catalog.sheets().isEmpty()) {
+      return catalog.places();
+    }
+    try (AdminClient admin = AdminClient.open(dir())) {
+      return admin.sheets().places(catalog);
     }
   }
 }

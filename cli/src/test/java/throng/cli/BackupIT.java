@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,6 +20,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.util.GeometricShapeFactory;
+import throng.index.area.GeoJson;
 import throng.model.Digest;
 import throng.net.tls.Credentials;
 import throng.proxy.publishing.RollbackGuard;
@@ -108,6 +112,71 @@ class BackupIT {
     assertThat(feed(30, 32)).contains("late " + 2 * Crowd.LARGE);
     assertThat(feed(32, 34)).containsPattern("counted +" + 2 * Crowd.LARGE);
     throng.ok("backup", BACKUP, "--dir", OPERATOR);
+  }
+
+  @Test
+  void placesInSheetsAreCountedAndOutlastEveryDiskAndFolder() throws Exception {
+    feed(0, 2);
+    throng.ok("place", "add", detailedPlaces(), "--dir", OPERATOR);
+    throng.ok("place", "retire", "Ring 1", "--dir", DIR);
+    feed(2, 9);
+    throng.ok("backup", BACKUP, "--dir", OPERATOR);
+    JsonNode answer = countSquare(8);
+    String listed = throng.ok("place", "list", "--dir", OPERATOR).out();
+
+    assertThat(answer.at("/people/method").asText()).isEqualTo("distinct");
+    assertThat(answer.at("/people/count").asInt()).isBetween(Crowd.LARGE / 2, Crowd.LARGE);
+    assertThat(listed).containsPattern("Ring 1 +2027\\S+ +2027").contains("Ring 60");
+    assertThat(Files.size(home.resolve(OPERATOR).resolve("catalog"))).isLessThan(20_000);
+
+    throng.ok("down", "--dir", DIR);
+    empty("");
+    MoreFiles.deleteRecursively(
+        home.resolve(OPERATOR).resolve("places"), RecursiveDeleteOption.ALLOW_INSECURE);
+    for (Path node : MoreFiles.listFiles(home.resolve(DIR).resolve("nodes"))) {
+      serve(node.getFileName().toString());
+    }
+    Installed.await(
+        "it names the loss",
+        () -> throng.run("status", "--dir", OPERATOR).out().contains("lacks some named places"));
+    throng.ok("restore", BACKUP, "--dir", OPERATOR);
+    awaitReady();
+    throng.ok("reopen", "--after", Crowd.epoch(8 * STEP), "--dir", DIR);
+    feed(9, 12);
+
+    assertThat(countSquare(8)).isEqualTo(answer);
+    assertThat(countSquare(11).at("/people/count").asInt()).isGreaterThan(Crowd.LARGE / 2);
+    assertThat(throng.ok("place", "list", "--dir", OPERATOR).out()).isEqualTo(listed);
+  }
+
+  private JsonNode countSquare(int epoch) throws Exception {
+    return throng
+        .ok(
+            "count",
+            "--dir",
+            DIR,
+            "--place",
+            "Café Square",
+            "--json",
+            from(epoch - 1),
+            to(epoch + 1))
+        .json();
+  }
+
+  /** The crowd's square, after rings that are too long for a catalog to hold. */
+  private Path detailedPlaces() throws IOException {
+    List<String> features = new ArrayList<>();
+    GeometricShapeFactory rings = new GeometricShapeFactory();
+    rings.setNumPoints(1000);
+    rings.setSize(0.008);
+    for (int i = 1; i <= 60; i++) {
+      rings.setCentre(new Coordinate(9.7 + 0.01 * i, 44.9));
+      features.add(
+          "{\"type\": \"Feature\", \"properties\": {\"name\": \"Ring %d\"}, \"geometry\": %s}"
+              .formatted(i, GeoJson.write(rings.createCircle())));
+    }
+    features.add(Crowd.SQUARE);
+    return Files.writeString(home.resolve("places.json"), String.join("\n", features));
   }
 
   @Test

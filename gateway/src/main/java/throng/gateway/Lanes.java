@@ -26,6 +26,8 @@ final class Lanes<R> {
     }
   }
 
+  private static final int MOST_IN_A_TURN = 256;
+
   private final Loop loop;
   private final Width width;
   private final int items;
@@ -69,11 +71,19 @@ final class Lanes<R> {
   }
 
   private void startNext() {
-    for (int i = 0; i < width.together && !failed && started.size() < items; i++) {
-      running++;
+    long until = loop.elapsedMillis() + 1;
+    int waiting = 0;
+    for (int i = 0; waiting < width.together && !failed && started.size() < items; i++) {
       CompletableFuture<R> item = completedFuture(started.size()).thenCompose(work::apply);
       started.add(item);
-      loop.when(item, result -> end(false), failure -> end(true));
+      if (item.isDone() && !item.isCompletedExceptionally()) {
+        // One that was at hand takes no lane, so more may follow while the turn is short.
+        waiting += i >= MOST_IN_A_TURN || loop.elapsedMillis() > until ? width.together : 0;
+      } else {
+        waiting++;
+        running++;
+        loop.when(item, result -> end(false), failure -> end(true));
+      }
     }
     nextIsDue = false;
     goOn();

@@ -24,7 +24,7 @@ public record MetricsRoute(StorageReaders readers, BatchExecutor batches)
   private static final List<String> FIELDS = List.of("places", Unit.FIELD, "max_staleness");
 
   /** Its numbers, labels and lines. */
-  private static final int BYTES_PER_PLACE = 2000;
+  private static final int BYTES_PER_PLACE = 800;
 
   /** It has one form, whatever a scraper would prefer. */
   @Override
@@ -62,14 +62,18 @@ public record MetricsRoute(StorageReaders readers, BatchExecutor batches)
     Instant end = readers.follower().frames().epochs().start(window.end());
     // A place that has yet to begin, or is retired, has no counts of its own.
     return batches
-        .checked(caller, batch, batches.watched(caller, batch, window).current(), window)
+        .watched(caller, batch, window)
+        .thenCompose(watched -> batches.checked(caller, batch, watched.current(), window))
         .thenCompose(
             items -> {
               Footprint.reserve(request.memory(), (long) BYTES_PER_PLACE * items.size());
-              return batches.each(
-                  items,
-                  item -> batches.count(caller, item, batch.terms(), window, PlaceMetrics::of));
+              return batches.answers(caller, items, batch.terms(), window);
             })
-        .thenCompose(places -> caller.readOn(() -> PlaceMetrics.response(places, end)));
+        .thenCompose(
+            answers ->
+                caller.readOn(
+                    () ->
+                        PlaceMetrics.response(
+                            answers.stream().map(PlaceMetrics::of).toList(), end)));
   }
 }

@@ -1,18 +1,13 @@
 package throng.gateway;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Equivalence;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-import throng.gateway.answer.AnswerJson;
 import throng.gateway.partner.Caller;
 import throng.gateway.question.Batch;
 import throng.gateway.question.Fields;
@@ -24,34 +19,16 @@ import throng.gateway.question.Window;
 import throng.gateway.read.EpochFrames;
 import throng.gateway.read.ManifestFollower;
 import throng.index.area.Area;
-import throng.index.area.GeoJson;
 import throng.index.geometry.ReferenceFrame;
-import throng.model.Catalog;
-import throng.model.Durations;
-import throng.model.Epochs;
 import throng.model.Place;
 import throng.model.PlaceDirectory;
 import throng.model.Rules;
 import throng.net.MemoryBudget;
-import throng.net.http.Response;
 
 /** The catalog's named places, and their areas. */
 public final class NamedPlaces {
   private static final int MAX_NAMES_IN_A_PROBLEM = 10;
   private static final long MAX_CACHED_BYTES = MemoryBudget.partOfMemory(16);
-
-  /** The answer to {@code GET /v1/places}, in GeoJSON. */
-  record FeatureCollection(String type, List<Feature> features) {}
-
-  record Feature(String type, Properties properties, JsonNode geometry) {}
-
-  /** Its different visitors are counted from one time until the other; null is for ever. */
-  record Properties(
-      String id,
-      String name,
-      @JsonProperty("min_stay") String minStay,
-      @JsonProperty("distinct_from") @Nullable Instant from,
-      @JsonProperty("distinct_until") @Nullable Instant until) {}
 
   /** By shape, since a restore can give an id to another place. */
   private record Drawing(String shape, Rules rules) {}
@@ -67,14 +44,6 @@ public final class NamedPlaces {
           .maximumWeight(MAX_CACHED_BYTES)
           .weigher((Drawing drawing, Area area) -> area.heapBytes())
           .build();
-
-  /** Megabytes with many places, so it is written once for each catalog. */
-  private @Nullable Response list;
-
-  private @Nullable Catalog listed;
-
-  private PlaceDirectory directory = new PlaceDirectory(List.of());
-  private @Nullable Catalog indexed;
 
   public NamedPlaces(ManifestFollower follower) {
 
@@ -119,16 +88,29 @@ public final class NamedPlaces {
     return stretches;
   }
 
-  /** The newest drawing of each place whose every shape in a window the caller may ask about. */
-  List<Place> visibleThroughout(Caller caller, Window window) {
-    return directory().newest().stream()
-        .filter(place -> isVisibleThroughout(caller, place, window))
-        .toList();
+  /**
+   * The places of {@code "*"} in a batch: those whose every shape in a window the caller may ask
+   * about, and that were not retired before it.
+   */
+  CompletableFuture<List<Batch.Item>> all(Caller caller, Window window) {
+    long firstSlot = follower.frames().epochs().slot(Math.min(window.first(), window.newest()));
+    return overAll(
+        caller,
+        all ->
+            all.newest().stream()
+                .filter(place -> place.untilSlot() > firstSlot)
+                .filter(
+                    place ->
+                        !caller.key().scope().limitsGround()
+                            || stretches(all.drawings(place), window).stream()
+                                .allMatch(each -> caller.ground().has(each.place)))
+                .map(place -> Batch.Item.named("places", place.publicId()))
+                .toList());
   }
 
-  private boolean isVisibleThroughout(Caller caller, Place place, Window window) {
-    return stretches(directory().drawings(place), window).stream()
-        .allMatch(each -> caller.ground().has(each.place));
+  private <T> CompletableFuture<T> overAll(Caller caller, Function<PlaceDirectory, T> work) {
+    PlaceDirectory all = directory();
+    return caller.readOn(all.all().size(), () -> work.apply(all));
   }
 
   /** Each drawing of the place with an id or a name, in order. */
@@ -156,18 +138,28 @@ public final class NamedPlaces {
    * The places of {@code "*"}, by their drawings in a window's newest epoch. Gateways learn of a
    * change at different times, but agree on the epoch in which it begins.
    */
-  WatchedItems watched(Caller caller, Window window) {
+  CompletableFuture<WatchedItems> watched(Caller caller, Window window) {
     long slot = follower.frames().epochs().slot(window.newest());
+    return overAll(caller, all -> watched(caller, all, slot));
+  }
+
+  private WatchedItems watched(Caller caller, PlaceDirectory all, long slot) {
     List<Batch.Item> current = new ArrayList<>();
     List<Batch.Item> ended = new ArrayList<>();
-    for (Place place : directory().newest()) {
-      List<Place> begun =
-          directory().drawings(place).stream().filter(each -> each.fromSlot() <= slot).toList();
-      Place own = Streams.findLast(begun.stream().filter(caller.ground()::has)).orElse(null);
+    for (Place place : all.newest()) {
+      Place begun = null;
+      Place own = null;
+      for (Place each : all.drawings(place)) {
+        if (each.fromSlot() <= slot) {
+          begun = each;
+          own = caller.ground().has(each) ? each : own;
+        }
+      }
+
       if (own == null) {
         continue;
       }
-      if (own.equals(Iterables.getLast(begun))) {
+      if (own.equals(begun)) {
         Where where = new Where.Named(own.publicId(), own);
         (own.countedIn(slot) ? current : ended)
             .add(new Batch.Item("places", own.publicId(), null, () -> where, false));
@@ -190,11 +182,7 @@ public final class NamedPlaces {
   }
 
   private PlaceDirectory directory() {
-    if (!Equivalence.identity().equivalent(indexed, follower.catalog())) {
-      indexed = follower.catalog();
-      directory = new PlaceDirectory(indexed.places());
-    }
-    return directory;
+    return follower.places().directory();
   }
 
   private Area area(Place place, ReferenceFrame frame) {
@@ -203,47 +191,20 @@ public final class NamedPlaces {
         .computeIfAbsent(new Drawing(place.shape(), frame.rules()), key -> Area.of(frame, place));
   }
 
-  public Response list(Caller caller) {
-    List<Place> all = follower.catalog().places();
-    if (caller.key().scope().limitsGround()) {
-      return list(all.stream().filter(caller.ground()::has).toList());
-    }
-    if (list == null || !Equivalence.identity().equivalent(listed, follower.catalog())) {
-      listed = follower.catalog();
-      list = list(all);
-    }
-    return list;
-  }
-
-  private Response list(List<Place> places) {
-    List<Feature> features = places.stream().map(this::feature).toList();
-    return AnswerJson.response(new FeatureCollection("FeatureCollection", features));
-  }
-
-  private Feature feature(Place place) {
-    Properties properties =
-        new Properties(
-            place.publicId(),
-            place.name(),
-            Durations.text(place.minStayMillis()),
-            place.fromSlot() == Place.ALWAYS ? null : start(place.fromSlot()),
-            place.untilSlot() == Place.FOREVER ? null : start(place.untilSlot()));
-    return new Feature(
-        "Feature", properties, GeoJson.write(area(place, follower.frame()).geometry()));
-  }
-
-  private static Instant start(long slot) {
-    return Instant.ofEpochMilli(slot * Epochs.SLOT_MILLIS);
-  }
-
   private Problem unknown(String name) {
+    Optional<String> lacking = follower.places().problem();
+    if (lacking.isPresent()) {
+      return Problem.unavailable(
+          "this gateway knows no place called %s yet: %s"
+              .formatted(Fields.quote(name), lacking.get()));
+    }
     if (!follower.majority().current()) {
       return Problem.unavailable(
           "this gateway knows no place called %s, and can't reach most storage servers to ask"
               .formatted(Fields.quote(name)));
     }
     String names =
-        follower.catalog().places().stream()
+        directory().all().stream()
             .map(place -> Fields.quote(place.name()))
             .distinct()
             .limit(MAX_NAMES_IN_A_PROBLEM)

@@ -171,7 +171,11 @@ public final class WarmUp {
 
   static List<Place> countedPlaces(ManifestFollower follower) {
     long slot = follower.frames().epochs().slot(follower.range().newest());
-    return follower.catalog().places().stream().filter(place -> place.countedIn(slot)).toList();
+    return follower.places().isUsable()
+        ? follower.places().directory().all().stream()
+            .filter(place -> place.countedIn(slot))
+            .toList()
+        : List.of();
   }
 
   /** A history of a day or less has none. */

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import throng.gateway.question.Limits;
 import throng.model.Json;
 import throng.net.http.BodySink;
 import throng.net.http.Request;
@@ -64,7 +65,9 @@ final class WatchClient implements BodySink {
       JsonNode data =
           Json.read(lines.get(1).substring("data: ".length()).getBytes(UTF_8), JsonNode.class);
       String schema = hasId ? "Answer" + (data.has("answers") ? "s" : "") : "Problem";
-      OpenApi.validate(OpenApi.DOCUMENT.at("/components/schemas/" + schema), data);
+      boolean brief = data.path("answers").size() > Limits.MAX_ALERTS_WITH_COUNTS;
+      OpenApi.validate(
+          OpenApi.DOCUMENT.at("/components/schemas/" + (brief ? "BriefAlerts" : schema)), data);
       events.add(new Event(hasId ? lastId : null, data));
     }
   }

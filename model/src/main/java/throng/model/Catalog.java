@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
  * sign and publish it, and gateways read it from storage. It holds no secret.
  *
  * @param version rises by one with each change
+ * @param places those that it holds itself. Any others are in its {@link #sheets}.
  * @param revoked names of certificates that no node accepts
  * @param gaps lost epochs that were declared gaps; none is ever taken back
  * @param changes of the parameters, in order of time. One that was replaced before its hour began
@@ -112,6 +114,41 @@ public record Catalog(
     return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
   }
 
+  public List<PlaceSheet> sheets() {
+    return get(CatalogPart.PLACE_SHEETS).sheets();
+  }
+
+  /** The ids that places have had, those of the sheets too. */
+  public IntStream placeIds() {
+    return IntStream.concat(
+        places.stream().mapToInt(Place::id),
+        sheets().stream()
+            .flatMapToInt(each -> IntStream.rangeClosed(each.firstId(), each.lastId())));
+  }
+
+  /** The highest of those, or 0. */
+  public int lastPlaceId() {
+    return IntStream.concat(
+            places.stream().mapToInt(Place::id), sheets().stream().mapToInt(PlaceSheet::lastId))
+        .max()
+        .orElse(0);
+  }
+
+  public boolean hasPlacesOf(Catalog other) {
+    return places.equals(other.places)
+        && get(CatalogPart.PLACE_SHEETS).equals(other.get(CatalogPart.PLACE_SHEETS));
+  }
+
+  /** Whether the two differ in their places only after a slot, if at all. */
+  public boolean hasPlacesOf(Catalog other, long slot) {
+    return placesThrough(slot).equals(other.placesThrough(slot))
+        && sheetsThrough(slot).equals(other.sheetsThrough(slot));
+  }
+
+  PlaceSheets sheetsThrough(long slot) {
+    return get(CatalogPart.PLACE_SHEETS).through(slot);
+  }
+
   public List<Source> sources() {
     return get(CatalogPart.SOURCES);
   }
@@ -162,6 +199,7 @@ public record Catalog(
             Iterables.limit(changes, earlier.changes.size()), earlier.changes)
         && earlier.nodes.stream().allMatch(this::hasOrRemoved)
         && keepsAll(earlier.places)
+        && get(CatalogPart.PLACE_SHEETS).follows(earlier.get(CatalogPart.PLACE_SHEETS))
         && get(CatalogPart.ZONE_CHANGES).containsAll(earlier.get(CatalogPart.ZONE_CHANGES))
         && Collections.indexOfSubList(get(CatalogPart.SCALES), earlier.get(CatalogPart.SCALES)) == 0
         && earlier.get(CatalogPart.EXCLUSIONS).stream().allMatch(this::keeps);
@@ -219,6 +257,7 @@ public record Catalog(
   /** This with the places, the exclusions and the changes of another. */
   public Catalog withRulesOf(Catalog other) {
     return new Catalog(version, nodes, other.places, keys, revoked, gaps, other.changes, parts)
+        .with(CatalogPart.PLACE_SHEETS, other.get(CatalogPart.PLACE_SHEETS))
         .with(CatalogPart.ZONE_CHANGES, other.get(CatalogPart.ZONE_CHANGES))
         .with(CatalogPart.SCALES, other.get(CatalogPart.SCALES))
         .with(CatalogPart.EXCLUSIONS, other.get(CatalogPart.EXCLUSIONS));
@@ -234,6 +273,9 @@ public record Catalog(
     return version == FIRST_VERSION
         ? this
         : new Catalog(FIRST_VERSION, nodes, first, keys, revoked, List.of(), List.of(), parts)
+            .with(
+                CatalogPart.PLACE_SHEETS,
+                new PlaceSheets(sheetsThrough(Place.ALWAYS).sheets(), List.of()))
             .with(CatalogPart.ZONE_CHANGES, List.of())
             .with(CatalogPart.SCALES, List.of())
             .with(CatalogPart.EXCLUSIONS, List.of());
@@ -248,7 +290,7 @@ public record Catalog(
         && !(changesThrough(last).equals(other.changesThrough(last))
             && zonesThrough(epochs.slot(last)).equals(other.zonesThrough(epochs.slot(last)))
             && scalesThrough(epochs.slot(last)).equals(other.scalesThrough(epochs.slot(last)))
-            && placesThrough(epochs.slot(last)).equals(other.placesThrough(epochs.slot(last)))
+            && hasPlacesOf(other, epochs.slot(last))
             && exclusionsThrough(epochs.slot(last))
                 .equals(other.exclusionsThrough(epochs.slot(last))));
   }
@@ -303,6 +345,10 @@ public record Catalog(
     Map<Long, RuleChange> byHour = new LinkedHashMap<>();
     changes.forEach(change -> byHour.put(change.from(), change));
     return List.copyOf(byHour.values());
+  }
+
+  public Catalog withPlaces(List<Place> held) {
+    return new Catalog(version, nodes, held, keys, revoked, gaps, changes, parts);
   }
 
   public Catalog withVersion(long other) {

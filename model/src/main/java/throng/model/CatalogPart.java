@@ -42,6 +42,10 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
   public static final CatalogPart<List<ScaleChange>> SCALES =
       new CatalogPart<>("scales", new TypeReference<>() {}, List.of());
 
+  /** From cluster version 7. */
+  public static final CatalogPart<PlaceSheets> PLACE_SHEETS =
+      new CatalogPart<>("placeSheets", new TypeReference<>() {}, PlaceSheets.NONE);
+
   /** All ground that was ever excluded, in the order in which it was added. */
   public static final CatalogPart<List<Exclusion>> EXCLUSIONS =
       new CatalogPart<>("exclusions", new TypeReference<>() {}, List.of());
@@ -98,7 +102,8 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
           EXCLUSIONS,
           IDS,
           JSON_OPT_OUT,
-          JSON_OPT_OUT_CHOSEN);
+          JSON_OPT_OUT_CHOSEN,
+          PLACE_SHEETS);
 
   /** A part that is unknown may revoke or forbid something, so it is never skipped. */
   static CatalogPart<?> named(String name) {

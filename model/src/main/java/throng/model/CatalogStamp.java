@@ -23,6 +23,7 @@ public record CatalogStamp(long version, Digest digest) {
       out.bytes(place.shape().getBytes(UTF_8));
       out.signed(place.fromSlot()).signed(place.untilSlot()).unsigned(place.minStayMillis());
     }
+    catalog.sheetsThrough(epochs.slot(epoch)).write(out);
     for (RuleChange change : catalog.changesThrough(epoch)) {
       Bounds bounds = change.bounds();
       out.signed(change.from()).decimal(bounds.west()).decimal(bounds.south());

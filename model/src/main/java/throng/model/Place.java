@@ -22,7 +22,11 @@ public record Place(
     long untilSlot,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long minStayMillis,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) String code) {
-  public static final int MAX_ID = 0xffff;
+  /** Before cluster version 7, ids have 16 bits. */
+  public static final int MAX_ID = (1 << 17) - 1;
+
+  /** The most that are not retired. */
+  public static final int MAX_COUNTED = 100_000;
 
   /** The most places that may share a point at one time. */
   public static final int MAX_DEPTH = 3;

@@ -18,10 +18,15 @@ public final class PlaceDirectory {
   private final ListMultimap<String, Place> byNormalId;
   private final ListMultimap<String, Place> byNormalName;
 
+  private final List<Place> all;
+  private final List<Place> newest;
+
   public PlaceDirectory(List<Place> places) {
+    all = places;
     byId = Multimaps.index(places, Place::publicId);
     byNormalId = Multimaps.index(places, place -> Place.normalName(place.publicId()));
     byNormalName = Multimaps.index(places, place -> Place.normalName(place.name()));
+    newest = byId.asMap().values().stream().<Place>map(Iterables::getLast).toList();
   }
 
   /** The place with this id, or else all that have or had this name. */
@@ -56,7 +61,12 @@ public final class PlaceDirectory {
 
   /** Every place, in the order in which they were first added. */
   public List<Place> newest() {
-    return byId.asMap().values().stream().map(Iterables::getLast).toList();
+    return newest;
+  }
+
+  /** Every drawing of every place. */
+  public List<Place> all() {
+    return all;
   }
 
   /** What to tell a user whose name {@link #find} found several places for. */

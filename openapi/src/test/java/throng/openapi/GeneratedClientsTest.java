@@ -96,7 +96,7 @@ class GeneratedClientsTest {
       Object answer = ask(api, question.get("path").asText(), question.get("body").toString());
       assertSame(question, Json.MAPPER.readTree(JSON.getGson().toJson(answer)));
     }
-    assertOutline(Json.MAPPER.readTree(api.places().toJson()));
+    assertOutline(Json.MAPPER.readTree(api.places(null, null).toJson()));
     assertThat(api.metrics(List.of("Quay"), Unit.PEOPLE, null)).contains("unit=\"people\"");
     assertThat(api.info().getK()).isEqualTo(Parameters.DEFAULT_K);
   }

@@ -169,7 +169,8 @@ class CatalogTest {
     Catalog catalog =
         new Catalog(2, cluster.world.catalog().nodes(), List.of(old), List.of(), List.of());
 
-    assertThatNoException().isThrownBy(() -> CatalogValidator.check(cluster.parameters, catalog));
+    assertThatNoException()
+        .isThrownBy(() -> CatalogValidator.check(cluster.parameters, catalog, catalog.places()));
   }
 
   private Place shaped(String shape) {

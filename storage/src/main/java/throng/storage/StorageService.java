@@ -10,6 +10,7 @@ import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import throng.index.geometry.ReferenceFrames;
 import throng.model.Catalog;
+import throng.model.Digest;
 import throng.model.Epochs;
 import throng.model.ManifestId;
 import throng.model.Role;
@@ -36,6 +37,9 @@ import throng.protocol.RepairProtocol;
 import throng.protocol.ReplicaReader;
 import throng.protocol.Slice;
 import throng.protocol.TileProtocol;
+import throng.protocol.sheets.SheetFolder;
+import throng.protocol.sheets.SheetProtocol;
+import throng.protocol.sheets.SheetServer;
 import throng.storage.backup.PendingRestore;
 import throng.storage.backup.RestoreHandler;
 import throng.storage.common.StorageErrors;
@@ -206,6 +210,7 @@ public final class StorageService implements Service {
     router.answer(PublishProtocol.EXPIRY, this::makeRoom);
     router.on(ReadProtocol.RELAY, relay -> confirm(writes.relay(relay)));
     router.on(PublishProtocol.CATALOG, catalog -> confirm(writes.catalog(catalog)));
+    keepSheets(router);
     router.answer(
         PublishProtocol.TIP,
         call ->
@@ -215,6 +220,21 @@ public final class StorageService implements Service {
                 store.notices().newest(),
                 !forks.isConfirmed(),
                 store.prepared().newest()));
+  }
+
+  private void keepSheets(Router router) {
+    SheetFolder folder = new SheetFolder(store.disk().folder().root());
+    SheetServer sheets = new SheetServer(context.loop(), folder, store.catalogs()::current);
+    sheets.serve(
+        router,
+        SheetProtocol.READ,
+        bytes -> {
+          Digest sheet = Digest.of(bytes);
+          if (!sheets.isNamed(sheet)) {
+            throw StorageErrors.unavailable("its catalog names no such sheet of places");
+          }
+          return store.disk().replace(folder.file(sheet), bytes);
+        });
   }
 
   private PublishProtocol.Fullness makeRoom(PublishProtocol.Expiry expiry) {

@@ -36,6 +36,7 @@ import throng.index.history.PlaceColumns;
 import throng.index.history.Segment;
 import throng.model.Block;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.CatalogStamp;
 import throng.model.Digest;
 import throng.model.EpochTotals;
@@ -53,6 +54,7 @@ import throng.model.Signed;
 import throng.net.Settings;
 import throng.net.rpc.ParameterCheck;
 import throng.net.tls.Credentials;
+import throng.protocol.sheets.SheetFolder;
 import throng.storage.disk.LogRecords;
 import throng.storage.disk.StorageFiles;
 import throng.storage.store.ChainedManifest;
@@ -95,7 +97,13 @@ public final class HistoryWriter {
     first = placement.firstEpoch(span);
     stamp = CatalogStamp.of(catalog, parameters.epochs(), first);
     cells = new DerivedCells(story, parameters);
-    List<Place> byId = catalog.places().stream().sorted(Comparator.comparing(Place::id)).toList();
+    SheetFolder sheets = SheetFolder.in(cluster.nodes(Role.PROXY).get(0).data());
+    List<Place> all =
+        catalog
+            .get(CatalogPart.PLACE_SHEETS)
+            .with(
+                catalog.places(), sheet -> sheet.decode(sheets.read(sheet.digest()).orElseThrow()));
+    List<Place> byId = all.stream().sorted(Comparator.comparing(Place::id)).toList();
     places = new DerivedPlaces(story, parameters, byId);
   }
 

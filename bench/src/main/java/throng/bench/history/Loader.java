@@ -20,7 +20,6 @@ import throng.model.ManifestId;
 import throng.model.ManifestPart;
 import throng.model.Node;
 import throng.model.Parameters;
-import throng.model.Place;
 import throng.model.PlaceBlock;
 import throng.model.Placement;
 import throng.model.Role;
@@ -54,8 +53,11 @@ public final class Loader {
     parameters = proxy.settings().parameters();
     placement = new Placement(proxy.settings().catalog(), parameters.epochs());
     places =
-        proxy.settings().catalog().places().stream()
-            .map(Place::id)
+        proxy
+            .settings()
+            .catalog()
+            .placeIds()
+            .boxed()
             .sorted()
             .collect(Collectors.groupingBy(PlaceBlock::partitionOf));
   }

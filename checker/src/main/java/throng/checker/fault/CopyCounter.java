@@ -55,7 +55,7 @@ public final class CopyCounter {
     Parameters parameters = admin.parameters();
     Set<Integer> partitions =
         new TreeSet<>(Partitions.cells(parameters.grid(parameters.initialRules())));
-    admin.knownCatalog().places().forEach(place -> partitions.add(Partitions.ofPlace(place.id())));
+    admin.knownCatalog().placeIds().forEach(place -> partitions.add(Partitions.ofPlace(place)));
     copyCounter.want(partitions, from, to);
     return copyCounter.read();
   }

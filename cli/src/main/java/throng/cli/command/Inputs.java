@@ -13,7 +13,7 @@ import throng.model.JsonInput;
 
 /** Opens the files that users name. */
 public final class Inputs {
-  private static final int MAX_DOCUMENT_BYTES = 16 << 20;
+  private static final int MAX_DOCUMENT_BYTES = 64 << 20;
   private static final JsonInput JSON = JsonInput.upTo(MAX_DOCUMENT_BYTES / 2).allowingNaN();
 
   private Inputs() {}

@@ -14,6 +14,7 @@ import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.index.quadtree.Quadtree;
 import throng.cluster.folder.PlaceDefinition;
 import throng.index.area.PlaceFeatures.Named;
+import throng.model.Build;
 import throng.model.Catalog;
 import throng.model.Parameters;
 import throng.model.Place;
@@ -58,7 +59,22 @@ public final class PlaceFile {
   public static Map<String, PlaceDefinition> read(
       Path file, PlaceOptions options, Parameters parameters, List<Place> known)
       throws IOException {
+    return read(file, options, parameters, known, Build.newestVersion());
+  }
+
+  /** The same for a cluster of some version, which says how many places it can have. */
+  public static Map<String, PlaceDefinition> read(
+      Path file, PlaceOptions options, Parameters parameters, List<Place> known, int version)
+      throws IOException {
     PlaceInput input = PlaceInput.read(file, options.nameProperty);
+    // Checking each takes far longer, and those that are left out may make room.
+    if (!options.skipInvalid || input.places().size() > Place.MAX_COUNTED) {
+      CatalogValidator.checkCount(
+          version,
+          known.stream().filter(place -> place.untilSlot() == Place.FOREVER).count()
+              + input.places().size(),
+          (long) known.size() + input.places().size());
+    }
     PlaceFile read = new PlaceFile(input, options, parameters, known);
     List<String> faults = input.faults();
     for (Named place : input.places()) {

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Coordinate;
 import throng.cli.command.Inputs;
 import throng.index.area.PlaceFeatures;
+import throng.model.Build;
+import throng.proxy.catalog.CatalogValidator;
 
 /**
  * What a file of places holds: GeoJSON, CSV, or a GTFS feed as a zip file, a folder or its stops.
@@ -59,6 +61,9 @@ record PlaceInput(
       if (table) {
         PlaceTable rows = table(file, bytes, document.getKey(), nameProperty, faults);
         Stations stations = new Stations(rows.stops(), notes::add);
+        // Reading each row takes far longer.
+        int count = features.all().size() + stations.places.size();
+        CatalogValidator.checkCount(Build.newestVersion(), count, count);
         stations.places.forEach(
             stop -> rows.feature(stop).ifPresent(each -> features.add(stop.line(), each)));
         parts.putAll(stations.parts);

@@ -40,10 +40,15 @@ import throng.protocol.AdminProtocol;
 import throng.protocol.AdminProtocol.Closed;
 import throng.protocol.AdminProtocol.Current;
 import throng.protocol.AdminProtocol.Note;
+import throng.protocol.sheets.SheetLibrary;
 
 /** An operator's client of a running cluster. Its methods block, and any thread may call them. */
 public final class AdminClient implements Closeable {
   private static final long TIMEOUT_MILLIS = 10_000;
+
+  /** A proxy checks new places against all others before it answers. */
+  private static final long MILLIS_A_PLACE = 2;
+
   private static final int MAX_REDRAFTS = 10;
   static final String NOT_HANDED_ON =
       "it may lack this folder's revocations and exclusions; to be sure, it takes two running proxies that this folder has not revoked";
@@ -59,6 +64,7 @@ public final class AdminClient implements Closeable {
 
   private final ClientEndpoint endpoint;
   private final SignedCatalogFile signedCatalog;
+  private final SheetAdmin sheets;
   private final StatusCollector statusCollector;
   private final AtomicReference<Catalog> known;
   private volatile @Nullable Catalog live;
@@ -68,6 +74,7 @@ public final class AdminClient implements Closeable {
     this.folder = folder;
     this.inFolders = inFolders;
     this.signedCatalog = new SignedCatalogFile(folder);
+    this.sheets = new SheetAdmin(endpoint, folder);
     this.dir = dir;
     this.endpoint = endpoint;
     this.statusCollector = new StatusCollector(endpoint.network());
@@ -107,6 +114,10 @@ public final class AdminClient implements Closeable {
 
   public SignedCatalogFile signedCatalog() {
     return signedCatalog;
+  }
+
+  public SheetAdmin sheets() {
+    return sheets;
   }
 
   /** The newest catalog that this operator has seen. It asks nobody. */
@@ -209,6 +220,11 @@ public final class AdminClient implements Closeable {
     if (new ClusterStatus(members).nodes(Role.STORAGE).stream().anyMatch(Member::ready)) {
       signedCatalog.refresh(this);
     }
+    for (Member proxy : new ClusterStatus(members).nodes(Role.PROXY)) {
+      if (proxy.describe().contains(SheetLibrary.LACKS)) {
+        sheets.handOn(knownCatalog(), proxy.node());
+      }
+    }
     List<Node> nodes = members.stream().map(Member::node).toList();
     return new ClusterStatus(
         StorageLag.noted(this, members).stream()
@@ -290,8 +306,10 @@ public final class AdminClient implements Closeable {
   }
 
   private Current propose(Catalog proposal) throws IOException {
+    boolean adds = proposal.lastPlaceId() > liveCatalog().lastPlaceId();
+    long millis = TIMEOUT_MILLIS + (adds ? MILLIS_A_PLACE * proposal.lastPlaceId() : 0);
     // A proxy that waits for a storage server is not ready, and the change may be its removal.
-    return learn(insist(proxy -> proxy.answer() != null, AdminProtocol.PROPOSE, proposal));
+    return learn(insist(proxy -> proxy.answer() != null, AdminProtocol.PROPOSE, proposal, millis));
   }
 
   /**
@@ -309,6 +327,11 @@ public final class AdminClient implements Closeable {
 
   /** Calls the proxies that are fit for it, in turn, until one has carried out the request. */
   <Q, R> R insist(Predicate<Member> fit, RpcMethod<Q, R> method, Q request) throws IOException {
+    return insist(fit, method, request, TIMEOUT_MILLIS);
+  }
+
+  private <Q, R> R insist(Predicate<Member> fit, RpcMethod<Q, R> method, Q request, long millis)
+      throws IOException {
     List<R> decided = new ArrayList<>();
     AtomicReference<String> failure = new AtomicReference<>("no proxy that could take it answers");
     Polling.until(
@@ -317,7 +340,7 @@ public final class AdminClient implements Closeable {
           for (Member proxy : ask(knownCatalog().nodes(Role.PROXY))) {
             if (fit.test(proxy) && decided.isEmpty()) {
               try {
-                decided.add(attempt(proxy.node(), method, request));
+                decided.add(attempt(proxy.node(), method, request, millis));
               } catch (CallException e) {
                 if (e.code() == CallException.Code.INVALID) {
                   throw new IllegalArgumentException(e.getMessage(), e);
@@ -369,15 +392,15 @@ public final class AdminClient implements Closeable {
   /** Calls one node. */
   public <Q, R> R call(Node to, RpcMethod<Q, R> method, Q request) throws IOException {
     try {
-      return attempt(to, method, request);
+      return attempt(to, method, request, TIMEOUT_MILLIS);
     } catch (CallException e) {
       throw new IOException(method.name() + " at " + to.name() + " failed: " + e.getMessage(), e);
     }
   }
 
-  private <Q, R> R attempt(Node to, RpcMethod<Q, R> method, Q request)
+  private <Q, R> R attempt(Node to, RpcMethod<Q, R> method, Q request, long millis)
       throws InterruptedIOException {
-    return await(endpoint.network().call(to, method, request, TIMEOUT_MILLIS));
+    return await(endpoint.network().call(to, method, request, millis));
   }
 
   public static <R> R await(CompletableFuture<R> future) throws InterruptedIOException {

@@ -1,19 +1,29 @@
 package throng.cluster.admin;
 
+import static java.util.Objects.requireNonNull;
+import static throng.model.CatalogPart.PLACE_SHEETS;
+
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicReference;
 import throng.cluster.folder.PlaceDefinition;
 import throng.model.Catalog;
 import throng.model.Place;
 import throng.model.PlaceDirectory;
+import throng.model.PlaceSheet;
+import throng.model.PlaceSheets;
 import throng.model.Role;
 import throng.protocol.AdminProtocol.Current;
+import throng.proxy.catalog.CatalogValidator;
 
 /** Named places. A change takes effect from a slot that has not begun, so no past count changes. */
 public final class PlaceAdmin {
   private static final List<Role> CONCERNED = List.of(Role.PROXY, Role.GATEWAY);
+
+  private static final int QUICKLY_INDEXED = 10_000;
 
   private final AdminClient admin;
 
@@ -23,34 +33,60 @@ public final class PlaceAdmin {
 
   /** Adds all of these places, given by id, or none. */
   public List<Place> add(Map<String, PlaceDefinition> places) throws IOException {
-    Catalog catalog = admin.change(current -> draft(current, places));
+    Current before = admin.current();
+    List<Place> drafted = numbered(before, places);
+    List<byte[]> files = filesFor(before.catalog(), drafted);
+    if (!files.isEmpty()) {
+      CatalogValidator.checkSize(draft(before.catalog(), drafted, files).build());
+      admin.sheets().send(before.catalog(), files);
+    }
+    AtomicReference<List<Place>> added = new AtomicReference<>(drafted);
+    Catalog catalog =
+        admin.change(
+            current ->
+                draft(
+                    current.catalog(),
+                    added.updateAndGet(old -> numbered(current, places)),
+                    files));
     admin.awaitSpread(catalog, CONCERNED);
-    return last(catalog, places.size());
+    return requireNonNull(added.get());
   }
 
-  /**
-   * What {@link #add} would give, once {@code check} has passed the catalog. Nothing is changed.
-   */
-  public List<Place> tryOut(Map<String, PlaceDefinition> places, Consumer<Catalog> check)
-      throws IOException {
-    Catalog catalog = draft(admin.current(), places).build();
-    check.accept(catalog);
-    return last(catalog, places.size());
+  /** What {@link #add} would give, if there is room for it. Nothing is changed. */
+  public List<Place> tryOut(Map<String, PlaceDefinition> places) throws IOException {
+    Current current = admin.current();
+    List<Place> added = numbered(current, places);
+    CatalogValidator.checkSize(
+        draft(current.catalog(), added, filesFor(current.catalog(), added)).build());
+    return added;
   }
 
-  private static CatalogDraft draft(Current current, Map<String, PlaceDefinition> places) {
-    CatalogDraft draft = CatalogDraft.after(current.catalog());
-    long slot = Math.max(Place.ALWAYS, current.firstFreeSlot());
-    int number = draft.places().stream().mapToInt(Place::id).max().orElse(0);
-    for (var place : places.entrySet()) {
-      draft.places().add(place.getValue().toPlace(++number, place.getKey(), slot));
+  private static List<byte[]> filesFor(Catalog catalog, List<Place> added) {
+    return PlaceSheets.areNeeded(catalog, added) ? PlaceSheet.encode(added) : List.of();
+  }
+
+  private static List<Place> numbered(Current current, Map<String, PlaceDefinition> places) {
+    int last = current.catalog().lastPlaceId();
+    long slot = freeSlot(current, last + places.size());
+    List<Place> added = new ArrayList<>();
+    places.forEach((id, place) -> added.add(place.toPlace(last + added.size() + 1, id, slot)));
+    return added;
+  }
+
+  /** The proxies need a slot's notice to check and index very many places. */
+  private static long freeSlot(Current current, int places) {
+    boolean started = current.firstFreeSlot() > Place.ALWAYS;
+    return started ? current.firstFreeSlot() + (places > QUICKLY_INDEXED ? 1 : 0) : Place.ALWAYS;
+  }
+
+  private static CatalogDraft draft(Catalog catalog, List<Place> added, List<byte[]> files) {
+    CatalogDraft draft = CatalogDraft.after(catalog);
+    if (files.isEmpty()) {
+      draft.places().addAll(added);
+    } else {
+      draft.set(PLACE_SHEETS, catalog.get(PLACE_SHEETS).plus(files, added.get(0)));
     }
     return draft;
-  }
-
-  private static List<Place> last(Catalog catalog, int count) {
-    int all = catalog.places().size();
-    return catalog.places().subList(all - count, all);
   }
 
   /** Stops counting a place. What was counted can still be asked for. */
@@ -63,16 +99,25 @@ public final class PlaceAdmin {
               if (place.untilSlot() != Place.FOREVER) {
                 throw new IllegalArgumentException("'" + name + "' is already retired");
               }
-              long until = Math.max(place.fromSlot(), current.firstFreeSlot());
-              Place retired = place.retiredAt(until);
-              draft.places().set(draft.places().indexOf(place), retired);
+              long until =
+                  Math.max(place.fromSlot(), freeSlot(current, current.catalog().lastPlaceId()));
+              int held = draft.places().indexOf(place);
+              if (held >= 0) {
+                draft.places().set(held, place.retiredAt(until));
+              } else {
+                draft.set(PLACE_SHEETS, draft.get(PLACE_SHEETS).retiring(place.id(), until));
+              }
               return draft;
             });
     admin.awaitSpread(catalog, CONCERNED);
     return newest(catalog, name);
   }
 
-  private static Place newest(Catalog catalog, String name) {
-    return new PlaceDirectory(catalog.places()).one(name);
+  private Place newest(Catalog catalog, String name) {
+    try {
+      return new PlaceDirectory(admin.sheets().places(catalog)).one(name);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -52,6 +52,9 @@ public final class SignedCatalogFile {
   /** Fetches the catalog from storage, if the operator knows of one that is not here. */
   public void refresh(AdminClient admin) throws IOException {
     Catalog known = admin.knownCatalog();
+    if (Files.isWritable(folder)) {
+      admin.sheets().keep(known);
+    }
     long kept = read().map(SignedCatalogFile::version).orElse(Catalog.FIRST_VERSION);
     if ((kept < known.version() || rivalExpected) && Files.isWritable(folder)) {
       Optional<Signed> newest = StorageHeads.ask(admin, known).signedCatalog();

@@ -36,6 +36,7 @@ import throng.net.CallException;
 import throng.net.Settings;
 import throng.net.rpc.Empty;
 import throng.protocol.BackupProtocol;
+import throng.protocol.sheets.SheetFolder;
 import throng.storage.backup.BackupFolder;
 import throng.storage.backup.BackupSpan;
 
@@ -108,6 +109,9 @@ public final class Restore implements Closeable {
   /** The last manifest of the newest hour that has yet to be checked. */
   private ManifestId unchecked;
 
+  /** Whether a sheet of places is damaged and, once the restore has begun, nobody else has it. */
+  private boolean lacksPlaces;
+
   /** Whether that hour's manifests were found damaged. */
   private boolean stuck;
 
@@ -144,6 +148,9 @@ public final class Restore implements Closeable {
   /** The same, from the newest hour back, for about so long. {@link #run} checks the rest. */
   public List<String> check(Duration limit) throws IOException {
     Stopwatch spent = Stopwatch.createStarted();
+    lacksPlaces =
+        (folder.index().catalog() == null ? saved.asCreated() : saved)
+            .sheets().stream().anyMatch(each -> SheetFolder.in(path).read(each.digest()).isEmpty());
     boolean more = checkHour();
     while (more && spent.elapsed().compareTo(limit) < 0) {
       more = checkHour();
@@ -182,6 +189,9 @@ public final class Restore implements Closeable {
 
   private List<String> damage() {
     List<String> damage = new ArrayList<>(damagedBlocks);
+    if (lacksPlaces) {
+      damage.add("the outlines of some named places");
+    }
     if (stuck) {
       damage.add("the manifests of " + hourOf(unchecked));
       folder.index().spans().stream()
@@ -307,6 +317,12 @@ public final class Restore implements Closeable {
       throw new RevokedOperatorException(admin.name(), revoked);
     }
     begin(tips, target, catalog, endorsement);
+    Catalog restored = catalog.map(StorageHeads::catalogIn).orElse(saved.asCreated());
+    lacksPlaces =
+        !restored.sheets().isEmpty()
+            && !admin
+                .sheets()
+                .restore(SheetFolder.in(path), restored, List.copyOf(tips.tips().keySet()));
     for (Node proxy : proxies) {
       if (!Polling.until(TIMEOUT, () -> reconciles(proxy))) {
         throw new IOException(

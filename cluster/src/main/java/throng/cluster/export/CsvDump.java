@@ -220,7 +220,7 @@ public final class CsvDump {
    */
   public void places(StoredEpochs stored, long first, long last, Optional<String> name)
       throws IOException {
-    List<Place> all = stored.catalog().places();
+    List<Place> all = stored.places();
     PlaceDirectory directory = new PlaceDirectory(all);
     Map<Integer, String> names = new HashMap<>();
     for (Place place : name.map(directory::one).map(directory::drawings).orElse(all)) {
@@ -236,7 +236,7 @@ public final class CsvDump {
             csv,
             epochs,
             id -> names.getOrDefault(id, name.isEmpty() ? "#" + id : ""),
-            new ExcludedPlaces(frames, stored.catalog())::share,
+            new ExcludedPlaces(frames, stored.catalog(), all)::share,
             widths.stream().max(Integer::compare).orElse(PlaceRows.ALL_COLUMNS));
     rows.writeHeader();
     stored.read(

@@ -3,6 +3,7 @@ package throng.cluster.export;
 import com.google.common.collect.Maps;
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import throng.gateway.question.Window;
 import throng.gateway.read.ExcludedShares;
@@ -24,9 +25,9 @@ final class ExcludedPlaces {
   private final ExcludedShares shares;
   private final Map<Outline, ExcludedShares.Timeline> timelines = new HashMap<>();
 
-  ExcludedPlaces(ReferenceFrames frames, Catalog catalog) {
+  ExcludedPlaces(ReferenceFrames frames, Catalog catalog, List<Place> all) {
     this.frames = frames;
-    places = Maps.uniqueIndex(catalog.places(), Place::id);
+    places = Maps.uniqueIndex(all, Place::id);
     shares = new ExcludedShares(catalog.get(CatalogPart.EXCLUSIONS));
   }
 

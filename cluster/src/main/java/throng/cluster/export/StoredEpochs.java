@@ -13,11 +13,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.SheetAdmin;
 import throng.index.geometry.ReferenceFrame;
 import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.Manifest;
 import throng.model.ManifestId;
+import throng.model.Place;
 import throng.model.Quorum;
 import throng.model.Role;
 import throng.model.Rules;
@@ -56,6 +58,7 @@ public final class StoredEpochs {
   }
 
   private final ClientEndpoint endpoint;
+  private final SheetAdmin sheets;
   private final Catalog catalog;
   private final Extent extent;
   private final ManifestId anchor;
@@ -65,6 +68,7 @@ public final class StoredEpochs {
   /** Asks storage how far its history reaches now; later epochs are not read. */
   public StoredEpochs(AdminClient admin) throws IOException {
     endpoint = admin.endpoint();
+    sheets = admin.sheets();
     Catalog catalog = admin.knownCatalog();
     // If no server knows where history begins, any epoch that has not expired may have had data.
     long oldest = Epochs.NONE;
@@ -235,5 +239,10 @@ public final class StoredEpochs {
     } catch (CallException e) {
       throw new IOException("can't read from storage: " + e.getMessage(), e);
     }
+  }
+
+  /** All of the catalog's. */
+  public List<Place> places() throws IOException {
+    return sheets.places(catalog);
   }
 }

@@ -25,11 +25,14 @@ import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.PartnerKey;
 import throng.model.Place;
+import throng.model.PlaceSheet;
+import throng.model.PlaceSheets;
 import throng.model.Role;
 import throng.net.DurableFiles;
 import throng.net.Settings;
 import throng.net.tls.CertificateAuthority;
 import throng.net.tls.PublisherFile;
+import throng.protocol.sheets.SheetFolder;
 import throng.proxy.catalog.CatalogValidator;
 
 /**
@@ -76,13 +79,17 @@ public final class ClusterFolder {
     definition
         .operators()
         .forEach(name -> secrets.put(OwnKeys.ofOperator(name), OwnKeys.newSecret()));
-    Catalog catalog = firstCatalog(definition, secrets);
+    List<byte[]> sheets = new ArrayList<>();
+    Catalog catalog = firstCatalog(definition, secrets, sheets);
     ClusterFolder folder = new ClusterFolder(DurableFiles.createFolders(dir));
-    return folder.exclusively(() -> folder.fill(definition, catalog, secrets));
+    return folder.exclusively(() -> folder.fill(definition, catalog, secrets, sheets));
   }
 
   private ClusterFolder fill(
-      ClusterDefinition definition, Catalog catalog, Map<String, String> secrets)
+      ClusterDefinition definition,
+      Catalog catalog,
+      Map<String, String> secrets,
+      List<byte[]> sheets)
       throws IOException {
     if (exists(path)) {
       throw new IllegalArgumentException(path + " already holds a cluster");
@@ -97,7 +104,9 @@ public final class ClusterFolder {
     }
     Path draft = Files.createTempDirectory(path, ".draft");
     try {
-      new ClusterFolder(draft).writeAll(definition, catalog, secrets);
+      ClusterFolder drafted = new ClusterFolder(draft);
+      drafted.writeAll(definition, catalog, secrets);
+      drafted.writeSheets(definition, sheets);
       for (String entry : entries) {
         DurableFiles.move(draft.resolve(entry), path.resolve(entry));
       }
@@ -107,7 +116,26 @@ public final class ClusterFolder {
     return this;
   }
 
-  private static Catalog firstCatalog(ClusterDefinition definition, Map<String, String> secrets) {
+  private void writeSheets(ClusterDefinition definition, List<byte[]> sheets) throws IOException {
+    List<SheetFolder> keepers = new ArrayList<>();
+    definition.operators().forEach(name -> keepers.add(SheetFolder.in(client(name))));
+    for (Node node : definition.nodes()) {
+      Path data = node(node.name()).resolve("data");
+      if (node.role() != Role.GATEWAY) {
+        keepers.add(node.role() == Role.PROXY ? SheetFolder.in(data) : new SheetFolder(data));
+      }
+    }
+
+    for (SheetFolder keeper : keepers) {
+      for (byte[] sheet : sheets) {
+        keeper.write(sheet);
+      }
+    }
+  }
+
+  /** Adds the files of any places that it does not hold itself to {@code sheets}. */
+  private static Catalog firstCatalog(
+      ClusterDefinition definition, Map<String, String> secrets, List<byte[]> sheets) {
     List<Place> places = new ArrayList<>();
     definition
         .places()
@@ -115,14 +143,21 @@ public final class ClusterFolder {
     List<PartnerKey> keys = new ArrayList<>();
     secrets.forEach((name, secret) -> keys.add(OwnKeys.own(name, secret)));
     Catalog catalog =
-        new Catalog(Catalog.FIRST_VERSION, definition.nodes(), places, keys, List.of())
+        new Catalog(Catalog.FIRST_VERSION, definition.nodes(), List.of(), keys, List.of())
             .with(CatalogPart.CLUSTER_VERSION, Build.newestVersion())
             .with(CatalogPart.TIME_ZONE, definition.timeZone().getId())
             .with(CatalogPart.IDS, definition.ids());
     catalog =
         catalog.with(
             CatalogPart.ZONE_CHANGES, ZoneDatabase.ofThisJava().updated(catalog, Place.ALWAYS));
-    CatalogValidator.check(definition.parameters(), catalog);
+    if (PlaceSheets.areNeeded(catalog, places)) {
+      sheets.addAll(PlaceSheet.encode(places));
+      catalog =
+          catalog.with(CatalogPart.PLACE_SHEETS, PlaceSheets.NONE.plus(sheets, places.get(0)));
+    } else {
+      catalog = catalog.withPlaces(places);
+    }
+    CatalogValidator.check(definition.parameters(), catalog, places);
     CatalogValidator.checkNew(definition.parameters(), places);
     return catalog;
   }

@@ -49,7 +49,7 @@ public record BatchWriter(AnswerFormat format, Terms terms) {
   private List<byte[]> flat(ItemAnswer item) {
     SeriesCsv table = new SeriesCsv(terms);
     List<String> columns = table.columns(List.of("id", "name"));
-    RawValue outline = new RawValue(GeoJson.write(item.area().geometry()).toString());
+    RawValue outline = new RawValue(GeoJson.write(item.area().get().geometry()).toString());
     List<Answer.Point> points = SeriesCsv.points(item.answer());
     List<byte[]> features = new ArrayList<>();
     for (Answer.Point point : points) {
@@ -84,7 +84,7 @@ public record BatchWriter(AnswerFormat format, Terms terms) {
             people.low(),
             people.high(),
             item),
-        GeoJson.write(item.area().geometry()));
+        GeoJson.write(item.area().get().geometry()));
   }
 
   /** The whole body. */
@@ -97,7 +97,8 @@ public record BatchWriter(AnswerFormat format, Terms terms) {
     };
   }
 
-  private static byte[] join(byte[] start, List<byte[]> items, String between, String end) {
+  /** Some texts, between a start and an end. */
+  public static byte[] join(byte[] start, List<byte[]> items, String between, String end) {
     List<byte[]> parts = new ArrayList<>(List.of(start));
     for (byte[] item : items) {
       if (parts.size() > 1) {

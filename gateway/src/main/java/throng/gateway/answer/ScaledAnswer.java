@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.QuestionPlan;
+import throng.gateway.question.Unit;
 import throng.gateway.question.Window;
 import throng.gateway.scale.Factor;
 import throng.gateway.scale.Factors;
@@ -23,9 +24,10 @@ import throng.gateway.scale.PhoneShares.Share;
  * change of factor, a peak is the highest of the runs' own, and any other number's factor is
  * weighted by that number in each run.
  *
+ * @param plan is needed only for a series
  * @param ofRuns the answer about each of the factors' runs, unless there is only one
  */
-public record ScaledAnswer(QuestionPlan plan, Factors factors, List<Answer> ofRuns) {
+public record ScaledAnswer(@Nullable QuestionPlan plan, Factors factors, List<Answer> ofRuns) {
   /** What a window has of one run, and its numbers there in phones. */
   private record Piece(Factors.Run run, Window window, Answer.Point phones) {
     Share present() {
@@ -52,6 +54,12 @@ public record ScaledAnswer(QuestionPlan plan, Factors factors, List<Answer> ofRu
       Extras.Arrivals arrivals = requireNonNull(requireNonNull(phones.extras()).arrivals());
       return Estimate.share(run.ofMean(window), 1, arrivals.estimate(), null, null);
     }
+  }
+
+  /** Of an answer that has no series, and one factor. */
+  public static Answer of(Answer answer, Window window, Factor factor) {
+    Factors even = Factors.NONE.then(Factors.Run.even(window, factor));
+    return new ScaledAnswer(null, even, List.of()).of(answer);
   }
 
   public Answer of(Answer answer) {
@@ -96,14 +104,15 @@ public record ScaledAnswer(QuestionPlan plan, Factors factors, List<Answer> ofRu
   }
 
   private List<Piece> piecesOf(int point, List<Answer> parts) {
-    Window step = plan.windowOf(point);
+    QuestionPlan steps = requireNonNull(plan);
+    Window step = steps.windowOf(point);
     List<Piece> pieces = new ArrayList<>();
     for (int at = 0; at < parts.size(); at++) {
       Factors.Run run = factors.runs().get(at);
       long first = Math.max(step.first(), run.window().first());
       long end = Math.min(step.end(), run.window().end());
       if (first < end) {
-        int own = point - plan.pointOf(run.window().first());
+        int own = point - steps.pointOf(run.window().first());
         pieces.add(
             new Piece(
                 run,
@@ -190,7 +199,7 @@ public record ScaledAnswer(QuestionPlan plan, Factors factors, List<Answer> ofRu
             : people.with(times(people.estimate(), weigh(pieces, Piece::visitors))),
         point.excluded(),
         new Extras(
-            extras.unit(),
+            extras.unit() == null ? null : Unit.PEOPLE,
             present,
             extras.completeShare(),
             arrivals == null

@@ -51,6 +51,7 @@ public final class MapPage {
           "layers.css",
           "main.js",
           "page.css",
+          "places.js",
           "plot.js",
           "problems.js",
           "refresher.js",

@@ -13,6 +13,8 @@ import throng.model.PartnerKey;
 
 /** One request of a known partner. All work done for it is charged to its key. */
 public final class Caller {
+  private static final int FEW_ITEMS = 1000;
+
   private final Partners partners;
   private final PartnerKey key;
   private final KeyGround ground;
@@ -95,6 +97,13 @@ public final class Caller {
   /** Does, off the loop and in its turn, a part of reading a body that has been charged for. */
   public <T> CompletableFuture<T> readOn(Supplier<T> work) {
     return spend(0, worker -> worker.offLoop().compute(work));
+  }
+
+  /** The same for a few steps with each of some items. For few, the hand-over would cost more. */
+  public <T> CompletableFuture<T> readOn(int items, Supplier<T> work) {
+    return items > FEW_ITEMS
+        ? readOn(work)
+        : CompletableFuture.completedFuture(work).thenApply(Supplier::get);
   }
 
   /** Charges for a body whose shape, if any, has few vertices, and parses it in its turn. */

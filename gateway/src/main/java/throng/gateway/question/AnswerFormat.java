@@ -5,6 +5,8 @@ import com.google.common.base.Splitter;
 import com.google.common.primitives.Doubles;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import throng.net.http.Request;
 import throng.net.http.Response;
@@ -45,7 +47,12 @@ public enum AnswerFormat {
    * form that it lacks, and for any other parameter, which would otherwise be ignored.
    */
   public static AnswerFormat of(Request request, List<AnswerFormat> offered) {
-    request.query().forEach(AnswerFormat::checkParameter);
+    return of(request, offered, Set.of());
+  }
+
+  /** The same for a route that has some parameters of its own. */
+  public static AnswerFormat of(Request request, List<AnswerFormat> offered, Set<String> own) {
+    request.query().forEach((name, values) -> checkParameter(name, values, own));
     String name = request.parameter(PARAMETER);
     if (name == null) {
       return accepted(request, offered);
@@ -56,11 +63,15 @@ public enum AnswerFormat {
         .orElseThrow(() -> lacking(PARAMETER, offered));
   }
 
-  private static void checkParameter(String name, List<String> values) {
-    if (!name.equals(PARAMETER)) {
+  private static void checkParameter(String name, List<String> values, Set<String> own) {
+    if (!name.equals(PARAMETER) && !own.contains(name)) {
       throw Problem.invalid(
           Fields.shorten(name),
-          "no such parameter; the address takes only 'format', and a question goes in the body");
+          own.isEmpty()
+              ? "no such parameter; the address takes only 'format', and a question goes in the body"
+              : "no such parameter; the address takes only "
+                  + String.join(", ", new TreeSet<>(own))
+                  + " and format");
     }
     if (values.size() > 1) {
       throw Problem.invalid(name, "is given more than once");

@@ -146,10 +146,16 @@ public record Batch(@Nullable List<Item> listed, Terms terms) {
   }
 
   /** Refuses more items than a batch may have. */
-  public static void requireFew(String field, int items, int most) {
+  private static void requireFew(String field, int items, int most) {
+    requireFew(field, items, most, "");
+  }
+
+  /** The same for a limit that holds only in some case. */
+  public static void requireFew(String field, int items, int most, String when) {
     if (items > most) {
       throw Problem.invalid(
-          field, "there are %d, and the limit is %d; list fewer at a time".formatted(items, most));
+          field,
+          "there are %d, and the limit is %d%s; list fewer at a time".formatted(items, most, when));
     }
   }
 }

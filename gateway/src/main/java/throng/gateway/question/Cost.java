@@ -9,6 +9,11 @@ public final class Cost {
   /** An answer that the gateway has already worked out. */
   public static final double REPEAT = 1;
 
+  /**
+   * A place's share of the work that is done once for all of an epoch's places, or of their list.
+   */
+  public static final double SWEPT = 0.05;
+
   private static final double CELL_READS_PER_UNIT = 10_000;
   private static final double EPOCHS_PER_UNIT = 500;
   private static final double POINTS_PER_UNIT = 200;

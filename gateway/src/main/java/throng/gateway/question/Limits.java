@@ -1,6 +1,7 @@
 package throng.gateway.question;
 
 import java.time.Duration;
+import throng.model.Place;
 
 /** The bounds of one question. {@code GET /v1/info} states them. */
 public final class Limits {
@@ -16,7 +17,10 @@ public final class Limits {
   public static final int MAX_BATCH_ITEMS = 1000;
 
   /** The named places of one batch: all that a cluster can count at once. */
-  public static final int MAX_BATCH_PLACES = 10_000;
+  public static final int MAX_BATCH_PLACES = Place.MAX_COUNTED;
+
+  /** Those of a batch that needs their earlier days. */
+  public static final int MAX_LEARNING_PLACES = 10_000;
 
   /**
    * Of all its series together. It is enough for 300 places' day by 5 minutes, or week by hours.
@@ -31,6 +35,9 @@ public final class Limits {
 
   /** Of an area's id or name, which each row of CSV repeats. */
   public static final int MAX_LABEL_LENGTH = 200;
+
+  /** An event with more leaves out their counts. */
+  public static final int MAX_ALERTS_WITH_COUNTS = 10_000;
 
   /** On one gateway. */
   public static final int MAX_WATCHES_PER_KEY = 2000;

@@ -156,6 +156,18 @@ public record QuestionPlan(
     return series.windowOf(window, point);
   }
 
+  /** A plan for a place's totals, with nothing that needs other epochs. */
+  public static QuestionPlan ofTotals(Area outline, Place place, Window window, Additions asked) {
+    return new QuestionPlan(
+        outline.frame().epochs(),
+        List.of(new Part(window.first(), window.end(), outline, place)),
+        window,
+        new Series(0, List.of(), asked, null, false, false),
+        false,
+        List.of(),
+        List.of());
+  }
+
   /** A plan for an area's phones, with a point from each of some epochs. */
   public static QuestionPlan inSlices(Epochs epochs, Area area, Window window, List<Long> starts) {
     return new QuestionPlan(

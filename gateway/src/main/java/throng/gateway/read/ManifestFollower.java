@@ -56,6 +56,7 @@ public final class ManifestFollower {
   private final List<Runnable> caches = new ArrayList<>();
   private final ReferenceFrames frames;
   private final CatalogChooser catalogs;
+  private final CatalogPlaces places;
   private volatile ReferenceFrame frame;
   private Lineage lineage;
   private int history;
@@ -88,6 +89,8 @@ public final class ManifestFollower {
     replicas = replicasOf(catalog);
     lineage = new Lineage(replicas.placement());
     propagation = new ManifestPropagation(context.loop());
+    places = new CatalogPlaces(context, this::catalog, () -> range.newest());
+    places.refresh();
     majority = new MajorityWatcher(context, this::seenFrom, this::take);
     majority.follow(catalog.nodes(Role.STORAGE));
   }
@@ -100,6 +103,10 @@ public final class ManifestFollower {
   /** Has a cache emptied whenever the history changes. */
   void onNewHistory(Runnable clear) {
     caches.add(clear);
+  }
+
+  public CatalogPlaces places() {
+    return places;
   }
 
   public ReferenceFrames frames() {
@@ -317,6 +324,7 @@ public final class ManifestFollower {
       declared = newer.gapEpochs();
       forgetReads();
     }
+    places.refresh();
     majority.follow(newer.nodes(Role.STORAGE));
   }
 

@@ -16,7 +16,6 @@ import throng.model.Epochs;
 import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.PlaceBlock;
-import throng.model.PlaceNotes;
 import throng.model.Rules;
 import throng.model.VaguePhones;
 import throng.protocol.EpochSummary;
@@ -60,6 +59,13 @@ record PlaceHour(
           admitted,
           admitted * reached,
           Approximation.between(1 / crowded, placed, 1).times(admitted));
+    }
+
+    /** The sample of an entry that has notes. */
+    PlaceSample noted(long epoch, long since, PlaceBlock.Entry entry) {
+      boolean settled = Objects.requireNonNull(entry.notes()).settled();
+      return new PlaceSample(
+          epoch, since, entry, rules.k(), rules.holdback(), admitted, kept, settled);
     }
   }
 
@@ -106,34 +112,30 @@ record PlaceHour(
   PlaceSample sample(
       Place place, Epochs epochs, long first, long epoch, long since, PlaceBlock.Entry entry) {
     Conditions then = conditions.floorEntry(epoch).getValue();
-    Rules rules = then.rules;
-    PlaceNotes notes = entry.notes();
-    Approximation kept = then.kept;
-    boolean settled = notes == null || notes.settled();
-    if (notes == null) {
-      // Nothing is stated, so it goes by the faults that its own hour shows.
-      long carry = rules.carryMillis() / epochs.lengthMillis();
-      long from =
-          epoch
-              - Place.settlingEpochs(
-                  epochs, place.minStayMillis(), Parameters.DEFAULT_CARRY_MILLIS);
-      double least = between(from, epoch).mapToDouble(Conditions::heard).min().orElseThrow();
-      settled =
-          from == epoch
-              || (from >= Math.max(since, place.fromSlot() * epochs.perSlot())
-                  && least > 0
-                  && longestGap(from - first, epoch - first) <= carry);
-      double most = then.admitted;
-      double highest = most;
-      if (rules.version() <= LAST_TO_KEEP_SHED && then.admitted < 1) {
-        long heard = epoch - KEPT_CARRIES * carry;
-        most = between(heard, epoch).mapToDouble(Conditions::admitted).max().orElseThrow();
-        highest = heard < first ? 1 : most;
-      }
-      kept =
-          Approximation.between(
-              then.admitted * (least > 0 ? least / then.heard : 1), most, highest);
+    if (entry.notes() != null) {
+      return then.noted(epoch, since, entry);
     }
+    Rules rules = then.rules;
+    // Nothing is stated, so it goes by the faults that its own hour shows.
+    long carry = rules.carryMillis() / epochs.lengthMillis();
+    long from =
+        epoch
+            - Place.settlingEpochs(epochs, place.minStayMillis(), Parameters.DEFAULT_CARRY_MILLIS);
+    double least = between(from, epoch).mapToDouble(Conditions::heard).min().orElseThrow();
+    boolean settled =
+        from == epoch
+            || (from >= Math.max(since, place.fromSlot() * epochs.perSlot())
+                && least > 0
+                && longestGap(from - first, epoch - first) <= carry);
+    double most = then.admitted;
+    double highest = most;
+    if (rules.version() <= LAST_TO_KEEP_SHED && then.admitted < 1) {
+      long heard = epoch - KEPT_CARRIES * carry;
+      most = between(heard, epoch).mapToDouble(Conditions::admitted).max().orElseThrow();
+      highest = heard < first ? 1 : most;
+    }
+    Approximation kept =
+        Approximation.between(then.admitted * (least > 0 ? least / then.heard : 1), most, highest);
     return new PlaceSample(
         epoch, since, entry, rules.k(), rules.holdback(), then.admitted, kept, settled);
   }

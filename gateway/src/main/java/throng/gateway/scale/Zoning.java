@@ -18,7 +18,6 @@ import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKTReader;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
-import throng.gateway.question.Limits;
 import throng.model.Place;
 import throng.model.ScaleChange;
 
@@ -37,7 +36,7 @@ public final class Zoning {
 
   /** By a place's outline. A board asks for the same ones in each epoch. */
   private final Cache<String, Factor> ofPlaces =
-      CacheBuilder.newBuilder().maximumSize(2L * Limits.MAX_BATCH_PLACES).build();
+      CacheBuilder.newBuilder().maximumSize(Place.MAX_ID).build();
 
   Zoning(ScaleChange change, List<String> shapes) {
     this.change = change;
@@ -124,8 +123,11 @@ public final class Zoning {
 
   /** The same, however slow it is. */
   public Factor of(Place place) {
-    Factor factor = byGround(() -> read(place.shape()));
-    ofPlaces.put(place.shape(), factor);
+    Factor factor = atHand(place);
+    if (factor == null) {
+      factor = byGround(() -> read(place.shape()));
+      ofPlaces.put(place.shape(), factor);
+    }
     return factor;
   }
 

@@ -18,6 +18,7 @@ import throng.gateway.InfoAnswer;
 import throng.gateway.MetricsRoute;
 import throng.gateway.NamedPlaces;
 import throng.gateway.PastSweep;
+import throng.gateway.PlacesRoute;
 import throng.gateway.RequestPipeline;
 import throng.gateway.WarmUp;
 import throng.gateway.answer.AnswerJson;
@@ -74,8 +75,7 @@ public final class GatewayService implements Service {
     RequestPipeline pipeline = new RequestPipeline(context, http, follower, partners, audit);
     CountRoute counts = new CountRoute(readers, countExecutor);
     pipeline.onQuestion("/v1/count", counts);
-    BatchExecutor batches =
-        new BatchExecutor(context.loop(), parameters.epochs(), places, countExecutor);
+    BatchExecutor batches = new BatchExecutor(context.loop(), readers, places, countExecutor);
     pipeline.onQuestion("/v1/counts", new BatchRoute(readers, batches));
     WatchRoute watches = new WatchRoute(context.loop(), readers, pipeline, batches);
     pipeline.on("POST", "/v1/watch", watches);
@@ -90,7 +90,7 @@ public final class GatewayService implements Service {
         "/v1/info",
         (caller, request) ->
             completedFuture(AnswerJson.response(InfoAnswer.of(parameters, readers, caller))));
-    pipeline.on("GET", "/v1/places", (caller, request) -> completedFuture(places.list(caller)));
+    pipeline.on("GET", "/v1/places", new PlacesRoute(follower));
     new Camara(context, credentials, pipeline, http, partners)
         .addRoutes(readers.frames(), readers.resolver(), countExecutor);
     Response openApi =
@@ -150,6 +150,8 @@ public final class GatewayService implements Service {
           "only %d of %d storage servers answer, so open windows are refused"
               .formatted(
                   follower.majority().answering(), follower.catalog().nodes(Role.STORAGE).size()));
+    } else if (!follower.places().isUsable()) {
+      ready = false;
     } else if (warmUp.delaysReadiness()) {
       ready = false;
       problems.add(
@@ -164,6 +166,7 @@ public final class GatewayService implements Service {
           "can't reach " + String.join(", ", follower.majority().unreachable()) + " in time");
     }
     past.diskProblem().ifPresent(problems::add);
+    follower.places().problem().ifPresent(problems::add);
     if (audit.problem() != null) {
       problems.add(audit.problem());
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -35,15 +36,29 @@ record Alerts(BatchExecutor batches, Caller caller, Watch watch, Window present,
     }
   }
 
-  /** {@code judge} takes an item and its present count. */
+  /** {@code judge} takes an item's index and its present count. */
   CompletableFuture<List<Found>> of(
-      WatchedItems items, BiFunction<Batch.Item, ItemAnswer, CompletableFuture<Found>> judge) {
-    return batches
-        .each(
-            items.current(), item -> ask(item, present).thenCompose(now -> judge.apply(item, now)))
+      WatchedItems items, BiFunction<Integer, ItemAnswer, CompletableFuture<Found>> judge) {
+    List<Batch.Item> current = items.current();
+    return swept(current, present)
+        .thenCompose(
+            swept ->
+                batches.eachAt(
+                    current,
+                    at -> {
+                      ItemAnswer known = swept.get(at).orElse(null);
+                      return known != null
+                          ? judge.apply(at, known)
+                          : ask(current.get(at), present).thenCompose(now -> judge.apply(at, now));
+                    }))
         .thenApply(
             found ->
                 Stream.concat(found.stream(), items.ended().stream().map(this::ended)).toList());
+  }
+
+  /** As {@link BatchExecutor#swept}. */
+  CompletableFuture<List<Optional<ItemAnswer>>> swept(List<Batch.Item> items, Window epoch) {
+    return batches.swept(caller, items, totals(), epoch);
   }
 
   private Found ended(Batch.Item item) {

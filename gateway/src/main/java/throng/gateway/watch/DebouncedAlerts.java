@@ -2,19 +2,18 @@ package throng.gateway.watch;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
-import static java.util.stream.Collectors.toMap;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import throng.gateway.answer.Alert;
 import throng.gateway.answer.Answer;
 import throng.gateway.answer.Estimate;
@@ -27,11 +26,15 @@ import throng.gateway.question.When;
 import throng.gateway.question.Window;
 import throng.gateway.read.StorageReaders;
 import throng.model.Place;
+import throng.model.PlaceDirectory;
 
 /** One event's alerts, for a watch that has {@code clear}, {@code for} or {@code hold}. */
 final class DebouncedAlerts {
   /** A forecast changes little in an epoch, and a new watch has to make its earlier ones again. */
   private static final long FORECAST_STRIDE_MILLIS = Duration.ofMinutes(1).toMillis();
+
+  /** Further back, a series of each place is cheaper than a sweep of each epoch. */
+  private static final int MOST_SWEPT_EPOCHS = 12;
 
   private final Alerts alerts;
   private final Debounce debounce;
@@ -39,9 +42,13 @@ final class DebouncedAlerts {
   private final KeyClock clock;
   private final ClientStates before;
   private final Recent recent;
+  private final List<Batch.Item> items;
+
+  /** By epoch, what sweeps of the last few have of each item. */
+  private final Map<Long, List<Optional<Reading>>> swept = new HashMap<>();
+
   private final Track present;
   private final Track forecast;
-  private final Supplier<Map<String, Long>> firstSlots = Suppliers.memoize(this::firstSlots);
 
   DebouncedAlerts(
       Alerts alerts,
@@ -53,6 +60,7 @@ final class DebouncedAlerts {
     this.debounce = debounce;
     this.readers = readers;
     this.before = before;
+    this.items = items;
     clock = alerts.caller().scope().clock();
     recent = before.recent().validFor(readers.follower(), items);
     long epoch = alerts.window().newest();
@@ -73,27 +81,62 @@ final class DebouncedAlerts {
         alerts.window().closed() ? Track.Kept.NONE : forecast.kept());
   }
 
-  CompletableFuture<Alerts.Found> of(Batch.Item item, ItemAnswer now) {
-    return new Item(item, now).alert();
+  /** Sweeps the earlier epochs that every item needs, where no readings were kept. */
+  CompletableFuture<?> readBack() {
+    CompletableFuture<?> read = completedFuture(null);
+    int lacking = clock.isCoarse() ? 0 : present.lackedByAll();
+    for (int back = 1; back <= lacking && lacking <= MOST_SWEPT_EPOCHS; back++) {
+      long epoch = alerts.window().newest() - back;
+      read =
+          read.thenCompose(
+                  done ->
+                      alerts.swept(
+                          items, readers.resolver().asOf(clock.scope(), When.NEWEST, epoch)))
+              .thenCompose(
+                  answers -> alerts.caller().readOn(answers.size(), () -> readings(answers)))
+              .thenAccept(readings -> swept.put(epoch, readings));
+    }
+    // Each item then asks for itself, and finds out whether that is a fault.
+    return read.handle((done, failure) -> done);
   }
 
-  /** When each place joined {@code "*"}. Its ground's earlier counts are far less exact. */
-  private Map<String, Long> firstSlots() {
-    return alerts.watch().batch().listed() != null
-        ? Map.of()
-        : readers.follower().catalog().places().stream()
-            .collect(toMap(Place::publicId, Place::fromSlot, Math::min));
+  private List<Optional<Reading>> readings(List<Optional<ItemAnswer>> answers) {
+    return answers.stream().map(each -> each.map(this::reading)).toList();
+  }
+
+  private Reading reading(ItemAnswer item) {
+    BigDecimal above = alerts.threshold(Objects.requireNonNull(item.id()));
+    return Reading.of(Alert.Figure.of(item.answer()), above, debounce.clearOf(above));
+  }
+
+  CompletableFuture<Alerts.Found> of(int index, ItemAnswer now) {
+    return new Item(index, now).alert();
+  }
+
+  /** When a place joined {@code "*"}. Its ground's earlier counts are far less exact. */
+  private long firstSlot(String id) {
+    if (alerts.watch().batch().listed() != null) {
+      return Place.ALWAYS;
+    }
+    PlaceDirectory places = readers.follower().places().directory();
+    return places.find(id).stream()
+        .flatMap(place -> places.drawings(place).stream())
+        .mapToLong(Place::fromSlot)
+        .min()
+        .orElse(Place.ALWAYS);
   }
 
   private final class Item {
+    final int index;
     final Batch.Item item;
     final Answer now;
     final String id;
     final BigDecimal above;
     final BigDecimal clear;
 
-    Item(Batch.Item item, ItemAnswer now) {
-      this.item = item;
+    Item(int index, ItemAnswer now) {
+      this.index = index;
+      item = items.get(index);
       this.now = now.answer();
       id = Objects.requireNonNull(now.id());
       above = alerts.threshold(id);
@@ -128,12 +171,17 @@ final class DebouncedAlerts {
 
     /** The epochs, up to and with this one, for which it has been watched. */
     long watchedEpochs(long epoch) {
-      return epoch + 1 - firstSlots.get().getOrDefault(id, Place.ALWAYS) * clock.epochs().perSlot();
+      return epoch + 1 - firstSlot(id) * clock.epochs().perSlot();
     }
 
     CompletableFuture<List<Reading>> counts(long epoch, int wanted) {
       if (epoch == alerts.window().newest()) {
         return completedFuture(reading(now));
+      }
+      List<Optional<Reading>> all = swept.get(epoch);
+      Reading known = all == null ? null : all.get(index).orElse(null);
+      if (known != null) {
+        return completedFuture(List.of(known));
       }
       int most = (int) Math.max(1, Math.min(wanted, watchedEpochs(epoch)));
       // A step's point has its mean, and an alert goes by its peak.

@@ -15,6 +15,7 @@ import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import throng.gateway.BatchExecutor;
 import throng.gateway.answer.Alert;
+import throng.gateway.answer.AnswerJson;
 import throng.gateway.answer.BatchWriter;
 import throng.gateway.answer.ItemAnswer;
 import throng.gateway.partner.Caller;
@@ -36,6 +37,7 @@ import throng.net.MemoryBudget.Reservation;
 
 /** Works out what a watch sends for one epoch. Use it on the loop. */
 record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) {
+
   CompletableFuture<WatchEvent> make(
       Caller caller, Subscription asked, long epoch, ClientStates before) {
     Watch watch = asked.watch();
@@ -56,14 +58,19 @@ record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) 
           .thenCompose(items -> text(caller, asked, window, items, Map.of()))
           .thenApply(text -> new WatchEvent(epoch, text, ClientStates.NEW));
     }
-    WatchedItems watched = batches.watched(caller, watch.batch(), window);
     Alerts alerts =
         new Alerts(batches, caller, watch, resolver.asOf(scope, When.NEWEST, epoch), window);
     return batches
-        .checked(caller, watch.batch(), requireFew(watched.current(), asked, window), window)
-        // Otherwise a calm watch would be refused only when it had its first alert to send.
-        .thenCompose(items -> batches.checkTimes(caller, items, asked.terms(), window))
-        .thenCompose(items -> changes(asked, alerts, watched, before));
+        .watched(caller, watch.batch(), window)
+        .thenCompose(
+            watched ->
+                batches
+                    .checked(
+                        caller, watch.batch(), requireFew(watched.current(), asked, window), window)
+                    // Otherwise a calm watch would be refused only when it had its first alert to
+                    // send.
+                    .thenCompose(items -> batches.checkTimes(caller, items, asked.terms(), window))
+                    .thenCompose(items -> changes(asked, alerts, watched, before)));
   }
 
   private CompletableFuture<WatchEvent> changes(
@@ -73,13 +80,14 @@ record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) 
     Debounce debounce = asked.watch().debounce();
     if (debounce == null) {
       return alerts
-          .of(watched, alerts::atOnce)
+          .of(watched, (at, now) -> alerts.atOnce(watched.current().get(at), now))
           .thenCompose(found -> changes(caller, asked, window, found, before, Recent.NONE));
     }
     DebouncedAlerts debounced =
         new DebouncedAlerts(alerts, debounce, readers, watched.current(), before);
-    return alerts
-        .of(watched, debounced::of)
+    return debounced
+        .readBack()
+        .thenCompose(done -> alerts.of(watched, debounced::of))
         .thenCompose(found -> changes(caller, asked, window, found, before, debounced.recent()));
   }
 
@@ -92,6 +100,19 @@ record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) 
       Recent recent) {
     requireKnownIds(caller, asked.watch(), alerts);
     Map<String, List<Alert.State>> states = new HashMap<>();
+    return caller
+        .readOn(alerts.size(), () -> changed(alerts, before, states))
+        .thenCompose(
+            changed ->
+                changed.isEmpty()
+                    ? completedFuture(WatchEvent.text(epochs.start(window.newest()), null))
+                    : text(caller, asked, window, List.copyOf(changed.keySet()), changed))
+        .thenApply(text -> new WatchEvent(window.newest(), text, ClientStates.of(states, recent)));
+  }
+
+  /** Those that are news. It also fills in the states that are not calm. */
+  private static Map<Batch.Item, Alert> changed(
+      List<Alerts.Found> alerts, ClientStates before, Map<String, List<Alert.State>> states) {
     Map<Batch.Item, Alert> changed = new LinkedHashMap<>();
     for (Alerts.Found found : alerts) {
       List<Alert.State> now = found.alert().states();
@@ -102,16 +123,14 @@ record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) 
         changed.put(found.item(), found.alert());
       }
     }
-    CompletableFuture<byte[]> text =
-        changed.isEmpty()
-            ? completedFuture(WatchEvent.text(epochs.start(window.newest()), null))
-            : text(caller, asked, window, List.copyOf(changed.keySet()), changed);
-    return text.thenApply(
-        written -> new WatchEvent(window.newest(), written, ClientStates.of(states, recent)));
+    return changed;
   }
 
   /** A mistyped id would leave its place with the wrong threshold. */
   private void requireKnownIds(Caller caller, Watch watch, List<Alerts.Found> alerts) {
+    if (watch.aboveById().isEmpty()) {
+      return;
+    }
     Set<String> unknown = new LinkedHashSet<>(watch.aboveById().keySet());
     alerts.forEach(found -> unknown.remove(found.id()));
     if (!unknown.isEmpty() && watch.batch().listed() == null) {
@@ -131,9 +150,14 @@ record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) 
       List<Batch.Item> items,
       Map<Batch.Item, Alert> alerts) {
     BatchWriter writer = new BatchWriter(AnswerFormat.JSON, asked.terms());
+    // When a feed dies, every place changes at once, and their counts would fill the key's memory.
+    boolean brief = alerts.size() > Limits.MAX_ALERTS_WITH_COUNTS;
     boolean single = asked.watch().single();
     BiFunction<Batch.Item, ItemAnswer, byte[]> write =
-        (item, answer) -> writer.write((single ? answer.alone() : answer).with(alerts.get(item)));
+        (item, answer) -> {
+          ItemAnswer told = (single ? answer.alone() : answer).with(alerts.get(item));
+          return brief ? AnswerJson.write(told.brief(), asked.terms()) : writer.write(told);
+        };
     Map<Boolean, List<Batch.Item>> byEnded =
         items.stream()
             .collect(partitioningBy(item -> alerts.containsKey(item) && alerts.get(item).ended()));
@@ -151,10 +175,14 @@ record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) 
                 memory,
                 write),
             (current, ended) -> Stream.concat(current.stream(), ended.stream()).toList())
-        .thenApply(
+        .thenCompose(
             texts ->
-                WatchEvent.text(
-                    epochs.start(window.newest()), single ? texts.get(0) : writer.join(texts)));
+                caller.readOn(
+                    texts.size(),
+                    () ->
+                        WatchEvent.text(
+                            epochs.start(window.newest()),
+                            single ? texts.get(0) : writer.join(texts))));
   }
 
   /** A gateway keeps the earlier days of only so many, and would read more anew in each epoch. */

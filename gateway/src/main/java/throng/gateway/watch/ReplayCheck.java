@@ -78,6 +78,9 @@ record ReplayCheck(StorageReaders readers, KeyClock clock, Watch watch, long epo
   private boolean catalogChangesLater() {
     Catalog catalog = readers.follower().catalog();
     return catalog.places().stream().anyMatch(each -> isLater(each.fromSlot(), each.untilSlot()))
+        || catalog.sheets().stream().anyMatch(each -> isLater(each.fromSlot(), Place.FOREVER))
+        || catalog.get(CatalogPart.PLACE_SHEETS).retired().stream()
+            .anyMatch(each -> isLater(each.untilSlot(), Place.FOREVER))
         || catalog.get(CatalogPart.EXCLUSIONS).stream()
             .anyMatch(each -> isLater(each.fromSlot(), each.untilSlot()))
         || catalog.get(CatalogPart.ZONE_CHANGES).stream()

@@ -60,6 +60,12 @@ final class Track {
     this.before = before;
   }
 
+  /** How many readings before the newest even a calm item has to ask for. */
+  int lackedByAll() {
+    boolean kept = before.newest == newest || before.newest == newest - stride;
+    return kept ? 0 : Math.min(reach, debouncer.toClear()) - 1;
+  }
+
   CompletableFuture<Alert.State> state(String key, Source source) {
     List<Reading> kept = before.byKey.getOrDefault(key, debouncer.calm());
     if (before.newest == newest) {

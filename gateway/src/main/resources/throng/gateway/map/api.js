@@ -11,6 +11,9 @@ const INFO_TIMEOUT_MILLIS = 5000;
 /** A key that is over its limit is told how long to wait. The page does, so many times. */
 const WAITS = 3;
 
+/** A browser draws no more outlines with ease. */
+const MAX_PLACES = 10_000;
+
 /** A refusal in a partner's words, or with status 0 if there was no answer. */
 export class ApiError extends Error {
   constructor(status, detail, field) {
@@ -38,8 +41,9 @@ export class Api {
     return this.#call("v1/info", undefined, INFO_TIMEOUT_MILLIS);
   }
 
-  places() {
-    return this.#call("v1/places");
+  /** The first places, or the first whose name or id has some text. */
+  places(search = "") {
+    return this.#call(`v1/places?${new URLSearchParams({ limit: MAX_PLACES, search })}`);
   }
 
   count(question) {

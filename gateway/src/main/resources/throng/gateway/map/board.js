@@ -3,6 +3,7 @@
 import * as address from "./address.js";
 import { Card, limitIn, onLimitTyped } from "./card.js";
 import { byId, element, hasNoData, whole, whyBlurred } from "./format.js";
+import { placesById } from "./places.js";
 import { Refresher } from "./refresher.js";
 import { clock, date, zone } from "./time.js";
 import { HORIZON_MILLIS } from "./timeline.js";
@@ -33,6 +34,7 @@ export class Board extends Refresher {
   #page;
   #onOpen;
   #places = new Map();
+  #unlisted = 0;
   #cards = new Map();
   #answers = new Map();
   #limits;
@@ -69,9 +71,14 @@ export class Board extends Refresher {
 
   /** Takes the places by id. Those that are retired are left off. */
   list(places) {
+    this.#places = this.#counted(places);
+    this.#unlisted = places.unlisted;
+  }
+
+  #counted(places) {
     const counted = ([, { properties }]) =>
       !(Date.parse(properties.distinct_until) <= this.#page.timeline.now);
-    this.#places = new Map([...places].filter(counted));
+    return new Map([...places].filter(counted));
   }
 
   /** Shows each card's state, their order and their sum, which all depend on the answers' age. */
@@ -115,7 +122,11 @@ export class Board extends Refresher {
   async #load(current) {
     const { api, timeline, events, info } = this.#page;
     const wanted = plain(byId("filter").value);
-    const matching = [...this.#places].filter(([, { label }]) => plain(label).includes(wanted));
+    const searched =
+      wanted && this.#unlisted > 0
+        ? this.#counted(placesById(await api.places(wanted)))
+        : this.#places;
+    const matching = [...searched].filter(([, { label }]) => plain(label).includes(wanted));
     const shown = matching.slice(0, info.limits.batch_items);
     const places = shown.map(([id]) => id);
     const ask = async (when) =>
@@ -166,7 +177,7 @@ export class Board extends Refresher {
   }
 
   #note(shown, moreMatch) {
-    const all = this.#places.size;
+    const all = this.#places.size + this.#unlisted;
     if (all === 0) return "Your key has no named places. The operator can add them.";
     if (shown === all) return "";
     const advice = moreMatch ? " Find the others by name." : "";

@@ -4,6 +4,7 @@ import { Api } from "./api.js";
 import { Events } from "./events.js";
 import { byId } from "./format.js";
 import { Freshness } from "./freshness.js";
+import { placesById } from "./places.js";
 import { signIn, signOut } from "./signin.js";
 import { chooseZone } from "./time.js";
 import { Timeline } from "./timeline.js";
@@ -14,17 +15,6 @@ const POLL_MILLIS = 2000;
 
 /** If now stands still this long, the page asks again, and so learns if the data is stale. */
 const MAX_QUIET_MILLIS = 15_000;
-
-/** By id, each with a `label` that no other has. Of those with one id, the last stands. */
-function placesById(features) {
-  const newest = new Map(features.map((feature) => [feature.properties.id, feature]));
-  const named = Map.groupBy(newest.values(), (feature) => feature.properties.name);
-  for (const [id, feature] of newest) {
-    const { name } = feature.properties;
-    feature.label = named.get(name).length > 1 ? `${name} (${id})` : name;
-  }
-  return newest;
-}
 
 /** Builds the page, and returns what to do with each answer of /v1/info, this one included. */
 function build(api, first) {
@@ -45,9 +35,9 @@ function build(api, first) {
   let places;
   return async (info) => {
     if (timeline.advance(info) || performance.now() - refreshedAt > MAX_QUIET_MILLIS) {
-      const { features } = await api.places();
-      const text = JSON.stringify(features);
-      if (text !== listed) [listed, places] = [text, placesById(features)];
+      const list = await api.places();
+      const text = JSON.stringify(list);
+      if (text !== listed) [listed, places] = [text, placesById(list)];
       freshness.renew(info, places.keys().next().value);
       views.refresh(info, places);
       refreshedAt = performance.now();

@@ -27,6 +27,7 @@ import throng.model.KeyScope;
 import throng.model.Node;
 import throng.model.PartnerKey;
 import throng.model.Place;
+import throng.model.PlaceSheet;
 import throng.model.RuleChange;
 import throng.model.ScaleChange;
 import throng.model.Source;
@@ -41,6 +42,7 @@ public final class CatalogDiff {
           CatalogPart.SOURCES.name(),
           CatalogPart.EXCLUSIONS.name(),
           CatalogPart.SCALES.name(),
+          CatalogPart.PLACE_SHEETS.name(),
           CatalogPart.SUPERSEDED.name(),
           CatalogPart.JSON_OPT_OUT_CHOSEN.name(),
           CatalogPart.AUDIT.name());
@@ -85,6 +87,7 @@ public final class CatalogDiff {
         scale -> "%s (%s)".formatted(scale.text(), slots(scale.fromSlot(), Place.FOREVER)));
     compareOtherParts();
     compare("place", Catalog::places, Place::id, CatalogDiff::place);
+    compareSheets();
     return phrases.isEmpty() ? "changed nothing" : String.join("; ", phrases);
   }
 
@@ -118,6 +121,26 @@ public final class CatalogDiff {
               + " "
               + items.stream().limit(MAX_LISTED).map(text).collect(joining(", ")));
     }
+  }
+
+  /** The catalog has no name of these, so they go by their rows in {@code place list}. */
+  private void compareSheets() {
+    List<PlaceSheet> added = after.sheets().stream().skip(before.sheets().size()).toList();
+    if (!added.isEmpty()) {
+      phrases.add(
+          "added places number %d to %d (%s)"
+              .formatted(
+                  added.get(0).firstId(),
+                  after.lastPlaceId(),
+                  slots(added.get(0).fromSlot(), Place.FOREVER)));
+    }
+    say(
+        "retired",
+        "place",
+        after.get(CatalogPart.PLACE_SHEETS).retired().stream()
+            .skip(before.get(CatalogPart.PLACE_SHEETS).retired().size())
+            .toList(),
+        each -> "number %d (%s)".formatted(each.place(), slots(each.untilSlot(), Place.FOREVER)));
   }
 
   /** So that no part that is added later can be changed without a trace. */

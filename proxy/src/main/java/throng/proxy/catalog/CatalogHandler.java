@@ -2,6 +2,7 @@ package throng.proxy.catalog;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -18,6 +19,7 @@ import throng.net.rpc.Router;
 import throng.net.tls.Identity;
 import throng.protocol.AdminProtocol;
 import throng.protocol.AdminProtocol.Current;
+import throng.protocol.sheets.SheetLibrary;
 import throng.proxy.clock.ClusterClock;
 import throng.proxy.decisions.LedgerClient;
 import throng.proxy.decisions.LedgerEntry;
@@ -39,13 +41,16 @@ public final class CatalogHandler {
   private final LedgerClient ledgerClient;
   private final CatalogPublisher published;
   private final LedgerReconciler reconciler;
+  private final SheetLibrary library;
 
   public CatalogHandler(
       NodeContext context,
       ClusterClock clock,
       LedgerClient ledgerClient,
       LedgerReconciler reconciler,
-      CatalogPublisher published) {
+      CatalogPublisher published,
+      SheetLibrary library) {
+    this.library = library;
     this.published = published;
     this.reconciler = reconciler;
     this.context = context;
@@ -104,9 +109,14 @@ public final class CatalogHandler {
         () ->
             AuditTrail.extend(
                 catalog, next, OperatorChange.of(time, operator.name(), what.apply(catalog)));
-    return context
-        .loop()
-        .offload(() -> allowed(inForce, catalog, next, slot, recorded))
+    CompletableFuture<List<Place>> places =
+        next.hasPlacesOf(catalog)
+            ? CompletableFuture.completedFuture(List.of())
+            : library.places(next);
+    return places
+        .thenCompose(
+            all ->
+                context.loop().offload(() -> allowed(inForce, catalog, next, all, slot, recorded)))
         .thenCompose(ledgerClient::append)
         .thenCompose(done -> ledgerClient.await(now -> decided(next), APPLY_MILLIS))
         .thenApply(
@@ -154,10 +164,15 @@ public final class CatalogHandler {
   }
 
   private LedgerEntry allowed(
-      Parameters inForce, Catalog catalog, Catalog next, long slot, Supplier<Catalog> recorded) {
+      Parameters inForce,
+      Catalog catalog,
+      Catalog next,
+      List<Place> places,
+      long slot,
+      Supplier<Catalog> recorded) {
     try {
       RuleChangeValidator.check(parameters, catalog.changes(), next.changes(), slot);
-      CatalogValidator.checkChange(inForce, catalog, next, slot);
+      CatalogValidator.checkChange(inForce, catalog, next, places, slot);
       checkArgument(
           catalog.withRulesOf(next).withVersion(next.version()).follows(catalog),
           "an earlier 'throng set' can't be dropped");

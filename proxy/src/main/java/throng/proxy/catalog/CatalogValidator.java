@@ -1,5 +1,7 @@
 package throng.proxy.catalog;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
@@ -27,6 +29,9 @@ import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.PartnerKey;
 import throng.model.Place;
+import throng.model.PlaceSheet;
+import throng.model.PlaceSheets;
+import throng.model.PlaceSheets.Retired;
 import throng.model.Placement;
 import throng.model.Role;
 import throng.model.Wgs84;
@@ -46,8 +51,10 @@ public final class CatalogValidator {
 
   private static final int REVOCATION_BYTES = 128;
 
-  /** Those that are retired count only towards {@link #MAX_BYTES}. */
-  private static final int MAX_PLACES = 10_000;
+  /** Of places that are not retired, and of ids, while nodes of release 0.6.0 may run. */
+  private static final int MAX_PLACES_BEFORE_SHEETS = 10_000;
+
+  private static final int MAX_ID_BEFORE_SHEETS = 0xffff;
 
   /** A platform 10 m wide passes, with the default cell. */
   private static final double MIN_WIDTH_IN_CELLS = 0.05;
@@ -57,17 +64,15 @@ public final class CatalogValidator {
 
   private CatalogValidator() {}
 
-  /** Checks a catalog by itself. */
-  public static void check(Parameters parameters, Catalog catalog) {
+  /** Checks a first catalog, which has these places with those of its sheets. */
+  public static void check(Parameters parameters, Catalog catalog, List<Place> places) {
     checkSize(catalog);
-    check(parameters, catalog, Set.of());
+    checkNodes(catalog);
+    checkPlaces(parameters, places, 0);
   }
 
-  /**
-   * Stored places are not held to the service area again: a restore can go back to before it was
-   * widened for them.
-   */
-  private static void check(Parameters parameters, Catalog catalog, Set<Integer> stored) {
+  private static void checkNodes(Catalog catalog) {
+
     Set<String> names = new HashSet<>();
     for (Node node : catalog.nodes()) {
       require(names.add(node.name()), "two nodes are named " + node.name());
@@ -79,17 +84,23 @@ public final class CatalogValidator {
     require(
         catalog.nodes(Role.STORAGE).size() >= MIN_STORAGE,
         "a cluster needs at least " + MIN_STORAGE + " storage servers; add one first");
+  }
 
-    List<Place> places = catalog.places();
+  /**
+   * Stored places, which have ids up to {@code lastStored}, are not checked alone again: a restore
+   * can go back to before the service area was widened for them.
+   */
+  private static void checkPlaces(Parameters parameters, List<Place> places, int lastStored) {
     PlaceShapes shapes = new PlaceShapes(places);
     Set<Integer> ids = new HashSet<>();
     for (PlaceShapes.Shape shape : shapes.all()) {
-      if (!stored.contains(shape.place().id())) {
+      if (lastStored == 0 || shape.place().id() > lastStored) {
         requireServed(parameters.bounds(), shape);
+        checkAlone(parameters, shape.place(), shape.outline());
       }
-      checkAlone(parameters, shape.place(), shape.outline());
       require(ids.add(shape.place().id()), "two places have the id " + shape.place().id());
     }
+
     Multimaps.index(places, Place::publicId)
         .asMap()
         .values()
@@ -99,20 +110,47 @@ public final class CatalogValidator {
 
   /** Checks the number of places, and the bytes. */
   public static void checkSize(Catalog catalog) {
+    PlaceSheets sheets = catalog.get(CatalogPart.PLACE_SHEETS);
+    checkCount(
+        catalog.get(CatalogPart.CLUSTER_VERSION),
+        sheets.counted()
+            + catalog.places().stream().filter(place -> place.untilSlot() == Place.FOREVER).count(),
+        catalog.lastPlaceId());
     require(
-        catalog.places().stream().filter(place -> place.untilSlot() == Place.FOREVER).count()
-            <= MAX_PLACES,
-        "there can be at most " + MAX_PLACES + " places that are not retired");
+        sheets.sheets().isEmpty()
+            || catalog.get(CatalogPart.CLUSTER_VERSION) >= PlaceSheets.FIRST_VERSION,
+        "so many places need 'throng upgrade finish'");
+    require(
+        sheets.bytes() <= PlaceSheets.MAX_BYTES,
+        "the places would take over %d MiB; draw them with fewer points"
+            .formatted(PlaceSheets.MAX_BYTES >> 20));
+
     require(
         catalog.encode().length < MAX_BYTES,
         "the places, keys and nodes would take over 4 MiB; draw places with fewer points");
+  }
+
+  /** Checks how many places a cluster of some version would count, and the last one's id. */
+  public static void checkCount(int version, long counted, long lastId) {
+    boolean sheets = version >= PlaceSheets.FIRST_VERSION;
+    String until = sheets ? "" : ", until 'throng upgrade finish'";
+    int most = sheets ? Place.MAX_COUNTED : MAX_PLACES_BEFORE_SHEETS;
+    require(
+        counted <= most,
+        "there can be at most %d places that are not retired%s, and there would be %d"
+            .formatted(most, until, counted));
+    int ever = sheets ? Place.MAX_ID : MAX_ID_BEFORE_SHEETS;
+    require(
+        lastId <= ever,
+        "a cluster can name at most %d places with those that it has retired%s, and there would be %d"
+            .formatted(ever, until, lastId));
   }
 
   /**
    * Checks a change's bytes, so that a catalog which is full of places still takes a revocation.
    */
   static void checkRoom(Catalog current, Catalog next) {
-    if (next.places().size() > current.places().size()) {
+    if (next.lastPlaceId() > current.lastPlaceId()) {
       checkSize(next);
       return;
     }
@@ -133,10 +171,20 @@ public final class CatalogValidator {
         "the time zone can change only from a slot that has not begun");
   }
 
-  /** Checks a change, which may not touch what any place was in a slot up to {@code slot}. */
-  static void checkChange(Parameters parameters, Catalog current, Catalog next, long slot) {
+  /**
+   * Checks a change, which may not touch what any place was in a slot up to {@code slot}.
+   *
+   * @param places all of the next catalog's, if they differ from the current one's
+   */
+  static void checkChange(
+      Parameters parameters, Catalog current, Catalog next, List<Place> places, long slot) {
     checkRoom(current, next);
-    check(parameters, next, Maps.uniqueIndex(current.places(), Place::id).keySet());
+    checkNodes(next);
+    int newest = current.lastPlaceId();
+    if (next.lastPlaceId() > newest) {
+      checkPlaces(parameters, places, newest);
+    }
+
     SourceValidator.checkChange(next.rulesAt(parameters, Long.MAX_VALUE).bounds(), current, next);
     checkKeys(next.rulesAt(parameters, Long.MAX_VALUE).bounds(), current, next);
     ExclusionValidator.checkChange(parameters, current, next, slot);
@@ -147,8 +195,8 @@ public final class CatalogValidator {
     require(
         next.get(CatalogPart.CLUSTER_VERSION) >= current.get(CatalogPart.CLUSTER_VERSION),
         "the cluster's version can't be lowered");
+    checkSheets(current, next, slot);
     List<Place> before = current.places();
-    int newest = before.stream().mapToInt(Place::id).max().orElse(0);
     Map<Integer, Place> added = new HashMap<>(Maps.uniqueIndex(next.places(), Place::id));
     for (Place old : before) {
       Place place = added.remove(old.id());
@@ -161,7 +209,32 @@ public final class CatalogValidator {
           place.id() > newest && place.fromSlot() > slot,
           quoted(place) + " needs a new id, and must start in a future slot");
     }
-    checkNew(parameters, List.copyOf(added.values()));
+    checkNew(parameters, places.stream().filter(place -> place.id() > newest).toList());
+  }
+
+  private static void checkSheets(Catalog current, Catalog next, long slot) {
+    PlaceSheets before = current.get(CatalogPart.PLACE_SHEETS);
+    PlaceSheets after = next.get(CatalogPart.PLACE_SHEETS);
+    require(after.follows(before), "places can't be redrawn or removed, only retired");
+    for (PlaceSheet sheet : Iterables.skip(after.sheets(), before.sheets().size())) {
+      require(
+          sheet.places() > 0 && sheet.firstId() > current.lastPlaceId() && sheet.fromSlot() > slot,
+          "new places need new ids, and must start in a future slot");
+    }
+    Set<Integer> retired = new HashSet<>(Lists.transform(before.retired(), Retired::place));
+    for (Retired each : Iterables.skip(after.retired(), before.retired().size())) {
+      require(
+          retired.add(each.place())
+              && each.untilSlot() > slot
+              && each.untilSlot() < Place.FOREVER
+              && before.sheets().stream()
+                  .anyMatch(
+                      sheet ->
+                          sheet.firstId() <= each.place()
+                              && each.place() <= sheet.lastId()
+                              && sheet.fromSlot() <= each.untilSlot()),
+          "a place can be retired only once, and from a future slot");
+    }
   }
 
   /** A scope that could be narrowed would be widened again by an older catalog. */
@@ -215,8 +288,8 @@ public final class CatalogValidator {
    * be removed, so they would stop every change.
    */
   public static void checkNew(Parameters parameters, List<Place> places) {
-    for (PlaceShapes.Shape shape : new PlaceShapes(places).all()) {
-      refuse(sizeProblem(parameters, quoted(shape.place()), shape.outline()));
+    for (Place place : places) {
+      refuse(sizeProblem(parameters, quoted(place), PlaceShapes.parse(place).outline()));
     }
   }
 

@@ -33,7 +33,8 @@ public record ExclusionHandler(Parameters parameters, GeographyCache geographies
     return geographies
         .get(
             GrowingCarry.limit(catalog.rulesAt(parameters, epoch), catalog, parameters, epoch),
-            catalog.version())
+            catalog.version(),
+            epoch)
         .thenApply(
             geography ->
                 new Excluded(

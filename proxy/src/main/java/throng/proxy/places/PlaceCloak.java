@@ -75,7 +75,8 @@ public final class PlaceCloak {
   private PlaceBlock.Entry entry(Place named, int depth) {
     int place = named.id();
     // The same noise at two sizes could be solved for, so each depth has its own.
-    int key = depth << PlaceLocator.ID_BITS | place;
+    // An id's seventeenth bit goes above the depth, so that lower ids keep the noise that they had.
+    int key = (place >>> Character.SIZE << 2 | depth) << Character.SIZE | (char) place;
     int here = released(tally.present(place), present.get(depth - 1), key, 0);
     // Each day has noise of its own.
     long daily = day << Integer.SIZE | key;

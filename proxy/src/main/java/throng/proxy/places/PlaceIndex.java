@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import org.locationtech.jts.geom.Envelope;
 import throng.model.Epochs;
@@ -28,6 +29,7 @@ public final class PlaceIndex {
 
   private final Epochs epochs;
   private final long carryMillis;
+  private final List<Place> all;
   private final PlaceLocator locator;
   private final PlaceLocator cores;
   private final SquareSet watched;
@@ -53,13 +55,16 @@ public final class PlaceIndex {
   public PlaceIndex(Epochs epochs, int minCell, long carryMillis, List<Place> places) {
     this.epochs = epochs;
     this.carryMillis = carryMillis;
+    all = places;
     PlaceShapes shapes = new PlaceShapes(places);
-    locator = new PlaceLocator(shapes.all());
+    locator = new PlaceLocator(shapes.all().iterator());
     cores =
         new PlaceLocator(
             shapes.all().stream()
-                .flatMap(shape -> shape.core(EDGE_METRES, (double) minCell * minCell).stream())
-                .toList());
+                .map(shape -> shape.core(EDGE_METRES, (double) minCell * minCell))
+                .filter(Optional::isPresent)
+                .map(Optional::get)
+                .iterator());
     watched = new SquareSet(shapes.all().stream().map(PlaceIndex::surroundings).toList());
 
     minStayMillis = new long[places.stream().mapToInt(Place::id).max().orElse(0) + 1];
@@ -79,6 +84,29 @@ public final class PlaceIndex {
           overlap.places().forEach(place -> found.put(place.id(), depth));
         });
     depths = found.build();
+  }
+
+  private PlaceIndex(PlaceIndex same, long carryMillis) {
+    this.carryMillis = carryMillis;
+    epochs = same.epochs;
+    locator = same.locator;
+    cores = same.cores;
+    watched = same.watched;
+    minStayMillis = same.minStayMillis;
+    fromSlots = same.fromSlots;
+    changingSlots.addAll(same.changingSlots);
+    all = same.all;
+    byPartition = same.byPartition;
+    depths = same.depths;
+  }
+
+  /** The same places under another carry. */
+  public PlaceIndex withCarry(long other) {
+    return new PlaceIndex(this, other);
+  }
+
+  public List<Place> all() {
+    return all;
   }
 
   /** The partitions that have a place in force, in rising order. Each needs a block. */

@@ -3,10 +3,12 @@ package throng.proxy.places;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.doubles.DoubleList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.List;
+import java.util.Iterator;
 import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
@@ -20,25 +22,24 @@ import throng.model.Place;
  * whole scan. Here a hash of the position's square leads to its candidates in one flat array.
  *
  * <pre>
- * id | its index among the shapes | first slot | end slot | west | south | east | north | its length | rings
+ * id | first slot | end slot | west | south | east | north | its length | rings
  * </pre>
  *
  * <p>A ring is its points, and then two NaNs. A place with many points has no rings here.
  */
 final class PlaceLocator {
   /** The bits of an id in the result of {@link #at}. */
-  static final int ID_BITS = 16;
+  static final int ID_BITS = 17;
 
   private static final int ID = 0;
-  private static final int SHAPE = 1;
-  private static final int FROM = 2;
-  private static final int UNTIL = 3;
-  private static final int WEST = 4;
-  private static final int SOUTH = 5;
-  private static final int EAST = 6;
-  private static final int NORTH = 7;
-  private static final int LENGTH = 8;
-  private static final int RINGS = 9;
+  private static final int FROM = 1;
+  private static final int UNTIL = 2;
+  private static final int WEST = 3;
+  private static final int SOUTH = 4;
+  private static final int EAST = 5;
+  private static final int NORTH = 6;
+  private static final int LENGTH = 7;
+  private static final int RINGS = 8;
 
   private static final int MAX_FLAT_POINTS = 64;
 
@@ -50,7 +51,9 @@ final class PlaceLocator {
   private static final int SHIFT_STEP = 3;
   private static final int MAX_SQUARES_ACROSS = 8;
 
-  private final List<PlaceShapes.Shape> shapes;
+  /** By id, those that have no rings here. */
+  private final Int2ObjectMap<PlaceShapes.Shape> intricate = new Int2ObjectOpenHashMap<>();
+
   private final double[] flat;
 
   /**
@@ -64,15 +67,19 @@ final class PlaceLocator {
 
   private final int[] shifts;
 
-  PlaceLocator(List<PlaceShapes.Shape> shapes) {
-    this.shapes = shapes;
+  PlaceLocator(Iterator<PlaceShapes.Shape> shapes) {
+
     IntSortedSet used = new IntRBTreeSet();
     DoubleList all = new DoubleArrayList();
     LongArrayList squares = new LongArrayList();
     LongArrayList parts = new LongArrayList();
     LongArrayList spans = new LongArrayList();
-    for (int i = 0; i < shapes.size(); i++) {
-      double[] place = flatten(i);
+    while (shapes.hasNext()) {
+      PlaceShapes.Shape shape = shapes.next();
+      double[] place = flatten(shape);
+      if (place.length == RINGS) {
+        intricate.put(shape.place().id(), shape);
+      }
       used.add(addSquares(place, squares, parts));
       while (spans.size() < squares.size()) {
         spans.add((long) all.size() << Integer.SIZE | (all.size() + place.length));
@@ -174,7 +181,7 @@ final class PlaceLocator {
       return false;
     }
     if (flat[at + LENGTH] == RINGS) {
-      return shapes.get((int) flat[at + SHAPE]).holds(new Coordinate(x, y));
+      return intricate.get((int) flat[at + ID]).holds(new Coordinate(x, y));
     }
     // Counts the edges to the east. One with a NaN for an end fails the last comparison.
     boolean inside = false;
@@ -201,13 +208,11 @@ final class PlaceLocator {
     return all & ((1L << (Place.MAX_DEPTH * ID_BITS)) - 1);
   }
 
-  private double[] flatten(int index) {
-    PlaceShapes.Shape shape = shapes.get(index);
+  private static double[] flatten(PlaceShapes.Shape shape) {
     Place place = shape.place();
     Envelope box = shape.outline().getEnvelopeInternal();
     DoubleList flat =
-        DoubleArrayList.of(
-            place.id(), index, (double) place.fromSlot(), (double) place.untilSlot());
+        DoubleArrayList.of(place.id(), (double) place.fromSlot(), (double) place.untilSlot());
     flat.addAll(DoubleList.of(box.getMinX(), box.getMinY(), box.getMaxX(), box.getMaxY(), 0));
     if (shape.outline().getNumPoints() <= MAX_FLAT_POINTS) {
       Geometry rings = shape.outline().getBoundary();

@@ -127,7 +127,8 @@ public final class PlaceShapes {
     }
   }
 
-  private static Shape parse(Place place) {
+  /** Throws an {@link IllegalArgumentException} if its shape is not an area. */
+  public static Shape parse(Place place) {
     try {
       Geometry outline = new WKTReader().read(place.shape());
       Preconditions.checkArgument(

@@ -92,16 +92,16 @@ final class VisitorLog {
     return run.length / 2.0 / (run[run.length - 2] + 1.0);
   }
 
-  /** A run of some pairs. A record's highest bits are its place, so they sort by that. */
+  /** A run of some pairs. A record's highest bits are its place, so they sort by that, unsigned. */
   static long[] runOf(LongArrayList pairs) {
     int size = pairs.size() / 2;
     long[] phones = new long[size];
     long[] records = new long[size];
     Arrays.setAll(phones, i -> pairs.getLong(2 * i));
-    Arrays.setAll(records, i -> pairs.getLong(2 * i + 1));
+    Arrays.setAll(records, i -> pairs.getLong(2 * i + 1) ^ Long.MIN_VALUE);
     LongArrays.radixSort(phones, records);
     long[] run = new long[2 * size];
-    Arrays.setAll(run, i -> i % 2 == 0 ? phones[i / 2] : records[i / 2]);
+    Arrays.setAll(run, i -> i % 2 == 0 ? phones[i / 2] : records[i / 2] ^ Long.MIN_VALUE);
     return run;
   }
 

@@ -4,7 +4,7 @@ package throng.proxy.places;
  * What is remembered of one phone at one place, in a long.
  *
  * <pre>
- * 0 | place (16 bits) | present (1) | dozing (1) | refused (1)
+ * place (17 bits) | present (1) | dozing (1) | refused (1)
  *   | skirted (1) | back (1) | debt (10) | slot (32)
  * </pre>
  *

@@ -103,7 +103,7 @@ public final class Cloaker {
         .thenCompose(
             fetched ->
                 geographies
-                    .get(terms.rules(), terms.catalog())
+                    .get(terms.rules(), terms.catalog(), terms.epoch())
                     .thenCompose(
                         known ->
                             phases.ending(

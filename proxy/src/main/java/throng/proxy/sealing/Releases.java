@@ -56,7 +56,7 @@ final class Releases {
         tallied.lostTables() ? Tally.TABLE_LOST : reach < 1 ? Tally.IN_DOUBT : Tally.WHOLE;
     Holdback holdback = secret.holdback(draft.rules());
     return geographies
-        .get(draft.rules(), draft.catalog().version())
+        .get(draft.rules(), draft.catalog().version(), draft.epoch())
         .thenCompose(
             geography ->
                 new ReleaseBuilder(

@@ -34,13 +34,20 @@ class CatalogValidatorTest {
         .isThrownBy(() -> change(List.of()))
         .withMessageContaining("not inside the service area");
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> CatalogValidator.check(cluster.parameters, catalog(1, List.of(EAST))))
+        .isThrownBy(
+            () ->
+                CatalogValidator.check(
+                    cluster.parameters, catalog(1, List.of(EAST)), List.of(EAST)))
         .withMessageContaining("not inside the service area");
   }
 
   private void change(List<Place> before) {
     CatalogValidator.checkChange(
-        cluster.parameters, catalog(2, before), catalog(3, List.of(EAST), "edge"), SLOT);
+        cluster.parameters,
+        catalog(2, before),
+        catalog(3, List.of(EAST), "edge"),
+        List.of(EAST),
+        SLOT);
   }
 
   private Catalog catalog(long version, List<Place> places, String... revoked) {

@@ -38,8 +38,8 @@ class PlaceIndexTest {
 
     assertThat(places.stream().map(p -> index.depth(p.id(), 9))).containsExactly(3, 2, 3, 3, 2, 2);
     assertThat(IntStream.of(1, 2, 3, 5).map(id -> index.depth(id, 10))).containsExactly(2, 2, 2, 1);
-    assertThat(index.at(units(420), 0, 9)).isEqualTo(4L << 32 | 3 << 16 | 1);
-    assertThat(index.at(units(420), 0, 10)).isEqualTo(3 << 16 | 1);
+    assertThat(index.at(units(420), 0, 9)).isEqualTo(4L << 34 | 3 << 17 | 1);
+    assertThat(index.at(units(420), 0, 10)).isEqualTo(3 << 17 | 1);
     assertThat(index.partitions(299)).containsExactly(1024, 1025);
     assertThat(index.partitions(300)).containsExactly(1024);
   }
@@ -58,7 +58,7 @@ class PlaceIndexTest {
       outlines.add(ring.union(middle.buffer(size / 5, 1)));
       places.add(new Place(id, "" + id, outlines.get(id - 1).toText(), 0, 1));
     }
-    PlaceLocator locator = new PlaceLocator(new PlaceShapes(places).all());
+    PlaceLocator locator = new PlaceLocator(new PlaceShapes(places).all().iterator());
     for (int i = 0; i < 5000; i++) {
       int reach = (int) Math.pow(10, random.nextDouble(3, 8));
       int x = random.nextInt(-reach, reach);
@@ -66,9 +66,9 @@ class PlaceIndexTest {
       Coordinate position = new Coordinate((x + 0.5) / 1e7, (y + 0.5) / 1e7);
       long ids = 0;
       for (int id = outlines.size(); id >= 1; id--) {
-        ids = isContained(position, outlines.get(id - 1)) ? ids << 16 | id : ids;
+        ids = isContained(position, outlines.get(id - 1)) ? ids << 17 | id : ids;
       }
-      assertThat(locator.at(x, y, 0)).isEqualTo(ids & 0xffff_ffff_ffffL);
+      assertThat(locator.at(x, y, 0)).isEqualTo(ids & ((1L << 3 * 17) - 1));
     }
   }
 

@@ -36,6 +36,23 @@ class VisitsTest {
   }
 
   @Test
+  void placesWhoseIdsDifferOnlyInTheirSeventeenthBitAreCountedApart() {
+    int[] ids = {7, 65_536, 65_543};
+    index =
+        new PlaceIndex(
+            EPOCHS,
+            List.of(place(ids[0], 0, 300, 0), place(ids[1], 0, 600, 0), place(ids[2], 0, 900, 0)));
+
+    report(100, false);
+    assertThat(Arrays.stream(ids).map(silence()::present)).containsExactly(1, 1, 1);
+    assertThat(Arrays.stream(ids).map(report(800, false)::present)).containsExactly(0, 0, 1);
+    PlaceTally back = PlaceTally.decode(report(100, false).encode());
+
+    assertThat(Arrays.stream(ids).map(back::visits)).containsExactly(2, 2, 1);
+    assertThat(Arrays.stream(ids).map(back::visitorsToday)).containsExactly(1, 1, 1);
+  }
+
+  @Test
   void aNewPlaceCountsThoseWhoAreAlreadyThere() {
     long from = EPOCHS.slot(epoch) + 1;
     Place later = new Place(1, "Hall", HALL.shape(), from, from + 1);

@@ -33,6 +33,7 @@ import throng.net.rpc.ParameterCheck;
  *
  * <pre>
  * index                        a {@link BackupIndex}, and again as index-copy
+ * places/                      the sheets of places that the catalog names
  * SPAN.manifests               see {@link BackupSpan}, and again as SPAN.manifests-copy
  * SPAN.PARTITION.segment       or  SPAN.PARTITION.block-log
  * </pre>

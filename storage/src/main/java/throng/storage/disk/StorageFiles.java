@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
  *
  * <pre>
  * catalog              the newest signed catalog
+ * DIGEST.places        a sheet of places that it names
  * notice               the newest signed notice
  * prepared             the last manifest that was about to be published
  * restoring            empty; there while a restore has not ended
