@@ -22,7 +22,8 @@ import throng.proxy.places.WatchedPhone;
  * A report is four longs: the rank | the position | the motion | its time (high half), note and tick
  * </pre>
  *
- * The entries' keys and alarms are not kept up, so the next scan must settle every phone.
+ * The entries' keys, alarms and {@link Standing#ONCE_SHED} are not kept up, so the next scan must
+ * settle every phone.
  */
 final class PendingReports {
   private static final int REPORT_WORDS = 4;
