@@ -173,3 +173,11 @@ In a gateway's first two minutes of questions, p99 was still 1.0 to 1.2 s.
 - **The slowest proxy** is 0.2 s behind the typical one with its scan. The steps from the ledger on take 0.4 s, against a limit of 0.07.
 - **Padding that measures links** is 8 to 38 MB of a proxy's 550 an epoch, in calls of up to 32 MB.
 - **The limit of memory comes first.** At its limit of 43 million reports, a proxy had 2.5 of its 8 cores busy.
+
+## The second round
+
+**The questions.** A network that fills, and hosts that take cores away, can't be had on one machine.
+
+1. Does twice the capacity stay within 15 s, now that a leap is shed by its rate and its own early scans?
+2. Does a site's loss stay within 15 s, now that standbys rest?
+3. Do 500 million network phones stay in time through a whole carry of an hour?

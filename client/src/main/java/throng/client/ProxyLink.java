@@ -11,6 +11,8 @@ final class ProxyLink {
   /** Batches that are late within this time of each other had one cause, such as a pause. */
   private static final long HICCUP_MILLIS = 1000;
 
+  private static final long RECENT_MILLIS = 2000;
+
   /** Its last answer, while it answers. */
   @Nullable View view;
 
@@ -27,6 +29,22 @@ final class ProxyLink {
   long slowUntil = Long.MIN_VALUE;
   long lateAt = Long.MIN_VALUE / 2;
   long boot;
+
+  /** The longest silence that a batch has lately waited through, and when that ended. */
+  private long silenceMillis;
+
+  private long silenceEndedAt;
+
+  void waited(long millis, long now) {
+    if (millis >= recentSilence(now)) {
+      silenceMillis = millis;
+      silenceEndedAt = now;
+    }
+  }
+
+  long recentSilence(long now) {
+    return now - silenceEndedAt < RECENT_MILLIS ? silenceMillis : 0;
+  }
 
   void late(long now) {
     if (now - lateAt >= HICCUP_MILLIS) {

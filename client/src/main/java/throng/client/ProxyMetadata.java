@@ -41,6 +41,9 @@ final class ProxyMetadata {
   /** A proxy that owes an answer, and gives none of any kind for this long, is avoided. */
   private static final long TIMEOUT_MILLIS = 300;
 
+  /** While most proxies are later than that, one is avoided only if it is so many times as late. */
+  private static final int TIMES_LATER = 3;
+
   private static final long CALL_MILLIS = 5000;
   private static final long REDIAL_MILLIS = 250;
 
@@ -71,6 +74,7 @@ final class ProxyMetadata {
   private Shards shards;
   private long published = Epochs.NONE;
   private long publishedAt;
+  private long patienceMillis;
   private long heardAt;
   private long timeHeardAt;
   private volatile String lastFailure = "no answer";
@@ -123,6 +127,7 @@ final class ProxyMetadata {
     this.onRestart = onRestart;
     feedClock = settings.parameters().clock() == ClockSource.FEED;
     timeoutMillis = settings.parameters().clock().timeoutMillis(TIMEOUT_MILLIS);
+    patienceMillis = timeoutMillis;
     heardAt = loop.runningMillis();
     publishedAt = heardAt;
     membership =
@@ -246,7 +251,7 @@ final class ProxyMetadata {
     return link != null
         && !link.failed
         && loop.runningMillis() >= link.avoidUntil
-        && (link.owed == 0 || loop.runningMillis() - link.quietSince < timeoutMillis);
+        && (link.owed == 0 || loop.runningMillis() - link.quietSince < patienceMillis);
   }
 
   /** Leaves a proxy alone for a moment. */
@@ -268,14 +273,32 @@ final class ProxyMetadata {
             (response, failure) -> {
               long now = loop.runningMillis();
               // The silence may end with the answer to a call that was queued behind the batch.
-              if (link.batches > 0 && now - link.quietSince >= timeoutMillis) {
-                link.late(now);
+              if (link.batches > 0) {
+                noteSilence(link, now - link.quietSince, failure == null);
               }
               link.batches -= batch;
               link.owed--;
               link.quietSince = now;
               link.failed |= failure != null;
             });
+  }
+
+  /**
+   * When most proxies keep batches waiting, the cause is load. Going round them would send each
+   * parcel twice, and to proxies that must pass it on after the close.
+   */
+  private void noteSilence(ProxyLink link, long millis, boolean answered) {
+    long now = loop.runningMillis();
+    if (answered) {
+      link.waited(millis, now);
+    }
+    long[] silences =
+        links.values().stream().mapToLong(each -> each.recentSilence(now)).sorted().toArray();
+    long usual = silences[(silences.length - 1) / 2];
+    patienceMillis = usual < timeoutMillis ? timeoutMillis : TIMES_LATER * usual;
+    if (millis >= patienceMillis) {
+      link.late(now);
+    }
   }
 
   void close() {

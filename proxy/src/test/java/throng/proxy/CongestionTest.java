@@ -51,6 +51,34 @@ class CongestionTest {
     assertThat(rows[1]).as("rows that proxies copied").isBetween((long) REPORTS, 3L * REPORTS);
   }
 
+  /** Each proxy stands still for half of the time, so none is better than a shard's own. */
+  @Test
+  void whenEveryProxyIsBusyAFeedDoesNotGoRoundThem() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 6, 10_000, ClockSource.WALL);
+    World world = cluster.world;
+    Feed feed = cluster.feed("a");
+    world.runFor(10_000 - world.nowMillis() % 10_000);
+    long settled = world.nowMillis() + 3000;
+    long[] rows = new long[1];
+    world.tap(
+        call ->
+            call.request(FeedProtocol.SUBMIT)
+                .filter(batch -> world.nowMillis() > settled)
+                .ifPresent(batch -> rows[0] += rows(batch)));
+
+    for (int phone = 0; phone < 800; phone++) {
+      cluster.send(feed, new Report("p" + phone, world.nowMillis(), 45.0005, 10.0005, 0, 0));
+      if (phone % 15 == 0) {
+        cluster.proxies.get(phone / 15 % 6).work(450);
+      }
+      world.runFor(10);
+    }
+    cluster.finish(feed);
+
+    assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
+    assertThat(rows[0]).as("of the last 500 rows, and some that lingered").isBetween(500L, 600L);
+  }
+
   /** Two holders are paused, so the leader waits three seconds for them. */
   @Test
   void anEpochThatWaitsIsAskedForLessAndLessOften() {

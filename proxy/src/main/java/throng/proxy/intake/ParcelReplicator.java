@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -34,6 +35,9 @@ final class ParcelReplicator {
   /** A holder that takes longer than this is given a substitute. */
   private static final long HEDGE_MILLIS = 200;
 
+  /** Or so many times as long as the usual copy, while the links are full. */
+  private static final int TIMES_LATER = 3;
+
   /** After so many, the feed tries another proxy. Each further try adds to an overload. */
   private static final int MAX_HOLDERS = 4;
 
@@ -41,6 +45,7 @@ final class ParcelReplicator {
   private final Loop loop;
   private final PeerClient peers;
   private final ThinLinks thinLinks;
+  private final CopyWindow window;
 
   /** The holder of each copy that is late. */
   private final Multiset<Node> overdue = HashMultiset.create();
@@ -52,13 +57,20 @@ final class ParcelReplicator {
   private final Set<Node> repaid = new HashSet<>();
 
   /** {@code tableHolders} gives the proxies that the last decision names for a shard. */
-  ParcelReplicator(NodeContext context, PeerClient peers, IntFunction<List<String>> tableHolders) {
+  ParcelReplicator(
+      NodeContext context,
+      PeerClient peers,
+      IntFunction<List<String>> tableHolders,
+      CopyWindow window,
+      BooleanSupplier sealing) {
+    this.window = window;
     this.tableHolders = tableHolders;
     this.peers = peers;
     loop = context.loop();
     self = context.self().name();
     owed = new OwedCopies(loop);
-    thinLinks = new ThinLinks(context, peers);
+    thinLinks =
+        new ThinLinks(context, peers, () -> window.waitMillis() == 0 && !sealing.getAsBoolean());
   }
 
   Set<String> onThinLinks() {
@@ -168,7 +180,7 @@ final class ParcelReplicator {
     loop.when(call, receipt -> repay(holder), failure -> {});
     return loop.hedged(
         call,
-        peers.hedgeMillis(HEDGE_MILLIS),
+        Math.max(peers.hedgeMillis(HEDGE_MILLIS), TIMES_LATER * window.usualMillis()),
         () -> {
           overdue.add(holder);
           loop.when(call, late -> overdue.remove(holder), failure -> overdue.remove(holder));

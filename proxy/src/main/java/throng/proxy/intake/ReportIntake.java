@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import throng.client.wire.Batch;
 import throng.client.wire.FeedProtocol;
+import throng.client.wire.Parcel;
 import throng.client.wire.Receipt;
 import throng.model.Epochs;
 import throng.net.CallException;
@@ -24,6 +25,7 @@ public final class ReportIntake {
   private final ClusterOptOuts optOuts;
   private final ProxyMetrics metrics;
   private final ParcelReplicator replicator;
+  private final CopyWindow window;
 
   public ReportIntake(
       NodeContext context,
@@ -37,7 +39,10 @@ public final class ReportIntake {
     this.clock = clock;
     this.holder = holder;
     this.metrics = metrics;
-    replicator = new ParcelReplicator(context, peers, tableHolders);
+    window = new CopyWindow(context.loop(), CopyWindow.BYTES);
+    replicator =
+        new ParcelReplicator(
+            context, peers, tableHolders, window, () -> !holder.activity().freezing().isEmpty());
     context.router().on(FeedProtocol.SUBMIT, this::receive);
     context
         .router()
@@ -52,6 +57,11 @@ public final class ReportIntake {
   /** The proxies whose links from here are too thin for them to stand in for another. */
   public Set<String> onThinLinks() {
     return replicator.onThinLinks();
+  }
+
+  /** For how long batches now wait for their turn. */
+  public long waitMillis() {
+    return window.waitMillis();
   }
 
   private CompletableFuture<Receipt> receive(Batch batch) {
@@ -72,6 +82,10 @@ public final class ReportIntake {
     if (refusal.isPresent()) {
       return CompletableFuture.completedFuture(refusal.get());
     }
+    return window.run(batch.parcels().stream().mapToLong(Parcel::length).sum(), () -> take(batch));
+  }
+
+  private CompletableFuture<Receipt> take(Batch batch) {
     Receipt own = holder.hold(batch);
     if (own != Receipt.HELD) {
       return CompletableFuture.completedFuture(own);

@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import throng.model.ClockSource;
 import throng.model.Node;
 import throng.net.loop.Loop;
@@ -58,6 +59,10 @@ final class ThinLinks {
 
   private final Loop loop;
   private final PeerClient peers;
+
+  /** Whether padding would be in nobody's way. */
+  private final BooleanSupplier quiet;
+
   private final Map<Node, Link> links = new LinkedHashMap<>();
   private final Queue<Long> sentBytes = EvictingQueue.create(SAMPLES);
   private long bytesNow;
@@ -117,7 +122,8 @@ final class ThinLinks {
   }
 
   /** Under the feed clock, feeds send as fast as the links allow, so none is thin. */
-  ThinLinks(NodeContext context, PeerClient peers) {
+  ThinLinks(NodeContext context, PeerClient peers, BooleanSupplier quiet) {
+    this.quiet = quiet;
     this.peers = peers;
     loop = context.loop();
     if (context.settings().parameters().clock() == ClockSource.WALL) {
@@ -197,7 +203,7 @@ final class ThinLinks {
       link.judge(neededRate);
     }
     link.largest = Sample.NONE;
-    if (link.provenFor == 0 && link.restsFor == 0 && !link.padding) {
+    if (link.provenFor == 0 && link.restsFor == 0 && !link.padding && quiet.getAsBoolean()) {
       int bytes =
           (int)
               Math.min(

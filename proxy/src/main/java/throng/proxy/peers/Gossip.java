@@ -122,6 +122,7 @@ public final class Gossip {
     peers.told(heartbeat);
     clock.heard(heartbeat, fresh);
     shedder.heard(heartbeat.proxy(), heartbeat.admitted(), heartbeat.pace());
+    shedder.heardAdding(heartbeat.proxy(), heartbeat.addingRate());
     watchLeader();
     onTime.run();
   }
@@ -141,6 +142,7 @@ public final class Gossip {
         shedder.pace(),
         publishing.getAsBoolean(),
         leadersWork.delayMillis(),
-        working.getAsBoolean());
+        working.getAsBoolean(),
+        shedder.addingRate());
   }
 }

@@ -1,7 +1,6 @@
 package throng.proxy.shedding;
 
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
-import java.util.OptionalInt;
 import throng.client.wire.Shedding;
 
 /** What one proxy knows of an epoch's size, its share, and the time of its scans. */
@@ -33,8 +32,33 @@ final class EpochLoad {
 
   int shareBefore = Shedding.ALL;
 
+  /** Of what it is offered, and of the phones that did not report in the epoch before. */
+  final Inflow inflow = new Inflow();
+
+  final Inflow unseen = new Inflow();
+
+  /** What it seems bound to be offered in all. */
+  double projected;
+
+  /** In a leap, the {@link #unknownPhones} that it seems bound to end with; otherwise 0. */
+  double projectedUnknown;
+
   /** In a leap, the share that it seems bound to end with. */
-  OptionalInt projectedShare = OptionalInt.empty();
+  int projectedShare = Shedding.ALL;
+
+  /** Whether its reports so far have lowered its share, since that last followed a projection. */
+  boolean overflowed;
+
+  final AddingRate adding = new AddingRate();
+
+  /** The time of each of its early scans, over that one's share. */
+  double earlyMillisAShare;
+
+  /** Until its close. */
+  long leftMillis = Long.MAX_VALUE;
+
+  /** Once a tally is asked for, a new share would have all of them made again. */
+  boolean inHand;
 
   /** Whether an epoch of its size is as a rule scanned early. */
   boolean large;
@@ -64,7 +88,12 @@ final class EpochLoad {
 
   /** How many phones its scans add to the tables. */
   double newPhones() {
-    return (unknownPhones * share + phonesBefore * Math.max(0, share - shareBefore)) / Shedding.ALL;
+    return newPhones(unknownPhones, share);
+  }
+
+  /** How many they would add of so many unknown phones, at some share. */
+  double newPhones(double unknown, int admitted) {
+    return (unknown * admitted + phonesBefore * Math.max(0, admitted - shareBefore)) / Shedding.ALL;
   }
 
   /** What came after the next epoch's share was set, had so much come before that. */
@@ -95,6 +124,10 @@ final class EpochLoad {
    * before}, given newest first.
    */
   Pace.Work work(Iterable<EpochLoad> before) {
+    if (adding.workAMilli > 0) {
+      // Its time went on phones that it added or took out, which the adding rate accounts for.
+      return new Pace.Work(0, 0, 0, share < Shedding.ALL, behind);
+    }
     double reports = offered * share;
     double most = offered;
     int kept = share;

@@ -3,6 +3,7 @@ package throng.proxy.shedding;
 import com.google.common.collect.EvictingQueue;
 import java.util.Collections;
 import java.util.Queue;
+import java.util.function.Consumer;
 import throng.client.wire.Shards;
 import throng.client.wire.Shedding;
 
@@ -18,10 +19,22 @@ final class NewPhones {
   /** A smaller epoch is mostly overhead, so its time says little of a large one's. */
   private static final int TELLING_REPORTS = 1_000_000;
 
+  /** The part of an epoch that early scans may take. They begin late, and leave the close work. */
+  private static final double EARLY = 0.6;
+
+  /** A pass with less work for each report says too little of what a new phone costs. */
+  private static final double TELLING_WORK = 2;
+
   private final long epochMillis;
 
   /** The work that each of the last epochs showed time for, in reports. */
   private final Queue<Double> shown = EvictingQueue.create(Pace.REMEMBERED);
+
+  /** Of the newest epoch that added many phones, for as long as it is remembered. */
+  private AddingRate adding = new AddingRate();
+
+  private int epochsSinceAdding;
+  private double othersRate;
 
   private int[] counted = new int[Shards.COUNT];
   private int countedShare = Shedding.ALL;
@@ -39,6 +52,9 @@ final class NewPhones {
 
   /** Takes an epoch whose scans have all ended. */
   void scanned(EpochLoad load) {
+    if (++epochsSinceAdding > Pace.REMEMBERED + 1) {
+      adding = new AddingRate();
+    }
     double work = load.held() + EXTRA_REPORTS * load.newPhones();
     shown.add(
         load.offered < TELLING_REPORTS
@@ -46,8 +62,61 @@ final class NewPhones {
             : work * Pace.BUSY * epochMillis / Math.max(1, load.reserve * load.busyMillis()));
   }
 
-  boolean isMeasured() {
-    return Double.isFinite(Collections.max(shown));
+  /** What each report that an epoch takes at some share costs, in reports of known phones. */
+  static double workEach(EpochLoad load, int share) {
+    double taken = Math.max(1, load.projected * share / Shedding.ALL);
+    return 1 + EXTRA_REPORTS * load.newPhones(load.projectedUnknown, share) / taken;
+  }
+
+  /** For an early scan that begins now: gives what takes its offered reports, once it ends. */
+  Consumer<Double> timing(EpochLoad load, int share) {
+    double from = load.busyMillis();
+    return offered -> {
+      load.earlyMillisAShare += (load.busyMillis() - from) / share;
+      double each = workEach(load, share);
+      if (each >= TELLING_WORK) {
+        double reports = offered * share / Shedding.ALL;
+        load.adding.add(reports, each * reports, from, load.busyMillis());
+        if (load.adding.isTelling() || !adding.isTelling()) {
+          adding = load.adding;
+          epochsSinceAdding = 0;
+        }
+      }
+    };
+  }
+
+  /** The work a millisecond of the last early scans that added phones, or 0. */
+  double addingRate() {
+    return adding.workAMilli;
+  }
+
+  /** Takes the least {@link #addingRate} of the proxies in other sites that have one, or 0. */
+  void others(double rate) {
+    othersRate = rate;
+  }
+
+  /** One slow proxy sets nobody's share, since it loses its tallies to others. */
+  private double workIn(double millis) {
+    return millis * Math.max(adding.workAMilli, othersRate);
+  }
+
+  /** What an epoch's early scans have had for the phones that it keeps, and what they have left. */
+  private double allowedMillis(EpochLoad load) {
+    double had = load.earlyMillisAShare * Math.min(load.share, load.projectedShare);
+    return Math.min(
+        EARLY * epochMillis, Math.max(Pace.tallyMillis(epochMillis) / 2.0, had + load.leftMillis));
+  }
+
+  /** How many reports the last early scans that added phones show time for, or 0. */
+  long reportsInTime() {
+    return (long) (adding.reportsAMilli * EARLY * epochMillis);
+  }
+
+  /** Whether early scans show that a leap would be late if it were taken whole. */
+  boolean overruns(EpochLoad load) {
+    return adding.isTelling()
+        && load.projected + EXTRA_REPORTS * load.projectedUnknown
+            > workIn(allowedMillis(load) * Pace.BUSY / EARLY);
   }
 
   /** How many phones would be in no table at any share, if so many times as many reported. */
@@ -64,17 +133,21 @@ final class NewPhones {
   }
 
   /**
-   * The share at which an epoch's work just fits, which may be over {@link Shedding#ALL}. There is
-   * always time for {@code limit} reports, since a proxy that is slower loses its tallies to
-   * others.
+   * The share at which an epoch's work just fits, which may be over {@link Shedding#ALL}. Unless
+   * early scans tell otherwise, there is time for {@code limit} reports.
    */
   double share(EpochLoad load, double reports, double unknown, long limit) {
-    double time = Math.max((double) limit, Collections.max(shown));
+    double time =
+        adding.isTelling()
+            ? workIn(allowedMillis(load))
+            : Math.max((double) limit, Collections.max(shown));
     double work = reports + EXTRA_REPORTS * unknown;
     double readmitting = EXTRA_REPORTS * load.phonesBefore;
     double share = Shedding.ALL * time / Math.max(1, work);
-    return share <= load.shareBefore
-        ? share
-        : (Shedding.ALL * time + load.shareBefore * readmitting) / Math.max(1, work + readmitting);
+    if (share <= load.shareBefore) {
+      // Known phones are the pace's to judge.
+      return unknown > 0 ? share : load.shareBefore;
+    }
+    return (Shedding.ALL * time + load.shareBefore * readmitting) / Math.max(1, work + readmitting);
   }
 }

@@ -29,6 +29,11 @@ final class PhoneSample {
     return (double) phones.size() * Shedding.ALL / SHARE;
   }
 
+  /** Those of them that did not report in the epoch before. */
+  double unseen() {
+    return (double) unseen * Shedding.ALL / SHARE;
+  }
+
   double phonesOf(int shard) {
     return (double) byShard[shard] * Shedding.ALL / SHARE;
   }

@@ -51,6 +51,9 @@ class SameBytesTest {
   /** One epoch in so many ends a rest, or changes its tallier. */
   private int restless;
 
+  /** Of early passes that are cut short. */
+  private final Random stops = new Random(1);
+
   private Random random;
   private RandomEpochs epochs;
 
@@ -185,7 +188,12 @@ class SameBytesTest {
                   Lists.reverse(parcels.get(shard))
                       .subList(0, (int) (share * parcels.get(shard).size()));
       ScanContext guess = random.nextInt(30) == 0 ? epochs.otherTerms() : epochs.earlierTerms();
-      scanner.prepare(guess, inputs(tables, task, soFar), 0, random.nextInt(3) == 0);
+      scanner.prepare(
+          guess,
+          inputs(tables, task, soFar),
+          0,
+          random.nextInt(3) == 0,
+          () -> stops.nextInt(8) == 0);
     }
   }
 

@@ -1,0 +1,46 @@
+package throng.proxy.shedding;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * How fast an epoch's reports or phones have lately come. A feed sends twice a second, so the rate
+ * is taken from one arrival to another, and not between any two moments.
+ */
+final class Inflow {
+  private static final long REMEMBERED_MILLIS = 2000;
+
+  /** Arrivals that are closer may be parts of one send. */
+  private static final long TELLING_MILLIS = 400;
+
+  /** With none for so long, they were a burst. */
+  private static final long ENDED_MILLIS = 1000;
+
+  private final Deque<Arrival> arrivals = new ArrayDeque<>();
+  private double total;
+
+  private record Arrival(long ageMillis, double total) {}
+
+  /** Takes how many have come by some age of the epoch. */
+  void note(long ageMillis, double soFar) {
+    if (soFar > total) {
+      arrivals.add(new Arrival(ageMillis, soFar));
+    }
+    total = soFar;
+    if (!arrivals.isEmpty() && arrivals.getLast().ageMillis < ageMillis - ENDED_MILLIS) {
+      arrivals.clear();
+    }
+    arrivals.removeIf(arrival -> arrival.ageMillis < ageMillis - REMEMBERED_MILLIS);
+  }
+
+  /** How many will have come by a later age, if that rate holds. */
+  double by(long ageMillis) {
+    long span =
+        arrivals.isEmpty() ? 0 : arrivals.getLast().ageMillis - arrivals.getFirst().ageMillis;
+    if (span < TELLING_MILLIS) {
+      return total;
+    }
+    double rate = (total - arrivals.getFirst().total) / (double) span;
+    return total + rate * (double) Math.max(0, ageMillis - arrivals.getLast().ageMillis);
+  }
+}

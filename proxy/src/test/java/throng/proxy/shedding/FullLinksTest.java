@@ -1,0 +1,129 @@
+package throng.proxy.shedding;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.wire.Parcel;
+import throng.client.wire.Rows;
+import throng.client.wire.Shedding;
+import throng.model.Epochs;
+
+/** The real shedder, behind links that fill before its cores or its memory do. */
+class FullLinksTest {
+  private static final int STEPS = 100;
+  private static final int STEP_MILLIS = 100;
+
+  /** The rows that the links carry in a step. */
+  private static final int CARRIED = 5000;
+
+  private static final int USUAL = CARRIED / 4;
+
+  /** Feeds stop taking reports while so many rows lack a receipt. */
+  private static final int UNRECEIPTED = 20 * CARRIED;
+
+  private final Deque<Sent> queue = new ArrayDeque<>();
+  private long now;
+  private final LoadShedder shedder =
+      new LoadShedder(
+          new Epochs(STEPS * STEP_MILLIS),
+          new Capacity(Long.MAX_VALUE, Long.MAX_VALUE, 1000, 100L * STEPS * CARRIED),
+          true,
+          () -> now);
+
+  private int epoch;
+  private boolean othersAreQuick;
+
+  /** The steps whose reports the feeds have taken. */
+  private long taken;
+
+  private record Sent(long at, long[] phones) {}
+
+  /** {@code lateSteps} is how far behind the reports are as it ends. */
+  private record Outcome(int share, long lateSteps) {}
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1.3, 2, 5})
+  void aLeapIsShedToWhatTheyCarryWithinItsFirstEpoch(double times) {
+    run(3, USUAL);
+    List<Outcome> leap = run(4, (int) (times * CARRIED));
+
+    assertThat(leap.get(0).lateSteps).isLessThanOrEqualTo(times > 2 ? STEPS / 2 : 10);
+    assertThat(leap.subList(1, 4)).allMatch(each -> each.lateSteps <= 10);
+    assertThat(leap.get(3).share * times / Shedding.ALL).isBetween(0.3, 0.5);
+    assertThat(run(3, USUAL).get(2).share).isEqualTo(Shedding.ALL);
+  }
+
+  @Test
+  void oneProxysLinksSetNobodysShare() {
+    othersAreQuick = true;
+    run(3, USUAL);
+    assertThat(run(2, 2 * CARRIED)).allMatch(each -> each.share == Shedding.ALL);
+  }
+
+  @Test
+  void aStallOfTheUsualLoadShedsNothing() {
+    run(3, USUAL);
+    assertThat(runEpoch(USUAL, 40).share).isEqualTo(Shedding.ALL);
+    assertThat(run(2, USUAL)).allMatch(each -> each.share == Shedding.ALL);
+  }
+
+  private List<Outcome> run(int epochs, int phonesAStep) {
+    return IntStream.range(0, epochs).mapToObj(each -> runEpoch(phonesAStep, 0)).toList();
+  }
+
+  private Outcome runEpoch(int phonesAStep, int stalledSteps) {
+    int heard = Shedding.ALL;
+    for (int step = 0; step < STEPS; step++, now += STEP_MILLIS) {
+      shedder.heard("other", Map.of(), othersAreQuick ? Pace.UNLIMITED : shedder.pace());
+      shedder.waiting(queue.isEmpty() ? 0 : now - queue.getFirst().at);
+      shedder.tick(now, List.of("other"));
+      heard = step % 10 == 0 ? shedder.admitted(epoch) : heard;
+      if (step == 25) {
+        shedder.forgetThrough(epoch - 1);
+      }
+      while (taken <= now / STEP_MILLIS && unreceipted() < UNRECEIPTED) {
+        send(taken++ % STEPS, phonesAStep, heard);
+      }
+      for (int room = step < stalledSteps ? 0 : CARRIED; room > 0 && !queue.isEmpty(); ) {
+        room -= carry(queue.remove().phones);
+      }
+    }
+    long lateSteps = now / STEP_MILLIS - taken + unreceipted() / CARRIED;
+    return new Outcome(shedder.admitted(epoch++), lateSteps);
+  }
+
+  private void send(long step, int phones, int share) {
+    int batch = USUAL / 5;
+    for (long first = step * phones; first < (step + 1) * phones; first += batch) {
+      queue.add(
+          new Sent(
+              now,
+              LongStream.range(first, first + batch)
+                  .map(HashCommon::murmurHash3)
+                  .filter(phone -> Shedding.admits(phone, share))
+                  .toArray()));
+    }
+  }
+
+  private long unreceipted() {
+    return queue.stream().mapToLong(each -> each.phones.length).sum();
+  }
+
+  private int carry(long[] phones) {
+    Rows rows = new Rows(new byte[phones.length * Rows.BYTES]);
+    for (int row = 0; row < phones.length; row++) {
+      rows.set(row, phones[row], 0, 0, 0, 0, 0);
+    }
+    shedder.held(epoch, new Parcel(1, 0, 0, rows.bytes()));
+    return phones.length;
+  }
+}
