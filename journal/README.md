@@ -76,6 +76,7 @@ Flows and dwell times are begun, and are not in the build. Commit `7cdb5b9abf`, 
 - [Reading real feeds](reading-real-feeds.md)
 - [Reports that come late](late-reports.md)
 - [Shedding an overload](shedding.md)
+- [Shedding a leap before it is taken in](shedding-a-leap.md)
 - [An hour's carry](an-hours-carry.md)
 - [Going on sealing when the cores run out](overload.md)
 - [A country on eight cores](country-on-eight-cores.md)

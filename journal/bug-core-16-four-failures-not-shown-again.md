@@ -120,3 +120,8 @@ Only a timing of the open epoch's scans could tell those two tests' loads apart.
 ## Warming up
 
 A proxy now [warms up](warming-up.md) before a large load. In one cold start of 16 million phones on five cores, the slowest verdict took 17.4 s, from 28. That is still late, so this stays open.
+
+## Timing the open epoch
+
+That [has now been built](shedding-a-leap.md), and `RandomLeapsTest` holds leaps and cold starts to a tally of 3 s. `norOneOfALeapFromFewPhones` stays marked: its model has no early scans, as when a proxy lacks the memory for them.
+Starved cores are as they were.

@@ -102,6 +102,8 @@ They take the largest figure of any proxy, so a deposed leader's work excuses it
 |---|---|
 | Calls on a connection, and so the coders' queue | 4,096, and twice the longest message |
 | A feed's batches | Four to each proxy, or eight with urgent ones |
+| Batches that a proxy is copying | **[16 MiB](shedding-a-leap.md). The others wait for their turn.** |
+| An epoch's rows on a proxy | **In a leap, twice its limit, and what was already on its way** |
 | Copies owed to a holder that was passed over | **Those of 3 s, sent 1 MiB at a time while it is prompt** |
 | Undecided epochs | 128, and a share of the heap. Each becomes a gap after 60 s. |
 | Scans | A proxy that is far behind refuses tallies, and copies tables. Equal tallies are made once. |
