@@ -95,6 +95,11 @@ final class NewPhones {
     othersRate = rate;
   }
 
+  /** A proxy that has just started may take every phone for new, so another site must agree. */
+  private boolean isTimed() {
+    return adding.isTelling() && othersRate > 0;
+  }
+
   /** One slow proxy sets nobody's share, since it loses its tallies to others. */
   private double workIn(double millis) {
     return millis * Math.max(adding.workAMilli, othersRate);
@@ -114,7 +119,7 @@ final class NewPhones {
 
   /** Whether early scans show that a leap would be late if it were taken whole. */
   boolean overruns(EpochLoad load) {
-    return adding.isTelling()
+    return isTimed()
         && load.projected + EXTRA_REPORTS * load.projectedUnknown
             > workIn(allowedMillis(load) * Pace.BUSY / EARLY);
   }
@@ -138,7 +143,7 @@ final class NewPhones {
    */
   double share(EpochLoad load, double reports, double unknown, long limit) {
     double time =
-        adding.isTelling()
+        isTimed()
             ? workIn(allowedMillis(load))
             : Math.max((double) limit, Collections.max(shown));
     double work = reports + EXTRA_REPORTS * unknown;

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import throng.client.wire.Parcel;
@@ -55,6 +56,7 @@ class RandomLeapsTest {
   private int extra;
   private int usual;
   private int inHand;
+  private boolean othersAdd = true;
 
   private record Scan(long endsAt, CompletableFuture<Long> done) {}
 
@@ -122,6 +124,23 @@ class RandomLeapsTest {
     assertThat(epochs.get(fall + RECOVERY_EPOCHS).share).as(what).isEqualTo(Shedding.ALL);
   }
 
+  /** It has yet to learn from the ledger that the other proxies have these phones. */
+  @Test
+  void aSlowProxyThatHasJustReturnedShedsNothingByItself() {
+    othersAdd = false;
+    usual = BEST / 2;
+    extra = 7;
+    Capacity capacity = new Capacity(Long.MAX_VALUE, Long.MAX_VALUE, 100_000, 10L * BEST);
+    shedder = new LoadShedder(new Epochs(EPOCH_MILLIS), capacity, true, () -> now);
+
+    for (long time = 0; time < EPOCH_MILLIS; time += STEP_MILLIS) {
+      step(time, 0);
+    }
+
+    assertThat(shedder.addingRate()).isPositive();
+    assertThat(shedder.shares()).isEmpty();
+  }
+
   private void step(long time, int others) {
     while (!core.isEmpty() && core.getFirst().endsAt <= time) {
       now = core.getFirst().endsAt;
@@ -133,6 +152,7 @@ class RandomLeapsTest {
       epochs.add(new Epoch());
     }
     shedder.heard("other", Map.of(), shedder.pace());
+    shedder.heardAdding("other", othersAdd ? shedder.addingRate() : 0);
     shedder.tick(now, List.of("other"));
     if (now % 1000 == 0) {
       epochs.get(open).heard = shedder.admitted(open);
