@@ -50,6 +50,30 @@ class SlowStorageTest {
     assertCountedInTime();
   }
 
+  @Test
+  void blocksDoNotWaitForTheServersOfASiteThatHasJustBeenLost() {
+    warmUp(0);
+    List<Long> sentAt = new ArrayList<>();
+    world.tap(
+        call -> call.request(PublishProtocol.BLOCKS).ifPresent(s -> sentAt.add(world.nowMillis())));
+    String rack = world.machine(cluster.ledger.leader()).node().rack();
+    List<String> site =
+        world.machines().stream()
+            .filter(each -> each.node().rack().equals(rack))
+            .map(SimMachine::name)
+            .toList();
+    sendEpochs(1);
+    world.runFor(900);
+    sentAt.clear();
+
+    site.forEach(name -> world.machine(name).pause());
+    world.runFor(5000);
+
+    assertThat(sentAt.get(sentAt.size() - 1) - sentAt.get(0)).isLessThan(100);
+    cluster.finish(feed);
+    assertCountedInTime();
+  }
+
   /** The disks are as slow as {@code status} allows, and the fault comes at some step. */
   @ParameterizedTest
   @CsvSource({

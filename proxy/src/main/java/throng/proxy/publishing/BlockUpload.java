@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import throng.model.Node;
 import throng.model.Placement;
 import throng.net.CallException;
@@ -57,13 +58,18 @@ final class BlockUpload {
     startedAt = loop.elapsedMillis();
   }
 
+  /** Suspects come last in each ranking, and so do the servers that seem {@code lost}. */
   static CompletableFuture<Void> start(
-      Loop loop, StorageClient storage, Placement placement, Release release) {
+      Loop loop,
+      StorageClient storage,
+      Placement placement,
+      Release release,
+      Predicate<Node> lost) {
     BlockUpload upload = new BlockUpload(loop, storage);
     long span = placement.span(release.decision().epoch());
     for (int partition : release.decision().manifest().blocks().keySet()) {
       List<Node> ranking = new ArrayList<>(placement.rank(partition, span));
-      ranking.sort(Comparator.comparing(storage::suspect));
+      ranking.sort(Comparator.comparing(lost.or(storage::suspect)::test));
       upload.targets.add(
           new Target(release.blocks().get(upload.targets.size()), ranking, new HashMap<>()));
     }

@@ -195,7 +195,8 @@ public final class Publisher {
                     phases.ending(
                         Phase.STORED,
                         epoch,
-                        turn.awaiting(BlockUpload.start(loop, storage, placement, release))))
+                        turn.awaiting(
+                            BlockUpload.start(loop, storage, placement, release, this::seemsLost))))
             .thenCompose(stored -> prepare(prepared))
             .thenCompose(ready -> manifest)
             .thenCompose(signed -> toMajority(PublishProtocol.MANIFEST, signed))
@@ -212,6 +213,13 @@ public final class Publisher {
           turn.yieldToOthers();
           backOff(failure);
         });
+  }
+
+  /** A server that has not answered the notice, in a site whose proxies have all gone silent. */
+  private boolean seemsLost(Node server) {
+    List<Node> mates =
+        peers.all().stream().filter(proxy -> proxy.rack().equals(server.rack())).toList();
+    return storage.isAwaited(server) && !mates.isEmpty() && mates.stream().noneMatch(peers::up);
   }
 
   private CompletableFuture<Void> toMajority(RpcMethod<Signed, Empty> step, Signed signed) {

@@ -81,7 +81,7 @@ final class ReleaseBuilder {
   }
 
   /** Gives each of the proxies a task, or more if the epoch's size calls for that. */
-  CompletableFuture<Release> build(List<String> proxies) {
+  CompletableFuture<Release> build(Cloakers proxies) {
     List<Integer> partitions =
         Stream.concat(
                 Partitions.cells(geography.grid()).stream(),
@@ -91,14 +91,14 @@ final class ReleaseBuilder {
         (int)
             Math.min(
                 partitions.size(),
-                Math.max(proxies.size(), 1 + tallied.phones() / ProxyProtocol.TASK_PHONES));
+                Math.max(proxies.all().size(), 1 + tallied.phones() / ProxyProtocol.TASK_PHONES));
     List<CompletableFuture<Cloaked>> calls = new ArrayList<>();
     for (int task = 0; task < tasks; task++) {
       List<Integer> some =
           IntStream.iterate(task, i -> i < partitions.size(), i -> i + tasks)
               .mapToObj(partitions::get)
               .toList();
-      calls.add(cloak(proxies.get(task % proxies.size()), some, false));
+      calls.add(cloak(proxies.of(task), some, false));
     }
     CompletableFuture<ScanCounts> counts = loop.offload(() -> ScanCounts.sum(tallied.counts()));
     return phases
@@ -106,7 +106,7 @@ final class ReleaseBuilder {
         .thenCompose(
             cloaked ->
                 phases.ending(
-                    Phase.JUDGED, draft.epoch(), addRest(proxies.get(0), cloaked, counts)));
+                    Phase.JUDGED, draft.epoch(), addRest(proxies.of(0), cloaked, counts)));
   }
 
   private CompletableFuture<Cloaked> cloak(

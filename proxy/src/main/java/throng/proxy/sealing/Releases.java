@@ -1,7 +1,6 @@
 package throng.proxy.sealing;
 
 import java.util.Collection;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import throng.cloak.Holdback;
 import throng.net.loop.Loop;
@@ -41,14 +40,13 @@ final class Releases {
    * Gives the release, which is a gap if the tallies count too few.
    *
    * @param reach the share of a feed's reports that must have reached the tallies
-   * @param cloakers the proxies that may cloak, best first
    */
   CompletableFuture<Release> build(
       EpochDraft draft,
       Collection<Inventory> inventories,
       TalliedEpoch tallied,
       double reach,
-      List<String> cloakers) {
+      Cloakers cloakers) {
     if (!tallied.hasReports() && tallied.phones() < draft.rules().k()) {
       return CompletableFuture.completedFuture(draft.gap(inventories));
     }

@@ -2,12 +2,10 @@ package throng.proxy.sealing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -231,16 +229,12 @@ final class TallyRace {
    * it runs, and another sealer finds the work begun. The talliers that were prompt take the shares
    * of the others, since the cloak too waits for its slowest.
    */
-  private List<String> cloakers(TalliedEpoch tallied, Set<String> late) {
+  private Cloakers cloakers(TalliedEpoch tallied, Set<String> late) {
     List<String> talliers = List.copyOf(tallied.tallies().keySet());
     if (lastResort || tallied.phones() < SHARED_CLOAK_PHONES) {
-      return List.of(late.contains(means.self) ? talliers.get(0) : means.self);
+      return Cloakers.only(late.contains(means.self) ? talliers.get(0) : means.self);
     }
     List<String> prompt = means.stragglers.prompt(Maps.filterKeys(tookMillis, talliers::contains));
-    Iterator<String> spare = Iterators.cycle(prompt);
-    return peers.all().stream()
-        .map(Node::name)
-        .map(proxy -> prompt.contains(proxy) ? proxy : spare.next())
-        .toList();
+    return new Cloakers(peers.all().stream().map(Node::name).toList(), prompt);
   }
 }

@@ -143,9 +143,7 @@ final class NewPhones {
    */
   double share(EpochLoad load, double reports, double unknown, long limit) {
     double time =
-        isTimed()
-            ? workIn(allowedMillis(load))
-            : Math.max((double) limit, Collections.max(shown));
+        isTimed() ? workIn(allowedMillis(load)) : Math.max((double) limit, Collections.max(shown));
     double work = reports + EXTRA_REPORTS * unknown;
     double readmitting = EXTRA_REPORTS * load.phonesBefore;
     double share = Shedding.ALL * time / Math.max(1, work);

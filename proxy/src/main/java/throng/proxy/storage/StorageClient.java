@@ -1,5 +1,7 @@
 package throng.proxy.storage;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +28,7 @@ public final class StorageClient {
   private final LedgerClient ledgerClient;
   private final StorageReach reach;
   private final Set<String> suspects = new HashSet<>();
+  private final Multiset<String> awaited = HashMultiset.create();
   private Consumer<Node> onReturn = server -> {};
 
   public StorageClient(NodeContext context, LedgerClient ledgerClient) {
@@ -38,6 +41,11 @@ public final class StorageClient {
   /** Whether a server failed or was slow, and has not answered since. */
   public boolean suspect(Node server) {
     return suspects.contains(server.name());
+  }
+
+  /** Whether a server has yet to answer some {@link #call}. */
+  public boolean isAwaited(Node server) {
+    return awaited.contains(server.name());
   }
 
   /** The servers that have not answered this proxy in time for some seconds, if it may lead. */
@@ -56,11 +64,13 @@ public final class StorageClient {
 
   public <Q, R> CompletableFuture<R> call(Node server, RpcMethod<Q, R> method, Q request) {
     long askedAt = loop.elapsedMillis();
+    awaited.add(server.name());
     return context
         .network()
         .call(server, method, request, PublishProtocol.CALL_MILLIS)
         .whenComplete(
             (response, failure) -> {
+              awaited.remove(server.name());
               if (failure != null) {
                 suspects.add(server.name());
                 reach.failed(server);
