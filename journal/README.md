@@ -52,6 +52,7 @@ Flows and dwell times are begun, and are not in the build. Commit `7cdb5b9abf`, 
 - [How an epoch knew what it lacked, up to 0.4.0](coverage.md)
 - [Named sources, and when one is complete](named-sources.md)
 - [Charging each phone to its last sender](last-sender.md)
+- [Towns that have too few phones once their feed is back](short-towns.md)
 - [What a feed declares, and how](declarations.md)
 - [What a feed says of its rows: senders, marks and stretches](senders-and-marks.md)
 - [Reading a Kafka topic](reading-kafka.md)

@@ -1,6 +1,6 @@
 # cover-92: short counts that more memory would show
 
-**Found by** [a model's second review](second-review-of-the-last-senders-rule.md) of the last sender's rule, on real processes. It is open, and has no marked test.
+**Found by** [a model's second review](second-review-of-the-last-senders-rule.md) of the last sender's rule, on real processes. **Fixed.**
 
 **How it shows.** Each of these reads `complete: true`:
 
@@ -12,4 +12,4 @@ The manual lists them among the losses that nobody can see, and release 0.6.0 mi
 
 **Cause.** The judge remembers only the fullest tiles, and a fall only of a whole source. After lost tables it does not compare the ledger's fullest tiles with the new ones.
 
-Nothing has been tried.
+**Fix.** [A town is awaited until it has its number again](short-towns.md), and a fall is of a sender too. `ShortTownsTest` has each case. Eleven of its fourteen failed before.

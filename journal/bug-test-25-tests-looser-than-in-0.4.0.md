@@ -13,7 +13,9 @@ Two more models, which wrote none of that code, compared each group with 0.4.0 (
 | W16 | `UpgradesTest.andThroughOneFromALedgerWithNoSources` | A feed that is not started again after an upgrade from 0.4.0 is not missed: its town reads `complete: true`. That ledger names no sources, and nothing looks at its last total. The test simulates such a ledger. |
 | W10 | `FullVisitorsTest.nobodyIsShedWithinTheStatedCapacity` | In 200,000 bytes, 8,804 of 42,000 reports are shed, though the load is within the stated capacity. With ten times the memory and phones, 8,833 of 420,000 are, from the 50th epoch. Phones that are remembered after they run out count as carried. `Eviction` keeps up to a quarter more, 8 for each shard, and those that have just run out. |
 
-No fix of W16 was tried. For W10, the shedder was told only of the phones that stand, and the marked test then passed. That was not kept.
+**W16 is fixed in 0.7.0.** The service area is [awaited](short-towns.md) until it has 98% of that ledger's last total again, and reads `null`. Retiring the largest source ends that too.
+
+For W10, the shedder was told only of the phones that stand, and the marked test then passed. That was not kept.
 By reckoning, full tables would take 88% or more of the memory that the manual gives to reports, in place of 70%, beside the half that is kept for rows. A proxy that runs out of memory exits, which is worse than shedding.
 A fix has to evict the remembered phones first, by a rule that every holder applies alike.
 

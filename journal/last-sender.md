@@ -131,11 +131,7 @@ I expected to delete several, and deleted none. The two that first seemed to hol
 
 Every run of `PromisesIT`, the scenario tests and `RandomFeedsTest`'s 200 seeds pass. [The review](review-of-the-last-senders-rule.md) has the independent checks.
 
-**Short counts that read `true`**
-
-- test-25: a feed that is lost in an upgrade from 0.4.0.
-- [The losses that nobody can see](../docs/promises.md#losses-that-nobody-can-see). Some of those could be seen with more memory: a successor that lacks part of a town
-  outside the 128 fullest tiles, under a long carry or after five minutes away; and a part that keeps only a few of its phones, since `Fall` is of a whole source.
+The short counts that still read `true` are [the losses that nobody can see](../docs/promises.md#losses-that-nobody-can-see). [A census of all towns](short-towns.md) has replaced the 128 fullest tiles.
 
 **Less than 0.6.0 gave:** cover-67 and cover-71 are a needless `false`, and cover-72 a missing `coverage`. cover-48 and test-25's ground beside new ground are as they were.
 

@@ -83,6 +83,7 @@ They take the largest figure of any proxy, so a deposed leader's work excuses it
 
 | Message | Its bound |
 |---|---|
+| A decision's [census and awaited towns](short-towns.md#bounds-and-cost) | 262,144 patches and 2,048 towns |
 | Any call or reply | 4 MiB from a feed, 64 MiB between proxies, and otherwise 16 MiB. **Over 64 kB, CBOR leaves the loop.** |
 | Heartbeat | One under way to each proxy, five times a second. It lists the shares of at most 128 epochs. |
 | A feed's progress | **An account has a fixed size.** There is one for each part and unpublished epoch, of at most 128. |

@@ -1,6 +1,7 @@
 package throng.proxy.decisions;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.List;
 import java.util.Optional;
@@ -77,7 +78,16 @@ public record LedgerState(
 
   /** What the newest decision remembers of the sources. */
   public SourceMemory sources() {
-    return lastDecision().map(Decision::memory).orElse(SourceMemory.NONE);
+    return lastDecision().map(Decision::memory).orElseGet(this::withoutSources);
+  }
+
+  private SourceMemory withoutSources() {
+    return Lists.reverse(recent).stream()
+        .filter(each -> !each.manifest().gap())
+        .findFirst()
+        .map(each -> each.shards().stream().mapToLong(Decision.Shard::phones).sum())
+        .map(SourceMemory::after)
+        .orElse(SourceMemory.NONE);
   }
 
   /** The sources that were failing at the newest decision. */

@@ -2,16 +2,19 @@ package throng.proxy.sources;
 
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
+import throng.model.Completeness;
 import throng.model.SourceRule;
+import throng.proxy.sources.Declarations.Accounts;
 import throng.proxy.sources.SourceNoise.Counted;
 
 /**
- * Holds a source's phones to their usual number. Reports that are lost before the feed look like
- * phones that switch off, so after a large and sudden fall nobody knows whether it is complete.
+ * Holds a source's or a sender's phones to their usual number. Reports that are lost before the
+ * feed look like phones that switch off, so after a large and sudden fall nobody knows whether it
+ * is complete.
  */
 public final class Fall {
   /** A source that has lost a larger share of its phones needs a reason. */
-  private static final double LARGE = 0.15;
+  static final double LARGE = 0.15;
 
   /** The usual number follows a night's switching off, and neither a surge nor an outage. */
   private static final double DRIFT_A_MINUTE = 0.02;
@@ -23,6 +26,10 @@ public final class Fall {
   final @Nullable Usual usual;
 
   final boolean fallen;
+
+  /** It has fewer than usual, though perhaps not yet so many fewer. */
+  final boolean sinks;
+
   private final Subject subject;
 
   /** Whether this epoch's phones say nothing new. */
@@ -42,17 +49,17 @@ public final class Fall {
   }
 
   /** While it has a fault, the usual number also keeps so many phones that are out by that. */
-  Fall(Subject subject, boolean faulty, double absent) {
+  Fall(Subject subject, Accounts accounts, @Nullable Usual last, boolean faulty, double absent) {
     this.subject = subject;
-    double received = (double) subject.declared().all().sum(Account::received);
-    double rows = received + (double) subject.declared().all().sum(Account::leftOut);
+    double received = (double) accounts.sum(Account::received);
+    double rows = received + (double) accounts.sum(Account::leftOut);
     blind = subject.facts().gap() || faulty || rows == 0;
     double counted = (double) subject.heldPhones();
     double heard = (double) subject.heldWithExcluded() * rows / Math.max(1, received);
-    Usual last = subject.before().usual();
     if (last == null) {
       usual = blind ? null : new Usual(counted, heard);
       fallen = false;
+      sinks = false;
       return;
     }
     double out = blind ? absent : 0;
@@ -61,6 +68,7 @@ public final class Fall {
             follow(last.counted, counted + out),
             follow(last.heard, rows == 0 ? last.heard : heard + out));
     boolean fewer = fell(now.counted, counted);
+    sinks = !blind && fewer(now.counted, counted) > Completeness.MOST_MISSING * now.counted;
     // A fault explains the phones that go during it, and not those that had gone before.
     fallen = blind ? subject.before().fails(SourceRule.FALLEN) : fewer && fell(now.heard, heard);
     usual = fewer && !blind && !fallen ? new Usual(counted, now.heard) : now;
@@ -87,8 +95,12 @@ public final class Fall {
         last * StrictMath.exp(-drift), Math.min(now, blind ? last : last + drift * now));
   }
 
+  private double fewer(double usually, double now) {
+    return (double)
+        subject.noise().shown(Counted.FEWER, subject.number(), Math.round(usually - now));
+  }
+
   private boolean fell(double usually, double now) {
-    long fewer = subject.noise().shown(Counted.FEWER, subject.number(), Math.round(usually - now));
-    return (double) fewer > Math.max(LARGE * usually, DEVIATIONS * Math.sqrt(usually));
+    return fewer(usually, now) > Math.max(LARGE * usually, DEVIATIONS * Math.sqrt(usually));
   }
 }

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.Sender.Group;
 import throng.proxy.sources.SourceNoise.Counted;
@@ -21,16 +20,14 @@ import throng.proxy.wire.TileCounts;
 final class Grounds {
   private static final Ground NOWHERE = new Ground(0, TileCounts.NONE, TileCounts.NONE);
 
-  private final EpochFacts facts;
-  private final Patches patches;
+  final EpochFacts facts;
+  final Patches patches;
+
   private final Map<Integer, Ground> byGroup;
   private final Map<String, Integer> indexes = new HashMap<>();
   private final Supplier<PatchSums> present;
-  private final Supplier<Long> crowdsGone;
   private final boolean burst;
   private final Map<String, Double> mostLeft = new HashMap<>();
-  private final Map<Long, Crowd> crowds;
-  private final Map<Integer, Double> dents = new HashMap<>();
 
   /** Takes the memory that the scan's terms were made from. */
   Grounds(SourceMemory memory, EpochFacts facts, Patches patches) {
@@ -39,10 +36,7 @@ final class Grounds {
     byGroup = Maps.uniqueIndex(facts.counts().grounds(), Ground::group);
     memory.states().forEach(each -> indexes.put(each.name(), indexes.size()));
     present = Suppliers.memoize(() -> patches.sum(facts.present().byTile()));
-    crowdsGone =
-        Suppliers.memoize(() -> Crowd.gone(memory.crowds(), facts.present().byTile(), patches));
     burst = findBurst();
-    crowds = Maps.uniqueIndex(memory.crowds(), Crowd::ground);
   }
 
   /** Of the source that is so far down the memory's list. */
@@ -61,11 +55,6 @@ final class Grounds {
     return present.get();
   }
 
-  /** The phones of the crowds that were there before tables were lost, and are not now. */
-  long crowdsGone() {
-    return crowdsGone.get();
-  }
-
   /** Whether many of some tile's phones ran out in this epoch. */
   boolean burst() {
     return burst;
@@ -76,36 +65,9 @@ final class Grounds {
     return mostLeft.computeIfAbsent(source, this::findMostLeft);
   }
 
-  /** The greatest share of any crowd that a group's senders miss, and that nobody has made up. */
-  double deepestDent(String source, Group group) {
-    Integer index = indexes.get(source);
-    return index == null
-        ? 0
-        : dents.computeIfAbsent(number(index, group), unused -> findDent(of(source, group)));
-  }
-
-  private double findDent(Ground ground) {
-    PatchSums lost = patches.sum(ground.missing());
-    double deepest = 0;
-    for (Map.Entry<PatchId, Double> each :
-        patches.hold(Counted.ABSENT, Shortfall.ALL_SOURCES, lost).shown().entrySet()) {
-      PatchId key = each.getKey();
-      Crowd crowd = key.level() == PatchLevel.TILE ? crowds.get(patches.ground(key)) : null;
-      if (crowd != null) {
-        double now =
-            patches.noisy(Counted.PRESENT, Shortfall.ALL_SOURCES, present()).applyAsDouble(key);
-        double fewer = Math.min(each.getValue(), (double) crowd.phones() - now);
-        deepest =
-            patches.beyondNoise(fewer, 1)
-                ? Math.max(deepest, fewer / (double) crowd.phones())
-                : deepest;
-      }
-    }
-    return deepest;
-  }
-
   private boolean findBurst() {
-    TileCounts ranOut = facts.counts().ranOut();
+    TileCounts ranOut =
+        TileCounts.sum(List.of(facts.counts().ranOut(), sum(Ground::missing, Group.FORMER)));
     return facts.carryMillis() > EpochFacts.WATCH_MILLIS
         && patches
             .hold(Counted.RAN_OUT, Shortfall.ALL_SOURCES, patches.sum(ranOut))

@@ -48,17 +48,20 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
               shedMillis,
               List.of(),
               List.of(),
-              List.of(),
-              List.of()));
+              null,
+              memory.towns()));
     }
     Grounds grounds = new Grounds(memory, facts, patches);
     List<SourceJudge> judges = new Sources(memory, facts, patches).judge(grounds);
     Completeness completeness = Completeness.everywhere(State.UNKNOWN);
     List<Long> lapsing = memory.lapsing();
-    List<OldTown> oldTowns = OldTown.in(memory, facts);
+    Census census = memory.census();
+    List<ShortTown> awaited = memory.townsIn(facts);
     if (!facts.gap()) {
-      Shortfall shortfall = new Shortfall(facts, patches, grounds, judges, lapsing);
-      oldTowns = OldTown.await(oldTowns, shortfall, judges);
+      ShortTowns towns = new ShortTowns(memory, grounds, judges);
+      Shortfall shortfall = new Shortfall(grounds, judges, towns, lapsing);
+      census = towns.nextCensus();
+      awaited = towns.awaited();
       completeness = shortfall.state();
       lapsing = shortfall.lapsing;
     }
@@ -91,15 +94,9 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
                 }
               });
     }
-    boolean waiting =
-        facts.gap()
-            || judges.stream()
-                .flatMap(each -> each.senders.stream())
-                .anyMatch(each -> !each.forgotten() && (each.blind() || each.handover != null));
-    List<Crowd> crowds = waiting ? memory.crowds() : Crowd.in(facts.present().byTile(), patches);
     return new Judgement(
         completeness,
-        new SourceMemory(List.of(), entering, shed, shedMillis, states, lapsing, crowds, oldTowns));
+        new SourceMemory(List.of(), entering, shed, shedMillis, states, lapsing, census, awaited));
   }
 
   /** Finds the sources that there are, and what each is judged from. */

@@ -1,11 +1,16 @@
 package throng.proxy.sources;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.stream.Stream;
+import throng.model.Box;
+import throng.model.Grid;
 import throng.model.SourceNames;
 import throng.model.SourceRule;
+import throng.proxy.sources.Patches.PatchId;
+import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.Sender.Group;
 import throng.proxy.sources.Sender.Name;
 import throng.proxy.sources.Sender.Peak;
@@ -61,7 +66,7 @@ final class OldSources {
         since,
         !lost,
         Group.RUNNING,
-        lost ? new Peak(phones, phones, 0, 0, false) : new Peak(0, 0, 0, 0, false),
+        lost ? new Peak(phones, phones, 0, 0, false, false) : new Peak(0, 0, 0, 0, false, false),
         0,
         0,
         0,
@@ -69,7 +74,30 @@ final class OldSources {
         false,
         lost ? since : 0,
         null,
+        null,
         null);
+  }
+
+  /**
+   * The tiles in which it had phones when it was last complete. No table knows who sent those, so a
+   * feed that died during the upgrade shows only by the towns that have lost half their phones.
+   */
+  static Stream<ShortTown> towns(ObjectNode old, EpochFacts facts) {
+    JsonNode census = old.at("/baseline/shares");
+    if (!census.isObject() || facts.replay()) {
+      return Stream.empty();
+    }
+    long epoch = census.path("epoch").asLong();
+    Grid grid = facts.parameters().grid(facts.catalog().rulesAt(facts.parameters(), epoch));
+    return Streams.stream(census.path("patches"))
+        .filter(patch -> patch.path("level").asText().equals(PatchLevel.TILE.name()))
+        .map(
+            patch -> {
+              PatchId tile = Patches.tile(patch.path("id").asInt());
+              double half = (patch.path("own").asDouble() + patch.path("others").asDouble()) / 2;
+              Box box = grid.servedTileBox(tile.id());
+              return ShortTown.in(grid, tile, box, name(old), ShortTown.Kind.INHERITED, half, 0, 0);
+            });
   }
 
   private static Stream<ObjectNode> parts(ObjectNode old) {

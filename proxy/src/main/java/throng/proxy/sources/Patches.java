@@ -80,7 +80,11 @@ public record Patches(Grid grid, SourceNoise noise) {
 
   /** Each patch's count with its noise, which may leave it negative. */
   ToDoubleFunction<PatchId> noisy(Counted kind, int source, PatchSums exact) {
-    return key -> noise.noisyIn(kind, source, key.level, ground(key), exact.of(key));
+    return key -> noisy(kind, source, key, exact.of(key));
+  }
+
+  double noisy(Counted kind, int source, PatchId key, double exact) {
+    return noise.noisyIn(kind, source, key.level, ground(key), exact);
   }
 
   /** Held back. A patch is left out if it does not show, or its parent does not. */

@@ -25,6 +25,7 @@ import throng.proxy.sources.Declarations.Accounts;
  * @param blindMillis when tables with its phones were lost; 0 if it has made up for that
  * @param backlog null unless it is filling, and began with old rows
  * @param handover null unless it has stopped, and its phones come through others
+ * @param usual what its own {@link Fall} is measured from; null unless its source has others
  */
 @JsonInclude(NON_DEFAULT)
 public record Sender(
@@ -43,7 +44,8 @@ public record Sender(
     boolean fresh,
     long blindMillis,
     @Nullable Backlog backlog,
-    @Nullable Handover handover) {
+    @Nullable Handover handover,
+    Fall.@Nullable Usual usual) {
 
   /** Before the first of its good rows, whose times are given. */
   static Sender born(int id, Accounts accounts, List<Span> stretches) {
@@ -57,13 +59,14 @@ public record Sender(
         Long.MAX_VALUE,
         false,
         Group.RUNNING,
-        new Peak(0, 0, 0, 0, true),
+        new Peak(0, 0, 0, 0, true, false),
         0,
         0,
         0,
         0,
         false,
         0,
+        null,
         null,
         null);
   }
@@ -98,8 +101,10 @@ public record Sender(
    * @param lately those of its source's that had been heard lately
    * @param falling the share by which those had been falling in an epoch
    * @param alone no other sender of its name was running
+   * @param surge its source had far more phones than usual
    */
-  public record Peak(long phones, long ofSource, long lately, double falling, boolean alone) {}
+  public record Peak(
+      long phones, long ofSource, long lately, double falling, boolean alone, boolean surge) {}
 
   /**
    * How far others have taken a stopped sender's place.
@@ -123,7 +128,14 @@ public record Sender(
     /** So it is, but its phones are going to another. */
     TAKEN,
     /** Most of them have gone. */
-    REPLACED
+    REPLACED,
+    /** It is forgotten, and the phones of its last minutes are running out under a long carry. */
+    FORMER;
+
+    /** Whether its standing phones are summed too. */
+    boolean locates() {
+      return this != RUNNING && this != FORMER;
+    }
   }
 
   boolean forgotten() {
@@ -147,6 +159,7 @@ public record Sender(
         fresh,
         blindMillis,
         backlog,
-        handover);
+        handover,
+        usual);
   }
 }

@@ -3,6 +3,7 @@ package throng.proxy.sources;
 import static throng.model.Completeness.MOST_MISSING;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Account;
 import throng.client.wire.Account.Span;
@@ -12,6 +13,7 @@ import throng.proxy.sources.Sender.Group;
 import throng.proxy.sources.Sender.Handover;
 import throng.proxy.sources.Sender.Name;
 import throng.proxy.sources.Sender.Peak;
+import throng.proxy.sources.ShortTowns.WriteOff;
 import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.wire.Doubts;
 import throng.proxy.wire.SenderCount;
@@ -54,6 +56,8 @@ final class SenderJudge {
   private final EpochFacts facts;
   private final long end;
   private long blindMillis;
+  private Fall.@Nullable Usual usual;
+  private @Nullable Fall fall;
 
   /** Null while it runs. */
   private @Nullable Succession succession;
@@ -71,6 +75,7 @@ final class SenderJudge {
     word = new Vouching(source, last, name, accounts, stretches);
     filling = new Filling(source, last, word, isNew);
     peak = last.peak();
+    usual = last.usual();
     passedOn = (double) last.passedOn();
     switchedOff = last.switchedOff();
     handover = word.wentOn ? null : last.handover();
@@ -107,6 +112,7 @@ final class SenderJudge {
     boolean owes = word.rhythm.throughMillis() == Doubts.NEVER;
     long out = owes ? Math.round(Math.max(0, unvouched() - switchedOff)) : 0;
     long lately = source.heldLately() + (facts.carryMillis() > SenderCount.LATELY_MILLIS ? 0 : out);
+    Fall.Usual ofSource = source.before().usual();
     double most = Fall.drift(facts.epochMillis());
     double fell = peak.lately() == 0 ? 0 : 1 - (double) lately / (double) peak.lately();
     double falling = peak.falling() + (fell - peak.falling()) / FALLING_EPOCHS;
@@ -115,7 +121,8 @@ final class SenderJudge {
         source.heldPhones() + out,
         lately,
         Math.max(-most, Math.min(most, falling)),
-        alone);
+        alone,
+        ofSource != null && Fall.isSurge(ofSource, (double) (source.heldPhones() + out)));
   }
 
   /**
@@ -187,9 +194,10 @@ final class SenderJudge {
   }
 
   /** Adds the phones that usually run out in an epoch, until others have taken its place. */
-  void excuse(Turnover usual) {
+  void excuse(Turnover turnover) {
     long epoch = facts.epochMillis();
-    double anEpoch = (replaced() ? usual.ofLate(epoch) : usual.share()) * (double) peak.phones();
+    double anEpoch =
+        (replaced() ? turnover.ofLate(epoch) : turnover.share()) * (double) peak.phones();
     if ((word.wentOn || !word.behind()) && word.throughMillis > end - 2 * epoch) {
       // The tables hear of its word an epoch later.
       double behind =
@@ -199,12 +207,12 @@ final class SenderJudge {
     } else if (!replaced() || word.silence() <= facts.carryMillis() + epoch) {
       switchedOff = Math.min((double) peak.phones(), switchedOff + anEpoch);
     }
-    excused = Math.min(switchedOff, mostExcused(anEpoch, usual.seldom()));
+    excused = Math.min(switchedOff, mostExcused(anEpoch, turnover.seldom()));
   }
 
   /** The usual share may no longer hold, and as many others may have switched on unseen. */
   private double mostExcused(double anEpoch, double seldom) {
-    boolean shortCarry = facts.carryMillis() <= EpochFacts.WATCH_MILLIS;
+    boolean shortCarry = !longCarry();
     if (handover != null && replaced() && (shortCarry || handover.whole())) {
       return switchedOff;
     }
@@ -268,8 +276,89 @@ final class SenderJudge {
         && !word.forNobody();
   }
 
-  boolean leftADent() {
-    return succession != null && succession.dented;
+  /**
+   * Whether its phones that have not come back are being taken for switched off. Those of a surge
+   * are expected to go, so only a killed run's are looked for.
+   */
+  Optional<WriteOff> writeOff() {
+    return anyWriteOff().filter(each -> each.killed() || !last.peak().surge());
+  }
+
+  private Optional<WriteOff> anyWriteOff() {
+    boolean over = last.forgotten() ? last.group() == Group.FORMER : wasReplaced();
+    if (last.blindMillis() > 0 && !last.forgotten() && (over || blindMillis == 0)) {
+      return Optional.of(new WriteOff(null, false, over, 0));
+    }
+    if (handover != null && (over || mayBeOff())) {
+      return Optional.of(writeOff(over && !closed, true, handover.pauseMillis()));
+    }
+    boolean vouchesAgain =
+        last.throughMillis() == Doubts.NEVER && !word.forNobody() && !word.silent() && !blind();
+    return vouchesAgain && handover == null
+        ? Optional.of(writeOff(false, false, last.rhythm().lostMillis()))
+        : Optional.empty();
+  }
+
+  private WriteOff writeOff(boolean killed, boolean replaced, long pauseMillis) {
+    double usually = last.switchedOff() / (double) Math.max(1, peak.phones());
+    double allowed =
+        longCarry()
+            ? Succession.MOST_LACKING_LATELY + Fall.drift(pauseMillis)
+            : MOST_MISSING + Math.max(Fall.drift(pauseMillis), usually);
+    return new WriteOff(last.group(), killed, replaced, allowed);
+  }
+
+  /** Whether it is forgotten because others have its phones. */
+  private boolean wasReplaced() {
+    return handover != null && handover.forgottenMillis() > handover.replacedMillis();
+  }
+
+  /** Whether the {@link Census} keeps its missing phones. */
+  boolean holdsCensus() {
+    return word.behind() && !forgotten() && !slowsCensus();
+  }
+
+  /** Whether it may be losing phones too slowly for the census to keep them all. */
+  boolean slowsCensus() {
+    if (forgotten()) {
+      return group(false) == Group.FORMER;
+    } else if (handover != null && replaced()) {
+      return longCarry() || (mayBeOff() && end > handover.replacedMillis() + facts.carryMillis());
+    }
+    return (longCarry() && word.forNobody() && !word.silent()) || (fall != null && fall.sinks);
+  }
+
+  private boolean longCarry() {
+    return facts.carryMillis() > EpochFacts.WATCH_MILLIS;
+  }
+
+  /** Holds its phones to their usual number, unless its source's say the same. */
+  void followUsual(boolean alone) {
+    if (alone || word.shares() || filling.goesOn()) {
+      usual = null;
+      return;
+    }
+    double out = out() - source.unshed(count.ranOut());
+    boolean faulty =
+        !word.wentOn
+            || word.forNobody()
+            || blind()
+            || facts.shed()
+            || out > Subject.SLACK * standing();
+    Subject own = source.with(count);
+    Fall now = new Fall(own, accounts, usual, faulty, Math.max(0, out));
+    double gained = (double) (count.gained() - count.departed()) / facts.admittedShare();
+    usual = now.usual == null ? null : now.usual.plus(gained, (double) own.heldPhones());
+    fall = faulty ? null : now;
+  }
+
+  boolean fallen() {
+    return fall != null && fall.fallen;
+  }
+
+  /** Whether it lacks phones that no write-off has yet looked for. */
+  boolean isOut() {
+    return !forgotten() && (away || blind());
   }
 
   /**
@@ -364,12 +453,17 @@ final class SenderJudge {
         filling.fresh,
         blindMillis,
         filling.backlog,
-        handover);
+        handover,
+        forgotten() ? null : usual);
   }
 
   private Group group(boolean watched) {
     if (forgotten()) {
-      return Group.RUNNING;
+      boolean runOut =
+          word.silence() + facts.epochMillis() > facts.carryMillis() - EpochFacts.WATCH_MILLIS;
+      return longCarry() && wasReplaced() && runOut && count.phones() > 0
+          ? Group.FORMER
+          : Group.RUNNING;
     } else if (replaced()) {
       return Group.REPLACED;
     } else if (word.silence() + facts.epochMillis() > source.longestPause()) {

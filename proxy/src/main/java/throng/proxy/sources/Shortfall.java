@@ -31,7 +31,7 @@ final class Shortfall {
   /** In place of a source's number, for a sum over all of them. */
   static final int ALL_SOURCES = 0;
 
-  private static final Set<PatchId> EVERYWHERE = Set.of(Patches.WHOLE);
+  static final Set<PatchId> EVERYWHERE = Set.of(Patches.WHOLE);
 
   private static final int MOST_LAPSING = 128;
 
@@ -79,15 +79,10 @@ final class Shortfall {
 
   record Served(Set<PatchId> ground, State state) {}
 
-  Shortfall(
-      EpochFacts facts,
-      Patches patches,
-      Grounds grounds,
-      List<SourceJudge> sources,
-      List<Long> lapsedBefore) {
+  Shortfall(Grounds grounds, List<SourceJudge> sources, ShortTowns towns, List<Long> lapsedBefore) {
     wereLapsing = Set.copyOf(lapsedBefore);
-    this.facts = facts;
-    this.patches = patches;
+    facts = grounds.facts;
+    patches = grounds.patches;
     this.grounds = grounds;
     this.sources = sources;
     counts = facts.counts();
@@ -97,6 +92,7 @@ final class Shortfall {
 
     PatchSums out = patches.sum(TileCounts.NONE);
     sources.forEach(each -> addMissing(each, out));
+    towns.addLacking(out);
     senderLacks = noise.shown(Counted.ABSENT, ALL_SOURCES, Math.round(out.of(Patches.WHOLE))) > 0;
     long markedNowhere = counts.marked().in(TileCounts.NO_TILE);
     out.add(counts.marked());
@@ -113,12 +109,13 @@ final class Shortfall {
     nowhere = noise.shown(Counted.UNPLACED, ALL_SOURCES, noTile);
 
     sources.forEach(
-        each -> serve(each.state == State.COMPLETE ? Set.of() : area(each), each.state));
+        each -> serve(each.state == State.COMPLETE ? Set.of() : each.area(patches), each.state));
     addLacking();
     addStrayMarks();
     addAway();
     addUndeclared();
     addUnknown();
+    towns.serve(this);
     // The holdback hides a few phones, but never most of them.
     if (out.of(Patches.WHOLE) > (double) phones && absent.isEmpty()) {
       serve(EVERYWHERE, State.UNKNOWN);
@@ -243,7 +240,7 @@ final class Shortfall {
         }
         Set<PatchId> theirs =
             patches.footprint(patches.hold(Counted.LEFT, ALL_SOURCES, left).shown());
-        serve(theirs.isEmpty() ? area(source) : theirs, State.FALLEN);
+        serve(theirs.isEmpty() ? source.area(patches) : theirs, State.FALLEN);
         source.blame(SourceRule.FALLEN, Double.NaN);
       }
       if (source.lacks() && !ground.isEmpty()) {
@@ -252,15 +249,17 @@ final class Shortfall {
         // They are too few to show anywhere, so a number would be off if they are many.
         boolean unlocated =
             source.senders.stream()
-                .allMatch(each -> each.last.group() == Group.RUNNING && each.unexcused() == 0);
-        Set<PatchId> own = overlap(watch(source), area(source));
+                .allMatch(each -> !each.last.group().locates() && each.unexcused() == 0);
+        Set<PatchId> own = overlap(watch(source), source.area(patches));
         SenderCount count = source.subject.count();
         boolean many =
             source.subject.over(
                 Counted.FIXLESS, (double) count.marked(), MOST_MISSING, (double) count.phones());
         if (own.isEmpty() && source.sizeable()) {
           serve(
-              unlocated && (many || source.beginsToLoseIdlePhones()) ? area(source) : Set.of(),
+              unlocated && (many || source.beginsToLoseIdlePhones())
+                  ? source.area(patches)
+                  : Set.of(),
               State.UNKNOWN);
           own = patches.footprint(absent.shown());
         }
@@ -314,7 +313,7 @@ final class Shortfall {
                   tiles.add(ground(source, group).standing());
                   tiles.add(ground(source, group).missing());
                 } else if (source.subject.over(Counted.AWAY, (double) theirs, 0, (double) phones)) {
-                  serve(area(source), State.SHORT);
+                  serve(source.area(patches), State.SHORT);
                 }
               });
     }
@@ -337,11 +336,10 @@ final class Shortfall {
     }
     for (SourceJudge source : sources.stream().filter(SourceJudge::undeclared).toList()) {
       long unlocated =
-          SourceJudge.sum(
-              source.those(each -> each.last.group() == Group.RUNNING), SenderCount::phones);
+          SourceJudge.sum(source.those(each -> !each.last.group().locates()), SenderCount::phones);
       if (source.subject.limits().area() != null
           || source.subject.over(Counted.HEARD, (double) unlocated, 0, (double) phones)) {
-        serve(area(source), State.UNDECLARED);
+        serve(source.area(patches), State.UNDECLARED);
       }
       serve(source.subject.limits().area() == null ? watch(source) : Set.of(), State.UNDECLARED);
     }
@@ -418,7 +416,7 @@ final class Shortfall {
   private void addLagging() {
     for (SourceJudge source : sources) {
       if (source.lapsesByLagging() && !source.lacks()) {
-        serve(area(source), State.UNKNOWN);
+        serve(source.area(patches), State.UNKNOWN);
         source.blame(SourceRule.DELAYED, Double.NaN);
       }
     }
@@ -440,13 +438,7 @@ final class Shortfall {
   }
 
   private Ground ground(SourceJudge source, Group group) {
-    return grounds.of(source.subject.before().name(), group);
-  }
-
-  /** Where a source's unknown phones may be. */
-  private Set<PatchId> area(SourceJudge source) {
-    String area = source.subject.limits().area();
-    return area == null ? EVERYWHERE : DeclaredArea.footprint(area, patches);
+    return grounds.of(source.name(), group);
   }
 
   private State everywhere() {

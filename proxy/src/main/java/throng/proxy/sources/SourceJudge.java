@@ -7,7 +7,9 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +26,9 @@ import throng.model.SourceRule;
 import throng.model.SourceStatus.Failure;
 import throng.proxy.sources.Declarations.Accounts;
 import throng.proxy.sources.EpochFacts.Tally;
+import throng.proxy.sources.Patches.PatchId;
+import throng.proxy.sources.Sender.Group;
+import throng.proxy.sources.ShortTowns.WriteOff;
 import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.sources.SourceState.Marks;
 import throng.proxy.wire.SenderCount;
@@ -192,6 +197,7 @@ final class SourceJudge {
       return;
     }
     kept.forEach(each -> each.excuse(turnover));
+    kept.forEach(each -> each.followUsual(kept.size() == 1));
     List<SenderJudge> sound = those(SenderJudge::showsUsual);
     long phones = sum(sound, SenderCount::phones);
     if (2 * phones > count.phones()) {
@@ -370,8 +376,35 @@ final class SourceJudge {
         those(SenderJudge::mayBeOff).stream()
             .mapToDouble(each -> (double) each.count.missing() - each.excused)
             .sum();
-    return subject.over(Counted.ABSENT, left, Subject.SLACK, (double) count.phones())
-        || senders.stream().anyMatch(each -> each.mayBeOff() && each.leftADent());
+    return subject.over(Counted.ABSENT, left, Subject.SLACK, (double) count.phones());
+  }
+
+  String name() {
+    return before.name();
+  }
+
+  /** Where its unknown phones may be. */
+  Set<PatchId> area(Patches patches) {
+    String area = subject.limits().area();
+    return area == null ? Shortfall.EVERYWHERE : DeclaredArea.footprint(area, patches);
+  }
+
+  /** At most one for each group of its senders. */
+  Collection<WriteOff> writeOffs() {
+    Map<Optional<Group>, WriteOff> byGroup = new LinkedHashMap<>();
+    senders.stream()
+        .flatMap(each -> each.writeOff().stream())
+        .forEach(each -> byGroup.merge(Optional.ofNullable(each.group()), each, WriteOff::and));
+    return byGroup.values();
+  }
+
+  /** Those that have had a {@link Fall} of their own, unless the whole source has. */
+  List<SenderJudge> fallenSenders() {
+    return state == State.COMPLETE ? those(SenderJudge::fallen) : List.of();
+  }
+
+  void blameFall(SenderJudge sender) {
+    failures.add(new Failure(SourceRule.FALLEN, sender.name.part(), Double.NaN));
   }
 
   boolean undeclared() {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shedding;
 import throng.model.Catalog;
 import throng.model.Parameters;
@@ -34,8 +35,8 @@ import throng.proxy.wire.SenderCount;
  * @param shedMillis the reports that were shed in about the last carry, as time of the whole flow
  * @param states from cluster version 7, in order of their names
  * @param lapsing some {@linkplain throng.model.Grid#globalTile tiles} with too many lapsed phones
- * @param crowds of the last epoch in which no sender's phones were lost or being handed over
- * @param oldTowns those that are still awaited since the upgrade to version 7
+ * @param census null until cluster version 7
+ * @param towns those that are awaited
  */
 public record SourceMemory(
     List<ObjectNode> sources,
@@ -46,13 +47,26 @@ public record SourceMemory(
         List<SourceState> states,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Long> lapsing,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Census census,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Crowd> crowds,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<OldTown> oldTowns) {
-  public static final SourceMemory NONE =
-      new SourceMemory(
-          List.of(), List.of(), List.of(), 0, List.of(), List.of(), List.of(), List.of());
+        List<ShortTown> towns) {
+  public static final SourceMemory NONE = awaiting(List.of());
+
+  /** In place of the memory of a release that had no sources, and last counted so many phones. */
+  public static SourceMemory after(long phones) {
+    return awaiting(List.of(ShortTown.everywhere(phones)));
+  }
+
+  private static SourceMemory awaiting(List<ShortTown> towns) {
+    return new SourceMemory(List.of(), List.of(), List.of(), 0, List.of(), List.of(), null, towns);
+  }
+
+  /** The towns that are awaited, with those that release 0.6.0 remembered. */
+  List<ShortTown> townsIn(EpochFacts facts) {
+    return Stream.concat(
+            towns.stream(), sources.stream().flatMap(old -> OldSources.towns(old, facts)))
+        .toList();
+  }
 
   /** An epoch, and the share of phones that it took. */
   public record Shed(long epoch, int admitted) {}
@@ -114,8 +128,7 @@ public record SourceMemory(
       for (Sender each : states.get(source).senders()) {
         if (isDoubted(each)) {
           int group = Grounds.number(source, each.group());
-          doubts.add(
-              new Doubt(each.id(), each.throughMillis(), group, each.group() != Group.RUNNING));
+          doubts.add(new Doubt(each.id(), each.throughMillis(), group, each.group().locates()));
         }
       }
     }
@@ -158,8 +171,8 @@ public record SourceMemory(
         shedMillis,
         states.stream().map(each -> numbers.contains(each.number()) ? each.ended() : each).toList(),
         lapsing,
-        crowds,
-        oldTowns);
+        census,
+        towns);
   }
 
   /** The next version of a catalog, if some sources enter it; else the same. */

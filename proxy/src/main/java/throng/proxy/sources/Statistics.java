@@ -64,6 +64,8 @@ final class Statistics {
     Fall fall =
         new Fall(
             source,
+            source.declared().all(),
+            before.usual(),
             faulty || facts.shed(),
             source.unshed(count.missing()) + (double) count.marked() / facts.admittedShare());
     usual = ending ? null : fall.usual;

@@ -24,6 +24,11 @@ record Subject(
 
   private static final long USUAL_EPOCH_MILLIS = 10_000;
 
+  /** As if it had only the phones of one sender. */
+  Subject with(SenderCount own) {
+    return new Subject(facts, noise, before, limits, declared, own, everybody);
+  }
+
   int number() {
     return count.sender();
   }

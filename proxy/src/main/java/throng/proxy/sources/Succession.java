@@ -13,7 +13,7 @@ import throng.proxy.wire.SenderCount;
 /** How far other senders have taken the place of one that has stopped, in one epoch. */
 final class Succession {
   /** Under a long carry, those heard lately vary by more than a count of all phones does. */
-  private static final double MOST_LACKING_LATELY = 0.04;
+  static final double MOST_LACKING_LATELY = 0.04;
 
   /** With its tables lost, nothing but their number tells whether its phones are back. */
   private static final double MOST_LACKING_BLIND = 0.05;
@@ -21,7 +21,6 @@ final class Succession {
   // Shares of a tile's phones that a replaced sender may have left behind.
   private static final double DENTED = 0.15;
   private static final double EMPTIED = 0.5;
-  private static final double DESERTED = 0.9;
 
   /** Null until others take its phones. */
   final @Nullable Handover handover;
@@ -31,9 +30,6 @@ final class Succession {
 
   /** Most of some town's phones have not come back. */
   final boolean emptied;
-
-  /** Some town has fewer phones than it had, by those that the sender left there. */
-  final boolean dented;
 
   /** One that may have its phones has lost rows. */
   final boolean toALosingOne;
@@ -65,30 +61,8 @@ final class Succession {
         others.stream().anyMatch(each -> each.word.rhythm.throughMillis() == Doubts.NEVER);
     Handover open = sender.replaced() ? sender.handover : opened(others);
     double ofATile = blind || open == null ? 0 : grounds.mostLeft(source.before().name());
-    emptied =
-        open != null
-            && (blind
-                ? !sender.name.named() && 2 * grounds.crowdsGone() > peak.phones()
-                : ofATile > EMPTIED);
-    dented =
-        open != null
-            && !blind
-            && !longCarry
-            && isBrief(open)
-            && grounds.deepestDent(source.before().name(), sender.last.group())
-                > slack(open) + switchedOffInItsGroup();
+    emptied = ofATile > EMPTIED;
     handover = open == null ? null : judged(open, ofATile);
-  }
-
-  /** As a share. The tables sum a group's missing phones together. */
-  private double switchedOffInItsGroup() {
-    double others =
-        source.before().senders().stream()
-            .filter(each -> each.group() == sender.last.group() && each.id() != sender.last.id())
-            .filter(each -> each.handover() != null)
-            .mapToDouble(Sender::switchedOff)
-            .sum();
-    return (sender.switchedOff + others) / (double) Math.max(1, peak.phones());
   }
 
   /** Whether it has just closed for a later run, and none of its phones may have been due since. */
@@ -154,18 +128,12 @@ final class Succession {
     boolean due =
         open.replacedMillis() > 0 && end > Math.max(heldUntil, sender.word.rhythm.doubtMillis());
     boolean brief = isBrief(open);
-    // Growth elsewhere does not make up for much of one town, nor a long outage for all of it.
+    // Growth elsewhere does not make up for much of one town.
     double fewer =
         brief && !longCarry && ofATile > DENTED ? left : lacking() * (double) peak.ofSource();
-    // Once a town has been waited for, it is until it is nearly all back.
-    boolean waited = due && end > heldUntil + 2 * facts.epochMillis();
-    boolean deserted = ofATile > (waited && !brief ? DENTED : DESERTED);
-    slack = !brief && deserted ? MOST_MISSING : slack;
-    boolean lacks =
-        dented || Math.min(left - sender.switchedOff, fewer) > slack * (double) peak.phones();
+    boolean lacks = Math.min(left - sender.switchedOff, fewer) > slack * (double) peak.phones();
     boolean givenUp =
         sender.closed
-            && !deserted
             && end > open.replacedMillis() + facts.watchMillis() + EpochFacts.WATCH_MILLIS;
     boolean forgotten = due && (!lacks || givenUp) && !(emptied && brief);
     return new Handover(open.pauseMillis(), open.replacedMillis(), whole, forgotten ? end : 0);

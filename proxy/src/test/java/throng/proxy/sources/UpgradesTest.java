@@ -9,7 +9,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.model.Build;
 import throng.model.CatalogPart;
 import throng.model.ClockSource;
@@ -127,9 +126,6 @@ class UpgradesTest extends TwoTowns {
 
   /** The catalog and ledger of 0.4.0 name no sources, so only the last total can show the loss. */
   @Test
-  @ExpectedToFail(
-      value = "test-25: a feed that is not started again after an upgrade from 0.4.0 is not missed",
-      withExceptions = AssertionError.class)
   void andThroughOneFromALedgerWithNoSources() {
     kill(east);
     kill(west);

@@ -1,0 +1,76 @@
+package throng.proxy.sources;
+
+import java.util.Optional;
+import throng.model.Box;
+import throng.model.Completeness;
+import throng.model.Grid;
+import throng.proxy.sources.Patches.PatchId;
+import throng.proxy.sources.Patches.PatchLevel;
+
+/**
+ * A patch that has had too few phones since a source's missing ones were given up. It goes by a
+ * point in it, which outlasts a change of the service area. Its numbers are held back.
+ *
+ * @param source empty until one is known
+ * @param least it is awaited until it has so many phones
+ * @param lacking those that the tables knew it to lack; 0 if they could not tell
+ * @param due it would have so many with those
+ */
+public record ShortTown(
+    String source,
+    Kind kind,
+    PatchLevel level,
+    double longitude,
+    double latitude,
+    double least,
+    double lacking,
+    double due) {
+
+  /** What is known of its phones. */
+  public enum Kind {
+    /** They may have switched off. It is {@code null}, and its number follows a night's fall. */
+    DOUBTED,
+    /** Their run was killed, or left next to nobody there. It is {@code false}. */
+    LOST,
+    /** They were there before an upgrade, and nobody knows who sent them. It is {@code null}. */
+    INHERITED
+  }
+
+  /** Of a ledger that names no sources, and whose last epoch had so many phones. */
+  static ShortTown everywhere(long phones) {
+    double least = (1 - Completeness.MOST_MISSING) * (double) phones;
+    return new ShortTown("", Kind.INHERITED, PatchLevel.WHOLE, 0, 0, least, 0, 0);
+  }
+
+  static ShortTown in(
+      Grid grid,
+      PatchId patch,
+      Box box,
+      String source,
+      Kind kind,
+      double least,
+      double lacking,
+      double due) {
+    double longitude = grid.longitude((box.west() + (double) box.east()) / 2);
+    double latitude = grid.latitude((box.south() + (double) box.north()) / 2);
+    return new ShortTown(source, kind, patch.level(), longitude, latitude, least, lacking, due);
+  }
+
+  /** Nothing if its ground is no longer served. */
+  Optional<PatchId> patch(Patches patches) {
+    Grid grid = patches.grid();
+    if (level != PatchLevel.WHOLE && !grid.holds(units(longitude), units(latitude))) {
+      return Optional.empty();
+    }
+    PatchId tile = Patches.tile(grid.nearestTile(grid.x(longitude), grid.y(latitude)));
+    return patches.upFrom(tile).filter(each -> each.level() == level).findFirst();
+  }
+
+  ShortTown with(String source, double least) {
+    return new ShortTown(source, kind, level, longitude, latitude, least, lacking, due);
+  }
+
+  private static int units(double degrees) {
+    return (int) Math.round(degrees * Grid.UNITS_PER_DEGREE);
+  }
+}

@@ -1,0 +1,179 @@
+package throng.proxy.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.Feed;
+import throng.client.FeedSource;
+import throng.model.Bounds;
+import throng.model.Coverage;
+import throng.model.SourceRule;
+import throng.proxy.ProxyCluster;
+import throng.proxy.sources.Scenario.Reading;
+
+/** Phones pass for switched off only where their town has its number again. */
+class ShortTownsTest extends TwoTowns {
+  @Test
+  void aSuccessorLacksAFewOfATownThatIsNotAmongTheFullest() {
+    use(ProxyCluster.within(1, new Bounds(10, 45, 10.8, 45.002)));
+    Feed old = runOf("city");
+    IntStream.range(1, 131).forEach(at -> town(Town.EAST + 0.0058 * at, 90, old));
+    east = town(Town.WEST, 80, old);
+    run(30_000 - cluster.world.nowMillis() % 10_000);
+    run(20_000);
+    before = released().size();
+    cluster.crash(old);
+    Feed next = runOf("city");
+    scenario.towns.forEach(each -> each.feed = next);
+    east.dropped = 11;
+    run(70_000);
+
+    assertThat(now(east).said().isIncomplete()).isTrue();
+    unseen = epochsSinceFault();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orMuchOfOneAfterAnOutage(boolean closes) {
+    startWithASmallEast(runOf("city"));
+    stop(west, closes);
+    east.feed = null;
+    run(345_000);
+    comeBack(runOf("city"), 60);
+    run(closes ? 400_000 : 120_000);
+
+    assertNoShortCountIsComplete(east);
+    assertThat(now(east).said().isIncomplete()).isEqualTo(!closes);
+    assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
+    assertCompleteOnceTheyAreBack(40_000);
+  }
+
+  /** A partition, like a JSON part, is the same sender when it returns. */
+  @Test
+  void soDoesAPartitionThatReturns() {
+    Feed member = memberOf(FeedSource.named("city"), "log", 1);
+    startWithASmallEast(member);
+    west.feed = null;
+    east.feed = null;
+    run(60_000);
+    comeBack(member, 60);
+    run(120_000);
+
+    assertNoShortCountIsComplete(east);
+    assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
+    assertCompleteOnceTheyAreBack(40_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "20000, false"})
+  void orASuccessorUnderALongCarry(int away, boolean closes) {
+    use(ProxyCluster.withCarry(600_000, 30, Long.MAX_VALUE));
+    west = town(Town.WEST, 4 * PHONES, runOf("city"));
+    east = town(Town.EAST, PHONES / 4, west.feed);
+    scenario.towns.forEach(each -> each.periodMillis = 60_000);
+    run(600_000);
+    settle();
+    stop(west, closes);
+    east.feed = null;
+    run(away);
+    comeBack(runOf("city"), 40);
+    run(800_000);
+
+    assertNoShortCountIsComplete(east);
+    assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
+    assertCompleteOnceTheyAreBack(100_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {60, 100})
+  void orOneThatStartsWithTheProxies(int percent) {
+    startWithASmallEast(runOf("city"));
+    kill(west);
+    east.feed = null;
+    restart(3, false);
+    comeBack(runOf("city"), percent);
+    run(200_000);
+
+    assertNoShortCountIsComplete(east);
+    assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
+    assertCompleteOnceTheyAreBack(40_000);
+  }
+
+  @Test
+  void theSourceIsNamedAndCanBeRetired() {
+    startWithASmallEast(runOf("city"));
+    kill(west);
+    comeBack(runOf("city"), 50);
+    run(90_000);
+    assertThat(failed("city")).containsExactly(SourceRule.SILENT);
+
+    east.phones -= east.dropped;
+    east.dropped = 0;
+    retire("city");
+    run(70_000);
+
+    assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
+    unseen = epochsSinceFault();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 97})
+  void aPartThatKeepsOnlySomeOfItsPhonesHasFallen(int percent) {
+    west = town(Town.WEST, 4 * PHONES, runOf(FeedSource.named("city").part(0, 2)));
+    east = town(Town.EAST, PHONES / 2, runOf(FeedSource.named("city").part(1, 2)));
+    settle();
+    east.dropped = east.phones * percent / 100;
+    run(120_000);
+
+    List<Reading> mostlyOut = since(east).stream().filter(each -> each.counted() < 0.8).toList();
+    assertThat(mostlyOut).isNotEmpty().allMatch(each -> !each.said().equals(Coverage.COMPLETE));
+    assertCompleteThroughout(west);
+    unseen = epochsSinceFault();
+  }
+
+  /** An airport loses phones all the time, and keeps its number. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTownOfPassersByIsNotAwaited(boolean tablesLost) {
+    west = town(Town.WEST, 4 * PHONES, runOf("city"));
+    east = town(Town.EAST, PHONES / 4, west.feed);
+    east.churn = 4;
+    settle();
+    kill(west);
+    east.feed = null;
+    if (tablesLost) {
+      restart(3, false);
+    }
+    run(10_000);
+    comeBack(runOf("city"), 0);
+    run(90_000);
+
+    assertThat(scenario.everywhere(newest()).said()).isEqualTo(Coverage.COMPLETE);
+    unseen = epochsSinceFault();
+  }
+
+  /** The east has under a twentieth of the phones. */
+  private void startWithASmallEast(Feed feed) {
+    west = town(Town.WEST, 3 * PHONES, feed);
+    east = town(Town.EAST, PHONES / 8, feed);
+    settle();
+  }
+
+  private void comeBack(Feed feed, int percentLacking) {
+    west.feed = feed;
+    east.feed = feed;
+    east.dropped = east.phones * percentLacking / 100;
+  }
+
+  private void assertCompleteOnceTheyAreBack(long millis) {
+    east.dropped = 0;
+    run(millis);
+    assertThat(scenario.everywhere(newest()).said()).isEqualTo(Coverage.COMPLETE);
+    unseen = fallenEpochs();
+  }
+}
