@@ -13,7 +13,11 @@
 
 **Cause.** 0.6.0 divided the count by the source's last complete one. [The last sender's rule](last-sender.md) counts the missing phones themselves, and gives no number where it can't tell whose rows were lost.
 
-**A fault run finds one too.** This has no `coverage` in its last one or two epochs, which are still shed after an overload. `complete` is not `true`. It may only be the feeds closing, and is not traced.
+## The fault run's: fixed
+
+This run had no `coverage` in a large polygon, for the last two epochs in which the tables refilled after an overload.
+Three tiles lacked 43% where their neighbours lacked 41.6%, which is over three deviations in tiles of 20,000. Any tile that stood out was said to have a loss of which nobody knows the spread, so no area that cut it had a number.
+It now has the spread that it would if all its excess were in one place: here 0.09, and not 1. `LocalSurgeTest.anAreaHasACoverageThoughItCutsATileWhoseSurgeWasALittleLarger` holds that.
 
 ```sh
 ./throng chaos --seed 9105 --phones 200000 --epoch 4s --duration 130s --carry 40s --scenario rush \

@@ -209,9 +209,8 @@ final class CompletenessBuilder {
         || missing.getOrDefault(key, 0.0) < patches.noise().floor()) {
       return 0;
     }
-    return shortfall.refill.standsOut(key)
-        ? 1
-        : Spread.of(shortfall.facts, patches, key, shortfall.absent.of(key) / counted);
+    double absent = Spread.of(shortfall.facts, patches, key, shortfall.absent.of(key) / counted);
+    return Math.min(1, Math.hypot(absent, shortfall.refill.spread(key)));
   }
 
   private boolean numbered() {

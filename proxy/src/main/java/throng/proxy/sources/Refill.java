@@ -7,10 +7,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import throng.model.Completeness;
 import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.SourceNoise.Counted;
@@ -31,7 +29,9 @@ final class Refill {
   private final long phones;
   private final TileCounts unshed;
   private final TileCounts back;
-  private final Set<PatchId> odd = new HashSet<>();
+
+  /** The patches that lack another share than their neighbours, and their {@link #spread}. */
+  private final Map<PatchId, Double> odd = new HashMap<>();
 
   Refill(EpochFacts facts, Patches patches) {
     this.facts = facts;
@@ -65,9 +65,12 @@ final class Refill {
     return odd.isEmpty() ? Map.of() : placing.lacking;
   }
 
-  /** Whether {@link #ifUneven} found a patch to lack another share than its neighbours. */
-  boolean standsOut(PatchId key) {
-    return odd.contains(key);
+  /**
+   * The greatest deviation of the loss within a patch, if all that sets it apart from its
+   * neighbours is in one place. It is 0 unless {@link #ifUneven} found it to differ from them.
+   */
+  double spread(PatchId key) {
+    return odd.getOrDefault(key, 0.0);
   }
 
   /**
@@ -87,6 +90,12 @@ final class Refill {
   private record Reading(PatchId key, double present, double lacking, double variance) {
     double deviations(double perPresent) {
       return Math.abs(lacking - perPresent * present) / Math.sqrt(variance + perPresent * present);
+    }
+
+    double spreadBeside(double perPresent) {
+      double own = Math.max(0, lacking) / (Math.max(0, lacking) + present);
+      double around = perPresent / (1 + perPresent);
+      return Math.sqrt(own > around ? (own - around) * (1 - own) : (around - own) * own);
     }
   }
 
@@ -109,6 +118,7 @@ final class Refill {
       lacking.put(key, all);
       List<Reading> alike = new ArrayList<>(children.get(key).stream().map(this::read).toList());
       alike.sort(Comparator.comparingInt(each -> each.key.id()));
+      List<Reading> apart = new ArrayList<>();
       double left = all;
       double people = present.getOrDefault(key, 0.0);
       while (!alike.isEmpty()) {
@@ -119,9 +129,11 @@ final class Refill {
             Collections.max(alike, Comparator.comparingDouble(each -> each.deviations(perPresent)));
         if (most.deviations(perPresent) <= CLEAR) {
           alike.forEach(each -> place(each.key, perPresent * each.present));
+          apart.forEach(each -> odd.put(each.key, each.spreadBeside(perPresent)));
           return;
         }
-        odd.add(most.key);
+        odd.put(most.key, 1.0);
+        apart.add(most);
         alike.remove(most);
         place(most.key, Math.max(0, most.lacking));
         left -= Math.max(0, most.lacking);

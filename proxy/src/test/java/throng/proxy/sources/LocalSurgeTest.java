@@ -3,13 +3,17 @@ package throng.proxy.sources;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.client.Feed;
 import throng.client.Report;
 import throng.model.Bounds;
+import throng.model.Box;
 import throng.model.Completeness;
+import throng.model.Grid;
 import throng.proxy.ProxyCluster;
 import throng.testkit.SimMachine;
 
@@ -87,6 +91,32 @@ class LocalSurgeTest extends TwoTowns {
         .anyMatch(each -> each.counted() < 0.9)
         .filteredOn(each -> !each.numbered())
         .hasSizeLessThanOrEqualTo(epochsWithTooSmallASample);
+  }
+
+  @Test
+  void anAreaHasACoverageThoughItCutsATileWhoseSurgeWasALittleLarger() {
+    use(ProxyCluster.lifeSize(1, new Bounds(10, 45, 10.2, 45.01), 19_000));
+    Feed feed = cluster.feed("city");
+    IntStream.range(0, 6).forEach(at -> east = town(10.01 + 0.022 * at, 4000, feed));
+    scenario.towns.forEach(each -> each.periodMillis = 10_000);
+    settle();
+    scenario.towns.forEach(each -> each.phones += each == east ? 6200 : 5000);
+    run(30_000);
+    scenario.towns.forEach(each -> each.phones = 4000);
+    run(40_000);
+    unseen = epochsSinceFault();
+
+    Grid grid = cluster.parameters.grid(cluster.parameters.initialRules());
+    Box tile = grid.servedTileBox(grid.nearestTileTo((int) (east.longitude * 1e7), 450_005_000));
+    Box area = new Box(0, tile.south(), (tile.west() + tile.east()) / 2, tile.north());
+    assertThat(afterFault())
+        .filteredOn(each -> hasAnUnevenTile(each.totals().completeness().orElseThrow()))
+        .isNotEmpty()
+        .allMatch(each -> scenario.coverage(each, area).knownShare() != null);
+  }
+
+  private static boolean hasAnUnevenTile(Completeness epoch) {
+    return epoch.tiles().stream().anyMatch(each -> each.spread() > 1);
   }
 
   private void surge(long periodMillis, long maxReports) {
