@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 import throng.checker.evidence.Deliveries;
 import throng.checker.evidence.Deliveries.Counts;
@@ -149,9 +150,21 @@ final class SourceHealth {
         readInterruption(epoch, epoch + 1, "lost");
       }
       if (limit.perhapsOver(rows.old + rows.refused, MOST_AMISS, rows.received)) {
-        trouble(epoch, epoch, "late_or_refused");
+        // Later epochs are excused only by the phones that this has kept out of them.
+        troubles.putIfAbsent(epoch, "late");
+        readInterruption(epoch, epoch + 1, "late");
+      }
+      if (limit.perhapsOver(
+          inLastCarry(part, epoch, each -> each.refused),
+          MOST_AMISS,
+          inLastCarry(part, epoch, each -> each.received))) {
+        troubles.putIfAbsent(epoch, "refused");
       }
     }
+  }
+
+  private int inLastCarry(Deliveries part, long epoch, ToIntFunction<Counts> rows) {
+    return LongStream.rangeClosed(epoch - carry + 1, epoch).mapToObj(part::in).mapToInt(rows).sum();
   }
 
   private void readPhones(long epoch, long minPhones) {

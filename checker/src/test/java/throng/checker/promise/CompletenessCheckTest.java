@@ -206,7 +206,7 @@ class CompletenessCheckTest {
     assertThat(findings(Map.of())).isEmpty();
 
     catalog = List.of(FEED.withMaxDelay(2_000));
-    assertExcusedJustIn(5, 10);
+    assertExcusedJustIn(5, 8);
   }
 
   @Test
