@@ -11,4 +11,4 @@ I first blamed the newest change, for [cover-91](bug-cover-91-a-small-town-that-
 
 **Fix.** The guess is cut to the declared area. Phones that are missing in numbers that show are still stated wherever they are.
 
-**Test.** `FreshnessIT` passed in the same hour, with the same hole. No test in virtual time holds this yet.
+**Test.** `FreshnessIT` passed in the same hour, with the same hole. `DeclaredAreaTest` has such a hole in virtual time, and fails without the fix.
