@@ -130,16 +130,15 @@ public sealed interface EpochTotals {
         int restWeight,
         int releasingTiles,
         Completeness completeness) {
-      return of(
-          rules,
-          secretVersion,
-          restWeight,
-          releasingTiles,
-          ManifestParts.NONE.with(
-              completeness.bounded()
-                  ? ManifestPart.BOUNDED_COMPLETENESS
-                  : ManifestPart.COMPLETENESS,
-              completeness));
+      return of(rules, secretVersion, restWeight, releasingTiles, ManifestParts.NONE)
+          .stating(completeness);
+    }
+
+    /** Adds the completeness to totals that have none. */
+    public V2 stating(Completeness completeness) {
+      ManifestPart<Completeness> part =
+          completeness.bounded() ? ManifestPart.BOUNDED_COMPLETENESS : ManifestPart.COMPLETENESS;
+      return of(rules, secretVersion, restWeight, releasingTiles, parts.with(part, completeness));
     }
 
     /** From version 5, all that is left of the earlier kind of coverage is the admitted share. */

@@ -30,11 +30,11 @@ import throng.proxy.sources.Judgement;
 import throng.proxy.sources.Patches;
 import throng.proxy.sources.SourceMemory;
 import throng.proxy.sources.SourceNoise;
-import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.ProxyProtocol.Inventory;
 import throng.proxy.wire.ProxyProtocol.Terms;
 import throng.proxy.wire.ScanCounts;
 import throng.proxy.wire.SenderCount;
+import throng.proxy.wire.TileCounts;
 
 /**
  * What is settled about an epoch before anything is tallied: its rules, its share of the phones and
@@ -135,7 +135,8 @@ record EpochDraft(
   Judgement judge(
       Collection<Inventory> inventories,
       ScanCounts counts,
-      PlotCounts present,
+      TileCounts present,
+      List<TileCounts> byPlot,
       long stored,
       Tally tally,
       Holdback holdback) {
@@ -154,6 +155,7 @@ record EpochDraft(
             counts,
             Maps.uniqueIndex(counts.senders(), SenderCount::sender),
             present,
+            byPlot,
             stored,
             tally);
     SourceNoise noise = new SourceNoise(holdback, rules.k(), epoch);
@@ -163,7 +165,8 @@ record EpochDraft(
   Release gap(Collection<Inventory> inventories) {
     // A gap counts no phones, and tells storage nothing of its sources.
     SourceMemory memory =
-        judge(inventories, ScanCounts.NONE, PlotCounts.NONE, 0, Tally.GAP, Holdback.NONE).memory();
+        judge(inventories, ScanCounts.NONE, TileCounts.NONE, List.of(), 0, Tally.GAP, Holdback.NONE)
+            .memory();
     Manifest manifest = manifest(Map.of(), EpochTotals.V2.ofGap(rules()));
     return new Release(Decision.gap(manifest, before, memory), List.of());
   }

@@ -2,6 +2,7 @@ package throng.proxy.sealing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,9 +10,12 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinTask;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import throng.cloak.DoubtSummary;
@@ -23,6 +27,8 @@ import throng.model.Digest;
 import throng.model.EpochTotals;
 import throng.model.Manifest;
 import throng.model.ManifestPart;
+import throng.model.ManifestParts;
+import throng.model.NoVelocityPatches;
 import throng.model.Partitions;
 import throng.net.loop.Loop;
 import throng.proxy.catalog.Geography;
@@ -35,7 +41,6 @@ import throng.proxy.sources.EpochFacts.Tally;
 import throng.proxy.sources.Judgement;
 import throng.proxy.sources.SourceMemory;
 import throng.proxy.wire.Doubts;
-import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.CloakTask;
 import throng.proxy.wire.ProxyProtocol.Cloaked;
@@ -49,6 +54,9 @@ import throng.proxy.wire.TileCounts;
  * blocks.
  */
 final class ReleaseBuilder {
+  /** With so many, the parts of a manifest are worked out side by side. */
+  private static final int MANY_TILES = 10_000;
+
   private final Loop loop;
   private final PeerClient peers;
   private final EpochPhases phases;
@@ -144,15 +152,23 @@ final class ReleaseBuilder {
     return restWeight + blocks.values().stream().mapToLong(CloakedBlock::weight).sum();
   }
 
-  private EpochTotals.V2 withVaguePhones(
+  private Optional<NoVelocityPatches> withoutVelocity(
       EpochTotals.V2 totals, ScanCounts counts, TileCounts present) {
+    Map<Integer, Integer> byTile = TileCounts.byTile(List.of(counts.withoutVelocity()));
     return VagueCloak.statePatches(
-        VagueCloak.state(totals, tallied.vague(), holdback, draft.epoch()),
-        TileCounts.byTile(List.of(counts.withoutVelocity())),
-        present::in,
-        geography.grid(),
-        holdback,
-        draft.epoch());
+            totals, byTile, present::in, geography.grid(), holdback, draft.epoch())
+        .parts()
+        .get(ManifestPart.NO_VELOCITY_PATCHES);
+  }
+
+  /** Starts some work on another core, unless the map is too small for that to pay. */
+  private static <T> ForkJoinTask<T> begin(TileCounts present, Callable<T> work) {
+    ForkJoinTask<T> task = ForkJoinTask.adapt(work);
+    if (present.tiles().length < MANY_TILES) {
+      task.invoke();
+      return task;
+    }
+    return task.fork();
   }
 
   private EpochTotals.V2 withDoubt(EpochTotals.V2 totals, List<Cloaked> cloaked) {
@@ -172,22 +188,29 @@ final class ReleaseBuilder {
       List<Cloaked> cloaked,
       ScanCounts counts,
       int restWeight) {
-    PlotCounts present = PlotCounts.sum(cloaked.stream().map(Cloaked::present).toList());
-    Judgement judged =
-        draft.judge(inventories, counts, present, stored(blocks, restWeight), tally, holdback);
-    SourceMemory memory = judged.memory();
+    TileCounts present = TileCounts.sum(Lists.transform(cloaked, each -> each.present().byTile()));
+    List<TileCounts> byPlot = cloaked.stream().map(each -> each.present().byPlot()).toList();
+    long stored = stored(blocks, restWeight);
+    ForkJoinTask<Judgement> judged =
+        begin(
+            present,
+            () -> draft.judge(inventories, counts, present, byPlot, stored, tally, holdback));
     Doubts doubts = draft.terms().doubts();
     Map<Integer, Digest> digests = new TreeMap<>();
     blocks.forEach((partition, block) -> digests.put(partition, Digest.of(block.bytes())));
     int releasingTiles = blocks.values().stream().mapToInt(CloakedBlock::releasingTiles).sum();
-    EpochTotals.V2 totals =
+    EpochTotals.V2 plain =
         EpochTotals.V2.of(
-            draft.rules(),
-            HoldbackSecret.VERSION,
-            restWeight,
-            releasingTiles,
-            judged.completeness());
-    totals = withDoubt(withVaguePhones(totals, counts, present.byTile()), cloaked);
+            draft.rules(), HoldbackSecret.VERSION, restWeight, releasingTiles, ManifestParts.NONE);
+    EpochTotals.V2 vague = VagueCloak.state(plain, tallied.vague(), holdback, draft.epoch());
+    ForkJoinTask<Optional<NoVelocityPatches>> patches =
+        begin(present, () -> withoutVelocity(vague, counts, present));
+    EpochTotals.V2 totals = withDoubt(vague, cloaked);
+    if (patches.join().isPresent()) {
+      totals = totals.with(ManifestPart.NO_VELOCITY_PATCHES, patches.join().orElseThrow());
+    }
+    totals = totals.stating(judged.join().completeness());
+    SourceMemory memory = judged.join().memory();
     if (draft.excludesGround()) {
       int inBlankTiles = blocks.values().stream().mapToInt(CloakedBlock::inBlankTiles).sum();
       totals = VagueCloak.stateBlankTiles(totals, inBlankTiles, holdback, draft.epoch());

@@ -1,215 +1,197 @@
 package throng.proxy.sources;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Sets;
-import java.util.HashMap;
-import java.util.HashSet;
+import com.google.common.collect.Comparators;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import throng.model.Completeness;
 import throng.model.Completeness.Patch;
 import throng.model.Completeness.State;
 import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.Shortfall.Served;
-import throng.proxy.sources.SourceNoise.Counted;
+import throng.proxy.wire.PlotCounts;
 
 /** Sums a {@link Shortfall} over its sources, and lists the patches that it touches. */
 final class CompletenessBuilder {
   private final Shortfall shortfall;
   private final Patches patches;
   private final Completeness plain;
-
-  private final Map<PatchId, Double> present;
-
-  /** In place of {@link Completeness#reached}, where one share would not hold everywhere. */
-  private final Map<PatchId, Double> unreached;
-
+  private final PatchSums present;
+  private final PatchSums lapsed;
+  private final PatchSums missing;
   private final int reached;
+  private final PatchSums hidden;
 
-  private final Map<PatchId, Double> lapsed = new HashMap<>();
-  private final Map<PatchId, Double> missing = new HashMap<>();
-  private final Map<PatchId, Double> hidden = new HashMap<>();
-  private final Map<PatchId, State> states = new HashMap<>();
+  /** The patches that are stated, with their counted and missing phones. */
+  private final PatchSums listed;
+
+  /** By each patch's index. */
+  private final State[] states;
 
   /** {@code plain} is what holds everywhere. */
-  CompletenessBuilder(Shortfall shortfall, Completeness plain) {
+  CompletenessBuilder(Shortfall shortfall, Completeness plain, Layer lapses) {
     this.shortfall = shortfall;
     this.plain = plain;
     patches = shortfall.patches;
-    present =
-        patches.hold(Counted.PRESENT, Shortfall.ALL_SOURCES, shortfall.grounds.present()).shown();
+    present = shortfall.grounds.held().shown().copy();
     present.put(Patches.WHOLE, (double) shortfall.facts.stored());
-    unreached = shortfall.refill.ifUneven(present);
-    reached = unreached.isEmpty() ? plain.reached() : Completeness.WHOLE;
+    // It takes the place of one share that is reached, where that would not hold everywhere.
+    missing = shortfall.refill.ifUneven(present);
+    reached = missing.isEmpty() ? plain.reached() : Completeness.WHOLE;
+    lapsed = lapses.spreadAll(present);
+    hidden = patches.empty();
+    listed = patches.empty();
+    states = new State[patches.size()];
   }
 
-  Completeness build(Layer lapses) {
-    lapsed.putAll(patches.spreadAll(lapses, present));
-    unreached.forEach(this::add);
+  Completeness build() {
     addMissing();
-    Set<PatchId> touched = new HashSet<>(Sets.union(missing.keySet(), lapsed.keySet()));
+    missing.forEach((key, phones) -> list(key));
+    lapsed.forEach((key, phones) -> list(key));
     shortfall.served.stream()
         .filter(each -> each.state().compareTo(plain.whole().state()) > 0)
-        .forEach(each -> touched.addAll(each.ground()));
-    if (touched.isEmpty()) {
+        .forEach(each -> each.ground().forEach(this::list));
+    if (listed.isEmpty()) {
       return plain;
     }
-    Set<PatchId> parents = touched.stream().flatMap(patches::upFrom).collect(Collectors.toSet());
-    Set<PatchId> listed = new HashSet<>(parents);
     // Whoever weighs a loss against the phones beside it needs their numbers too.
     if (numbered()) {
-      present.keySet().stream()
-          .filter(key -> parents.contains(patches.parent(key)))
-          .forEach(listed::add);
+      present.those(key -> listed.has(key.parent())).forEach(this::list);
     }
-    listed.forEach(key -> states.put(key, stateOf(key)));
+    findStates();
     limit(PatchLevel.SQUARE, Completeness.MAX_SQUARES);
     limit(PatchLevel.TILE, Completeness.MAX_TILES);
     return new Completeness(
         plain.admitted(),
         reached,
-        patch(Patches.WHOLE),
-        list(PatchLevel.DISTRICT),
-        list(PatchLevel.SQUARE),
-        list(PatchLevel.TILE),
+        state(PatchLevel.WHOLE).get(0),
+        state(PatchLevel.DISTRICT),
+        state(PatchLevel.SQUARE),
+        state(PatchLevel.TILE),
         true);
   }
 
+  private void list(PatchId patch) {
+    for (PatchId key = patch; !listed.has(key); key = key.parent()) {
+      listed.put(key, present.of(key) + missing.of(key));
+    }
+  }
+
   private void addMissing() {
-    Map<PatchId, Double> out = new HashMap<>(patches.spread(shortfall.unplaced, present));
-    double placed = Math.max(1, present.getOrDefault(Patches.WHOLE, 0.0) - shortfall.nowhere);
+    PatchSums out = shortfall.unplaced.spread(present);
+    double placed = Math.max(1, present.of(Patches.WHOLE) - shortfall.nowhere);
     if (shortfall.nowhere > 0) {
-      present.forEach(
-          (key, phones) -> out.merge(key, phones * shortfall.nowhere / placed, Double::sum));
+      present.forEach((key, phones) -> out.addTo(key, phones * shortfall.nowhere / placed));
       if (placed <= patches.noise().floor()) {
         shortfall.serve(Set.of(Patches.WHOLE), State.UNKNOWN);
       }
     }
     // The service area's own count has the phones with no position.
     out.remove(Patches.WHOLE);
-    Map<PatchId, Double> absent = patches.spread(shortfall.absent, present);
+    PatchSums absent = shortfall.absent.spread(present);
     // They are weighed against the phones that the tables have, which may be only a share.
     double share = (double) reached / Completeness.WHOLE;
-    absent.forEach((key, phones) -> out.merge(key, share * phones, Double::sum));
+    absent.forEach((key, phones) -> out.addTo(key, share * phones));
     if (shortfall.hidden > 0) {
-      out.merge(Patches.WHOLE, (double) shortfall.hidden, Double::sum);
+      out.addTo(Patches.WHOLE, (double) shortfall.hidden);
     }
-    if (matters(out)
-        || !missing.isEmpty()
-        || out.keySet().stream().anyMatch(this::mayBeCrowded)
-        || shortfall.served.stream().anyMatch(each -> each.state() == State.SHORT)) {
-      out.forEach(this::add);
-      hidden.putAll(patches.hiddenBeside(absent, present));
-      hidden.keySet().removeAll(shortfall.unplaced.shown().keySet());
+    if (!missing.isEmpty()
+        || shortfall.served.stream().anyMatch(each -> each.state() == State.SHORT)
+        || out.any(this::mayBeCrowded)
+        || matters(out)) {
+      out.forEach(missing::addTo);
+      patches
+          .hiddenBeside(absent, present)
+          .forEach((key, phones) -> hidden.put(key, shortfall.unplaced.of(key) > 0 ? 0 : phones));
     }
   }
 
   /**
    * Whether they are too many in a patch, or in those of its parts that each have too few to show.
    */
-  private boolean matters(Map<PatchId, Double> out) {
-    Map<PatchId, Double> restOut = rests(out);
-    Map<PatchId, Double> restPresent = rests(present);
-    ListMultimap<PatchId, PatchId> children = patches.byParent(out.keySet());
-    return out.keySet().stream()
-        .anyMatch(
-            key ->
-                tooMany(key, out, present)
-                    || (patches.beyondNoise(
-                            restOut.getOrDefault(key, 0.0), children.get(key).size())
-                        && tooMany(key, restOut, restPresent)));
-  }
-
-  private static boolean tooMany(
-      PatchId key, Map<PatchId, Double> out, Map<PatchId, Double> others) {
-    double some = out.getOrDefault(key, 0.0);
-    return some > Completeness.MOST_MISSING * (some + Math.max(0, others.getOrDefault(key, 0.0)));
-  }
-
-  /** What each patch has beyond its children. */
-  private Map<PatchId, Double> rests(Map<PatchId, Double> phones) {
-    Map<PatchId, Double> rests = new HashMap<>(phones);
-    phones.forEach(
-        (key, some) -> {
-          if (!key.equals(Patches.WHOLE)) {
-            rests.merge(patches.parent(key), -some, Double::sum);
-          }
+  private boolean matters(PatchSums out) {
+    PatchSums children = out.ofChildren((key, phones) -> 1);
+    PatchSums theirOut = out.ofChildren((key, phones) -> phones);
+    PatchSums theirPresent = present.ofChildren((key, phones) -> phones);
+    return out.any(
+        key -> {
+          double rest = out.of(key) - theirOut.of(key);
+          return tooMany(out.of(key), present.of(key))
+              || (patches.beyondNoise(rest, children.of(key))
+                  && tooMany(rest, present.of(key) - theirPresent.of(key)));
         });
-    return rests;
   }
 
-  private void add(PatchId key, double phones) {
-    missing.merge(key, phones, Double::sum);
+  private static boolean tooMany(double some, double others) {
+    return some > Completeness.MOST_MISSING * (some + Math.max(0, others));
   }
 
-  private State stateOf(PatchId key) {
-    return shortfall.served.stream()
-        .filter(each -> patches.within(key, each.ground()))
-        .map(Served::state)
-        .reduce(State.COMPLETE, State::worse);
+  private void findStates() {
+    Arrays.fill(states, State.COMPLETE);
+    for (Served each : shortfall.served) {
+      each.ground().forEach(key -> worsen(key, each.state()));
+    }
+    listed.forEach((key, phones) -> worsen(key, states[key.parent().index]));
+  }
+
+  private void worsen(PatchId key, State state) {
+    states[key.index] = states[key.index].worse(state);
   }
 
   /** Leaves the smallest patches of a level to their parents' rest, which takes on their state. */
   private void limit(PatchLevel level, int most) {
-    Set<PatchId> smallest =
-        states.keySet().stream()
-            .filter(key -> key.level() == level)
-            .map(key -> Map.entry(key, -phones(key)))
-            .sorted(
-                Map.Entry.<PatchId, Double>comparingByValue()
-                    .thenComparingInt(each -> each.getKey().id()))
-            .skip(most)
-            .map(Map.Entry::getKey)
-            .collect(Collectors.toSet());
-    for (PatchId key :
-        Set.copyOf(Sets.filter(states.keySet(), each -> patches.within(each, smallest)))) {
-      PatchId heir =
-          patches
-              .upFrom(key)
-              .filter(each -> each.level().compareTo(level) > 0)
-              .findFirst()
-              .orElseThrow();
-      states.merge(heir, requireNonNull(states.remove(key)), State::worse);
+    List<PatchId> all = listed.at(level);
+    if (all.size() <= most) {
+      return;
     }
+    Comparator<PatchId> order =
+        Comparator.comparingDouble(listed::of).thenComparingInt(key -> -key.id());
+    PatchSums kept = patches.empty();
+    all.stream().collect(Comparators.greatest(most, order)).forEach(key -> kept.put(key, 1));
+    listed.forEachUpwards(
+        (key, phones) -> {
+          PatchId judged = key.level().compareTo(level) < 0 ? key.parent() : key;
+          if (judged.level() == level && !kept.has(judged)) {
+            worsen(key.parent(), states[key.index]);
+            listed.remove(key);
+          }
+        });
   }
 
-  private double phones(PatchId key) {
-    return present.getOrDefault(key, 0.0) + missing.getOrDefault(key, 0.0);
+  private List<Patch> state(PatchLevel level) {
+    List<PatchId> keys = listed.at(level);
+    List<PatchId> measured = keys.stream().filter(this::hasSpread).toList();
+    double[] found = patches.noise().forEach(measured, 2 * PlotCounts.COUNTS, this::spread);
+    PatchSums spreads = patches.empty();
+    for (int at = 0; at < found.length; at++) {
+      spreads.put(measured.get(at), found[at]);
+    }
+    return keys.stream().map(key -> patch(key, spreads.of(key))).toList();
   }
 
-  private List<Patch> list(PatchLevel level) {
-    return states.keySet().stream().filter(key -> key.level() == level).map(this::patch).toList();
-  }
-
-  private Patch patch(PatchId key) {
+  private Patch patch(PatchId key, double spread) {
+    int hundredths = (int) Math.round(Patch.FULL_SPREAD * (hasUnplacedCrowd(key) ? 1 : spread));
     return new Patch(
         key.id(),
-        numbered()
-            ? Math.round(present.getOrDefault(key, 0.0))
-                + patches.noise().stated(hidden.getOrDefault(key, 0.0))
-            : 0,
-        patches.noise().stated(missing.getOrDefault(key, 0.0)),
-        patches.noise().stated(lapsed.getOrDefault(key, 0.0)),
-        Math.max(mayBeCrowded(key) ? 1 : 0, (int) Math.round(Patch.FULL_SPREAD * spread(key))),
-        requireNonNull(states.get(key)));
+        numbered() ? Math.round(present.of(key)) + patches.noise().stated(hidden.of(key)) : 0,
+        patches.noise().stated(missing.of(key)),
+        patches.noise().stated(lapsed.of(key)),
+        Math.max(mayBeCrowded(key) ? 1 : 0, hundredths),
+        states[key.index]);
+  }
+
+  private boolean hasSpread(PatchId key) {
+    return key.level() == PatchLevel.TILE
+        && present.of(key) > 0
+        && missing.of(key) >= patches.noise().floor();
   }
 
   /** How much a tile's loss differs within it. */
-  private double spread(PatchId key) {
-    double counted = present.getOrDefault(key, 0.0);
-    if (hasUnplacedCrowd(key)) {
-      return 1;
-    } else if (key.level() != PatchLevel.TILE
-        || counted == 0
-        || missing.getOrDefault(key, 0.0) < patches.noise().floor()) {
-      return 0;
-    }
-    double absent = Spread.of(shortfall.facts, patches, key, shortfall.absent.of(key) / counted);
+  private double spread(SourceNoise noise, PatchId key) {
+    double loss = shortfall.absent.of(key) / present.of(key);
+    double absent = loss == 0 ? 0 : Spread.of(shortfall.facts, patches, noise, key, loss);
     return Math.min(1, Math.hypot(absent, shortfall.refill.spread(key)));
   }
 
@@ -229,8 +211,8 @@ final class CompletenessBuilder {
   private boolean hasUnplacedCrowd(PatchId key) {
     double evenly =
         shortfall.unplaced.of(Patches.WHOLE)
-            * present.getOrDefault(key, 0.0)
-            / Math.max(1, present.getOrDefault(Patches.WHOLE, 0.0));
+            * present.of(key)
+            / Math.max(1, present.of(Patches.WHOLE));
     return key.level() == PatchLevel.TILE && shortfall.unplaced.of(key) > 2 * evenly;
   }
 }

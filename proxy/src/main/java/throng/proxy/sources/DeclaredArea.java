@@ -1,13 +1,10 @@
 package throng.proxy.sources;
 
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.Multimap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.prep.PreparedGeometry;
@@ -31,12 +28,6 @@ final class DeclaredArea {
   static Set<PatchId> footprint(Geometry inDegrees, Patches patches) {
     PreparedGeometry outline = PreparedGeometryFactory.prepare(inDegrees);
     Grid grid = patches.grid();
-    Multimap<PatchId, PatchId> children = LinkedHashMultimap.create();
-    IntStream.range(0, grid.tiles())
-        .mapToObj(Patches::tile)
-        .flatMap(patches::upFrom)
-        .filter(key -> key.level() != PatchLevel.WHOLE)
-        .forEach(key -> children.put(patches.parent(key), key));
     Set<PatchId> found = new HashSet<>();
     Deque<PatchId> left = new ArrayDeque<>(List.of(Patches.WHOLE));
     while (!left.isEmpty()) {
@@ -55,7 +46,7 @@ final class DeclaredArea {
       if (key.level() == PatchLevel.TILE || outline.covers(patch)) {
         found.add(key);
       } else {
-        left.addAll(children.get(key));
+        left.addAll(patches.children(key));
       }
     }
     return found;

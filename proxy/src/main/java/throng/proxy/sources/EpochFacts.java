@@ -17,6 +17,7 @@ import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.ScanCounts;
 import throng.proxy.wire.SenderCount;
 import throng.proxy.wire.SourceNews;
+import throng.proxy.wire.TileCounts;
 
 /**
  * All that the rule needs to know of one epoch.
@@ -29,6 +30,8 @@ import throng.proxy.wire.SourceNews;
  * @param counts what the tallies found; nothing if the epoch is a gap
  * @param bySender those of them that are of each sender
  * @param present where the counted phones are that have a position
+ * @param byPlot each cloaker's {@linkplain PlotCounts#byPlot count of them}. Few tiles' are ever
+ *     needed, so they are not added up.
  * @param stored the epoch's total weight
  */
 public record EpochFacts(
@@ -43,7 +46,8 @@ public record EpochFacts(
     Collection<SourceNews> news,
     ScanCounts counts,
     Map<Integer, SenderCount> bySender,
-    PlotCounts present,
+    TileCounts present,
+    List<TileCounts> byPlot,
     long stored,
     Tally tally) {
 

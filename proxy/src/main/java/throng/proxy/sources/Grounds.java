@@ -2,14 +2,12 @@ package throng.proxy.sources;
 
 import static throng.model.Completeness.MOST_MISSING;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.Sender.Group;
 import throng.proxy.sources.SourceNoise.Counted;
@@ -25,7 +23,8 @@ final class Grounds {
 
   private final Map<Integer, Ground> byGroup;
   private final Map<String, Integer> indexes = new HashMap<>();
-  private final Supplier<PatchSums> present;
+  private final PatchSums present;
+  private final Layer held;
   private final boolean burst;
   private final Map<String, Double> mostLeft = new HashMap<>();
 
@@ -35,7 +34,8 @@ final class Grounds {
     this.patches = patches;
     byGroup = Maps.uniqueIndex(facts.counts().grounds(), Ground::group);
     memory.states().forEach(each -> indexes.put(each.name(), indexes.size()));
-    present = Suppliers.memoize(() -> patches.sum(facts.present().byTile()));
+    present = patches.sum(facts.present());
+    held = patches.hold(Counted.PRESENT, Shortfall.ALL_SOURCES, present);
     burst = findBurst();
   }
 
@@ -52,7 +52,12 @@ final class Grounds {
 
   /** The counted phones that have a position. */
   PatchSums present() {
-    return present.get();
+    return present;
+  }
+
+  /** The same, as held back. */
+  Layer held() {
+    return held;
   }
 
   /** Whether many of some tile's phones ran out in this epoch. */
@@ -66,15 +71,13 @@ final class Grounds {
   }
 
   private boolean findBurst() {
-    TileCounts ranOut =
-        TileCounts.sum(List.of(facts.counts().ranOut(), sum(Ground::missing, Group.FORMER)));
-    return facts.carryMillis() > EpochFacts.WATCH_MILLIS
-        && patches
-            .hold(Counted.RAN_OUT, Shortfall.ALL_SOURCES, patches.sum(ranOut))
-            .shown()
-            .entrySet()
-            .stream()
-            .anyMatch(each -> each.getValue() > MOST_MISSING * present().of(each.getKey()));
+    if (facts.carryMillis() <= EpochFacts.WATCH_MILLIS) {
+      return false;
+    }
+    PatchSums sums = patches.sum(facts.counts().ranOut());
+    sums.add(sum(Ground::missing, Group.FORMER));
+    PatchSums ranOut = patches.hold(Counted.RAN_OUT, Shortfall.ALL_SOURCES, sums).shown();
+    return ranOut.any(key -> ranOut.of(key) > MOST_MISSING * present.of(key));
   }
 
   private double findMostLeft(String source) {
@@ -82,13 +85,16 @@ final class Grounds {
     TileCounts stale = of(source, Group.REPLACED).standing();
     TileCounts silent = sum(Ground::standing, Group.REPLACED, Group.TAKEN, Group.QUIET);
     PatchSums left = patches.sum(TileCounts.sum(List.of(lost, stale)));
-    return patches.hold(Counted.LEFT, Shortfall.ALL_SOURCES, left).shown().keySet().stream()
-        .filter(key -> key.level() == PatchLevel.TILE)
+    return patches
+        .hold(Counted.LEFT, Shortfall.ALL_SOURCES, left)
+        .shown()
+        .at(PatchLevel.TILE)
+        .stream()
         .map(Patches.PatchId::id)
         .mapToDouble(
             tile -> {
               double gone = lost.in(tile) + stale.in(tile) / 10.0;
-              return gone / Math.max(1, gone + facts.present().byTile().in(tile) - silent.in(tile));
+              return gone / Math.max(1, gone + facts.present().in(tile) - silent.in(tile));
             })
         .max()
         .orElse(0);

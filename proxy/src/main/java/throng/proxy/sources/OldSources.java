@@ -9,7 +9,6 @@ import throng.model.Box;
 import throng.model.Grid;
 import throng.model.SourceNames;
 import throng.model.SourceRule;
-import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.Sender.Group;
 import throng.proxy.sources.Sender.Name;
@@ -93,10 +92,10 @@ final class OldSources {
         .filter(patch -> patch.path("level").asText().equals(PatchLevel.TILE.name()))
         .map(
             patch -> {
-              PatchId tile = Patches.tile(patch.path("id").asInt());
               double half = (patch.path("own").asDouble() + patch.path("others").asDouble()) / 2;
-              Box box = grid.servedTileBox(tile.id());
-              return ShortTown.in(grid, tile, box, name(old), ShortTown.Kind.INHERITED, half, 0, 0);
+              Box box = grid.servedTileBox(patch.path("id").asInt());
+              return ShortTown.in(
+                  grid, PatchLevel.TILE, box, name(old), ShortTown.Kind.INHERITED, half, 0, 0);
             });
   }
 

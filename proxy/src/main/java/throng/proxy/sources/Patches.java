@@ -1,29 +1,41 @@
 package throng.proxy.sources;
 
-import com.google.common.collect.ImmutableListMultimap;
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.Sets;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import throng.model.Box;
 import throng.model.Grid;
 import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.wire.TileCounts;
 
 /**
- * The fixed tree of patches that {@link throng.model.Completeness} is stated on, and the counts of
- * one epoch on it. A patch's count includes its children's, and has its own noise.
+ * The fixed tree of patches that {@link throng.model.Completeness} is stated on, as far as one
+ * epoch uses it. Each patch is numbered when it is first asked for, after its parent, so that
+ * {@link PatchSums} are arrays however large the map is. It is for one thread.
  */
-public record Patches(Grid grid, SourceNoise noise) {
-  static final PatchId WHOLE = new PatchId(PatchLevel.WHOLE, 0);
+public final class Patches {
+  static final PatchId WHOLE = new PatchId(PatchLevel.WHOLE, 0, null, 0);
 
   private static final double DEVIATIONS = 3;
+  private static final int PAGE = 1024;
+
+  private final Grid grid;
+  private final SourceNoise noise;
+  private final List<PatchId> all = new ArrayList<>(List.of(WHOLE));
+
+  /** By level, and by id in pages. Tiles come in order, so a hash would only scatter them. */
+  private final PatchId[][][] pages;
+
+  /** The indexes of each level's. */
+  private final Map<PatchLevel, BitSet> byLevel = new EnumMap<>(PatchLevel.class);
 
   /** From the finest up. */
   public enum PatchLevel {
@@ -34,34 +46,134 @@ public record Patches(Grid grid, SourceNoise noise) {
   }
 
   /** A patch. A square goes by its south-west tile. */
-  public record PatchId(PatchLevel level, int id) {}
+  static final class PatchId {
+    final int index;
+    private final PatchLevel level;
+    private final int id;
+    private final @Nullable PatchId parent;
 
-  /** Phones that are in no tile are only in the whole. */
-  static PatchId tile(int tile) {
-    return tile == TileCounts.NO_TILE ? WHOLE : new PatchId(PatchLevel.TILE, tile);
+    private PatchId(PatchLevel level, int id, @Nullable PatchId parent, int index) {
+      this.level = level;
+      this.id = id;
+      this.parent = parent;
+      this.index = index;
+    }
+
+    PatchLevel level() {
+      return level;
+    }
+
+    int id() {
+      return id;
+    }
+
+    /** That of the whole is itself. */
+    PatchId parent() {
+      return parent == null ? this : parent;
+    }
+
+    /** It, and then each that holds it. */
+    Stream<PatchId> andAbove() {
+      return Stream.iterate(this, Objects::nonNull, each -> each.parent);
+    }
+
+    /** Whether it lies in one of some others. */
+    boolean within(Set<PatchId> others) {
+      return others.contains(this) || (parent != null && parent.within(others));
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof PatchId patch && index == patch.index;
+    }
+
+    @Override
+    public int hashCode() {
+      return index;
+    }
   }
 
-  PatchId parent(PatchId key) {
-    return switch (key.level) {
-      case TILE -> new PatchId(PatchLevel.SQUARE, Grid.tileOfPatch(grid.quarterPatch(key.id)));
-      case SQUARE -> new PatchId(PatchLevel.DISTRICT, grid.district(key.id));
+  public Patches(Grid grid, SourceNoise noise) {
+    this.grid = grid;
+    this.noise = noise;
+    pages = new PatchId[PatchLevel.values().length][grid.tiles() / PAGE + 1][];
+    Stream.of(PatchLevel.values()).forEach(level -> byLevel.put(level, new BitSet()));
+    indexes(PatchLevel.WHOLE).set(WHOLE.index);
+  }
+
+  Grid grid() {
+    return grid;
+  }
+
+  SourceNoise noise() {
+    return noise;
+  }
+
+  /** How many have been numbered. */
+  int size() {
+    return all.size();
+  }
+
+  BitSet indexes(PatchLevel level) {
+    return Objects.requireNonNull(byLevel.get(level));
+  }
+
+  PatchId at(int index) {
+    return all.get(index);
+  }
+
+  /** Phones that are in no tile are only in the whole. */
+  PatchId tile(int tile) {
+    return tile == TileCounts.NO_TILE ? WHOLE : patch(PatchLevel.TILE, tile);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // It is only an index.
+  PatchId patch(PatchLevel level, int id) {
+    if (level == PatchLevel.WHOLE) {
+      return WHOLE;
+    }
+    PatchId[][] ofLevel = pages[level.ordinal()];
+    if (ofLevel[id / PAGE] == null) {
+      ofLevel[id / PAGE] = new PatchId[PAGE];
+    }
+    PatchId[] page = ofLevel[id / PAGE];
+    if (page[id % PAGE] == null) {
+      PatchId parent = parent(level, id);
+      page[id % PAGE] = new PatchId(level, id, parent, all.size());
+      indexes(level).set(all.size());
+      all.add(page[id % PAGE]);
+    }
+    return page[id % PAGE];
+  }
+
+  private PatchId parent(PatchLevel level, int id) {
+    return switch (level) {
+      case TILE -> patch(PatchLevel.SQUARE, Grid.tileOfPatch(grid.quarterPatch(id)));
+      case SQUARE -> patch(PatchLevel.DISTRICT, grid.district(id));
       case DISTRICT, WHOLE -> WHOLE;
     };
   }
 
-  /** A patch, then each that holds it. */
-  Stream<PatchId> upFrom(PatchId key) {
-    return key.equals(WHOLE) ? Stream.of(key) : Stream.concat(Stream.of(key), upFrom(parent(key)));
+  /** All that it has, whether they have phones or not. */
+  List<PatchId> children(PatchId key) {
+    return switch (key.level) {
+      case WHOLE ->
+          IntStream.range(0, grid.districts())
+              .mapToObj(id -> patch(PatchLevel.DISTRICT, id))
+              .toList();
+      case DISTRICT -> tilesIn(box(key)).map(PatchId::parent).distinct().toList();
+      case SQUARE -> tilesIn(box(key)).toList();
+      case TILE -> List.of();
+    };
   }
 
-  /** Whether a patch lies in one of some others. */
-  boolean within(PatchId key, Set<PatchId> others) {
-    return others.contains(key) || (!key.equals(WHOLE) && within(parent(key), others));
-  }
-
-  ImmutableListMultimap<PatchId, PatchId> byParent(Collection<PatchId> keys) {
-    return Multimaps.index(
-        keys.stream().filter(key -> !key.equals(WHOLE)).iterator(), this::parent);
+  private Stream<PatchId> tilesIn(Box box) {
+    return IntStream.rangeClosed(grid.tileRowAt(box.south()), grid.tileRowAt(box.north() - 1))
+        .flatMap(
+            row ->
+                IntStream.rangeClosed(
+                    grid.tileInRow(row, box.west()), grid.tileInRow(row, box.east() - 1)))
+        .mapToObj(this::tile);
   }
 
   Box box(PatchId key) {
@@ -73,45 +185,42 @@ public record Patches(Grid grid, SourceNoise noise) {
     };
   }
 
-  /** Exact sums. */
+  /** Names a patch in any service area. */
+  long ground(PatchId key) {
+    return switch (key.level) {
+      case TILE, SQUARE -> grid.globalTile(key.id);
+      case DISTRICT -> grid.globalDistrict(key.id);
+      case WHOLE -> 0;
+    };
+  }
+
+  PatchSums empty() {
+    return new PatchSums(this);
+  }
+
+  /** Exact sums. A patch's includes its children's. */
   PatchSums sum(TileCounts counts) {
-    return new PatchSums(grid, counts);
+    PatchSums sums = empty();
+    sums.add(counts);
+    return sums;
   }
 
-  /** Each patch's count with its noise, which may leave it negative. */
-  ToDoubleFunction<PatchId> noisy(Counted kind, int source, PatchSums exact) {
-    return key -> noisy(kind, source, key, exact.of(key));
-  }
-
-  double noisy(Counted kind, int source, PatchId key, double exact) {
-    return noise.noisyIn(kind, source, key.level, ground(key), exact);
-  }
-
-  /** Held back. A patch is left out if it does not show, or its parent does not. */
+  /** Held back, each patch with a noise of its own. */
   Layer hold(Counted kind, int source, PatchSums exact) {
-    ToDoubleFunction<PatchId> noisy = noisy(kind, source, exact);
-    Map<PatchId, Double> shown = new HashMap<>();
-    exact.forEach(
-        (key, count) -> {
-          double phones = noise.mayShow(count) ? noisy.applyAsDouble(key) : 0;
-          if (phones >= noise.floor() && (key.equals(WHOLE) || shown.containsKey(parent(key)))) {
-            shown.put(key, phones);
-          }
-        });
-    return new Layer(shown, noisy);
+    return new Layer(this, kind, source, exact);
   }
 
   /** Gives each patch at least the phones of those of its children that have enough to show. */
   void raiseParents(PatchSums sums) {
-    for (PatchLevel level : List.of(PatchLevel.TILE, PatchLevel.SQUARE, PatchLevel.DISTRICT)) {
-      Map<PatchId, Double> least = new HashMap<>();
-      sums.forEach(
-          (key, phones) -> {
-            if (key.level == level && phones >= noise.floor() / 2) {
-              least.merge(parent(key), phones, Double::sum);
-            }
-          });
-      least.forEach((key, phones) -> sums.addTo(key, Math.max(0, phones - sums.of(key))));
+    PatchSums least = empty();
+    for (int at = size() - 1; at >= 0; at--) {
+      PatchId key = at(at);
+      if (least.has(key)) {
+        sums.put(key, Math.max(sums.of(key), least.of(key)));
+      }
+      if (at > 0 && sums.of(key) >= noise.floor() / 2) {
+        least.addTo(key.parent(), sums.of(key));
+      }
     }
   }
 
@@ -119,70 +228,33 @@ public record Patches(Grid grid, SourceNoise noise) {
    * The ground that some held-back phones are on: each tile that shows, and each larger patch that
    * has more of them than its smaller ones account for.
    */
-  Set<PatchId> footprint(Map<PatchId, Double> shown) {
+  Set<PatchId> footprint(PatchSums shown) {
     return footprint(shown, 0);
   }
 
   /** The same, where each smaller patch may have been spared so many more than its share. */
-  Set<PatchId> footprint(Map<PatchId, Double> shown, double spared) {
+  Set<PatchId> footprint(PatchSums shown, double spared) {
     Set<PatchId> found = new HashSet<>();
-    cover(WHOLE, shown, spared, byParent(shown.keySet()), found);
+    // The phones that it has within each patch, as a sum of so many noisy counts.
+    PatchSums phones = empty();
+    PatchSums terms = empty();
+    shown.forEachUpwards(
+        (key, own) -> {
+          double rest = own - phones.of(key) - spared * terms.of(key);
+          boolean covers = key.level == PatchLevel.TILE || beyondNoise(rest, terms.of(key));
+          if (covers) {
+            found.add(key);
+          }
+          phones.addTo(key.parent(), covers ? own : phones.of(key));
+          terms.addTo(key.parent(), covers ? 1 : terms.of(key));
+        });
     return found;
   }
 
-  /**
-   * Adds the patches in which some phones were too few to show, by sharing out what their parents
-   * have beyond their other children. {@code present} says where people are.
-   */
-  Map<PatchId, Double> spread(Layer layer, Map<PatchId, Double> present) {
-    return shareOut(layer, present, false);
-  }
-
-  /** As {@link #spread}, even where noise could explain the rest, so that no area has too few. */
-  Map<PatchId, Double> spreadAll(Layer layer, Map<PatchId, Double> present) {
-    return shareOut(layer, present, true);
-  }
-
-  private Map<PatchId, Double> shareOut(Layer layer, Map<PatchId, Double> present, boolean any) {
-    if (layer.isEmpty()) {
-      return Map.of();
-    }
-    Map<PatchId, Double> shown = layer.shown();
-    Map<PatchId, Double> all = new HashMap<>(shown);
-    ImmutableListMultimap<PatchId, PatchId> listed = byParent(shown.keySet());
-    ImmutableListMultimap<PatchId, PatchId> peopled = byParent(present.keySet());
-    for (PatchLevel level :
-        new PatchLevel[] {PatchLevel.WHOLE, PatchLevel.DISTRICT, PatchLevel.SQUARE}) {
-      for (PatchId key : all.keySet().stream().filter(each -> each.level == level).toList()) {
-        double rest = all.getOrDefault(key, 0.0) - total(listed.get(key), shown);
-        if (any || listed.get(key).isEmpty() || beyondNoise(rest, listed.get(key).size())) {
-          List<PatchId> blank =
-              peopled.get(key).stream().filter(each -> !shown.containsKey(each)).toList();
-          double people =
-              Math.max(
-                  total(blank, present),
-                  present.getOrDefault(key, 0.0) - total(listed.get(key), present));
-          blank.forEach(
-              each ->
-                  all.put(
-                      each, refine(layer, each, rest * present.getOrDefault(each, 0.0) / people)));
-        }
-      }
-    }
-    return all;
-  }
-
-  /**
-   * The larger a guess is beside the noise, the more does the patch's own faint count correct it.
-   */
-  private double refine(Layer layer, PatchId key, double guess) {
-    double sd = noise.patchSd();
-    double capped = Math.min(guess, noise.floor() + sd);
-    if (layer.faint() == null || capped <= 0) {
-      return Math.max(0, capped);
-    }
-    double trust = capped * capped / (capped * capped + sd * sd);
-    return Math.max(0, capped + trust * (layer.faint().applyAsDouble(key) - capped));
+  /** Whether a count less so many others stands for phones. */
+  boolean beyondNoise(double difference, double others) {
+    return difference > noise.floor()
+        && difference > DEVIATIONS * noise.patchSd() * Math.sqrt(1 + others);
   }
 
   /**
@@ -190,68 +262,27 @@ public record Patches(Grid grid, SourceNoise noise) {
    * same share as those beside them. Otherwise an even loss would seem to have taken all there, and
    * none in the rest of their parent. The guess is made from numbers that are stated anyway.
    */
-  Map<PatchId, Double> hiddenBeside(Map<PatchId, Double> missing, Map<PatchId, Double> present) {
-    Map<PatchId, Double> guesses = new HashMap<>();
-    ImmutableListMultimap<PatchId, PatchId> peopled = byParent(present.keySet());
-    ImmutableListMultimap<PatchId, PatchId> blank =
-        byParent(Sets.difference(missing.keySet(), present.keySet()));
-    for (PatchId parent : blank.keySet()) {
-      double shown = total(peopled.get(parent), present);
-      double left = shown / Math.max(1, total(peopled.get(parent), missing));
-      List<PatchId> alike =
-          blank.get(parent).stream()
-              .filter(key -> left * missing.getOrDefault(key, 0.0) <= mostHidden())
-              .toList();
-      double rest = Math.max(0, present.getOrDefault(parent, 0.0) - shown);
-      double each = Math.min(left, rest / Math.max(1, total(alike, missing)));
-      alike.forEach(key -> guesses.put(key, each * missing.getOrDefault(key, 0.0)));
-    }
+  PatchSums hiddenBeside(PatchSums missing, PatchSums present) {
+    PatchSums shown = present.ofChildren((key, phones) -> phones);
+    PatchSums lost = present.ofChildren((key, phones) -> missing.of(key));
+    double mostHidden = noise.floor() + DEVIATIONS * noise.patchSd();
+    PatchSums alike = empty();
+    missing.forEach(
+        (key, phones) -> {
+          double left = shown.of(key.parent()) / Math.max(1, lost.of(key.parent()));
+          if (!key.equals(WHOLE) && !present.has(key) && left * phones <= mostHidden) {
+            alike.put(key, phones);
+          }
+        });
+    PatchSums together = alike.ofChildren((key, phones) -> phones);
+    PatchSums guesses = empty();
+    alike.forEach(
+        (key, phones) -> {
+          PatchId parent = key.parent();
+          double left = shown.of(parent) / Math.max(1, lost.of(parent));
+          double rest = Math.max(0, present.of(parent) - shown.of(parent));
+          guesses.put(key, phones * Math.min(left, rest / Math.max(1, together.of(parent))));
+        });
     return guesses;
-  }
-
-  private double mostHidden() {
-    return noise.floor() + DEVIATIONS * noise.patchSd();
-  }
-
-  /** The phones that the footprint has within a patch, as a sum of so many noisy counts. */
-  private record Covered(double phones, int terms) {}
-
-  private Covered cover(
-      PatchId key,
-      Map<PatchId, Double> shown,
-      double spared,
-      ImmutableListMultimap<PatchId, PatchId> children,
-      Set<PatchId> found) {
-    double phones = 0;
-    int terms = 0;
-    for (PatchId child : children.get(key)) {
-      Covered some = cover(child, shown, spared, children, found);
-      phones += some.phones;
-      terms += some.terms;
-    }
-    double own = shown.getOrDefault(key, 0.0);
-    if (key.level == PatchLevel.TILE || beyondNoise(own - phones - spared * terms, terms)) {
-      found.add(key);
-      return new Covered(own, 1);
-    }
-    return new Covered(phones, terms);
-  }
-
-  /** Whether a count less so many others stands for phones. */
-  boolean beyondNoise(double difference, int others) {
-    return difference
-        > Math.max(noise.floor(), DEVIATIONS * noise.patchSd() * Math.sqrt(1 + others));
-  }
-
-  private static double total(Collection<PatchId> keys, Map<PatchId, Double> counts) {
-    return keys.stream().mapToDouble(key -> counts.getOrDefault(key, 0.0)).sum();
-  }
-
-  long ground(PatchId key) {
-    return switch (key.level) {
-      case TILE, SQUARE -> grid.globalTile(key.id);
-      case DISTRICT -> grid.globalDistrict(key.id);
-      case WHOLE -> 0;
-    };
   }
 }

@@ -3,6 +3,7 @@ package throng.proxy.sources;
 import static throng.proxy.sources.Shortfall.ALL_SOURCES;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -56,13 +57,13 @@ final class Refill {
   }
 
   /** How many each patch lacks; nothing if all lack about the same share. */
-  Map<PatchId, Double> ifUneven(Map<PatchId, Double> present) {
+  PatchSums ifUneven(PatchSums present) {
     if (lacking() == 0) {
-      return Map.of();
+      return patches.empty();
     }
     Placing placing = new Placing(present);
     placing.place(Patches.WHOLE, lacking());
-    return odd.isEmpty() ? Map.of() : placing.lacking;
+    return odd.isEmpty() ? patches.empty() : placing.lacking;
   }
 
   /**
@@ -101,26 +102,32 @@ final class Refill {
 
   /** Shares a patch's number out by the phones that are there, but for children that stand out. */
   private final class Placing {
-    private final Map<PatchId, Double> present;
+    private final PatchSums present;
     private final ListMultimap<PatchId, PatchId> children;
     private final Layer heldUnshed =
         patches.hold(Counted.CARRIED_UNSHED, ALL_SOURCES, patches.sum(unshed));
     private final Layer heldBack =
         patches.hold(Counted.CARRIED_BACK, ALL_SOURCES, patches.sum(back));
-    final Map<PatchId, Double> lacking = new HashMap<>();
+    final PatchSums lacking = patches.empty();
 
-    Placing(Map<PatchId, Double> present) {
+    Placing(PatchSums present) {
       this.present = present;
-      children = patches.byParent(present.keySet());
+      List<PatchId> all = present.those(key -> !key.equals(Patches.WHOLE));
+      children = Multimaps.index(all, PatchId::parent);
+      heldUnshed.draw(all);
+      heldBack.draw(all);
     }
 
     void place(PatchId key, double all) {
       lacking.put(key, all);
+      if (key.level() == Patches.PatchLevel.TILE) {
+        return;
+      }
       List<Reading> alike = new ArrayList<>(children.get(key).stream().map(this::read).toList());
       alike.sort(Comparator.comparingInt(each -> each.key.id()));
       List<Reading> apart = new ArrayList<>();
       double left = all;
-      double people = present.getOrDefault(key, 0.0);
+      double people = present.of(key);
       while (!alike.isEmpty()) {
         double perPresent =
             Math.max(0, left)
@@ -147,7 +154,7 @@ final class Refill {
       double noise = 1 + Math.pow(patches.noise().patchSd(), 2);
       return new Reading(
           key,
-          present.getOrDefault(key, 0.0),
+          present.of(key),
           weight() * some - returned,
           weight() * weight() * (Math.max(0, some) + noise) + Math.max(0, returned) + noise);
     }

@@ -15,6 +15,7 @@ import throng.proxy.sources.Patches.PatchLevel;
  * @param least it is awaited until it has so many phones
  * @param lacking those that the tables knew it to lack; 0 if they could not tell
  * @param due it would have so many with those
+ * @param reachedMillis since then it has had the least; 0 if it has fewer
  */
 public record ShortTown(
     String source,
@@ -24,7 +25,8 @@ public record ShortTown(
     double latitude,
     double least,
     double lacking,
-    double due) {
+    double due,
+    long reachedMillis) {
 
   /** What is known of its phones. */
   public enum Kind {
@@ -39,12 +41,12 @@ public record ShortTown(
   /** Of a ledger that names no sources, and whose last epoch had so many phones. */
   static ShortTown everywhere(long phones) {
     double least = (1 - Completeness.MOST_MISSING) * (double) phones;
-    return new ShortTown("", Kind.INHERITED, PatchLevel.WHOLE, 0, 0, least, 0, 0);
+    return new ShortTown("", Kind.INHERITED, PatchLevel.WHOLE, 0, 0, least, 0, 0, 0);
   }
 
   static ShortTown in(
       Grid grid,
-      PatchId patch,
+      PatchLevel level,
       Box box,
       String source,
       Kind kind,
@@ -53,7 +55,7 @@ public record ShortTown(
       double due) {
     double longitude = grid.longitude((box.west() + (double) box.east()) / 2);
     double latitude = grid.latitude((box.south() + (double) box.north()) / 2);
-    return new ShortTown(source, kind, patch.level(), longitude, latitude, least, lacking, due);
+    return new ShortTown(source, kind, level, longitude, latitude, least, lacking, due, 0);
   }
 
   /** Nothing if its ground is no longer served. */
@@ -62,12 +64,13 @@ public record ShortTown(
     if (level != PatchLevel.WHOLE && !grid.holds(units(longitude), units(latitude))) {
       return Optional.empty();
     }
-    PatchId tile = Patches.tile(grid.nearestTile(grid.x(longitude), grid.y(latitude)));
-    return patches.upFrom(tile).filter(each -> each.level() == level).findFirst();
+    PatchId tile = patches.tile(grid.nearestTile(grid.x(longitude), grid.y(latitude)));
+    return tile.andAbove().filter(each -> each.level() == level).findFirst();
   }
 
-  ShortTown with(String source, double least) {
-    return new ShortTown(source, kind, level, longitude, latitude, least, lacking, due);
+  ShortTown with(String source, double least, long reachedMillis) {
+    return new ShortTown(
+        source, kind, level, longitude, latitude, least, lacking, due, reachedMillis);
   }
 
   private static int units(double degrees) {

@@ -3,16 +3,16 @@ package throng.proxy.sources;
 import static throng.model.Completeness.MOST_MISSING;
 import static throng.proxy.sources.Shortfall.ALL_SOURCES;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.ToDoubleFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shedding;
@@ -45,7 +45,7 @@ final class ShortTowns {
   private final List<SourceJudge> sources;
   private final Map<String, SourceJudge> byName;
   private final @Nullable Census census;
-  private final Census.Numbers had;
+  private final Supplier<PatchSums> had;
   private Map<Key, ShortTown> towns = new LinkedHashMap<>();
 
   private record Key(String source, Kind kind, PatchId patch) {}
@@ -75,8 +75,10 @@ final class ShortTowns {
     this.sources = sources;
     byName = Maps.uniqueIndex(sources, SourceJudge::name);
     Census last = memory.census();
-    census = last != null && last.isOf(patches.grid()) ? last : null;
-    had = census == null ? Census.Numbers.NONE : census.numbers();
+    Census valid = last != null && last.isOf(patches.grid()) ? last : null;
+    census = valid;
+    had = Suppliers.memoize(() -> valid == null ? patches.empty() : valid.numbers(patches));
+    grounds.held().draw(grounds.present().those(grounds.held()::mayShow));
     memory.townsIn(facts).forEach(this::keep);
     for (SourceJudge source : sources) {
       source.writeOffs().forEach(each -> find(source, each));
@@ -101,15 +103,22 @@ final class ShortTowns {
     }
     double drift =
         town.kind() == Kind.DOUBTED ? Fall.drift(facts.millisSince(facts.previous())) : 0;
-    ShortTown next = town.with(name, town.least() - drift * town.due());
+    double least = town.least() - drift * town.due();
     // The phones of before an upgrade must run out before they can be missed.
     boolean early =
         town.kind() == Kind.INHERITED
             && source != null
             && facts.countOf(source.subject.number()).phones() > 0;
     town.patch(patches)
-        .filter(patch -> early || isShort(patch, next))
-        .ifPresent(patch -> towns.put(new Key(name, town.kind(), patch), next));
+        .ifPresent(
+            patch -> {
+              long since = town.reachedMillis() > 0 ? town.reachedMillis() : facts.endMillis();
+              boolean reached = now(patch) >= least || 2 * least < patches.noise().floor();
+              ShortTown next = town.with(name, least, reached ? since : 0);
+              if (early || facts.shed() || isShort(patch, next)) {
+                towns.put(new Key(name, town.kind(), patch), next);
+              }
+            });
   }
 
   private String fullestSource() {
@@ -120,8 +129,11 @@ final class ShortTowns {
         .orElse("");
   }
 
+  /** One that has the least may still be filling, unless it has all that are due. */
   private boolean isShort(PatchId patch, ShortTown town) {
-    return now(patch) < town.least() && 2 * town.least() >= patches.noise().floor();
+    return town.reachedMillis() == 0
+        || (facts.endMillis() < town.reachedMillis() + facts.watchMillis()
+            && now(patch) < (1 - MOST_MISSING) * town.due() - patches.noise().floor() / 3);
   }
 
   /** A patch's phones, as held back, and as if none had been shed. */
@@ -133,16 +145,20 @@ final class ShortTowns {
     if (patch.equals(Patches.WHOLE)) {
       return (double) (facts.stored() + patches.noise().phones(Counted.ABSENT, ALL_SOURCES, more));
     }
-    double exact = grounds.present().of(patch) + more;
-    return patches.noise().mayShow(exact)
-        ? Math.max(0, patches.noisy(Counted.PRESENT, ALL_SOURCES, patch, exact))
+    return patches.noise().mayShow(grounds.present().of(patch) + more)
+        ? Math.max(0, grounds.held().noisyWith(patch, more))
         : 0;
+  }
+
+  /** A patch that is not in the census may have had any number. */
+  private double mostHad(PatchId patch) {
+    return had.get().has(patch) ? had.get().of(patch) : Double.MAX_VALUE;
   }
 
   private void find(SourceJudge source, WriteOff writeOff) {
     Group group = writeOff.group();
     double allowed = writeOff.allowed();
-    Map<PatchId, Double> dents;
+    PatchSums dents;
     boolean alone = true;
     if (group != null) {
       dents = missed(source, group);
@@ -150,16 +166,17 @@ final class ShortTowns {
       allowed = MOST_MISSING + Fall.drift(facts.endMillis() - census.millis());
       alone = sources.stream().flatMap(each -> each.senders.stream()).noneMatch(SenderJudge::isOut);
       // Without the tables, only the total tells a town that is lacking from one that has moved.
-      double inAll = had.of(Patches.WHOLE, 0) - now(Patches.WHOLE);
+      double inAll = had.get().of(Patches.WHOLE) - now(Patches.WHOLE);
       boolean deserts = alone && writeOff.replaced();
       dents = fewer(source);
-      dents.replaceAll(
-          (key, dent) -> deserts && isDeserted(key, dent) ? dent : Math.min(dent, inAll));
+      dents.forEach(
+          (key, dent) ->
+              dents.put(key, deserts && isDeserted(key, dent) ? dent : Math.min(dent, inAll)));
     } else {
       return;
     }
     for (PatchId patch : where(dents, Math.min(DESERTED, allowed))) {
-      double dent = dents.getOrDefault(patch, 0.0);
+      double dent = dents.of(patch);
       double due = now(patch) + dent;
       boolean lost =
           (writeOff.killed() && group != null)
@@ -179,9 +196,9 @@ final class ShortTowns {
   }
 
   /** By how many of a group's missing phones each patch is short. */
-  private Map<PatchId, Double> missed(SourceJudge source, Group group) {
+  private PatchSums missed(SourceJudge source, Group group) {
     PatchSums sums = patches.sum(grounds.of(source.name(), group).missing());
-    Map<PatchId, Double> dents = new HashMap<>();
+    PatchSums dents = patches.empty();
     if (group != Group.FORMER) {
       patches
           .hold(Counted.ABSENT, ALL_SOURCES, sums)
@@ -190,12 +207,12 @@ final class ShortTowns {
       return dents;
     }
     // The tables have only those that ran out in this epoch, which must be more than a night's.
-    ToDoubleFunction<PatchId> noisy = patches.noisy(Counted.RAN_OUT, ALL_SOURCES, sums);
+    Layer held = patches.hold(Counted.RAN_OUT, ALL_SOURCES, sums);
     double epochs = Math.max(1, (double) SenderCount.LATELY_MILLIS / (double) facts.epochMillis());
     sums.forEach(
         (key, exact) -> {
-          double ranOut = patches.noise().mayShow(exact) ? unshed(noisy.applyAsDouble(key)) : 0;
-          if (ranOut > Fall.drift(facts.epochMillis()) * had.of(key, Double.MAX_VALUE)) {
+          double ranOut = held.mayShow(key) ? unshed(held.noisy(key)) : 0;
+          if (ranOut > Fall.drift(facts.epochMillis()) * mostHad(key)) {
             dents.put(key, dent(key, epochs * ranOut));
           }
         });
@@ -203,7 +220,7 @@ final class ShortTowns {
   }
 
   private double dent(PatchId patch, double missing) {
-    return Math.min(missing, had.of(patch, Double.MAX_VALUE) - now(patch));
+    return Math.min(missing, mostHad(patch) - now(patch));
   }
 
   private double unshed(double phones) {
@@ -211,33 +228,32 @@ final class ShortTowns {
   }
 
   /** By how many each patch of a source's area is short, for whatever cause. */
-  private Map<PatchId, Double> fewer(SourceJudge source) {
+  private PatchSums fewer(SourceJudge source) {
     Set<PatchId> area = source.area(patches);
-    Map<PatchId, Double> dents = new HashMap<>();
-    had.forEach(
-        (key, phones) -> {
-          double dent = phones - now(key);
-          if (patches.beyondNoise(dent, 1) && patches.within(key, area)) {
-            dents.put(key, dent);
-          }
-        });
+    PatchSums dents = patches.empty();
+    had.get()
+        .forEach(
+            (key, phones) -> {
+              double dent = phones - now(key);
+              if (patches.beyondNoise(dent, 1) && key.within(area)) {
+                dents.put(key, dent);
+              }
+            });
     return dents;
   }
 
   /** The smallest patches that account for some dents, and lack over a share of their phones. */
-  private List<PatchId> where(Map<PatchId, Double> dents, double allowed) {
-    Map<PatchId, Double> clear = new HashMap<>();
+  private List<PatchId> where(PatchSums dents, double allowed) {
+    PatchSums clear = patches.empty();
     dents.forEach(
         (key, dent) -> {
           if (patches.beyondNoise(dent, 1)) {
-            patches.upFrom(key).forEach(each -> clear.putIfAbsent(each, 0.0));
+            clear.addUpwards(key, 0);
             clear.put(key, dent);
           }
         });
     return patches.footprint(clear).stream()
-        .filter(
-            key ->
-                clear.getOrDefault(key, 0.0) > allowed * (now(key) + clear.getOrDefault(key, 0.0)))
+        .filter(key -> clear.of(key) > allowed * (now(key) + clear.of(key)))
         .sorted(Comparator.comparing(PatchId::level).thenComparingInt(PatchId::id))
         .toList();
   }
@@ -245,7 +261,7 @@ final class ShortTowns {
   private ShortTown town(
       String source, Kind kind, PatchId patch, double least, double lacking, double due) {
     return ShortTown.in(
-        patches.grid(), patch, patches.box(patch), source, kind, least, lacking, due);
+        patches.grid(), patch.level(), patches.box(patch), source, kind, least, lacking, due);
   }
 
   /** Awaits those of a level in their parents, which must gain as many phones. */
@@ -253,7 +269,7 @@ final class ShortTowns {
     Map<Key, Double> gains = new LinkedHashMap<>();
     towns.forEach(
         (key, town) -> {
-          PatchId patch = key.patch.level() == level ? patches.parent(key.patch) : key.patch;
+          PatchId patch = key.patch.level() == level ? key.patch.parent() : key.patch;
           double gain = Math.max(0, town.least() - now(key.patch));
           gains.merge(new Key(key.source, key.kind, patch), gain, Double::sum);
         });
@@ -272,7 +288,7 @@ final class ShortTowns {
           double left = (town.due() - now(key.patch)) * facts.admittedShare() - out.of(key.patch);
           double lacking = Math.min(town.lacking() * facts.admittedShare(), left);
           if (key.kind == Kind.LOST && lacking > 0) {
-            patches.upFrom(key.patch).forEach(each -> out.addTo(each, lacking));
+            out.addUpwards(key.patch, lacking);
           }
         });
   }
@@ -317,35 +333,20 @@ final class ShortTowns {
     if (facts.shed() || anySender(each -> each.blind() && !each.forgotten())) {
       return census;
     }
-    Census.Builder next = new Census.Builder();
-    double floor = patches.noise().floor();
-    PatchSums missing = patches.sum(unvouched());
-    grounds
-        .present()
-        .forEach(
-            (key, exact) -> {
-              double phones = now(key);
-              if (phones >= floor) {
-                next.add(key, phones);
-              }
-            });
-    missing.forEach(
-        (key, some) -> {
-          double phones = Math.min(had.of(key, Double.MAX_VALUE), nowWith(key, some));
-          if (phones >= floor) {
-            next.add(key, phones);
-          }
-        });
+    PatchSums next = patches.empty();
+    grounds.present().forEach((key, exact) -> next.put(key, now(key)));
+    patches
+        .sum(unvouched())
+        .forEach((key, missing) -> raise(next, key, Math.min(mostHad(key), nowWith(key, missing))));
     if (anySender(SenderJudge::slowsCensus)) {
       double kept = StrictMath.exp(-Fall.drift(facts.millisSince(facts.previous())));
-      had.forEach(
-          (key, phones) -> {
-            if (kept * phones >= floor) {
-              next.add(key, kept * phones);
-            }
-          });
+      had.get().forEach((key, phones) -> raise(next, key, kept * phones));
     }
-    return next.build(patches.grid(), facts.endMillis());
+    return Census.of(next, patches, facts.endMillis());
+  }
+
+  private static void raise(PatchSums sums, PatchId key, double least) {
+    sums.put(key, Math.max(sums.of(key), least));
   }
 
   private TileCounts unvouched() {

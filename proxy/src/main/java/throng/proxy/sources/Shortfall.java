@@ -90,21 +90,23 @@ final class Shortfall {
     phones = counts.senders().stream().mapToLong(SenderCount::phones).sum();
     refill = new Refill(facts, patches);
 
-    PatchSums out = patches.sum(TileCounts.NONE);
+    PatchSums out = patches.empty();
     sources.forEach(each -> addMissing(each, out));
     towns.addLacking(out);
     senderLacks = noise.shown(Counted.ABSENT, ALL_SOURCES, Math.round(out.of(Patches.WHOLE))) > 0;
     long markedNowhere = counts.marked().in(TileCounts.NO_TILE);
     out.add(counts.marked());
-    out.add(TileCounts.NO_TILE, (double) -markedNowhere);
+    out.addTo(Patches.WHOLE, (double) -markedNowhere);
     Set<PatchId> guessed = addNameless(out);
     absent = patches.hold(Counted.ABSENT, ALL_SOURCES, out);
-    serve(Sets.intersection(patches.footprint(absent.shown()), guessed), State.UNKNOWN);
+    if (!guessed.isEmpty()) {
+      serve(Sets.intersection(patches.footprint(absent.shown()), guessed), State.UNKNOWN);
+    }
     long excluded = noise.shown(Counted.EXCLUDED, ALL_SOURCES, counts.hidden() + markedNowhere);
     hidden = (double) excluded > Subject.SLACK * (double) phones ? excluded : 0;
     long noTile = counts.unplaced().in(TileCounts.NO_TILE);
     PatchSums rough = patches.sum(counts.unplaced());
-    rough.add(TileCounts.NO_TILE, (double) -noTile);
+    rough.addTo(Patches.WHOLE, (double) -noTile);
     unplaced = patches.hold(Counted.UNPLACED, ALL_SOURCES, rough);
     nowhere = noise.shown(Counted.UNPLACED, ALL_SOURCES, noTile);
 
@@ -124,7 +126,7 @@ final class Shortfall {
 
   /** States it for each patch. */
   Completeness state() {
-    Layer lapsed = everywhere() == State.UNKNOWN ? Layer.NONE : lapsed();
+    Layer lapsed = everywhere() == State.UNKNOWN ? noLayer() : lapsed();
     if (lapsed.isEmpty() && lapsing.isEmpty()) {
       addLagging();
     }
@@ -139,7 +141,11 @@ final class Shortfall {
             && nowhere + hidden == 0
             && plain.reached() == Completeness.WHOLE
             && served.stream().allMatch(each -> each.state().compareTo(everywhere()) <= 0);
-    return uniform ? plain : new CompletenessBuilder(this, plain).build(lapsed);
+    return uniform ? plain : new CompletenessBuilder(this, plain, lapsed).build();
+  }
+
+  private Layer noLayer() {
+    return patches.hold(Counted.LAPSED, ALL_SOURCES, patches.empty());
   }
 
   /** Adds a source's missing phones, less those that usually run out. */
@@ -149,7 +155,7 @@ final class Shortfall {
       return;
     }
     // A group's tiles may also have phones that their senders have vouched for since.
-    PatchSums theirs = patches.sum(TileCounts.NONE);
+    PatchSums theirs = patches.empty();
     behind.stream()
         .filter(each -> SourceMemory.isDoubted(each.last))
         .collect(Collectors.groupingBy(each -> each.last.group()))
@@ -166,7 +172,7 @@ final class Shortfall {
             .mapToDouble(each -> each.excused / (double) Math.max(1, each.peak.phones()))
             .reduce(
                 number / Math.max(1, (double) source.subject.count().phones() + number), Math::max);
-    PatchSums beyond = patches.sum(TileCounts.NONE);
+    PatchSums beyond = patches.empty();
     theirs.forEach(
         (key, missing) -> {
           double usual = number == 0 ? 0 : share * (grounds.present().of(key) + missing);
@@ -226,10 +232,11 @@ final class Shortfall {
 
   /** A source that lacks over a hundredth is short where it does, so no noise hides 2%. */
   private void addLacking() {
-    Set<PatchId> ground = clearGround(absent, excused);
+    Set<PatchId> ground =
+        sources.stream().anyMatch(SourceJudge::lacks) ? clearGround(absent, excused) : Set.of();
     for (SourceJudge source : sources) {
       if (source.awaitsPhones()) {
-        PatchSums left = patches.sum(TileCounts.NONE);
+        PatchSums left = patches.empty();
         source.those(SenderJudge::mayBeOff).stream()
             .map(each -> ground(source, each.last.group()))
             .distinct()
@@ -272,8 +279,8 @@ final class Shortfall {
   private Set<PatchId> overlap(Set<PatchId> some, Set<PatchId> others) {
     return Set.copyOf(
         Sets.union(
-            Sets.filter(some, key -> patches.within(key, others)),
-            Sets.filter(others, key -> patches.within(key, some))));
+            Sets.filter(some, key -> key.within(others)),
+            Sets.filter(others, key -> key.within(some))));
   }
 
   /** Marks that come in the grace are tallied an epoch before their feed declares them. */
@@ -287,9 +294,10 @@ final class Shortfall {
 
   /** Phones that barely show may do so only in a patch far larger than their ground. */
   private Set<PatchId> clearGround(Layer phones, double spared) {
-    return Sets.filter(
-        patches.footprint(phones.shown(), spared),
-        key -> key.level() == Patches.PatchLevel.TILE || phones.of(key) >= 2 * noise.floor());
+    Set<PatchId> ground = patches.footprint(phones.shown(), spared);
+    ground.removeIf(
+        key -> key.level() != Patches.PatchLevel.TILE && phones.of(key) < 2 * noise.floor());
+    return ground;
   }
 
   /** Where a source's phones are, from the next epoch on. */
@@ -372,32 +380,30 @@ final class Shortfall {
 
   /** The phones that are out between two of their reports, if they are too many anywhere. */
   private Layer lapsed() {
-    PatchSums sums = patches.sum(counts.lapsed());
+    PatchSums sums = withoutRetired(patches.sum(counts.lapsed()));
     Layer lapsed = patches.hold(Counted.LAPSED, ALL_SOURCES, sums);
     if (lapsed.isEmpty() && wereLapsing.isEmpty()) {
       return lapsed;
     }
-    ToDoubleFunction<PatchId> present =
-        patches.noisy(Counted.PRESENT, ALL_SOURCES, grounds.present());
-    ToDoubleFunction<PatchId> others = key -> Math.max(0, present.applyAsDouble(key));
+    ToDoubleFunction<PatchId> others = key -> Math.max(0, grounds.held().noisy(key));
     Predicate<PatchId> tooMany =
         key -> Completeness.tooManyLapsed(lapsed.noisy(key), others.applyAsDouble(key));
-    Set<PatchId> shown = Set.copyOf(Sets.filter(lapsed.shown().keySet(), tooMany::test));
+    Set<PatchId> shown = Set.copyOf(lapsed.shown().those(tooMany));
     // A number near the holdback would show only now and then, so a town's is followed below that.
     Set<PatchId> towns =
         IntStream.of(counts.lapsed().tiles())
             .filter(tile -> tile != TileCounts.NO_TILE)
-            .mapToObj(Patches::tile)
+            .mapToObj(patches::tile)
             .filter(key -> noise.mayShow(sums.of(key)))
-            .filter(key -> wereLapsing.contains(patches.ground(key)) || patches.within(key, shown))
+            .filter(key -> wereLapsing.contains(patches.ground(key)) || key.within(shown))
             .filter(key -> lapsed.noisy(key) >= noise.floor() / 2 && tooMany.test(key))
             .collect(Collectors.toSet());
     Set<PatchId> found = Sets.union(shown, towns);
     if (found.isEmpty()) {
-      return Layer.NONE;
+      return noLayer();
     }
     serve(
-        towns.stream().filter(key -> !patches.within(key, shown)).collect(Collectors.toSet()),
+        towns.stream().filter(key -> !key.within(shown)).collect(Collectors.toSet()),
         State.UNKNOWN);
     towns.stream()
         .sorted(Comparator.<PatchId>comparingDouble(lapsed::noisy).thenComparingInt(PatchId::id))
@@ -409,6 +415,27 @@ final class Shortfall {
             .max()
             .orElseThrow();
     blame(SenderCount::lapsed, SourceRule.LAPSED, worst);
+    return lapsed;
+  }
+
+  /**
+   * Nobody waits for a retired source's phones. The tables don't say which tiles' those are, so
+   * they are taken to lie like all others, except in the towns that were lapsing before.
+   */
+  private PatchSums withoutRetired(PatchSums lapsed) {
+    double retired =
+        lapsed.of(Patches.WHOLE)
+            - (double) sources.stream().mapToLong(each -> each.subject.count().lapsed()).sum();
+    if (retired > 0) {
+      double share = retired / Math.max(1, grounds.present().of(Patches.WHOLE));
+      lapsed.forEach(
+          (key, all) -> {
+            boolean known =
+                key.level() == Patches.PatchLevel.TILE && wereLapsing.contains(patches.ground(key));
+            lapsed.put(key, known ? all : Math.max(0, all - share * grounds.present().of(key)));
+          });
+      patches.raiseParents(lapsed);
+    }
     return lapsed;
   }
 

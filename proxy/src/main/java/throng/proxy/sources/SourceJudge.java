@@ -435,7 +435,8 @@ final class SourceJudge {
                 each ->
                     !each.forgotten()
                         || facts.gap()
-                        || each.count.phones() + each.count.missing() + each.count.marked() > 0)
+                        || each.count.phones() + each.count.missing() + each.count.marked() > 0
+                        || each.count.lapsed() > 0)
             .sorted(
                 Comparator.comparing(SenderJudge::forgotten)
                     .thenComparingLong(each -> each.word.silence()))

@@ -1,5 +1,10 @@
 package throng.proxy.sources;
 
+import com.google.common.math.IntMath;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToDoubleBiFunction;
 import java.util.stream.IntStream;
 import throng.cloak.Holdback;
 import throng.cloak.SmoothNoise;
@@ -17,7 +22,16 @@ public final class SourceNoise {
   /** An odd number, so that no two sources' keys for one patch are the same. */
   private static final long STRIDE = 0x9e3779b97f4a7c15L;
 
+  /** So many draws take about a millisecond, which is worth another thread. */
+  private static final int DRAWS_OF_TASK = 2048;
+
+  private static final int LEVELS = Patches.PatchLevel.values().length;
+
+  private final Holdback holdback;
+  private final long epoch;
   private final int k;
+  private final double floor;
+  private final double patchSd;
   private final SmoothNoise counts;
   private final SmoothNoise patches;
   private final SmoothNoise plots;
@@ -49,10 +63,37 @@ public final class SourceNoise {
   }
 
   public SourceNoise(Holdback holdback, int k, long epoch) {
+    this.holdback = holdback;
+    this.epoch = epoch;
     this.k = k;
     counts = holdback.noise(Holdback.Stream.SOURCE_COUNTS, HoldbackSpec.STILL, epoch);
     patches = holdback.noise(Holdback.Stream.SOURCE_PATCHES, OF_PATCH, epoch);
     plots = holdback.noise(Holdback.Stream.COVERAGE_INNER, OF_PATCH, epoch);
+    floor = k + patches.spec().mean();
+    patchSd = Math.sqrt(Math.pow(patches.spec().sd(), 2) + ((double) k * k - 1) / 12);
+  }
+
+  /**
+   * Works out a number for each of some keys, at so many draws apiece. A country's take all cores.
+   * Each thread has its own copy of this noise, and the work must change nothing else.
+   */
+  <T> double[] forEach(List<T> keys, int draws, ToDoubleBiFunction<SourceNoise, T> work) {
+    double[] results = new double[keys.size()];
+    int size = DRAWS_OF_TASK / draws;
+    if (keys.size() <= size) {
+      Arrays.setAll(results, at -> work.applyAsDouble(this, keys.get(at)));
+      return results;
+    }
+    IntStream.range(0, IntMath.divide(keys.size(), size, RoundingMode.UP))
+        .parallel()
+        .forEach(
+            task -> {
+              SourceNoise own = new SourceNoise(holdback, k, epoch);
+              for (int at = task * size; at < Math.min(keys.size(), (task + 1) * size); at++) {
+                results[at] = work.applyAsDouble(own, keys.get(at));
+              }
+            });
+    return results;
   }
 
   /** Some phones, with noise; 0 if they are fewer than k. */
@@ -75,10 +116,14 @@ public final class SourceNoise {
     return (double) shown(kind, source, count) > share * (double) total || count > total / 2;
   }
 
-  /** A patch's count with its noise. {@code ground} names the patch in any service area. */
-  double noisyIn(Counted kind, int source, Patches.PatchLevel level, long ground, double count) {
-    int part = kind.ordinal() * Patches.PatchLevel.values().length + level.ordinal();
-    long left = Math.round(count) - patches.draw(ground + STRIDE * source, part);
+  /** How many of a patch's phones are held back. {@code ground} names it in any service area. */
+  int heldBackIn(Counted kind, int source, Patches.PatchLevel level, long ground) {
+    return patches.draw(ground + STRIDE * source, kind.ordinal() * LEVELS + level.ordinal());
+  }
+
+  /** A patch's count with its noise. */
+  double noisyIn(Patches.PatchLevel level, double count, int heldBack) {
+    long left = Math.round(count) - heldBack;
     // The service area's own count is not in groups either, and a coverage compares the two.
     return level == Patches.PatchLevel.WHOLE
         ? (double) (left + Math.round(patches.spec().mean()))
@@ -117,11 +162,11 @@ public final class SourceNoise {
 
   /** The deviation of a patch's count. */
   double patchSd() {
-    return Math.sqrt(Math.pow(patches.spec().sd(), 2) + ((double) k * k - 1) / 12);
+    return patchSd;
   }
 
   /** About the least count that is shown. */
   double floor() {
-    return k + patches.spec().mean();
+    return floor;
   }
 }

@@ -1,11 +1,11 @@
 package throng.proxy.sources;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.wire.PlotCounts;
-import throng.proxy.wire.TileCounts;
 
 /** Measures how unevenly a tile's missing phones lie among its counted ones. */
 final class Spread {
@@ -22,9 +22,16 @@ final class Spread {
    *
    * @param loss the tile's missing phones for each counted one, as held back
    */
-  static double of(EpochFacts facts, Patches patches, PatchId tile, double loss) {
-    double[] out = noisy(patches, Counted.ABSENT, facts.counts().outByPlot(), tile);
-    double[] counted = noisy(patches, Counted.PRESENT, facts.present().byPlot(), tile);
+  static double of(
+      EpochFacts facts, Patches patches, SourceNoise noise, PatchId tile, double loss) {
+    long ground = patches.ground(tile);
+    double[] out =
+        noise.noisyPlots(
+            Counted.ABSENT,
+            ground,
+            PlotCounts.within(List.of(facts.counts().outByPlot()), tile.id()));
+    double[] counted =
+        noise.noisyPlots(Counted.PRESENT, ground, PlotCounts.within(facts.byPlot(), tile.id()));
     // The tables keep no plots of the phones that have been missing for an hour.
     double due = loss * inPlots(counted) * facts.leastAdmitted() / Math.max(1, facts.admitted());
     if (patches.beyondNoise(due / 2 - inPlots(out), PlotCounts.PLOTS)) {
@@ -32,15 +39,9 @@ final class Spread {
     }
     double spread =
         Math.max(
-            among(out, counted, IntStream.range(0, PlotCounts.PLOTS), patches.noise()),
-            among(out, counted, IntStream.range(PlotCounts.PLOTS, out.length), patches.noise()));
+            among(out, counted, IntStream.range(0, PlotCounts.PLOTS), noise),
+            among(out, counted, IntStream.range(PlotCounts.PLOTS, out.length), noise));
     return Math.min(1, STEP * Math.ceil(spread / STEP));
-  }
-
-  private static double[] noisy(Patches patches, Counted kind, TileCounts byPlot, PatchId tile) {
-    return patches
-        .noise()
-        .noisyPlots(kind, patches.ground(tile), PlotCounts.within(byPlot, tile.id()));
   }
 
   private static double inPlots(double[] phones) {

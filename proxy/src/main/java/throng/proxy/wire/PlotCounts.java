@@ -1,5 +1,8 @@
 package throng.proxy.wire;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import com.fasterxml.jackson.databind.util.StdConverter;
 import com.google.common.collect.Comparators;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -20,21 +23,38 @@ import throng.model.Grid;
  *
  * @param byPlot only the still phones, since a mover that falls silent has soon left its plot
  */
-public record PlotCounts(TileCounts byTile, TileCounts byPlot) {
+public record PlotCounts(
+    @JsonSerialize(converter = PlotCounts.ToLists.class)
+        @JsonDeserialize(converter = PlotCounts.FromLists.class)
+        TileCounts byTile,
+    @JsonSerialize(converter = PlotCounts.ToLists.class)
+        @JsonDeserialize(converter = PlotCounts.FromLists.class)
+        TileCounts byPlot) {
   public static final int PLOTS = 16;
   public static final int CORNERS = 4;
-  public static final PlotCounts NONE = new PlotCounts(TileCounts.NONE, TileCounts.NONE);
+  public static final int COUNTS = PLOTS + CORNERS;
 
   private static final int SPOTS = PLOTS * CORNERS;
-  private static final int COUNTS = PLOTS + CORNERS;
 
   /** A key is a tile, and then a plot or corner. */
   private static final int KEY_SHIFT = 5;
 
-  public static PlotCounts sum(List<PlotCounts> some) {
-    return new PlotCounts(
-        TileCounts.sum(some.stream().map(PlotCounts::byTile).toList()),
-        TileCounts.sum(some.stream().map(PlotCounts::byPlot).toList()));
+  /** Counts as release 0.6.0 sends them. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Lists(int[] tiles, int[] counts) {}
+
+  static final class ToLists extends StdConverter<TileCounts, Lists> {
+    @Override
+    public Lists convert(TileCounts some) {
+      return new Lists(some.tiles(), some.counts());
+    }
+  }
+
+  static final class FromLists extends StdConverter<Lists, TileCounts> {
+    @Override
+    public TileCounts convert(Lists some) {
+      return new TileCounts(some.tiles, some.counts);
+    }
   }
 
   /** Which of its tile's spots holds a cell, as {@link Grid#cellAt} gives it. */
@@ -51,8 +71,18 @@ public record PlotCounts(TileCounts byTile, TileCounts byPlot) {
   }
 
   /** The still phones in each plot of a tile, and then in each corner. */
-  public static int[] within(TileCounts byPlot, int tile) {
-    return IntStream.range(0, COUNTS).map(at -> byPlot.in(tile << KEY_SHIFT | at)).toArray();
+  public static int[] within(List<TileCounts> byPlot, int tile) {
+    int[] phones = new int[COUNTS];
+    for (TileCounts part : byPlot) {
+      int[] keys = part.tiles();
+      int found = Arrays.binarySearch(keys, tile << KEY_SHIFT);
+      for (int at = found < 0 ? -found - 1 : found;
+          at < keys.length && keys[at] >> KEY_SHIFT == tile;
+          at++) {
+        phones[keys[at] & ((1 << KEY_SHIFT) - 1)] += part.counts()[at];
+      }
+    }
+    return phones;
   }
 
   /** Only those of as many tiles as an epoch can list, so that no message grows with the map. */

@@ -1,5 +1,7 @@
 package throng.proxy.wire;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -8,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import throng.model.Input;
+import throng.model.Output;
 
 /** Phones by tile, in order of the tiles. A country has too many tiles to send them as a map. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -21,6 +25,30 @@ public record TileCounts(int[] tiles, int[] counts) {
     LongArrayList packed = new LongArrayList(byTile.size());
     byTile.forEach((tile, count) -> packed.add(pack(tile, count)));
     return ofPacked(packed);
+  }
+
+  /** As it travels: each step to the next tile, and its count, mostly in a byte each. */
+  @JsonValue
+  byte[] encode() {
+    Output out = new Output().unsigned(tiles.length);
+    for (int i = 0; i < tiles.length; i++) {
+      out.unsigned(Integer.toUnsignedLong(tiles[i] - (i == 0 ? NO_TILE : tiles[i - 1])));
+      out.unsigned(Integer.toUnsignedLong(counts[i]));
+    }
+    return out.toByteArray();
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static TileCounts decode(byte[] bytes) {
+    Input in = new Input(bytes);
+    int[] tiles = new int[in.length()];
+    int[] counts = new int[tiles.length];
+    for (int i = 0, tile = NO_TILE; i < tiles.length; i++) {
+      tile += (int) in.unsigned();
+      tiles[i] = tile;
+      counts[i] = (int) in.unsigned();
+    }
+    return new TileCounts(tiles, counts);
   }
 
   private static long pack(int tile, int count) {

@@ -3,8 +3,6 @@ package throng.proxy.sources;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.cloak.Holdback;
@@ -13,6 +11,7 @@ import throng.model.ClockSource;
 import throng.model.Grid;
 import throng.model.Parameters;
 import throng.proxy.sources.Patches.PatchId;
+import throng.proxy.sources.SourceNoise.Counted;
 
 class PatchesTest {
   private final Parameters parameters =
@@ -25,15 +24,19 @@ class PatchesTest {
   @ParameterizedTest
   @ValueSource(doubles = {100, 149, 168})
   void aLossThatShowsInASquareAndInNoTileIsWhereThePeopleAre(double missing) {
-    PatchId town = Patches.tile(grid.nearestTile(grid.x(10.5), grid.y(45.2)));
-    Layer loss = new Layer(upFrom(patches.parent(town), missing), null);
+    PatchId town = patches.tile(grid.nearestTile(grid.x(10.5), grid.y(45.2)));
+    PatchSums present = patches.empty();
+    present.addUpwards(town, 9000);
+    PatchSums exact = patches.empty();
+    exact.addUpwards(town, missing);
+    // The tile's own count corrects the guess, so it is made the same, to the nearest group.
+    double noise = patches.hold(Counted.ABSENT, Shortfall.ALL_SOURCES, exact).noisy(town) - missing;
+    exact.addUpwards(town, Parameters.DEFAULT_K * Math.rint(-noise / Parameters.DEFAULT_K));
+    Layer loss = patches.hold(Counted.ABSENT, Shortfall.ALL_SOURCES, exact);
+    town.parent().andAbove().forEach(key -> loss.shown().put(key, missing));
+    loss.shown().remove(town);
 
-    Map<PatchId, Double> spread = patches.spread(loss, upFrom(town, 9000));
-
-    assertThat(spread.getOrDefault(town, 0.0)).isCloseTo(missing, within(1.0));
-  }
-
-  private Map<PatchId, Double> upFrom(PatchId patch, double phones) {
-    return patches.upFrom(patch).collect(Collectors.toMap(key -> key, key -> phones));
+    assertThat(loss.spread(present).of(town))
+        .isCloseTo(missing, within(Parameters.DEFAULT_K / 2.0));
   }
 }

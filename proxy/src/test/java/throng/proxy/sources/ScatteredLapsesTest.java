@@ -2,11 +2,13 @@ package throng.proxy.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.model.Bounds;
 import throng.model.Box;
+import throng.model.Coverage;
 import throng.model.Grid;
 import throng.proxy.ProxyCluster;
 
@@ -33,5 +35,27 @@ class ScatteredLapsesTest extends TwoTowns {
     Box area = new Box(row.west(), row.south(), (int) grid.x(10.242), row.north());
     assertThat(afterFault()).allMatch(each -> scenario.coverage(each, area).isIncomplete());
     assertCompleteThroughout(west);
+  }
+
+  /** A few phones of any rough source have lately been out, and so are expected back. */
+  @Test
+  void thoseOfARetiredSourceAreNotAwaited() {
+    west = town(Town.WEST, PHONES, cluster.feed("west"));
+    Town steady = town(Town.WEST + 1e-5, 2 * PHONES, cluster.feed("surge"));
+    Town seldom = town(Town.WEST + 2e-5, PHONES / 8, steady.feed);
+    seldom.periodMillis = 45_000;
+    run(130_000);
+    assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
+    kill(steady);
+    seldom.feed = null;
+    steady.phones = 0;
+    seldom.phones = 0;
+    run(40_000);
+
+    retire("surge");
+    run(40_000);
+
+    unseen = epochsSinceFault();
+    assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
   }
 }

@@ -25,7 +25,6 @@ import throng.proxy.sources.Judgement;
 import throng.proxy.sources.Patches;
 import throng.proxy.sources.SourceMemory;
 import throng.proxy.sources.SourceNoise;
-import throng.proxy.wire.PlotCounts;
 import throng.proxy.wire.ScanCounts;
 import throng.proxy.wire.TileCounts;
 
@@ -149,8 +148,8 @@ final class PatchObserver {
                 Map.of(), List.of(), List.of(), none, none, none, none, none, poor, none, none,
                 none, 0, 0, false),
             Map.of(),
-            new PlotCounts(
-                TileCounts.of(Map.of(tile, own + (view == View.MISSING ? 0 : more))), none),
+            TileCounts.of(Map.of(tile, own + (view == View.MISSING ? 0 : more))),
+            List.of(),
             2L * own + 1,
             EpochFacts.Tally.WHOLE);
     Patches patches = new Patches(phones.grid, new SourceNoise(noise, rules.k(), epoch));
