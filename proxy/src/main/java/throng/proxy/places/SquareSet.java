@@ -8,12 +8,15 @@ import org.locationtech.jts.geom.Envelope;
 
 /**
  * The squares of 2<sup>12</sup> × 10<sup>-7</sup> degree (46 m or less) that some boxes touch, as a
- * bitmap in pages of 64 × 64 squares. Empty pages share their memory, and so do full ones.
+ * bitmap in pages of 64 × 64 squares. A page keeps only its blocks of 8 × 8 that are not empty, so
+ * a country's take a sixth of the cache that whole pages would. Full pages share their memory.
  */
 final class SquareSet {
   private static final int SQUARE_BITS = 12;
   private static final int PAGE_BITS = 6;
   private static final int PAGE_MASK = Long.SIZE - 1;
+  private static final int BLOCK_BITS = 3;
+  private static final int BLOCK_MASK = (1 << BLOCK_BITS) - 1;
   private static final long[] EMPTY = new long[Long.SIZE];
   private static final long[] FULL = new long[Long.SIZE];
 
@@ -27,11 +30,13 @@ final class SquareSet {
   private final int rows;
 
   /**
-   * By how many longs each page is from where it would be if none were shared. The first is empty.
+   * Two longs for each page: a bit for each block that it has, and where the first of those is. The
+   * first page is empty.
    */
-  private final int[] offsets;
+  private final long[] directory;
 
-  private final long[] bits;
+  /** The first is empty. */
+  private final long[] blocks;
 
   /** The boxes are in degrees. */
   SquareSet(List<Envelope> boxes) {
@@ -44,17 +49,32 @@ final class SquareSet {
     long[][] pages = new long[columns * rows + 1][];
     Arrays.fill(pages, EMPTY);
     boxes.forEach(box -> add(pages, box));
-    LongArrayList joined = new LongArrayList();
+    LongArrayList joined = LongArrayList.of(0);
     IdentityHashMap<long[], Integer> placed = new IdentityHashMap<>();
-    offsets = new int[pages.length];
+    directory = new long[2 * pages.length];
     for (int page = 0; page < pages.length; page++) {
-      int start = placed.computeIfAbsent(pages[page], unused -> joined.size());
-      offsets[page] = start - page * Long.SIZE;
-      if (start == joined.size()) {
-        joined.addElements(joined.size(), pages[page]);
+      Integer alike = placed.putIfAbsent(pages[page], page);
+      directory[2 * page + 1] = alike == null ? joined.size() : directory[2 * alike + 1];
+      directory[2 * page] = alike == null ? addBlocks(pages[page], joined) : directory[2 * alike];
+    }
+    blocks = joined.toLongArray();
+  }
+
+  /** Adds those of a page's blocks that are not empty, and gives a bit for each. */
+  private static long addBlocks(long[] page, LongArrayList joined) {
+    long added = 0;
+    for (int at = 0; at < Long.SIZE; at++) {
+      long block = 0;
+      for (int row = 0; row <= BLOCK_MASK; row++) {
+        long across = page[(at & ~BLOCK_MASK) | row] >>> ((at & BLOCK_MASK) << BLOCK_BITS);
+        block |= (across & 0xff) << (row << BLOCK_BITS);
+      }
+      if (block != 0) {
+        joined.add(block);
+        added |= 1L << at;
       }
     }
-    bits = joined.toLongArray();
+    return added;
   }
 
   boolean holds(int longitudeE7, int latitudeE7) {
@@ -78,22 +98,27 @@ final class SquareSet {
     }
   }
 
-  /** Its page, and its row and column there; or 0 if it is in none. */
+  /** Its page, its block there, and its place in that; or 0 if it is in none. */
   private long squareOf(long longitudeE7, long latitudeE7) {
     long x = (longitudeE7 >> SQUARE_BITS) - west;
     long y = (latitudeE7 >> SQUARE_BITS) - south;
     long inside = ((-1 - (x | y)) & ((x >> PAGE_BITS) - columns) & ((y >> PAGE_BITS) - rows)) >> 63;
     long page = 1 + (y >> PAGE_BITS) * columns + (x >> PAGE_BITS);
-    return ((page << PAGE_BITS | (y & PAGE_MASK)) << PAGE_BITS | (x & PAGE_MASK)) & inside;
+    long block = (y & PAGE_MASK & ~BLOCK_MASK) | (x & PAGE_MASK) >> BLOCK_BITS;
+    long square = (y & BLOCK_MASK) << BLOCK_BITS | (x & BLOCK_MASK);
+    return ((page << PAGE_BITS | block) << PAGE_BITS | square) & inside;
   }
 
   /** A square's index among all the bits. */
   private long indexOf(long square) {
-    return square + ((long) offsets[(int) (square >>> (2 * PAGE_BITS))] << PAGE_BITS);
+    int page = 2 * (int) (square >>> (2 * PAGE_BITS));
+    long upTo = directory[page] << ~(square >>> PAGE_BITS);
+    long block = (directory[page + 1] + Long.bitCount(upTo) - 1) & (upTo >> 63);
+    return block << PAGE_BITS | (square & PAGE_MASK);
   }
 
   private long bit(long index) {
-    return bits[(int) (index >>> PAGE_BITS)] >>> index & 1;
+    return blocks[(int) (index >>> PAGE_BITS)] >>> index & 1;
   }
 
   private void add(long[][] pages, Envelope box) {
