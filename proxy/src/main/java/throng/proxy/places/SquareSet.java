@@ -8,15 +8,12 @@ import org.locationtech.jts.geom.Envelope;
 
 /**
  * The squares of 2<sup>12</sup> × 10<sup>-7</sup> degree (46 m or less) that some boxes touch, as a
- * bitmap in pages of 64 × 64 squares. A page keeps only its blocks of 8 × 8 that are not empty, so
- * a country's take a sixth of the cache that whole pages would. Full pages share their memory.
+ * bitmap in pages of 64 × 64 squares. Empty pages share their memory, and so do full ones.
  */
 final class SquareSet {
   private static final int SQUARE_BITS = 12;
   private static final int PAGE_BITS = 6;
   private static final int PAGE_MASK = Long.SIZE - 1;
-  private static final int BLOCK_BITS = 3;
-  private static final int BLOCK_MASK = (1 << BLOCK_BITS) - 1;
   private static final long[] EMPTY = new long[Long.SIZE];
   private static final long[] FULL = new long[Long.SIZE];
 
@@ -30,13 +27,11 @@ final class SquareSet {
   private final int rows;
 
   /**
-   * Two longs for each page: a bit for each block that it has, and where the first of those is. The
-   * first page is empty.
+   * By how many longs each page is from where it would be if none were shared. The first is empty.
    */
-  private final long[] directory;
+  private final int[] offsets;
 
-  /** The first is empty. */
-  private final long[] blocks;
+  private final long[] bits;
 
   /** The boxes are in degrees. */
   SquareSet(List<Envelope> boxes) {
@@ -49,32 +44,17 @@ final class SquareSet {
     long[][] pages = new long[columns * rows + 1][];
     Arrays.fill(pages, EMPTY);
     boxes.forEach(box -> add(pages, box));
-    LongArrayList joined = LongArrayList.of(0);
+    LongArrayList joined = new LongArrayList();
     IdentityHashMap<long[], Integer> placed = new IdentityHashMap<>();
-    directory = new long[2 * pages.length];
+    offsets = new int[pages.length];
     for (int page = 0; page < pages.length; page++) {
-      Integer alike = placed.putIfAbsent(pages[page], page);
-      directory[2 * page + 1] = alike == null ? joined.size() : directory[2 * alike + 1];
-      directory[2 * page] = alike == null ? addBlocks(pages[page], joined) : directory[2 * alike];
-    }
-    blocks = joined.toLongArray();
-  }
-
-  /** Adds those of a page's blocks that are not empty, and gives a bit for each. */
-  private static long addBlocks(long[] page, LongArrayList joined) {
-    long added = 0;
-    for (int at = 0; at < Long.SIZE; at++) {
-      long block = 0;
-      for (int row = 0; row <= BLOCK_MASK; row++) {
-        long across = page[(at & ~BLOCK_MASK) | row] >>> ((at & BLOCK_MASK) << BLOCK_BITS);
-        block |= (across & 0xff) << (row << BLOCK_BITS);
-      }
-      if (block != 0) {
-        joined.add(block);
-        added |= 1L << at;
+      int start = placed.computeIfAbsent(pages[page], unused -> joined.size());
+      offsets[page] = start - page * Long.SIZE;
+      if (start == joined.size()) {
+        joined.addElements(joined.size(), pages[page]);
       }
     }
-    return added;
+    bits = joined.toLongArray();
   }
 
   boolean holds(int longitudeE7, int latitudeE7) {
@@ -98,27 +78,22 @@ final class SquareSet {
     }
   }
 
-  /** Its page, its block there, and its place in that; or 0 if it is in none. */
+  /** Its page, and its row and column there; or 0 if it is in none. */
   private long squareOf(long longitudeE7, long latitudeE7) {
     long x = (longitudeE7 >> SQUARE_BITS) - west;
     long y = (latitudeE7 >> SQUARE_BITS) - south;
     long inside = ((-1 - (x | y)) & ((x >> PAGE_BITS) - columns) & ((y >> PAGE_BITS) - rows)) >> 63;
     long page = 1 + (y >> PAGE_BITS) * columns + (x >> PAGE_BITS);
-    long block = (y & PAGE_MASK & ~BLOCK_MASK) | (x & PAGE_MASK) >> BLOCK_BITS;
-    long square = (y & BLOCK_MASK) << BLOCK_BITS | (x & BLOCK_MASK);
-    return ((page << PAGE_BITS | block) << PAGE_BITS | square) & inside;
+    return ((page << PAGE_BITS | (y & PAGE_MASK)) << PAGE_BITS | (x & PAGE_MASK)) & inside;
   }
 
   /** A square's index among all the bits. */
   private long indexOf(long square) {
-    int page = 2 * (int) (square >>> (2 * PAGE_BITS));
-    long upTo = directory[page] << ~(square >>> PAGE_BITS);
-    long block = (directory[page + 1] + Long.bitCount(upTo) - 1) & (upTo >> 63);
-    return block << PAGE_BITS | (square & PAGE_MASK);
+    return square + ((long) offsets[(int) (square >>> (2 * PAGE_BITS))] << PAGE_BITS);
   }
 
   private long bit(long index) {
-    return blocks[(int) (index >>> PAGE_BITS)] >>> index & 1;
+    return bits[(int) (index >>> PAGE_BITS)] >>> index & 1;
   }
 
   private void add(long[][] pages, Envelope box) {
