@@ -38,6 +38,7 @@ Flows and dwell times are begun, and are not in the build. Commit `7cdb5b9abf`, 
 - [Warming up](warming-up.md)
 - [What a report costs its tallier](a-reports-cost.md)
 - [One loop for an entry](one-loop-for-an-entry.md)
+- [A hundred million phones on eight cores](a-hundred-million-phones.md)
 - [A standby that follows its tallier, which lost](following-standby.md)
 - [A standby that rests](resting-standby.md), and [its review](review-of-the-resting-standby.md)
 - [Checking the in-place tables and the hourly sums](checking-tables-and-sums.md)
