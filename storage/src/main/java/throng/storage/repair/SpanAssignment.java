@@ -2,9 +2,7 @@ package throng.storage.repair;
 
 import com.google.common.collect.Range;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import throng.model.Node;
 import throng.model.Placement;
@@ -22,7 +20,6 @@ final class SpanAssignment {
   private final long span;
   private final ReplicaAssignment assignment;
   private final BitSet declared = new BitSet();
-  private final Map<Integer, List<Node>> keepers = new HashMap<>();
 
   SpanAssignment(BlockStore blockStore, ReplicaAssignment assignment, String self, long span) {
     this.blockStore = blockStore;
@@ -42,7 +39,7 @@ final class SpanAssignment {
   }
 
   List<Node> keepers(int partition) {
-    return keepers.computeIfAbsent(partition, at -> assignment.keepers(at, span));
+    return assignment.keepers(partition, span);
   }
 
   boolean keeps(int partition) {
