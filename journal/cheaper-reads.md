@@ -94,4 +94,4 @@ Three things keep the limit at 10,000, and forecasts in a watch at 1,000:
 The proxies take 0.7 cores and storage about 0.3, which is the one core before any question. The kill adds about 200 CPU-seconds.
 The dead server held about 430 segments. Each new copy is decoded in full and checked against the signed manifests, with no optimizing compiler. That would explain it, but no profile was taken.
 
-The first question about a year was not worked on.
+[A later entry](the-citys-cores.md) has that profile, and the first question about a year.
