@@ -92,6 +92,7 @@ public final class BatchExecutor {
           "so long a window is for at most %d places or areas, not %d; ask in parts"
               .formatted(Limits.MAX_BATCH_EPOCHS / window.length(), items.size()));
     }
+    caller.asksAbout(items.size());
     List<Batch.Item> typed =
         batch.listed() == null ? List.of() : items.stream().filter(item -> !item.drawn()).toList();
     // A sweep reads little, and the counts of those that it leaves refuse them in the same way.

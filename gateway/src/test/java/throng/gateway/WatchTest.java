@@ -92,7 +92,7 @@ class WatchTest {
     WatchClient client = new WatchClient(cluster, 0, request, "");
     long ofBody = request.memory().bytes();
 
-    assertThat(budget.total() - ofBody).isGreaterThan(100 * 1001);
+    assertThat(budget.total() - ofBody).isGreaterThan(64L * 1001);
     client.end();
     cluster.world.runFor(100);
     assertThat(budget.total()).isEqualTo(ofBody);

@@ -27,6 +27,7 @@ import throng.model.Place;
 public final class SumCache {
   static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 8;
   private static final int BYTES_PER_ENTRY = 200;
+  private static final int BYTES_PER_HOUR = 900;
   private static final int BYTES_OF_VISITORS = 340;
 
   /**
@@ -50,7 +51,24 @@ public final class SumCache {
   private final ManifestFollower follower;
   private final Cache<Key, Kept> cache;
 
+  private final boolean keepsHours;
+
+  private SumCache(SumCache shared) {
+    follower = shared.follower;
+    cache = shared.cache;
+    keepsHours = false;
+  }
+
+  /**
+   * For a request that sums so many hours of all its items. If they would not fit, each would only
+   * push out another, after it has lived long enough to load the collector.
+   */
+  public SumCache forHours(long hours) {
+    return hours * BYTES_PER_HOUR > MAX_BYTES ? new SumCache(this) : this;
+  }
+
   public SumCache(ManifestFollower follower) {
+    keepsHours = true;
     this.follower = follower;
     cache =
         CacheBuilder.newBuilder()
@@ -112,7 +130,9 @@ public final class SumCache {
   }
 
   void keep(Subject subject, ImmutableLongArray bounds, List<EpochSums> sums) {
-    keep(new Key(subject, bounds, false), new Kept(List.copyOf(sums), Optional.empty()));
+    if (keepsHours) {
+      keep(new Key(subject, bounds, false), new Kept(List.copyOf(sums), Optional.empty()));
+    }
   }
 
   void keep(Subject subject, Window window, Optional<PlaceVisitors> visitors) {

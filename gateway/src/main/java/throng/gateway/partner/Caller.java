@@ -20,6 +20,7 @@ public final class Caller {
   private final KeyGround ground;
   private final Extent extent = new Extent();
   private double cost;
+  private int items = 1;
   private @Nullable FairQueue dearItems;
   private @Nullable ScopeCheck scope;
 
@@ -79,6 +80,15 @@ public final class Caller {
             : scheduler.runItem(key.hash(), dearItems, cost, bytes, work);
     charge(cost);
     return result;
+  }
+
+  /** How many places or areas it asks the same of. */
+  public int items() {
+    return items;
+  }
+
+  public void asksAbout(int many) {
+    items = many;
   }
 
   /** From now on, its work is that of a batch's many items. */

@@ -26,13 +26,8 @@ import throng.gateway.question.Window;
 record Alerts(BatchExecutor batches, Caller caller, Watch watch, Window present, Window window) {
   /** One item's alert, with the id of its answer. */
   record Found(Batch.Item item, String id, Alert alert) {
-    /** The same item's in every epoch, whatever places are added. */
-    String key() {
-      return key(item, id);
-    }
-
-    static String key(Batch.Item item, String id) {
-      return item.path() + " " + id;
+    ItemKey key() {
+      return new ItemKey(item.path(), id);
     }
   }
 

@@ -9,7 +9,7 @@ import throng.gateway.answer.Alert;
  *
  * @param notCalm by {@link Alerts.Found#key}
  */
-record ClientStates(Kind kind, Map<String, List<Alert.State>> notCalm, Recent recent) {
+record ClientStates(Kind kind, Map<ItemKey, List<Alert.State>> notCalm, Recent recent) {
   static final List<Alert.State> CALM = List.of(Alert.State.BELOW, Alert.State.BELOW);
 
   /** A client that has been told nothing, and takes every item to be calm. */
@@ -18,7 +18,7 @@ record ClientStates(Kind kind, Map<String, List<Alert.State>> notCalm, Recent re
   /** A client that may hold anything. */
   static final ClientStates UNKNOWN = new ClientStates(Kind.UNKNOWN, Map.of(), Recent.NONE);
 
-  private static final int BYTES_PER_STATE = 200;
+  private static final int BYTES_PER_STATE = 72;
 
   enum Kind {
     NEW,
@@ -26,7 +26,7 @@ record ClientStates(Kind kind, Map<String, List<Alert.State>> notCalm, Recent re
     UNKNOWN
   }
 
-  static ClientStates of(Map<String, List<Alert.State>> notCalm, Recent recent) {
+  static ClientStates of(Map<ItemKey, List<Alert.State>> notCalm, Recent recent) {
     return new ClientStates(Kind.KNOWN, notCalm, recent);
   }
 

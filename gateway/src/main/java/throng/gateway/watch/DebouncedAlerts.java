@@ -144,7 +144,7 @@ final class DebouncedAlerts {
     }
 
     CompletableFuture<Alerts.Found> alert() {
-      String key = Alerts.Found.key(item, id);
+      ItemKey key = new ItemKey(item.path(), id);
       return present
           .state(key, this::counts)
           .thenApply(state -> Alert.Level.of(now, above).in(state))

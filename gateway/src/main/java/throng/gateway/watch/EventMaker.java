@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.partitioningBy;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -37,6 +39,8 @@ import throng.net.MemoryBudget.Reservation;
 
 /** Works out what a watch sends for one epoch. Use it on the loop. */
 record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) {
+
+  private static final Interner<List<Alert.State>> FEW = Interners.newStrongInterner();
 
   CompletableFuture<WatchEvent> make(
       Caller caller, Subscription asked, long epoch, ClientStates before) {
@@ -99,7 +103,7 @@ record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) 
       ClientStates before,
       Recent recent) {
     requireKnownIds(caller, asked.watch(), alerts);
-    Map<String, List<Alert.State>> states = new HashMap<>();
+    Map<ItemKey, List<Alert.State>> states = new HashMap<>();
     return caller
         .readOn(alerts.size(), () -> changed(alerts, before, states))
         .thenCompose(
@@ -112,12 +116,12 @@ record EventMaker(Epochs epochs, StorageReaders readers, BatchExecutor batches) 
 
   /** Those that are news. It also fills in the states that are not calm. */
   private static Map<Batch.Item, Alert> changed(
-      List<Alerts.Found> alerts, ClientStates before, Map<String, List<Alert.State>> states) {
+      List<Alerts.Found> alerts, ClientStates before, Map<ItemKey, List<Alert.State>> states) {
     Map<Batch.Item, Alert> changed = new LinkedHashMap<>();
     for (Alerts.Found found : alerts) {
       List<Alert.State> now = found.alert().states();
       if (!now.equals(ClientStates.CALM)) {
-        states.put(found.key(), now);
+        states.put(found.key(), FEW.intern(now));
       }
       if (before.lacks(found)) {
         changed.put(found.item(), found.alert());

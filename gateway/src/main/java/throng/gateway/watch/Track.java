@@ -2,11 +2,13 @@ package throng.gateway.watch;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Equivalence;
 import com.google.common.collect.ImmutableList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Alert;
 import throng.gateway.question.Debounce;
 import throng.gateway.question.KeyClock;
@@ -23,13 +25,15 @@ final class Track {
    *
    * @param newest the epoch of the first
    */
-  record Kept(long newest, Map<String, List<Reading>> byKey) {
-    static final Kept NONE = new Kept(Epochs.NONE, Map.of());
-
-    int readings() {
-      return byKey.values().stream().mapToInt(List::size).sum();
-    }
+  record Kept(long newest, Map<ItemKey, List<Reading>> byKey, int readings) {
+    static final Kept NONE = new Kept(Epochs.NONE, Map.of(), 0);
   }
+
+  /** A state, and the readings that tell it. */
+  private record Settled(Alert.State state, List<Reading> read, boolean calm) {}
+
+  /** The newest readings, and those that were kept. */
+  private record Step(List<Reading> newer, Equivalence.Wrapper<List<Reading>> older) {}
 
   /** Asks about one item. */
   interface Source {
@@ -42,7 +46,12 @@ final class Track {
   private final long newest;
   private final int reach;
   private final Kept before;
-  private final Map<String, List<Reading>> used = new HashMap<>();
+  private final List<Reading> calm;
+  private final Map<ItemKey, List<Reading>> used = new HashMap<>();
+
+  // While a feed is down, every place has the same hour of readings, which is held and judged once.
+  private final Map<List<Reading>, Settled> distinct = new HashMap<>();
+  private final Map<Step, Settled> judged = new HashMap<>();
 
   /**
    * @param leastMillis the stride, unless the key's step is longer
@@ -57,6 +66,7 @@ final class Track {
     long first = Math.max(earliest, newest + 1 - Debounce.MEMORY_MILLIS / epochMillis);
     reach = (int) Math.max(1, (newest + 1 - first) / stride);
     debouncer = Debouncer.of(debounce, stride * epochMillis);
+    calm = debouncer.calm();
     this.before = before;
   }
 
@@ -66,29 +76,51 @@ final class Track {
     return kept ? 0 : Math.min(reach, debouncer.toClear()) - 1;
   }
 
-  CompletableFuture<Alert.State> state(String key, Source source) {
-    List<Reading> kept = before.byKey.getOrDefault(key, debouncer.calm());
-    if (before.newest == newest) {
-      return settle(key, source, kept);
-    }
-    List<Reading> older = before.newest == newest - stride ? kept : List.of();
-    return source.read(newest, 1).thenCompose(one -> settle(key, source, joined(one, older)));
+  CompletableFuture<Alert.State> state(ItemKey key, Source source) {
+    List<Reading> kept = before.byKey.getOrDefault(key, calm);
+    List<Reading> older =
+        before.newest == newest || before.newest == newest - stride ? kept : List.of();
+    return (before.newest == newest ? completedFuture(List.<Reading>of()) : source.read(newest, 1))
+        .thenCompose(newer -> settle(source, new Step(newer, Equivalence.identity().wrap(older))))
+        .thenApply(
+            settled -> {
+              if (!settled.calm) {
+                used.put(key, settled.read);
+              }
+              return settled.state;
+            });
   }
 
-  private CompletableFuture<Alert.State> settle(String key, Source source, List<Reading> known) {
-    Debouncer.Decision decision = debouncer.decide(known, reach).orElse(null);
-    if (decision == null) {
-      int wanted =
-          known.size() < debouncer.toClear() ? Math.min(reach, debouncer.toClear()) : reach;
-      return source
-          .read(newest - known.size() * stride, wanted - known.size())
-          .thenCompose(older -> settle(key, source, joined(known, older)));
-    }
-    List<Reading> read = known.subList(0, decision.read());
-    if (!read.equals(debouncer.calm())) {
-      used.put(key, ImmutableList.copyOf(read));
-    }
-    return completedFuture(decision.state());
+  private CompletableFuture<Settled> settle(Source source, Step step) {
+    Settled known =
+        judged.computeIfAbsent(step, any -> decide(joined(step.newer, step.older.get())));
+    return known != null
+        ? completedFuture(known)
+        : readBack(source, joined(step.newer, step.older.get()));
+  }
+
+  private CompletableFuture<Settled> readBack(Source source, List<Reading> known) {
+    int wanted = known.size() < debouncer.toClear() ? Math.min(reach, debouncer.toClear()) : reach;
+    return source
+        .read(newest - known.size() * stride, wanted - known.size())
+        .thenCompose(
+            older -> {
+              List<Reading> all = joined(known, older);
+              Settled settled = decide(all);
+              return settled != null ? completedFuture(settled) : readBack(source, all);
+            });
+  }
+
+  /** Null if it depends on older readings. */
+  private @Nullable Settled decide(List<Reading> known) {
+    return debouncer
+        .decide(known, reach)
+        .map(
+            decision ->
+                distinct.computeIfAbsent(
+                    ImmutableList.copyOf(known.subList(0, decision.read())),
+                    read -> new Settled(decision.state(), read, read.equals(calm))))
+        .orElse(null);
   }
 
   private static List<Reading> joined(List<Reading> newer, List<Reading> older) {
@@ -97,6 +129,6 @@ final class Track {
 
   /** Once every item has its state. */
   Kept kept() {
-    return new Kept(newest, used);
+    return new Kept(newest, used, distinct.keySet().stream().mapToInt(List::size).sum());
   }
 }
