@@ -86,6 +86,7 @@ These are single runs, on 366 days of 20,000 phones and four servers, all on fou
 | Then about the service area, s | 9.0 | 0.13 |
 | From ready until quiet, s | 45 | 141 |
 
+The sums then fill up to 100 MB of that cache, and whatever other questions push out is summed again each hour.
 A question in those first minutes still reads what the sums have not reached.
 Six more places took 1.1 to 1.5 s. A third of the gateway's time was their visitors, a fifth their hours' sums, and a fifth compiling. Columns, sums and visitors follow each other, and no larger machine was tried.
 
