@@ -206,6 +206,10 @@ final class ProxyMetadata {
     return admitted;
   }
 
+  boolean spanSites(Set<String> some) {
+    return shards.sites().span(some);
+  }
+
   double room() {
     return ProxyRoom.of(shards, proxy -> Optional.ofNullable(link(proxy).view));
   }

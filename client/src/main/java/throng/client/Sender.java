@@ -115,11 +115,11 @@ final class Sender {
             });
   }
 
-  /** A receipt means two copies, so it takes two restarts to lose a parcel. */
+  /** A receipt means two sites, so a whole site that returns has lost no parcel. */
   void restarted(String proxy) {
     for (Account account : tracker.all()) {
       account.restarted.add(proxy);
-      if (account.restarted.size() >= 2 && account.epoch > closedThrough) {
+      if (proxies.spanSites(account.restarted) && account.epoch > closedThrough) {
         account.waiting().forEach(this::seekAgain);
       }
     }

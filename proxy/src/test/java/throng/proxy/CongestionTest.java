@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
@@ -77,6 +79,26 @@ class CongestionTest {
 
     assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
     assertThat(rows[0]).as("of the last 500 rows, and some that lingered").isBetween(500L, 600L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "1, true"})
+  void aFeedSendsItsEpochAgainOnlyIfProxiesOfTwoSitesRestart(int second, boolean again) {
+    ProxyCluster cluster = ProxyCluster.inRacks(1, "abcabc", Long.MAX_VALUE);
+    World world = cluster.world;
+    Feed feed = cluster.feed("a");
+    world.runFor(10_000 - world.nowMillis() % 10_000);
+    cluster.sendCrowd(feed, 500, world.nowMillis());
+    world.runFor(2000);
+    long[] rows = new long[1];
+    world.tap(call -> call.request(FeedProtocol.SUBMIT).ifPresent(batch -> rows[0] += rows(batch)));
+
+    cluster.proxies.get(0).restart();
+    cluster.proxies.get(second).restart();
+    cluster.finish(feed);
+
+    assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
+    assertThat(rows[0] >= 500).as("%d rows were sent again", rows[0]).isEqualTo(again);
   }
 
   /** Two holders are paused, so the leader waits three seconds for them. */

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.Multimap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,10 +29,16 @@ import throng.proxy.wire.ProxyProtocol.Mirror;
  * <p>The shard's other holder has the last table, so it is asked to fetch the parcels. If it is
  * late, a third proxy is asked too, and the first to have them is the standby. The third can get
  * the last table later, since the other holder keeps it. If neither gets them, the attempt fails.
+ *
+ * <p>When a large cluster has just lost a site, that would move most of an epoch's rows. So it then
+ * does at once what it would do three seconds later: the new tables are copied after the decision.
  */
 final class Standbys {
   /** A row and an entry of a table each, at 100 MB a second. */
   private static final long PHONES_MOVED_A_MILLI = 1500;
+
+  /** Parcels that take the proxies longer to pass on would make the epoch late. */
+  private static final long MOST_MOVING_MILLIS = 500;
 
   private final String self;
   private final PeerClient peers;
@@ -43,6 +51,9 @@ final class Standbys {
   private final List<Decision.Shard> shards;
 
   private final Map<String, CompletableFuture<?>> byTallier = new LinkedHashMap<>();
+
+  /** Holders that seem lost, but stand by after all if they are back in time. */
+  private final Multimap<String, CompletableFuture<?>> hopedFor = LinkedListMultimap.create();
 
   /** A tallier, and those to ask in turn. Only the first is known to have the last tables. */
   private record Route(String tallier, List<String> standbys) {}
@@ -73,9 +84,28 @@ final class Standbys {
             .put(shard, shards.get(shard).parcels());
       }
     }
+    long moving =
+        wanted.entrySet().stream()
+            .filter(each -> seemsLost(each.getKey()))
+            .mapToLong(each -> takeOverMillis(each.getValue().keySet()))
+            .sum();
+    boolean tooMuch = moving > MOST_MOVING_MILLIS * peers.all().size();
     wanted.forEach(
-        (route, digests) ->
-            byTallier.merge(route.tallier, race(route, digests), CompletableFuture::allOf));
+        (route, digests) -> {
+          if (tooMuch && seemsLost(route)) {
+            String holder = route.standbys.get(0);
+            hopedFor.put(holder, race(new Route(route.tallier, List.of(holder)), digests));
+          } else {
+            byTallier.merge(route.tallier, race(route, digests), CompletableFuture::allOf);
+          }
+        });
+  }
+
+  /** Whether the holder of the last tables is silent, and not to this proxy alone. */
+  private boolean seemsLost(Route route) {
+    return !peers.up(route.standbys.get(0))
+        && !roll.inventories().containsKey(route.standbys.get(0))
+        && !peers.othersReachMore();
   }
 
   /** For each tallier, when its shards have their standbys. */
@@ -85,7 +115,14 @@ final class Standbys {
 
   /** The shards with both of their holders. */
   CompletableFuture<List<Decision.Shard>> named() {
-    return CompletableFuture.allOf(byTallier.values().toArray(CompletableFuture[]::new))
+    List<CompletableFuture<?>> awaited = new ArrayList<>(byTallier.values());
+    hopedFor.forEach(
+        (holder, race) -> {
+          if (peers.up(holder)) {
+            awaited.add(race.handle((done, failure) -> done));
+          }
+        });
+    return CompletableFuture.allOf(awaited.toArray(CompletableFuture[]::new))
         .thenApply(done -> List.copyOf(shards));
   }
 
