@@ -159,6 +159,7 @@ Flows and dwell times are begun, and are not in the build. Commit `7cdb5b9abf`, 
 - [The first version, and what moved the number](first-version.md)
 - [Measuring against other databases](peers.md)
 - [Cheaper counts, boards and watches](cheaper-reads.md)
+- [100,000 named places](100000-places.md)
 - [The city's cores: counts, repair and idle servers](the-citys-cores.md)
 - [A period's heat map, summed by tile](heat-maps-by-tile.md)
 - [The runs behind the comparison](earlier-comparisons.md)

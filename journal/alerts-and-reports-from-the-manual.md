@@ -44,6 +44,7 @@ The manual now says the first two.
 
 ## Left open
 
-- As the stadium filled, it had 9,300 arrivals (8,680 to 9,846) for 6,541 visitors. Fans may cross the outline twice. This was not compared with the truth.
-- `throng watch --help` lists options of `count`, such as `--grid`, which it refuses, and `--no-estimate`, which changed nothing.
+- As the stadium filled, it had 9,300 arrivals (8,680 to 9,846) for 6,541 visitors. A later run of 100,000 phones was compared with the simulation's true paths.
+  In 80 minutes 1,644 phones made 2,338 entries, since 499 came in more than once. The estimates were 1,631 (1,533 to 1,769) and 2,254 (2,101 to 2,446), so both are right.
+- `throng watch --help` lists options of `count`, such as `--grid`, which it refuses, and `--no-estimate`, which changed nothing. It now has only its own.
 - Not tried: the wall clock, the skip after 10 minutes without counts, a change to winter time, and a real Prometheus.
