@@ -74,6 +74,9 @@ Old and new gateways on one cluster gave the same bytes for 1,500 random closed 
 Forecasts' values moved by at most 0.02 of a half-range at the 95th percentile. Their ranges' widths moved by -7 to +6% from the 5th to the 95th, and by about a quarter at the 1st and 99th.
 I take that for another choice of the 24 epochs that are estimated, but did not show it, and did not score the forecasts against what followed. `TimetableTest` and `ForecastWorkTest` still foresee their trains.
 
+The shortened sums were also compared with the full ones, for 3,000 of the benchmark's new areas in a simulated rush hour of 4 million phones. Between marks they differ by 0.3 roots in the median area, and 0.6 at the 99th percentile.
+No epoch differed by 2.5, where a timetable takes 3 for chance. The 91 areas with a train kept 94% of its highest epoch's rise at the median, and 79% at least. Part of that peak was the noise that is now left out.
+
 ## A year
 
 A gateway summed the service area's last 92 days in the background, so a first question about a year read nine months of manifests and segments. It now goes back as far as three quarters of the cache of sums hold, which is about 415 days.
