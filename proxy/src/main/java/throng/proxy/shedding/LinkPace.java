@@ -17,6 +17,12 @@ final class LinkPace {
   /** While it sheds, it tries so much more in each epoch. */
   private static final double PROBE = 1.01;
 
+  /** The same, while its measure is of a loop that had carried no such load, and so was cold. */
+  private static final double COLD_PROBE = 1.15;
+
+  /** A loop is warm once it has carried a whole epoch of this part of what it is measured at. */
+  private static final double WARMING = 0.1;
+
   /** The load before the leap was carried, and may have grown so much. */
   private static final double USUAL_ROOM = 1.2;
 
@@ -30,6 +36,11 @@ final class LinkPace {
   private double reports;
 
   private int wholeEpochs;
+  private double largestWhole;
+  private boolean cold;
+
+  /** The epochs that have been decided since it was last measured. */
+  private int calmEpochs;
 
   LinkPace(long epochMillis) {
     this.epochMillis = epochMillis;
@@ -58,14 +69,25 @@ final class LinkPace {
   /** While it is backed up, in an epoch that was to have so many reports. */
   void measure(long now, double usual) {
     double carried = (double) (rows - rowsWhenFull) / (double) (now - fullSince);
-    double least = reports == 0 ? USUAL_ROOM * usual : reports;
-    reports = Math.max(least, USED * carried * (double) epochMillis);
+    double measured = USED * carried * (double) epochMillis;
+    if (reports == 0) {
+      cold = largestWhole < WARMING * measured;
+      reports = USUAL_ROOM * usual;
+    } else if (cold && calmEpochs >= Pace.REMEMBERED) {
+      cold = false;
+      reports = 0;
+    }
+    reports = Math.max(reports, measured);
     wholeEpochs = 0;
+    calmEpochs = 0;
   }
 
-  void decided(boolean shed) {
+  /** Takes an epoch in which this proxy held so many reports. */
+  void decided(boolean shed, double held) {
     wholeEpochs = shed ? 0 : wholeEpochs + 1;
-    reports = wholeEpochs >= Pace.REMEMBERED ? 0 : PROBE * reports;
+    largestWhole = Math.max(largestWhole, shed ? 0 : held);
+    calmEpochs++;
+    reports = wholeEpochs >= Pace.REMEMBERED ? 0 : (cold ? COLD_PROBE : PROBE) * reports;
   }
 
   long reports() {

@@ -39,6 +39,7 @@ class FullLinksTest {
           true,
           () -> now);
 
+  private int carried = CARRIED;
   private int epoch;
   private boolean othersAreQuick;
 
@@ -60,6 +61,24 @@ class FullLinksTest {
     assertThat(leap.subList(1, 4)).allMatch(each -> each.lateSteps <= 10);
     assertThat(leap.get(3).share * times / Shedding.ALL).isBetween(0.3, 0.5);
     assertThat(run(3, USUAL).get(2).share).isEqualTo(Shedding.ALL);
+  }
+
+  @Test
+  void aLoopThatWasOnlyColdHoldsTheShareDownForAFewEpochs() {
+    carried = CARRIED / 2;
+    run(2, CARRIED * 3 / 4);
+    carried = CARRIED;
+
+    assertThat(run(13, CARRIED * 3 / 4).get(12).share).isEqualTo(Shedding.ALL);
+  }
+
+  @Test
+  void linksThatAreFullFromTheStartAreTriedOnceMore() {
+    run(2, 2 * CARRIED);
+    List<Outcome> later = run(16, 2 * CARRIED);
+
+    assertThat(later).allMatch(each -> each.lateSteps <= 10);
+    assertThat(later.subList(12, 16)).allMatch(each -> each.share * 2.0 / Shedding.ALL < 0.6);
   }
 
   @Test
@@ -93,7 +112,7 @@ class FullLinksTest {
       while (taken <= now / STEP_MILLIS && unreceipted() < UNRECEIPTED) {
         send(taken++ % STEPS, phonesAStep, heard);
       }
-      for (int room = step < stalledSteps ? 0 : CARRIED; room > 0 && !queue.isEmpty(); ) {
+      for (int room = step < stalledSteps ? 0 : carried; room > 0 && !queue.isEmpty(); ) {
         room -= carry(queue.remove().phones);
       }
     }
