@@ -7,7 +7,9 @@ import throng.client.Feed;
 import throng.client.Report;
 import throng.client.Verdict;
 import throng.proxy.phones.EpochScanner;
+import throng.proxy.wire.ProxyProtocol;
 import throng.testkit.SimCore;
+import throng.testkit.SimMachine;
 import throng.testkit.World;
 
 /** There are so many reports that both holders apply them while their epoch is still open. */
@@ -47,6 +49,33 @@ class EarlyScansTest {
                 .filter(manifest -> !manifest.gap())
                 .map(manifest -> (cluster.archive.weight(manifest) - PHONES) / 1000.0))
         .startsWith(0.0, 1.0, 2.0, 2.0, 2.0, 2.0);
+  }
+
+  @Test
+  void standbysCatchUpWithALostLeadersShardsBeforeTheyAreAsked() {
+    cluster.proxies.forEach(proxy -> proxy.workOn(new SimCore(world, this::note)));
+    Feed feed = cluster.feed("feed");
+    world.runFor(10_000 - world.nowMillis() % 10_000);
+    for (int epoch = 0; epoch < 2; epoch++) {
+      cluster.sendCrowd(feed, PHONES, world.nowMillis());
+      world.runFor(10_000);
+    }
+    SimMachine<?> leader = world.machine(cluster.ledger.leader());
+    int[] whenAsked = {-1};
+    world.tap(
+        call -> {
+          if (call.method().equals(ProxyProtocol.TALLY) && !call.from().equals(leader.name())) {
+            whenAsked[0] = whenAsked[0] < 0 ? passes : whenAsked[0];
+          } else if (call.method().equals(ProxyProtocol.TALLY) && !leader.isPaused()) {
+            leader.pause();
+            passes = 0;
+          }
+        });
+    cluster.finish(feed);
+
+    assertThat(whenAsked[0]).as("one pass on each of the others").isEqualTo(2);
+    assertThat(cluster.totals()).containsOnlyKeys(Verdict.COUNTED);
+    StorageAudit.check(cluster);
   }
 
   private long note(Object result) {

@@ -194,7 +194,7 @@ final class RestingShards {
     fetcher.giveUp(shard);
   }
 
-  private void wake(int shard) {
+  void wake(int shard) {
     if (resting.remove(shard) != null) {
       outcomes.labelValues("woken").inc();
     }
