@@ -28,6 +28,8 @@ Flows and dwell times are begun, and are not in the build. Commit `7cdb5b9abf`, 
 - [Time zone rules that no Java and no release can change](time-zone-rules.md)
 - [The page where counts are thin, short or dead](the-page-in-a-control-room.md)
 - [CAMARA's hours, and its release 1.0.0](camara-hours.md)
+- [Flows and dwell times: where the work stands](flows.md)
+- [The privacy guarantee of flows](flows-privacy.md)
 
 ## The trusted side
 

@@ -64,6 +64,9 @@ final class ScopeOptions {
       description = "A web site whose pages may use it, such as https://board.example.org.")
   private List<String> origins = new ArrayList<>();
 
+  @Option(names = "--flows", description = "It may also ask about flows and dwell times.")
+  private boolean flows;
+
   KeyScope read(Epochs epochs, List<Place> known) throws IOException {
     long epoch = epochs.lengthMillis();
     long step = minStep == null ? epoch : minStep.toMillis();
@@ -88,7 +91,8 @@ final class ScopeOptions {
         history == null ? 0 : history.toMillis(),
         minStep == null ? 0 : step,
         expires == null ? 0 : expires.toEpochMilli(),
-        origins.stream().map(ScopeOptions::origin).distinct().toList());
+        origins.stream().map(ScopeOptions::origin).distinct().toList(),
+        flows);
   }
 
   /** A name that has a comma is given in an option of its own. */

@@ -24,7 +24,8 @@ public final class Holdback {
     VAGUE_PHONES,
     BLANK_TILES,
     WITNESSES,
-    DOUBT_SUMS
+    DOUBT_SUMS,
+    FLOWS
   }
 
   /** Holds nobody back. */

@@ -60,6 +60,15 @@ public final class Knots {
     return blend(key, part, new long[] {name(scale, index)}, new double[] {1});
   }
 
+  /**
+   * One knot of scale 0, with no interpolation. A formal guarantee needs that: an error of 0.00001
+   * changes the chance of a rounded number by 0.02%.
+   */
+  public double exactGaussian(long key, int part, long index) {
+    encrypt(key, part, new long[] {name(0, index)});
+    return quantile(uniform(0));
+  }
+
   static long name(int scale, long index) {
     return ((long) Objects.checkIndex(scale, SCALES) << INDEX_BITS)
         | (index & ((1L << INDEX_BITS) - 1));
@@ -67,6 +76,19 @@ public final class Knots {
 
   /** The weighted sum of the knots with some {@linkplain #name names}. */
   double blend(long key, int part, long[] names, double[] weights) {
+    encrypt(key, part, names);
+    double sum = 0;
+    for (int i = 0; i < names.length; i++) {
+      sum += weights[i] * normal(uniform(i));
+    }
+    return sum;
+  }
+
+  private double uniform(int block) {
+    return ((random.getLong(block * BLOCK) >>> 12) + 0.5) * 0x1p-52;
+  }
+
+  private void encrypt(long key, int part, long[] names) {
     long prefix = stream | (long) Objects.checkIndex(part, PARTS) << PART_SHIFT;
     for (int i = 0; i < names.length; i++) {
       plain.putLong(i * BLOCK, key).putLong(i * BLOCK + Long.BYTES, prefix | names[i]);
@@ -76,11 +98,6 @@ public final class Knots {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
-    double sum = 0;
-    for (int i = 0; i < names.length; i++) {
-      sum += weights[i] * normal(((random.getLong(i * BLOCK) >>> 12) + 0.5) * 0x1p-52);
-    }
-    return sum;
   }
 
   private static double normal(double uniform) {

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import throng.model.flows.FlowChange;
 
 /**
  * All that an operator can change on a running cluster. The ledger decides each version, proxies
@@ -164,6 +165,7 @@ public record Catalog(
         && keepsAll(earlier.places)
         && get(CatalogPart.ZONE_CHANGES).containsAll(earlier.get(CatalogPart.ZONE_CHANGES))
         && Collections.indexOfSubList(get(CatalogPart.SCALES), earlier.get(CatalogPart.SCALES)) == 0
+        && Collections.indexOfSubList(get(CatalogPart.FLOWS), earlier.get(CatalogPart.FLOWS)) == 0
         && earlier.get(CatalogPart.EXCLUSIONS).stream().allMatch(this::keeps);
   }
 
@@ -216,11 +218,16 @@ public record Catalog(
     return get(CatalogPart.SCALES).stream().filter(each -> each.fromSlot() <= slot).toList();
   }
 
+  List<FlowChange> flowsThrough(long slot) {
+    return get(CatalogPart.FLOWS).stream().filter(each -> each.fromSlot() <= slot).toList();
+  }
+
   /** This with the places, the exclusions and the changes of another. */
   public Catalog withRulesOf(Catalog other) {
     return new Catalog(version, nodes, other.places, keys, revoked, gaps, other.changes, parts)
         .with(CatalogPart.ZONE_CHANGES, other.get(CatalogPart.ZONE_CHANGES))
         .with(CatalogPart.SCALES, other.get(CatalogPart.SCALES))
+        .with(CatalogPart.FLOWS, other.get(CatalogPart.FLOWS))
         .with(CatalogPart.EXCLUSIONS, other.get(CatalogPart.EXCLUSIONS));
   }
 
@@ -236,18 +243,20 @@ public record Catalog(
         : new Catalog(FIRST_VERSION, nodes, first, keys, revoked, List.of(), List.of(), parts)
             .with(CatalogPart.ZONE_CHANGES, List.of())
             .with(CatalogPart.SCALES, List.of())
+            .with(CatalogPart.FLOWS, List.of())
             .with(CatalogPart.EXCLUSIONS, List.of());
   }
 
   /**
-   * Whether this gives an epoch up to {@code last} other rules, places, exclusions, time zones or
-   * scales than another does.
+   * Whether this gives an epoch up to {@code last} other rules, places, exclusions, time zones,
+   * scales or flows than another does.
    */
   public boolean backdates(Catalog other, Epochs epochs, long last) {
     return last != Epochs.NONE
         && !(changesThrough(last).equals(other.changesThrough(last))
             && zonesThrough(epochs.slot(last)).equals(other.zonesThrough(epochs.slot(last)))
             && scalesThrough(epochs.slot(last)).equals(other.scalesThrough(epochs.slot(last)))
+            && flowsThrough(epochs.slot(last)).equals(other.flowsThrough(epochs.slot(last)))
             && placesThrough(epochs.slot(last)).equals(other.placesThrough(epochs.slot(last)))
             && exclusionsThrough(epochs.slot(last))
                 .equals(other.exclusionsThrough(epochs.slot(last))));

@@ -3,6 +3,7 @@ package throng.model;
 import com.fasterxml.jackson.core.type.TypeReference;
 import java.util.List;
 import java.util.Map;
+import throng.model.flows.FlowChange;
 
 /**
  * A setting that a catalog may have. To add one, declare it here with a name that was never used,
@@ -41,6 +42,10 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
    */
   public static final CatalogPart<List<ScaleChange>> SCALES =
       new CatalogPart<>("scales", new TypeReference<>() {}, List.of());
+
+  /** From cluster version 7, in order of time. None is ever taken back. */
+  public static final CatalogPart<List<FlowChange>> FLOWS =
+      new CatalogPart<>("flows", new TypeReference<>() {}, List.of());
 
   /** All ground that was ever excluded, in the order in which it was added. */
   public static final CatalogPart<List<Exclusion>> EXCLUSIONS =
@@ -96,6 +101,7 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
           TIME_ZONE,
           ZONE_CHANGES,
           EXCLUSIONS,
+          FLOWS,
           IDS,
           JSON_OPT_OUT,
           JSON_OPT_OUT_CHOSEN);

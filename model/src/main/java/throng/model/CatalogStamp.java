@@ -8,9 +8,9 @@ import java.util.List;
  * Names the catalog that an epoch was made under.
  *
  * @param version of that catalog
- * @param digest of its places, parameters, exclusions, time zones and scales up to the epoch. A
- *     change only takes effect later, so every catalog that came from that one gives the epoch the
- *     same digest.
+ * @param digest of its places, parameters, exclusions, time zones, scales and flows up to the
+ *     epoch. A change only takes effect later, so every catalog that came from that one gives the
+ *     epoch the same digest.
  */
 public record CatalogStamp(long version, Digest digest) {
   public static CatalogStamp of(Catalog catalog, Epochs epochs, long epoch) {
@@ -40,6 +40,7 @@ public record CatalogStamp(long version, Digest digest) {
       }
     }
     catalog.scalesThrough(epochs.slot(epoch)).forEach(change -> change.write(out));
+    catalog.flowsThrough(epochs.slot(epoch)).forEach(change -> change.write(out));
     return new CatalogStamp(catalog.version(), Digest.of(out.toByteArray()));
   }
 

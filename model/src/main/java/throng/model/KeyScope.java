@@ -1,5 +1,6 @@
 package throng.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
  * @param minStepMillis what every window's start and end are multiples of, or 0 for the epoch
  * @param expiresMillis the Unix time from which the key is refused, or 0 for never
  * @param origins of the web pages that may use the key; with none, that is the gateway's own map
+ * @param flows whether it may ask about flows and dwell times, from cluster version 7
  */
 public record KeyScope(
     String area,
@@ -23,7 +25,8 @@ public record KeyScope(
     long historyMillis,
     long minStepMillis,
     long expiresMillis,
-    List<String> origins) {
+    List<String> origins,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean flows) {
   public static final KeyScope UNLIMITED = new KeyScope("", List.of(), 0, 0, 0, List.of());
 
   /** How {@link #limits} names the area. */
@@ -32,6 +35,21 @@ public record KeyScope(
   public KeyScope {
     places = List.copyOf(places);
     origins = List.copyOf(origins);
+  }
+
+  /** Without flows. */
+  public KeyScope(
+      String area,
+      List<String> places,
+      long historyMillis,
+      long minStepMillis,
+      long expiresMillis,
+      List<String> origins) {
+    this(area, places, historyMillis, minStepMillis, expiresMillis, origins, false);
+  }
+
+  public KeyScope withFlows() {
+    return new KeyScope(area, places, historyMillis, minStepMillis, expiresMillis, origins, true);
   }
 
   public boolean limitsGround() {

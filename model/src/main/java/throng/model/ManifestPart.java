@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import throng.model.flows.FlowProgress;
 
 /**
  * A kind of fact that a manifest may state about its epoch. To add one, declare it here with a tag
@@ -76,10 +77,15 @@ public record ManifestPart<T>(
       new ManifestPart<>(
           13, "expiry lag", Integer.class, (epochs, out) -> out.unsigned(epochs), Input::count);
 
+  /** From cluster version 7, once any hour of flows has been decided. */
+  public static final ManifestPart<FlowProgress> FLOWS =
+      new ManifestPart<>(15, "flows", FlowProgress.class, FlowProgress::write, FlowProgress::read);
+
   private static final List<ManifestPart<?>> ALL =
       List.of(
           CATALOG,
           EXPIRY_LAG,
+          FLOWS,
           ESTIMATOR,
           COMPLETENESS,
           BOUNDED_COMPLETENESS,

@@ -44,7 +44,7 @@ public record Parameters(
   public static final long MAX_CARRY_MILLIS = 3_600_000;
   public static final double DEFAULT_HOLDBACK = 1;
 
-  static final int MAX_K = 100_000;
+  public static final int MAX_K = 100_000;
 
   private static final int MAX_HOLDBACK = 10;
   private static final int MAX_DOUBLINGS = 6;

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import throng.model.flows.FlowPairs;
 
 /**
  * Cuts an epoch into partitions, and numbers them.
@@ -29,6 +30,13 @@ public final class Partitions {
 
   /** Every partition of cells is below this. */
   public static final int CELLS_END = COUNT + LARGE_PATTERN * LARGE_PATTERN;
+
+  /**
+   * From cluster version 7, the parts of hours of flows are from here, and those of days follow.
+   */
+  public static final int FIRST_OF_FLOWS = 512;
+
+  public static final int FLOWS_END = FIRST_OF_FLOWS + 2 * FlowPairs.PARTS;
 
   public static final int FIRST_OF_PLACES = 1024;
   public static final int PLACES_PER_PARTITION = 1024;
@@ -55,6 +63,14 @@ public final class Partitions {
 
   public static int ofPlace(int placeId) {
     return FIRST_OF_PLACES + (placeId - 1) / PLACES_PER_PARTITION;
+  }
+
+  public static boolean holdsCells(int partition) {
+    return partition < CELLS_END;
+  }
+
+  public static boolean holdsFlows(int partition) {
+    return partition >= FIRST_OF_FLOWS && partition < FLOWS_END;
   }
 
   public static boolean holdsPlaces(int partition) {

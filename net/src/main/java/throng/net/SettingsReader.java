@@ -81,6 +81,9 @@ final class SettingsReader {
       for (JsonNode key : fields.path("keys")) {
         if (key instanceof ObjectNode named) {
           named.putIfAbsent("scope", Json.MAPPER.valueToTree(KeyScope.UNLIMITED));
+          if (named.get("scope") instanceof ObjectNode scope) {
+            scope.putIfAbsent("flows", scope.booleanNode(false));
+          }
         }
       }
     }

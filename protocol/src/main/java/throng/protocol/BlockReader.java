@@ -12,6 +12,7 @@ import throng.model.BlockId;
 import throng.model.ManifestId;
 import throng.model.Partitions;
 import throng.model.PlaceBlock;
+import throng.model.flows.FlowBlock;
 import throng.net.rpc.Network;
 
 /** Reads the stored objects back from storage, whole epochs at a time. Use it on its loop. */
@@ -24,9 +25,18 @@ public final class BlockReader {
    *
    * @param blocks one for each partition of cells in order, or none for a gap
    * @param placeBlocks likewise for the partitions of places
+   * @param flowBlocks those of the hour and day of flows that it released, if any
    */
   public record StoredEpoch(
-      EpochSummary summary, List<Block> blocks, List<PlaceBlock> placeBlocks) {
+      EpochSummary summary,
+      List<Block> blocks,
+      List<PlaceBlock> placeBlocks,
+      List<FlowBlock> flowBlocks) {
+    /** An epoch with no block of flows. */
+    public StoredEpoch(EpochSummary summary, List<Block> blocks, List<PlaceBlock> placeBlocks) {
+      this(summary, blocks, placeBlocks, List.of());
+    }
+
     /** An epoch with no block of places. */
     public StoredEpoch(EpochSummary summary, List<Block> blocks) {
       this(summary, blocks, List.of());
@@ -92,14 +102,17 @@ public final class BlockReader {
   private static StoredEpoch decode(EpochSummary summary, Map<Integer, byte[]> encoded) {
     List<Block> blocks = new ArrayList<>();
     List<PlaceBlock> placeBlocks = new ArrayList<>();
+    List<FlowBlock> flowBlocks = new ArrayList<>();
     encoded.forEach(
         (partition, bytes) -> {
           if (Partitions.holdsPlaces(partition)) {
             placeBlocks.add(PlaceBlock.decode(bytes));
+          } else if (Partitions.holdsFlows(partition)) {
+            flowBlocks.add(FlowBlock.decode(bytes));
           } else {
             blocks.add(Block.decode(bytes));
           }
         });
-    return new StoredEpoch(summary, blocks, placeBlocks);
+    return new StoredEpoch(summary, blocks, placeBlocks, flowBlocks);
   }
 }

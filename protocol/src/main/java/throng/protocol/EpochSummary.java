@@ -49,7 +49,7 @@ public record EpochSummary(long epoch, List<Integer> partitions, EpochTotals tot
   }
 
   public List<Integer> cellPartitions() {
-    return partitions.stream().filter(partition -> !Partitions.holdsPlaces(partition)).toList();
+    return partitions.stream().filter(Partitions::holdsCells).toList();
   }
 
   /** The coverage of the whole service area. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.security.PrivateKey;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +22,7 @@ import throng.model.Partitions;
 import throng.model.PlaceBlock;
 import throng.model.Placement;
 import throng.model.Signed;
+import throng.model.flows.FlowBlock;
 import throng.net.CallException;
 import throng.net.node.NodeContext;
 import throng.net.node.NodeStatus;
@@ -198,8 +200,17 @@ public final class FakeStorage {
   /** An epoch's blocks of cells. */
   public List<Block> blocks(long epoch) {
     return Manifest.decode(manifests.get(epoch).bytes).blocks().keySet().stream()
-        .filter(partition -> !Partitions.holdsPlaces(partition))
+        .filter(Partitions::holdsCells)
         .map(partition -> Block.decode(blocks.get(new Key(epoch, partition)).bytes))
+        .toList();
+  }
+
+  /** All blocks of flows that any server was sent, by epoch and partition. */
+  List<FlowBlock> flowBlocks() {
+    return blocks.entrySet().stream()
+        .filter(each -> Partitions.holdsFlows(each.getKey().partition))
+        .map(each -> FlowBlock.decode(each.getValue().bytes))
+        .sorted(Comparator.comparingLong(FlowBlock::epoch).thenComparingInt(FlowBlock::partition))
         .toList();
   }
 
@@ -237,6 +248,10 @@ public final class FakeStorage {
   private static Key keyOf(byte[] bytes) {
     if (new String(bytes, 0, 4, US_ASCII).equals(PlaceBlock.FORMAT.magic())) {
       PlaceBlock block = PlaceBlock.decode(bytes);
+      return new Key(block.epoch(), block.partition());
+    }
+    if (FlowBlock.FORMAT.isKindOf(bytes)) {
+      FlowBlock block = FlowBlock.decode(bytes);
       return new Key(block.epoch(), block.partition());
     }
     Block block = Block.decode(bytes);

@@ -29,6 +29,13 @@ import throng.model.PlaceCount;
 import throng.model.Rest;
 import throng.model.Rules;
 import throng.model.Signed;
+import throng.model.flows.DurationBins;
+import throng.model.flows.FlowBlock;
+import throng.model.flows.FlowLevel;
+import throng.model.flows.FlowPairs;
+import throng.model.flows.FlowPeriod;
+import throng.model.flows.FlowRow;
+import throng.model.flows.FlowRules;
 import throng.testkit.VersionOne;
 
 /** Makes a chain of random releases, and remembers it as the truth to compare storage with. */
@@ -44,6 +51,12 @@ public final class Releases {
     long epoch() {
       return manifest.epoch();
     }
+
+    List<FlowBlock> flowBlocks() {
+      return Maps.filterKeys(encoded, Partitions::holdsFlows).values().stream()
+          .map(FlowBlock::decode)
+          .toList();
+    }
   }
 
   private final ReferenceFrames frames;
@@ -53,6 +66,7 @@ public final class Releases {
   private final NavigableMap<Long, Release> all = new TreeMap<>();
   private long expiredBefore = Epochs.NONE;
   private Completeness coverage = Completeness.COMPLETE;
+  private boolean flows;
 
   Releases(ReferenceFrames frames, RandomGenerator random, PrivateKey key) {
     this.frames = frames;
@@ -83,6 +97,11 @@ public final class Releases {
     coverage = stated;
   }
 
+  /** Has one later epoch in nine carry a block of flows. */
+  void carryFlows() {
+    flows = true;
+  }
+
   public Release decide(long epoch, boolean gap) {
     Release release = draft(epoch, gap);
     all.put(epoch, release);
@@ -99,6 +118,12 @@ public final class Releases {
     SortedMap<Integer, byte[]> encoded = new TreeMap<>();
     blocks.forEach(block -> encoded.put(block.partition(), encode(block)));
     places.forEach(block -> encoded.put(block.partition(), block.encode()));
+    if (flows && !gap && epoch % 9 == 0) {
+      FlowRow row = new FlowRow(FlowLevel.GROUP, FlowPairs.of(1, 2), 40, 9, DurationBins.NONE);
+      FlowPeriod hour = new FlowPeriod(epoch - 17, epoch - 5, false);
+      FlowBlock block = new FlowBlock(epoch, hour, 3, new FlowRules(20, 1), 0, List.of(row));
+      encoded.put(block.partition(), block.encode());
+    }
     Map<Integer, Digest> digests = Maps.transformValues(encoded, Digest::of);
     var before = all.lowerEntry(epoch);
     ManifestId parent = before == null ? ManifestId.NONE : before.getValue().manifest.id();

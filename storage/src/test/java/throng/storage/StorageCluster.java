@@ -221,7 +221,10 @@ public final class StorageCluster {
                 .map(
                     at ->
                         new BlockReader.StoredEpoch(
-                            EpochSummary.of(at.manifest()), at.blocks(), at.placeBlocks()))
+                            EpochSummary.of(at.manifest()),
+                            at.blocks(),
+                            at.placeBlocks(),
+                            at.flowBlocks()))
                 .toList());
     int radius = world.random().nextInt(500, 9000);
     long start = from;

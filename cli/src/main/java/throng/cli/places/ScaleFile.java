@@ -165,16 +165,21 @@ public final class ScaleFile {
     return apart;
   }
 
+  /** An outline within so many degrees of another, in normal form. It may be empty. */
+  static Geometry simplified(Geometry shape, double tolerance) {
+    return GeometryPrecisionReducer.reduce(
+            GeometryFixer.fix(TopologyPreservingSimplifier.simplify(shape, tolerance)),
+            ABOUT_A_METRE)
+        .norm();
+  }
+
   private static List<Zone> simplified(Path file, List<Zone> zones, Consumer<String> notes) {
     for (double tolerance = LEAST_TOLERANCE; tolerance <= MOST_TOLERANCE; tolerance *= 2) {
       List<Zone> simple = new ArrayList<>();
       for (Zone zone : zones) {
-        Geometry shape =
-            GeometryPrecisionReducer.reduce(
-                GeometryFixer.fix(TopologyPreservingSimplifier.simplify(zone.shape, tolerance)),
-                ABOUT_A_METRE);
+        Geometry shape = simplified(zone.shape, tolerance);
         if (!shape.isEmpty()) {
-          simple.add(new Zone(shape.norm(), zone.factor));
+          simple.add(new Zone(shape, zone.factor));
         }
       }
       if (ScaleValidator.fit(Lists.transform(simple, Zone::shape))) {

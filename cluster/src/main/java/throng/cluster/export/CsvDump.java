@@ -62,7 +62,7 @@ public final class CsvDump {
   public void objects(StoredEpochs stored, long first, long last) throws IOException {
     csv.writeRecord(
         "epoch", "west", "south", "east", "north", "east_mps", "north_mps", "weight", "kind");
-    stored.read(first, last, partition -> !Partitions.holdsPlaces(partition), this::write);
+    stored.read(first, last, Partitions::holdsCells, this::write);
     csv.flush();
   }
 

@@ -8,13 +8,16 @@ import throng.model.Digest;
 import throng.model.Partitions;
 
 /**
- * A segment of either kind, as those see it who keep, check and copy it: the blocks of one
- * partition in a finished span. Any method may throw a {@link throng.model.FormatException}.
+ * A segment of any kind, as those see it who keep, check and copy it: the blocks of one partition
+ * in a finished span. Any method may throw a {@link throng.model.FormatException}.
  */
 public interface CompactedBlocks {
   /** Reads the head alone, of the kind of segment that the partition has. */
   static CompactedBlocks open(
       ReferenceFrame frame, int partition, Segment.Source source, Segment.Cache cache) {
+    if (Partitions.holdsFlows(partition)) {
+      return FlowSegment.open(source);
+    }
     return Partitions.holdsPlaces(partition)
         ? PlaceSegment.open(source)
         : Segment.open(frame, source, cache);

@@ -40,6 +40,7 @@ public final class CatalogDiff {
       Set.of(
           CatalogPart.SOURCES.name(),
           CatalogPart.EXCLUSIONS.name(),
+          CatalogPart.FLOWS.name(),
           CatalogPart.SCALES.name(),
           CatalogPart.SUPERSEDED.name(),
           CatalogPart.JSON_OPT_OUT_CHOSEN.name(),
@@ -83,6 +84,11 @@ public final class CatalogDiff {
         "scale",
         scales.stream().skip(before.get(CatalogPart.SCALES).size()).toList(),
         scale -> "%s (%s)".formatted(scale.text(), slots(scale.fromSlot(), Place.FOREVER)));
+    say(
+        "set",
+        "flow setting",
+        after.get(CatalogPart.FLOWS).stream().skip(before.get(CatalogPart.FLOWS).size()).toList(),
+        flows -> "%s (%s)".formatted(flows.text(), slots(flows.fromSlot(), Place.FOREVER)));
     compareOtherParts();
     compare("place", Catalog::places, Place::id, CatalogDiff::place);
     return phrases.isEmpty() ? "changed nothing" : String.join("; ", phrases);
@@ -143,6 +149,7 @@ public final class CatalogDiff {
     return key.name()
         + " ("
         + (limits.isEmpty() ? "may ask anything" : String.join(", ", limits))
+        + (scope.flows() ? "; with flows" : "")
         + ")";
   }
 

@@ -147,6 +147,7 @@ public final class CatalogValidator {
     ExclusionValidator.checkChange(parameters, current, next, slot);
     checkTimeZone(current, next, slot);
     ScaleValidator.checkChange(current, next, slot);
+    FlowValidator.checkChange(current, next, slot);
     ClusterOptOuts.checkPath(next.get(CatalogPart.JSON_OPT_OUT));
     require(next.gaps().containsAll(current.gaps()), "a declared gap can't be taken back");
     require(

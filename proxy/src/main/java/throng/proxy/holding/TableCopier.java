@@ -49,6 +49,7 @@ record TableCopier(
     final List<ByteBuffer> chunks = new ArrayList<>();
     final Visits.Copy visits = new Visits.Copy();
     final List<long[]> sums = new ArrayList<>();
+    final List<long[]> flows = new ArrayList<>();
   }
 
   /** Asks each source in turn, until one has the table or it is no longer {@code wanted}. */
@@ -104,6 +105,7 @@ record TableCopier(
                   .forEach(bytes -> sofar.chunks.add(arena.allocate(bytes.length).put(0, bytes)));
               part.visits().forEach(sofar.visits::add);
               sofar.sums.addAll(part.sums());
+              sofar.flows.addAll(part.flows());
               if (part.last()) {
                 Optional.ofNullable(part.kept()).ifPresent(onKept);
                 TableImage image =
@@ -113,6 +115,7 @@ record TableCopier(
                         sofar.chunks,
                         sofar.visits.finish(),
                         sofar.sums,
+                        sofar.flows,
                         arena);
                 return loop.offload(() -> Optional.of(image.toTable(pool)));
               }
@@ -120,7 +123,8 @@ record TableCopier(
                   request.firstPiece()
                       + part.chunks().size()
                       + part.visits().size()
-                      + part.sums().size();
+                      + part.sums().size()
+                      + part.flows().size();
               TableRequest next =
                   new TableRequest(request.epoch(), request.shard(), request.table(), piece);
               return copyParts(source, next, sofar, arena, wanted);
@@ -132,14 +136,18 @@ record TableCopier(
     List<byte[]> chunks = new ArrayList<>();
     List<byte[]> visits = new ArrayList<>();
     List<long[]> sums = new ArrayList<>();
+    List<long[]> flows = new ArrayList<>();
     int firstOfVisits = table.chunks().size();
     int firstOfSums = firstOfVisits + table.visits().parts();
-    int pieces = firstOfSums + table.sums().size();
+    int firstOfFlows = firstOfSums + table.sums().size();
+    int pieces = firstOfFlows + table.flows().size();
     int piece = first;
     for (long bytes = 0; piece < pieces && bytes < BYTES_A_CALL; piece++) {
       if (piece >= firstOfSums) {
-        long[] some = table.sums().get(piece - firstOfSums);
-        sums.add(some);
+        boolean sum = piece < firstOfFlows;
+        long[] some =
+            sum ? table.sums().get(piece - firstOfSums) : table.flows().get(piece - firstOfFlows);
+        (sum ? sums : flows).add(some);
         bytes += (long) some.length * Long.BYTES;
       } else {
         boolean chunk = piece < firstOfVisits;
@@ -156,6 +164,7 @@ record TableCopier(
         chunks,
         visits,
         sums,
+        flows,
         last,
         last ? past.byEpoch() : null);
   }

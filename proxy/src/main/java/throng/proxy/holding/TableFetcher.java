@@ -231,6 +231,6 @@ final class TableFetcher {
     if (rebuilding().contains(request.shard())) {
       throw new CallException(CallException.Code.UNAVAILABLE, "that table is yet to be made");
     }
-    return new TablePart(false, 0, 0, List.of(), List.of(), List.of(), true, null);
+    return new TablePart(false, 0, 0, List.of(), List.of(), List.of(), List.of(), true, null);
   }
 }

@@ -6,6 +6,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import throng.client.wire.Shards;
 import throng.proxy.decisions.Decision;
+import throng.proxy.flows.ShardLegs;
+import throng.proxy.phones.PhoneTable;
 import throng.proxy.phones.TableSize;
 
 /** The newest phone table that this proxy has of each shard. */
@@ -14,6 +16,9 @@ final class TableStore {
 
   /** What each shard's visits take. While a table is being made, what its last one's did. */
   private final long[] visitorBytes = new long[Shards.COUNT];
+
+  /** Each shard's newest table that has been made. It may have been freed since. */
+  private final @Nullable PhoneTable[] made = new PhoneTable[Shards.COUNT];
 
   /** The table of a shard, if it has this name. To use it later, retain it. */
   Optional<TableRef> find(int shard, long name) {
@@ -27,8 +32,13 @@ final class TableStore {
     tables[shard] = table;
     if (table == null) {
       visitorBytes[shard] = 0;
+      made[shard] = null;
     } else {
-      table.table.thenAccept(made -> visitorBytes[shard] = made.visits().heapBytes());
+      table.table.thenAccept(
+          done -> {
+            visitorBytes[shard] = done.visits().heapBytes();
+            made[shard] = done;
+          });
     }
     if (last != null) {
       last.release();
@@ -46,6 +56,11 @@ final class TableStore {
       }
     }
     return Optional.of(size);
+  }
+
+  /** A shard's legs as of some decided table, even while a scan has the entries. */
+  Optional<ShardLegs> keptLegs(int shard) {
+    return Optional.ofNullable(made[shard]).flatMap(PhoneTable::keptLegs);
   }
 
   int count() {

@@ -18,6 +18,7 @@ import throng.proxy.places.WatchedPhone;
  *
  * @param chunks the entries, in little-endian longs
  * @param sums the pieces of its {@link TableSums}
+ * @param flows the pieces of its {@link FlowSweep}; none while flows are off
  * @param arena holds the chunks
  */
 public record TableImage(
@@ -26,6 +27,7 @@ public record TableImage(
     List<ByteBuffer> chunks,
     Visits visits,
     List<long[]> sums,
+    List<long[]> flows,
     BufferPool.Arena arena) {
   public static final int PHONE_BYTES = WORDS * Long.BYTES;
 
@@ -56,8 +58,15 @@ public record TableImage(
         chunk.put(slot % CHUNK_PHONES * WORDS, words, 0, WORDS);
       }
     }
+    FlowSweep flows = entries.flows();
     return new TableImage(
-        state.epoch(), state.tick(), chunks, state.visits(), state.sums().pieces(), arena);
+        state.epoch(),
+        state.tick(),
+        chunks,
+        state.visits(),
+        state.sums().pieces(),
+        flows == null ? List.of() : flows.pieces(),
+        arena);
   }
 
   public byte[] copyOfChunk(int index) {
@@ -85,6 +94,7 @@ public record TableImage(
         }
       }
     }
+    entries.setFlows(flows.isEmpty() ? null : FlowSweep.of(flows, pool));
     free();
     return PhoneTable.of(
         pool, entries, new PhoneTable.State(epoch, tick, totals, TableSums.of(sums), visits));

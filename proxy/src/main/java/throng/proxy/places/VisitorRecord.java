@@ -35,6 +35,10 @@ final class VisitorRecord {
         | Integer.toUnsignedLong((int) slot);
   }
 
+  static boolean isPresent(long record) {
+    return (record & PRESENT) != 0;
+  }
+
   static long dozing(long record) {
     return record | DOZING;
   }

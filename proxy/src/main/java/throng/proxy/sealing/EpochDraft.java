@@ -20,6 +20,7 @@ import throng.model.Parameters;
 import throng.model.Placement;
 import throng.model.RestoreNotes;
 import throng.model.Rules;
+import throng.model.flows.FlowProgress;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.Decision.Crowding;
 import throng.proxy.decisions.LedgerEntry.Release;
@@ -161,10 +162,24 @@ record EpochDraft(
   }
 
   Release gap(Collection<Inventory> inventories) {
+    return gap(inventories, EpochTotals.V2.ofGap(rules()));
+  }
+
+  /** A gap that also gives up each hour of flows that its epochs may have carried. */
+  Release gapAfterLoss() {
+    EpochTotals.V2 totals = EpochTotals.V2.ofGap(rules());
+    FlowProgress flows =
+        FlowCloser.progressOf(before.last()).afterLoss(parameters.epochs().endMillis(epoch));
+    return gap(
+        List.of(),
+        catalog.get(CatalogPart.FLOWS).isEmpty() ? totals : totals.with(ManifestPart.FLOWS, flows));
+  }
+
+  private Release gap(Collection<Inventory> inventories, EpochTotals.V2 totals) {
     // A gap counts no phones, and tells storage nothing of its sources.
     SourceMemory memory =
         judge(inventories, ScanCounts.NONE, PlotCounts.NONE, 0, Tally.GAP, Holdback.NONE).memory();
-    Manifest manifest = manifest(Map.of(), EpochTotals.V2.ofGap(rules()));
+    Manifest manifest = manifest(Map.of(), totals);
     return new Release(Decision.gap(manifest, before, memory), List.of());
   }
 
@@ -181,11 +196,14 @@ record EpochDraft(
     Manifest last = before.last();
     ManifestId parent = last == null ? new ManifestId(Epochs.NONE, Digest.NONE) : last.id();
     ExpiryMark mark = new ExpiryMark(parameters, catalog, leastMark);
+    FlowProgress flows = totals.parts().get(ManifestPart.FLOWS).orElse(FlowCloser.progressOf(last));
+    EpochTotals.V2 stated =
+        flows.equals(FlowProgress.NONE) ? totals : totals.with(ManifestPart.FLOWS, flows);
     return Manifest.of(
         epoch,
         parent,
         blocks,
-        mark.statedIn(totals, epoch, last)
+        mark.statedIn(stated, epoch, last)
             .with(ManifestPart.CATALOG, CatalogStamp.of(catalog, parameters.epochs(), epoch))
             .with(ManifestPart.ESTIMATOR, EpochTotals.estimatorUnder(catalog)),
         mark.at(epoch, last));

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,7 @@ import throng.model.EpochTotals;
 import throng.model.Manifest;
 import throng.model.ManifestPart;
 import throng.model.Partitions;
+import throng.model.flows.FlowBlock;
 import throng.net.loop.Loop;
 import throng.proxy.catalog.Geography;
 import throng.proxy.decisions.Decision;
@@ -58,6 +60,7 @@ final class ReleaseBuilder {
   private final Collection<Inventory> inventories;
   private final Tally tally;
   private final Holdback holdback;
+  private final Optional<FlowCloser.Closed> flows;
 
   ReleaseBuilder(
       Loop loop,
@@ -68,7 +71,9 @@ final class ReleaseBuilder {
       TalliedEpoch tallied,
       Collection<Inventory> inventories,
       Tally tally,
-      Holdback holdback) {
+      Holdback holdback,
+      Optional<FlowCloser.Closed> flows) {
+    this.flows = flows;
     this.loop = loop;
     this.peers = peers;
     this.phases = phases;
@@ -177,6 +182,11 @@ final class ReleaseBuilder {
         draft.judge(inventories, counts, present, stored(blocks, restWeight), tally, holdback);
     SourceMemory memory = judged.memory();
     Doubts doubts = draft.terms().doubts();
+    for (FlowBlock block : flows.map(FlowCloser.Closed::blocks).orElse(List.of())) {
+      byte[] bytes = block.inEpoch(draft.epoch()).encode();
+      blocks.put(
+          block.partition(), new CloakedBlock(block.partition(), bytes, 0, 0, 0, new int[0]));
+    }
     Map<Integer, Digest> digests = new TreeMap<>();
     blocks.forEach((partition, block) -> digests.put(partition, Digest.of(block.bytes())));
     int releasingTiles = blocks.values().stream().mapToInt(CloakedBlock::releasingTiles).sum();
@@ -191,6 +201,9 @@ final class ReleaseBuilder {
     if (draft.excludesGround()) {
       int inBlankTiles = blocks.values().stream().mapToInt(CloakedBlock::inBlankTiles).sum();
       totals = VagueCloak.stateBlankTiles(totals, inBlankTiles, holdback, draft.epoch());
+    }
+    if (flows.isPresent()) {
+      totals = totals.with(ManifestPart.FLOWS, flows.get().after());
     }
     Manifest manifest = draft.manifest(digests, totals);
     ImmutableIntArray dense =

@@ -23,13 +23,16 @@ final class Releases {
   private final GeographyCache geographies;
   private final HoldbackSecret secret;
   private final EpochPhases phases;
+  private final FlowCloser flows;
 
   Releases(
       NodeContext context,
       PeerClient peers,
       GeographyCache geographies,
       HoldbackSecret secret,
-      EpochPhases phases) {
+      EpochPhases phases,
+      FlowCloser flows) {
+    this.flows = flows;
     this.phases = phases;
     this.peers = peers;
     this.geographies = geographies;
@@ -68,7 +71,8 @@ final class Releases {
                         tallied,
                         inventories,
                         tally,
-                        holdback)
+                        holdback,
+                        flows.readyAfter(draft.before()))
                     .build(cloakers));
   }
 }

@@ -45,6 +45,7 @@ public final class Sealer {
   private final BooleanSupplier storageIsFull;
   private final StandInTurn standInTurn;
   private final Proposer proposer;
+  private final FlowCloser flows;
   private final TallyRace.Means means;
 
   private Sealing sealing;
@@ -71,13 +72,14 @@ public final class Sealer {
     parameters = context.settings().parameters();
     standInTurn = new StandInTurn(context, peers, ledgerClient.ledger(), activity);
     proposer = new Proposer(context, peers, ledgerClient, leaderCheck, this::poll);
+    flows = new FlowCloser(context, peers, ledgerClient, geographies);
     means =
         new TallyRace.Means(
             context.self().name(),
             loop,
             peers,
             new Stragglers(context, peers),
-            new Releases(context, peers, geographies, secret, phases),
+            new Releases(context, peers, geographies, secret, phases, flows),
             new LateProxies(parameters.epochs()),
             phases);
     sealing = new Sealing(means, parameters, clock, ledgerClient);
@@ -109,6 +111,7 @@ public final class Sealer {
         // Holders may have let go of an older epoch's scans.
         .filter(release -> release.decision().epoch() > expired(clock, 0))
         .ifPresent(release -> startAfresh(proposer.append(release)));
+    flows.poll();
     if (!underWay.isDone()) {
       return;
     }
@@ -190,13 +193,16 @@ public final class Sealer {
             .forRoom(state.last(), clock.closed());
   }
 
-  /** Makes a gap of every undecided epoch up to one. */
+  /** Makes a gap of every undecided epoch up to one, which a lost decision may have cloaked. */
   CompletableFuture<?> skip(LedgerState state, long epoch) {
-    return proposer.append(gap(state, epoch));
+    return proposer.append(draftOfGap(state, epoch).gapAfterLoss());
   }
 
   private Release gap(LedgerState state, long epoch) {
-    return new EpochDraft(epoch, Shedding.ALL, parameters, ledgerClient.catalog(), state)
-        .gap(List.of());
+    return draftOfGap(state, epoch).gap(List.of());
+  }
+
+  private EpochDraft draftOfGap(LedgerState state, long epoch) {
+    return new EpochDraft(epoch, Shedding.ALL, parameters, ledgerClient.catalog(), state);
   }
 }

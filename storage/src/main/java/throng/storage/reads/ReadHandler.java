@@ -77,8 +77,8 @@ public final class ReadHandler {
   static Optional<ReferenceFrame> frameOf(List<Part> parts) {
     ReferenceFrame found = null;
     for (Part part : parts) {
-      if (Partitions.holdsPlaces(part.slice().partition())) {
-        throw StorageErrors.invalid("a partition of places has no cells to count");
+      if (!Partitions.holdsCells(part.slice().partition())) {
+        throw StorageErrors.invalid("a partition of places or flows has no cells to count");
       }
       ReferenceFrame frame = part.slice().isEmpty() ? null : part.copy().frame().orElse(null);
       if (found == null) {

@@ -156,7 +156,7 @@ public final class BlockStore {
   /** All of some segment of cells, if there is one. */
   public Optional<Slice> anySegment() {
     return segments.cellSet().stream()
-        .filter(cell -> !Partitions.holdsPlaces(cell.getColumnKey()))
+        .filter(cell -> Partitions.holdsCells(cell.getColumnKey()))
         .findFirst()
         .map(cell -> new Slice(cell.getColumnKey(), cell.getRowKey(), cell.getValue().covered()));
   }

@@ -3,6 +3,7 @@ package throng.storage.store;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.history.CompactedBlocks;
+import throng.index.history.FlowSegment;
 import throng.index.history.LiveHistory;
 import throng.index.history.PlaceColumn;
 import throng.index.history.PlaceColumns;
@@ -144,15 +146,23 @@ public final class LoggedCopy implements PartitionCopy {
   /** Builds the segment, and shows that it gives back exactly what its span's manifests name. */
   public byte[] compact(List<Manifest> manifests) throws IOException {
     Digest last = Iterables.getLast(manifests).id().digest();
-    byte[] segment =
-        Partitions.holdsPlaces(partition)
-            ? columns().compact(key.span(), last)
-            : history(held).compact(new Segment.Origin(last, Partitions.version(partition)));
+    byte[] segment = segment(last);
     CompactedBlocks written = CompactedBlocks.of(frame().orElseThrow(), partition, segment);
     if (!SegmentCheck.matches(written, partition, manifests)) {
       throw new IllegalStateException("compacting " + log + " would change a block");
     }
     return segment;
+  }
+
+  private byte[] segment(Digest last) throws IOException {
+    if (Partitions.holdsFlows(partition)) {
+      List<byte[]> all = new ArrayList<>();
+      blocks(held, block -> all.add(block.bytes()));
+      return FlowSegment.write(partition, key.span(), last, all);
+    }
+    return Partitions.holdsPlaces(partition)
+        ? columns().compact(key.span(), last)
+        : history(held).compact(new Segment.Origin(last, Partitions.version(partition)));
   }
 
   /** Columns can only be appended to. So a block that fills a hole has them made anew. */

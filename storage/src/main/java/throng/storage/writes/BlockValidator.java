@@ -9,6 +9,7 @@ import throng.model.FormatException;
 import throng.model.Grid;
 import throng.model.Partitions;
 import throng.model.PlaceBlock;
+import throng.model.flows.FlowBlock;
 
 /**
  * Checks a block that arrives. Beyond the checksum, this is what lets a segment give the very same
@@ -28,9 +29,17 @@ final class BlockValidator {
   BlockId check(byte[] bytes) {
 
     byte[] canonical =
-        PlaceBlock.FORMAT.isKindOf(bytes) ? PlaceBlock.decode(bytes).encode() : cells(bytes);
+        PlaceBlock.FORMAT.isKindOf(bytes)
+            ? PlaceBlock.decode(bytes).encode()
+            : FlowBlock.FORMAT.isKindOf(bytes) ? flows(bytes) : cells(bytes);
     require(Arrays.equals(canonical, bytes), "a block is not in canonical form");
     return BlockId.of(bytes);
+  }
+
+  private byte[] flows(byte[] bytes) {
+    FlowBlock block = FlowBlock.decode(bytes);
+    require(block.rules().k() >= frames.parameters().k(), "a block of flows has too low a k");
+    return block.encode();
   }
 
   private byte[] cells(byte[] bytes) {

@@ -1,0 +1,88 @@
+package throng.cloak.flows;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import throng.model.FormatException;
+import throng.model.Input;
+import throng.model.Output;
+import throng.model.flows.DurationBins;
+import throng.model.flows.FlowLevel;
+import throng.model.flows.FlowPairs;
+import throng.model.flows.FlowPeriod;
+import throng.model.flows.FlowRow;
+import throng.model.flows.ZoneTree;
+
+/**
+ * The exact legs of one part of a period, by table, pair and bin of duration. It names no phone,
+ * but has no noise, so it never leaves the proxies. Tallies of different shards add up.
+ */
+public final class FlowTally {
+  private final Long2IntOpenHashMap counts = new Long2IntOpenHashMap();
+
+  /** Takes a number's legs by bin. The array is used again. */
+  @FunctionalInterface
+  interface Visitor {
+    void visit(FlowLevel level, long pair, int[] byBin);
+  }
+
+  /** An empty tally for each {@linkplain FlowPairs#part part}. */
+  public static List<FlowTally> parts() {
+    return Stream.generate(FlowTally::new).limit(FlowPairs.PARTS).toList();
+  }
+
+  /** Adds a leg of a period, which its phone's {@link Ration} has allowed. */
+  public static void count(List<FlowTally> parts, FlowPeriod period, ZoneTree zones, Leg leg) {
+    for (FlowLevel level : period.levels()) {
+      if (leg.kind().isCountedAt(level)) {
+        long pair = zones.pairAt(level, leg.pair());
+        int bin = leg.kind().hasMedianAt(level) ? DurationBins.of(leg.seconds()) : 0;
+        long key = FlowRow.key(level, pair) << DurationBins.BITS | bin;
+        parts.get(FlowPairs.part(pair)).counts.addTo(key, 1);
+      }
+    }
+  }
+
+  public byte[] encode() {
+    Output out = new Output();
+    long last = 0;
+    for (long key : keys()) {
+      out.unsigned(key - last).unsigned(counts.get(key));
+      last = key;
+    }
+    return out.toByteArray();
+  }
+
+  /** Adds what another tally of the same part {@linkplain #encode encoded}. */
+  public void add(byte[] other) {
+    long key = 0;
+    for (Input in = new Input(other); in.remaining() > 0; ) {
+      key += in.unsigned();
+      if (!FlowRow.isKey(key >>> DurationBins.BITS)) {
+        throw FormatException.corrupt("a tally of flows has a row of no table");
+      }
+      counts.addTo(key, in.count());
+    }
+  }
+
+  /** In the order of the rows' keys. */
+  void forEach(Visitor visitor) {
+    long[] keys = keys();
+    int[] byBin = new int[DurationBins.COUNT];
+    for (int i = 0; i < keys.length; i++) {
+      long number = keys[i] >>> DurationBins.BITS;
+      byBin[(int) keys[i] & (DurationBins.COUNT - 1)] = counts.get(keys[i]);
+      if (i + 1 == keys.length || keys[i + 1] >>> DurationBins.BITS != number) {
+        visitor.visit(FlowRow.levelOf(number), FlowRow.pairOf(number), byBin);
+        Arrays.fill(byBin, 0);
+      }
+    }
+  }
+
+  private long[] keys() {
+    long[] keys = counts.keySet().toLongArray();
+    Arrays.sort(keys);
+    return keys;
+  }
+}

@@ -1,0 +1,44 @@
+package throng.model.flows;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import throng.model.Bounds;
+import throng.model.Wgs84;
+
+/**
+ * Square zones, row by row from the south-west. A group is 2 of them a side, and a region 8. They
+ * stay where they are if the service area is widened.
+ *
+ * @param width of a zone, in degrees like the corner and the height
+ */
+public record ZoneGrid(
+    double west, double south, double width, double height, int columns, int rows) {
+  static final int GROUP_SIDE = 2;
+  static final int REGION_SIDE = 8;
+
+  /** Squares of so many metres a side, in the middle of the area. */
+  public static ZoneGrid over(Bounds area, int metres) {
+    checkArgument(metres > 0, "a zone's side must be above 0");
+    double middle = (area.south() + area.north()) / 2;
+    double width = metres / Wgs84.metresPerDegreeOfLongitude(middle);
+    double height = metres / Wgs84.metresPerDegreeOfLatitude(middle);
+    double columns = Math.ceil((area.east() - area.west()) / width);
+    double rows = Math.ceil((area.north() - area.south()) / height);
+    checkArgument(
+        columns * rows <= FlowPairs.MAX_ZONE,
+        "squares of %s m make %s zones, and the limit is %s; use larger ones",
+        metres,
+        Math.round(columns * rows),
+        FlowPairs.MAX_ZONE);
+    return new ZoneGrid(area.west(), area.south(), width, height, (int) columns, (int) rows);
+  }
+
+  /** The number of the zone that holds a point, or {@link ZoneTree#ELSEWHERE}. */
+  public int zoneAt(double longitude, double latitude) {
+    double column = Math.floor((longitude - west) / width);
+    double row = Math.floor((latitude - south) / height);
+    return column < 0 || column >= columns || row < 0 || row >= rows
+        ? ZoneTree.ELSEWHERE
+        : 1 + (int) (row * columns + column);
+  }
+}

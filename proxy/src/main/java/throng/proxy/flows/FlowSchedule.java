@@ -1,0 +1,148 @@
+package throng.proxy.flows;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import throng.index.area.ZoneLocator;
+import throng.index.zones.TimeZones;
+import throng.model.Epochs;
+import throng.model.Grid;
+import throng.model.Place;
+import throng.model.flows.FlowChange;
+import throng.model.flows.FlowDay;
+import throng.model.flows.FlowPeriod;
+import throng.model.flows.FlowSettings;
+import throng.model.flows.ZoneTree;
+import throng.model.flows.Zoning;
+
+/**
+ * What a catalog says of flows, day by day. Each answer about a slot follows from the changes up to
+ * that slot, so proxies whose catalogs differ in later ones agree. Threads may share it.
+ */
+public final class FlowSchedule {
+  /**
+   * A day's legs are kept for so long after it: a wait, the longest carry, and an hour to decide.
+   */
+  static final int KEPT_SLOTS = (int) (3 * 3_600_000 / Epochs.SLOT_MILLIS);
+
+  /** An hour that is undecided for so long after it has closed is a gap. */
+  private static final long DECIDED_WITHIN_MILLIS = 3_600_000;
+
+  private static final int CACHED_DAYS = 4;
+
+  public static final FlowSchedule OFF = new FlowSchedule(List.of(), slot -> ZoneOffset.UTC);
+
+  /** A day with its settings. Its zones are indexed when they are first needed. */
+  public record Day(FlowDay calendar, FlowSettings settings, Supplier<Zones> zones) {}
+
+  public record Zones(ZoneTree tree, ZoneLocator locator) {}
+
+  private final List<FlowChange> changes;
+  private final LongFunction<ZoneId> timeZones;
+  private final Map<Zoning, Supplier<Zones>> zonings = new HashMap<>();
+  private final Map<Integer, Place> places = new HashMap<>();
+  private final ConcurrentNavigableMap<Long, Day> days = new ConcurrentSkipListMap<>();
+
+  private FlowSchedule(List<FlowChange> changes, LongFunction<ZoneId> timeZones) {
+    this.changes = changes;
+    this.timeZones = timeZones;
+  }
+
+  /** Indexes the newest zones now, so that no sweep waits for that. */
+  public static FlowSchedule of(
+      List<FlowChange> changes, TimeZones timeZones, List<Place> places, Grid grid) {
+    if (changes.isEmpty()) {
+      return OFF;
+    }
+    FlowSchedule schedule =
+        new FlowSchedule(
+            changes,
+            slot -> timeZones.ownAt(any -> Instant.ofEpochMilli(slot * Epochs.SLOT_MILLIS)));
+    schedule.places.putAll(Maps.uniqueIndex(places, Place::id));
+    FlowSettings settings = FlowSettings.OFF;
+    schedule.add(settings.zoning(), grid);
+    for (FlowChange change : changes) {
+      settings = settings.with(change);
+      schedule.add(settings.zoning(), grid);
+    }
+    if (settings.on()) {
+      Objects.requireNonNull(schedule.zones(settings).get());
+    }
+    return schedule;
+  }
+
+  private void add(Zoning zoning, Grid grid) {
+    zonings.putIfAbsent(
+        zoning,
+        Suppliers.memoize(() -> new Zones(new ZoneTree(zoning), new ZoneLocator(grid, zoning))));
+  }
+
+  private Supplier<Zones> zones(FlowSettings settings) {
+    return Objects.requireNonNull(zonings.get(settings.zoning()));
+  }
+
+  /**
+   * Whether stays are followed in a slot. That begins with the change, so that the first day's
+   * trips have origins, and ends once the last day's legs are no longer kept.
+   */
+  public boolean sweepsIn(long slot) {
+    return !changes.isEmpty()
+        && (isTurnedOnIn(slot)
+            || dayAt(slot).settings.on()
+            || dayAt(slot - KEPT_SLOTS).settings.on());
+  }
+
+  private boolean isTurnedOnIn(long slot) {
+    boolean on = false;
+    for (FlowChange change : changes) {
+      on = (change.fromSlot() <= slot && change.on() != null) ? change.on() : on;
+    }
+    return on;
+  }
+
+  public Day dayAt(long slot) {
+    Map.Entry<Long, Day> known = days.floorEntry(slot);
+    if (known != null && known.getValue().calendar.whole().holds(slot)) {
+      return known.getValue();
+    }
+    FlowDay calendar = FlowDay.at(slot, timeZones);
+    FlowSettings settings = FlowSettings.at(changes, calendar.fromSlot());
+    Day day = new Day(calendar, settings, zones(settings));
+    if (days.size() >= CACHED_DAYS) {
+      days.pollFirstEntry();
+    }
+    days.put(calendar.fromSlot(), day);
+    return day;
+  }
+
+  /** The first hour with flows that ends after a slot, has closed, and is not yet a gap. */
+  public Optional<FlowPeriod> nextDue(long decidedUntil, long nowMillis, long carryMillis) {
+    long now = Math.floorDiv(nowMillis, Epochs.SLOT_MILLIS);
+    for (long slot = Math.max(decidedUntil, now - KEPT_SLOTS); slot < now; ) {
+      Day day = dayAt(slot);
+      FlowPeriod hour = day.calendar.hours().get(day.calendar.hourOf(slot));
+      long waited = nowMillis - hour.closesMillis(carryMillis);
+      if (day.settings.on() && waited >= 0 && waited < DECIDED_WITHIN_MILLIS) {
+        return Optional.of(hour);
+      }
+      slot = hour.untilSlot();
+    }
+    return Optional.empty();
+  }
+
+  /** A visit is counted once it has lasted so long. */
+  long minStayMillis(int placeId) {
+    return Objects.requireNonNull(places.get(placeId)).minStayMillis();
+  }
+}

@@ -1,0 +1,71 @@
+package throng.proxy.flows;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.OptionalLong;
+import java.util.PrimitiveIterator;
+import java.util.stream.LongStream;
+import throng.model.Place;
+
+/**
+ * The visits to flow places that have begun and not ended. Each is its start and place in a long.
+ */
+final class OpenVisits {
+  private static final int PLACE_BITS = 16;
+  private static final long[] NONE = {};
+
+  private final Long2ObjectOpenHashMap<long[]> byPhone = new Long2ObjectOpenHashMap<>();
+
+  static int place(long visit) {
+    return (int) visit & Place.MAX_ID;
+  }
+
+  /** In ticks from 1970. */
+  static long start(long visit) {
+    return visit >> PLACE_BITS;
+  }
+
+  LongStream of(long phone) {
+    return Arrays.stream(byPhone.getOrDefault(phone, NONE));
+  }
+
+  /** Unless it is there already. */
+  void begin(long phone, int place, long start) {
+    if (of(phone).noneMatch(visit -> place(visit) == place)) {
+      long visit = start << PLACE_BITS | place;
+      byPhone.put(phone, LongStream.concat(of(phone), LongStream.of(visit)).toArray());
+    }
+  }
+
+  /** Gives the visit's start, if there was one. */
+  OptionalLong end(long phone, int place) {
+    OptionalLong start =
+        of(phone).filter(visit -> place(visit) == place).map(OpenVisits::start).findAny();
+    if (start.isPresent()) {
+      long[] left = of(phone).filter(visit -> place(visit) != place).toArray();
+      if (left.length == 0) {
+        byPhone.remove(phone);
+      } else {
+        byPhone.put(phone, left);
+      }
+    }
+    return start;
+  }
+
+  void write(LongArrayList out) {
+    out.add(byPhone.size());
+    byPhone.forEach(
+        (phone, visits) -> {
+          out.add(phone);
+          ShardFlows.writeArray(visits, out);
+        });
+  }
+
+  void read(PrimitiveIterator.OfLong in) {
+    for (long left = in.nextLong(); left > 0; left--) {
+      long phone = in.nextLong();
+      byPhone.put(phone, ShardFlows.readArray(in));
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package throng.proxy.flows;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PrimitiveIterator;
+import java.util.function.Consumer;
+import java.util.function.LongBinaryOperator;
+import java.util.stream.LongStream;
+import throng.client.wire.Shards;
+import throng.model.flows.FlowPairs;
+import throng.proxy.places.Visits;
+
+/**
+ * What flows remember of one shard, besides each phone's stay and pause. It follows from the
+ * decided tables alone, so both holders have the same. One thread at a time may use it.
+ */
+public final class ShardFlows {
+  private final OpenVisits open = new OpenVisits();
+  private ShardLegs legs;
+  private long sweptMillis;
+
+  /**
+   * A decided table's epoch.
+   *
+   * @param millis when it starts
+   * @param cells gives the cell of a longitude and a latitude, or a negative number if they are not
+   *     served or are excluded
+   */
+  public record Epoch(
+      int shard, long millis, long carryMillis, FlowSchedule schedule, LongBinaryOperator cells) {}
+
+  /** Begins with an epoch that starts at some time. */
+  public ShardFlows(long sinceMillis) {
+    legs = new ShardLegs(sinceMillis, sinceMillis, Map.of());
+    sweptMillis = sinceMillis - StayRule.SWEEP_MILLIS;
+  }
+
+  public ShardLegs legs() {
+    return legs;
+  }
+
+  /** Takes the next table's visits, and once a minute has {@code sweep} go through its phones. */
+  public void follow(Epoch epoch, Visits visits, Consumer<StayRule> sweep) {
+    LegWriter writer = new LegWriter(legs, epoch.schedule, epoch.millis, epoch.carryMillis);
+    long now = writer.now();
+    FlowSchedule.Day today = epoch.schedule.dayAt(LegRecord.slot(now));
+    visits.forEachChange(
+        (phone, place, present) -> {
+          if (!present) {
+            open.end(phone, place)
+                .ifPresent(start -> writer.offer(phone, now, FlowPairs.visit(place), now - start));
+          } else if (today.settings().places().contains(place)) {
+            open.begin(phone, place, Fix.ticks(epoch.millis - epoch.schedule.minStayMillis(place)));
+          }
+        });
+    if (minute(epoch.shard, epoch.millis) != minute(epoch.shard, sweptMillis)) {
+      TripLegs trips =
+          new TripLegs(
+              epoch.schedule,
+              writer,
+              open,
+              fix -> epoch.cells.applyAsLong(Fix.longitude(fix), Fix.latitude(fix)));
+      sweep.accept(new StayRule(Fix.ticks(sweptMillis), now, trips::add));
+      sweptMillis = epoch.millis;
+    }
+    legs = writer.finish();
+  }
+
+  /** The shards' minutes begin at different times, so that each epoch has as much to sweep. */
+  private static long minute(int shard, long millis) {
+    return Math.floorDiv(
+        millis + (long) shard * StayRule.SWEEP_MILLIS / Shards.COUNT, StayRule.SWEEP_MILLIS);
+  }
+
+  /** For another proxy to {@link #read}. */
+  public void write(LongArrayList out) {
+    out.add(legs.sinceMillis());
+    out.add(legs.throughMillis());
+    out.add(sweptMillis);
+    open.write(out);
+    out.add(legs.days().size());
+    legs.days()
+        .forEach(
+            (day, log) -> {
+              out.add(day.longValue());
+              out.add(log.runs().size());
+              for (LegLog.Run run : log.runs()) {
+                writeArray(run.phones(), out);
+                writeArray(run.records(), out);
+              }
+            });
+  }
+
+  public static ShardFlows read(PrimitiveIterator.OfLong in) {
+    long sinceMillis = in.nextLong();
+    long throughMillis = in.nextLong();
+    ShardFlows flows = new ShardFlows(sinceMillis);
+    flows.sweptMillis = in.nextLong();
+    flows.open.read(in);
+    Map<Long, LegLog> days = new HashMap<>();
+    for (long left = in.nextLong(); left > 0; left--) {
+      long day = in.nextLong();
+      List<LegLog.Run> runs = new ArrayList<>();
+      for (long run = in.nextLong(); run > 0; run--) {
+        runs.add(new LegLog.Run(readArray(in), readArray(in)));
+      }
+      days.put(day, new LegLog(List.copyOf(runs)));
+    }
+    flows.legs = new ShardLegs(sinceMillis, throughMillis, days);
+    return flows;
+  }
+
+  static void writeArray(long[] array, LongArrayList out) {
+    out.add(array.length);
+    out.addElements(out.size(), array);
+  }
+
+  static long[] readArray(PrimitiveIterator.OfLong in) {
+    return LongStream.range(0, in.nextLong()).map(unused -> in.nextLong()).toArray();
+  }
+}

@@ -1,0 +1,69 @@
+package throng.proxy.flows;
+
+import com.google.common.collect.ImmutableSortedMap;
+import java.util.List;
+import java.util.Map;
+import throng.cloak.flows.FlowTally;
+import throng.model.Epochs;
+import throng.model.flows.FlowDay;
+import throng.model.flows.FlowPeriod;
+import throng.model.flows.ZoneTree;
+
+/** One shard's logged legs, as of one table. It never changes, so any thread may count it. */
+public final class ShardLegs {
+  private final long sinceMillis;
+  private final long throughMillis;
+
+  /** By the day's first slot. */
+  private final ImmutableSortedMap<Long, LegLog> days;
+
+  ShardLegs(long sinceMillis, long throughMillis, Map<Long, LegLog> days) {
+    this.sinceMillis = sinceMillis;
+    this.throughMillis = throughMillis;
+    this.days = ImmutableSortedMap.copyOf(days);
+  }
+
+  /** When the log began. What its phones had spent before then is not known. */
+  public long sinceMillis() {
+    return sinceMillis;
+  }
+
+  /** When the epoch of its table starts. */
+  public long throughMillis() {
+    return throughMillis;
+  }
+
+  /** Whether it has surely not yet forgotten a period. */
+  public boolean keeps(FlowPeriod period) {
+    return throughMillis < (period.untilSlot() + FlowSchedule.KEPT_SLOTS) * Epochs.SLOT_MILLIS;
+  }
+
+  /**
+   * Adds a period's legs to the {@linkplain FlowTally#parts parts}. No leg is logged once its hour
+   * has closed, so every table from then on gives the same.
+   */
+  public void count(FlowSchedule schedule, FlowPeriod period, List<FlowTally> parts) {
+    FlowSchedule.Day day = schedule.dayAt(period.fromSlot());
+    FlowDay calendar = day.calendar();
+    ZoneTree zones = day.zones().get().tree();
+    log(calendar.fromSlot())
+        .forEachRecord(
+            record -> {
+              if (period.holds(LegRecord.slot(LegRecord.time(calendar, record)))) {
+                FlowTally.count(parts, period, zones, LegRecord.toLeg(calendar, record));
+              }
+            });
+  }
+
+  public long heapBytes() {
+    return 2L * Long.BYTES * days.values().stream().mapToLong(LegLog::size).sum();
+  }
+
+  LegLog log(long day) {
+    return days.getOrDefault(day, LegLog.EMPTY);
+  }
+
+  ImmutableSortedMap<Long, LegLog> days() {
+    return days;
+  }
+}

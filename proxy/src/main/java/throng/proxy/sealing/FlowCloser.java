@@ -1,0 +1,169 @@
+package throng.proxy.sealing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import throng.client.wire.Shards;
+import throng.model.Catalog;
+import throng.model.CatalogPart;
+import throng.model.Epochs;
+import throng.model.Manifest;
+import throng.model.ManifestPart;
+import throng.model.Node;
+import throng.model.Parameters;
+import throng.model.flows.FlowBlock;
+import throng.model.flows.FlowDay;
+import throng.model.flows.FlowPairs;
+import throng.model.flows.FlowPeriod;
+import throng.model.flows.FlowProgress;
+import throng.net.loop.Loop;
+import throng.net.node.NodeContext;
+import throng.proxy.catalog.GeographyCache;
+import throng.proxy.decisions.Decision;
+import throng.proxy.decisions.LedgerClient;
+import throng.proxy.decisions.LedgerState;
+import throng.proxy.flows.FlowSchedule;
+import throng.proxy.peers.PeerClient;
+import throng.proxy.wire.FlowProtocol;
+import throng.proxy.wire.FlowProtocol.CloakTask;
+import throng.proxy.wire.FlowProtocol.Cloaked;
+import throng.proxy.wire.FlowProtocol.Closing;
+
+/**
+ * Has each closed hour of flows cloaked, and with a day's last hour the day. That goes on beside
+ * the epochs, and whichever is sealed next carries the blocks. So no epoch waits, and only the
+ * ledger's first release of an hour leaves. See {@code journal/flows.md}.
+ */
+final class FlowCloser {
+  private static final Logger LOG = LoggerFactory.getLogger(FlowCloser.class);
+
+  private final Loop loop;
+  private final Parameters parameters;
+  private final PeerClient peers;
+  private final LedgerClient ledgerClient;
+  private final GeographyCache geographies;
+
+  private CompletableFuture<?> underWay = completedFuture(null);
+  private long triedAfter = Epochs.NONE;
+  private @Nullable Closed ready;
+
+  /** Blocks that may follow one progress, and give another. */
+  record Closed(FlowProgress before, FlowProgress after, List<FlowBlock> blocks) {}
+
+  FlowCloser(
+      NodeContext context,
+      PeerClient peers,
+      LedgerClient ledgerClient,
+      GeographyCache geographies) {
+    this.peers = peers;
+    this.ledgerClient = ledgerClient;
+    this.geographies = geographies;
+    loop = context.loop();
+    parameters = context.settings().parameters();
+  }
+
+  static FlowProgress progressOf(@Nullable Manifest last) {
+    return Optional.ofNullable(last)
+        .flatMap(manifest -> manifest.totals().parts().get(ManifestPart.FLOWS))
+        .orElse(FlowProgress.NONE);
+  }
+
+  /** What the release that follows a state may carry. */
+  Optional<Closed> readyAfter(LedgerState state) {
+    return Optional.ofNullable(ready).filter(made -> made.before.equals(progressOf(state.last())));
+  }
+
+  /** Starts an attempt if an hour is due: one at a time, and one for each decided epoch at most. */
+  void poll() {
+    LedgerState state = ledgerClient.now();
+    Catalog catalog = ledgerClient.catalog();
+    ready = readyAfter(state).orElse(null);
+    if (catalog.get(CatalogPart.FLOWS).isEmpty()
+        || !ledgerClient.ledger().leading()
+        || ready != null
+        || !underWay.isDone()
+        || state.lastEpoch() == triedAfter
+        || state.lastDecision().isEmpty()
+        || state.recovered()) {
+      return;
+    }
+    triedAfter = state.lastEpoch();
+    CompletableFuture<Optional<Closed>> attempt =
+        geographies.flows(catalog.version()).thenCompose(known -> close(state, catalog, known));
+    underWay = attempt;
+    loop.when(
+        attempt,
+        made -> ready = made.orElse(null),
+        failure -> LOG.warn("an attempt to close flows failed: {}", failure.getMessage()));
+  }
+
+  private CompletableFuture<Optional<Closed>> close(
+      LedgerState state, Catalog catalog, FlowSchedule schedule) {
+    FlowProgress progress = progressOf(state.last());
+    Epochs epochs = parameters.epochs();
+    long carry = catalog.rulesAt(parameters, state.lastEpoch()).carryMillis();
+    // By now both holders have kept the table of the epoch before.
+    long now = epochs.startMillis(state.lastEpoch() - 1);
+    FlowPeriod hour = schedule.nextDue(progress.decidedUntil(), now, carry).orElse(null);
+    List<String> proxies = peers.all().stream().filter(peers::up).map(Node::name).toList();
+    if (hour == null || proxies.isEmpty()) {
+      return completedFuture(Optional.empty());
+    }
+    FlowDay day = schedule.dayAt(hour.fromSlot()).calendar();
+    boolean last = hour.untilSlot() == day.whole().untilSlot();
+    Map<Integer, List<String>> holders = holders(state);
+    List<CompletableFuture<Cloaked>> calls = new ArrayList<>();
+    for (FlowPeriod period : last ? List.of(hour, day.whole()) : List.of(hour)) {
+      Closing closing =
+          new Closing(
+              period,
+              greatestK(catalog, epochs.at(period.fromSlot() * Epochs.SLOT_MILLIS), triedAfter),
+              catalog.version(),
+              period.closesMillis(carry),
+              progress.logsBeforeMillis(day, hour));
+      for (int part = 0; part < FlowPairs.PARTS; part++) {
+        // Each attempt deals the parts anew, so that no one proxy can fail them all.
+        String proxy = proxies.get(Math.floorMod(part + triedAfter, proxies.size()));
+        calls.add(peers.work(proxy, FlowProtocol.CLOAK, new CloakTask(closing, part, holders)));
+      }
+    }
+    return Futures.all(calls)
+        .thenCompose(
+            parts ->
+                loop.offload(
+                    () ->
+                        Optional.of(
+                            new Closed(
+                                progress,
+                                progress.after(
+                                    day, hour, parts.stream().anyMatch(part -> part.counted() > 0)),
+                                parts.stream()
+                                    .map(part -> FlowBlock.decode(part.block()))
+                                    .toList()))));
+  }
+
+  private int greatestK(Catalog catalog, long from, long through) {
+    return Catalog.standing(catalog.changes()).stream()
+        .filter(change -> change.from() > from && change.from() <= through)
+        .mapToInt(change -> change.k())
+        .reduce(catalog.rulesAt(parameters, from).k(), Math::max);
+  }
+
+  private static Map<Integer, List<String>> holders(LedgerState state) {
+    Map<Integer, List<String>> holders = new TreeMap<>();
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      if (state.shard(shard).table() != Decision.NONE) {
+        holders.put(shard, state.shard(shard).holders());
+      }
+    }
+    return holders;
+  }
+}

@@ -1,0 +1,300 @@
+package throng.proxy.phones;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import throng.client.wire.Parcel;
+import throng.client.wire.Rows;
+import throng.client.wire.Shards;
+import throng.client.wire.Shedding;
+import throng.cloak.Holdback;
+import throng.cloak.flows.FlowCloak;
+import throng.cloak.flows.FlowTally;
+import throng.index.area.ExcludedGround;
+import throng.index.zones.TimeZones;
+import throng.model.Bounds;
+import throng.model.ClockSource;
+import throng.model.Exclusion;
+import throng.model.Grid;
+import throng.model.Parameters;
+import throng.model.Place;
+import throng.model.Rules;
+import throng.model.flows.DurationBins;
+import throng.model.flows.FlowChange;
+import throng.model.flows.FlowLevel;
+import throng.model.flows.FlowPairs;
+import throng.model.flows.FlowPeriod;
+import throng.model.flows.FlowRow;
+import throng.model.flows.FlowRules;
+import throng.model.flows.ZoneGrid;
+import throng.model.flows.Zoning;
+import throng.proxy.catalog.Geography;
+import throng.proxy.flows.FlowSchedule;
+import throng.proxy.flows.ShardLegs;
+import throng.proxy.places.PlaceIndex;
+import throng.proxy.wire.ProxyProtocol.Terms;
+
+/** From reports to rows with no noise, through one shard's real tables. All is on one parallel. */
+class FlowSweepTest {
+  private static final int SHARD = 5;
+  private static final long MIDNIGHT = 20_000L * 288;
+  private static final Parameters PARAMETERS =
+      Parameters.defaults(new Bounds(10, 45, 10.2, 45.02), ClockSource.WALL);
+  private static final Rules RULES = PARAMETERS.initialRules();
+  private static final Grid GRID = PARAMETERS.grid(RULES);
+  private static final long[] PHONES =
+      LongStream.iterate(1, id -> id + 1).filter(id -> Shards.of(id) == SHARD).limit(160).toArray();
+  private static final FlowPeriod DAY = new FlowPeriod(MIDNIGHT, MIDNIGHT + 288, true);
+
+  /** Zone n has the longitudes from 10 + (n - 1) / 100. */
+  private static final FlowChange ON =
+      new FlowChange(
+          MIDNIGHT - 12, true, Zoning.of(new ZoneGrid(10, 45, 0.01, 0.02, 20, 1)), List.of(1, 2));
+
+  private static final double HOME = 10.005;
+  private static final double QUAY = 10.025;
+  private static final double KIOSK = 10.045;
+  private static final double STADIUM = 10.085;
+  private static final double CLINIC = 10.125;
+  private static final double SILENT = -1;
+  private static final List<Place> PLACES =
+      List.of(
+          new Place(1, "Quay", around(QUAY), Place.ALWAYS, Place.FOREVER, 60_000),
+          new Place(2, "Stadium", around(STADIUM), Place.ALWAYS, Place.FOREVER),
+          new Place(3, "Kiosk", around(KIOSK), Place.ALWAYS, Place.FOREVER));
+
+  private final BufferPool pool = new BufferPool(Runnable::run);
+  private final EpochScanner scanner = new EpochScanner(pool);
+  private Geography geography = geography(List.of(ON));
+  private PhoneTable table;
+  private long epoch = (MIDNIGHT - 6) * 30;
+
+  @Test
+  void whileFlowsAreOffATableHasNothingOfThem() {
+    geography = geography(List.of());
+    stay(20, HOME);
+
+    assertThat(legs(table)).isEmpty();
+    assertThat(table.image().flows()).isEmpty();
+  }
+
+  @Test
+  void aRideToTheMatchGivesEveryKindOfLeg() {
+    stay(35, HOME);
+    ride(3, 10.015);
+    stay(8, QUAY);
+    stay(2, KIOSK);
+    ride(4, 10.065);
+    stay(30, STADIUM);
+    ride(2, 10.1);
+    int quay = FlowPairs.place(1);
+    int stadium = FlowPairs.place(2);
+
+    assertThat(rows(DAY))
+        .extracting(FlowRow::pair, FlowRow::stored, FlowRow::median)
+        .containsExactlyInAnyOrder(
+            tuple(FlowPairs.of(1, 9), 160, DurationBins.of(17 * 60)),
+            tuple(FlowPairs.of(1, quay), 160, DurationBins.NONE),
+            tuple(FlowPairs.of(1, stadium), 160, DurationBins.NONE),
+            tuple(FlowPairs.of(quay, stadium), 160, DurationBins.of(6 * 60)));
+    assertThat(rows(hour(0)))
+        .filteredOn(row -> FlowPairs.origin(row.pair()) == FlowPairs.NO_ORIGIN)
+        .extracting(FlowRow::pair, FlowRow::stored, FlowRow::median)
+        .containsExactlyInAnyOrder(
+            tuple(FlowPairs.visit(1), 160, DurationBins.of(8 * 60)),
+            tuple(FlowPairs.visit(2), 160, DurationBins.of(30 * 60)));
+    assertThat(rows(hour(0)))
+        .filteredOn(row -> row.level() == FlowLevel.REGION)
+        .extracting(FlowRow::pair)
+        .containsExactlyInAnyOrder(
+            FlowPairs.of(1, 2), FlowPairs.of(1, quay), FlowPairs.of(1, stadium));
+    assertThat(rows(hour(1))).isEmpty();
+  }
+
+  @Test
+  void noTripBeginsEndsOrGoesOnAtExcludedGroundOrOutside() {
+    stay(35, HOME);
+    stay(20, CLINIC);
+    stay(20, 10.145);
+    stay(2, 10.3);
+    stay(20, 10.165);
+    assertThat(rows(DAY)).isEmpty();
+    stay(20, HOME);
+
+    assertThat(rows(DAY)).extracting(FlowRow::pair).containsExactly(FlowPairs.of(17, 1));
+  }
+
+  @Test
+  void aRationOutlastsThePhonesEntryAndEndsAtMidnight() {
+    stay(30, HOME);
+    for (int round = 0; round < 3; round++) {
+      stay(20, HOME);
+      stay(20, 10.145);
+      epoch += 400;
+      stay(1, SILENT);
+      assertThat(table.size()).isZero();
+    }
+    assertThat(rows(DAY)).extracting(FlowRow::stored).containsExactly(2 * 160);
+
+    epoch = DAY.untilSlot() * 30;
+    stay(20, HOME);
+    stay(20, 10.145);
+    assertThat(rows(new FlowPeriod(MIDNIGHT + 288, MIDNIGHT + 576, true)))
+        .extracting(FlowRow::stored)
+        .containsExactly(160);
+    assertThat(rows(DAY)).hasSize(1);
+    epoch += 3 * 360;
+    stay(1, HOME);
+    assertThat(rows(DAY)).as("a day's log is forgotten").isEmpty();
+  }
+
+  @Test
+  void aTripThatIsKnownAfterItsHourHasClosedIsInNoTable() {
+    stay(85, HOME);
+    stay(10, 10.145);
+    epoch += 6 * 17;
+    stay(20, 10.145);
+    assertThat(rows(DAY)).isEmpty();
+    stay(20, HOME);
+
+    assertThat(rows(DAY)).extracting(FlowRow::pair).containsExactly(FlowPairs.of(15, 1));
+  }
+
+  @Test
+  void changesHoldFromMidnightAndAllIsFreedOnceTheLastDayHasClosed() {
+    geography = geography(List.of(ON, new FlowChange(MIDNIGHT + 1, false, null, null)));
+    epoch = (MIDNIGHT - 12) * 30;
+    stay(20, 10.145);
+    stay(60, HOME);
+    stay(20, 10.165);
+    assertThat(rows(new FlowPeriod(MIDNIGHT - 288, MIDNIGHT, true))).isEmpty();
+    epoch = (DAY.untilSlot() + 30) * 30;
+    stay(1, HOME);
+    assertThat(rows(DAY)).extracting(FlowRow::pair).containsExactly(FlowPairs.of(1, 17));
+    epoch += 6 * 30;
+    stay(1, HOME);
+
+    assertThat(legs(table)).isEmpty();
+  }
+
+  /** Phones come and go, so that entries move. Each phone alone has slot 0, and never moves. */
+  @Test
+  void aHolderThatIsCopiedAndUndoesDraftsHasTheLegsOfEachPhoneAlone() {
+    double[] spots = {HOME, QUAY, STADIUM, 10.145, 10.165, CLINIC, SILENT};
+    for (int seed = 0; seed < 3; seed++) {
+      Random random = new Random(seed);
+      double[] where = new double[8];
+      Arrays.fill(where, HOME);
+      PhoneTable[] alone = new PhoneTable[where.length];
+      table = null;
+      for (epoch = MIDNIGHT * 30; epoch < (MIDNIGHT + 60) * 30; epoch++) {
+        Map<Long, Double> reports = new HashMap<>();
+        for (int i = 0; i < where.length; i++) {
+          where[i] = random.nextInt(130) == 0 ? spots[random.nextInt(spots.length)] : where[i];
+          reports.put(PHONES[i], where[i]);
+          alone[i] = scan(alone[i], Map.of(PHONES[i], where[i]), 0);
+        }
+        if (table != null && random.nextInt(20) == 0) {
+          scan(table, Map.of(PHONES[20], HOME, PHONES[1], CLINIC), 0);
+        }
+        table = table != null && random.nextInt(50) == 0 ? table.image().toTable(pool) : table;
+        table = scan(table, reports, 0);
+      }
+
+      for (FlowPeriod period : List.of(DAY, hour(1), hour(2), hour(3))) {
+        List<byte[]> together = tally(period, table).stream().map(FlowTally::encode).toList();
+        assertThat(together).as("seed %d", seed).anyMatch(bytes -> bytes.length > 0);
+        assertThat(tally(period, alone).stream().map(FlowTally::encode))
+            .as("seed %d", seed)
+            .containsExactlyElementsOf(together);
+      }
+    }
+  }
+
+  private void stay(int minutes, double longitude) {
+    report(minutes, longitude, 0);
+  }
+
+  private void ride(int minutes, double longitude) {
+    report(minutes, longitude, 1000);
+  }
+
+  private void report(int minutes, double longitude, int speed) {
+    Map<Long, Double> reports = new HashMap<>();
+    Arrays.stream(PHONES).forEach(phone -> reports.put(phone, longitude));
+    for (long end = epoch + 6L * minutes; epoch < end; epoch++) {
+      table = scan(table, reports, speed);
+    }
+  }
+
+  private PhoneTable scan(PhoneTable base, Map<Long, Double> reports, int speed) {
+    List<Long> phones = reports.keySet().stream().filter(id -> reports.get(id) != SILENT).toList();
+    Rows rows = new Rows(new byte[Rows.BYTES * phones.size()]);
+    for (int row = 0; row < phones.size(); row++) {
+      rows.set(
+          row, phones.get(row), 450_100_000, Rows.units(reports.get(phones.get(row))), speed, 0, 0);
+    }
+    List<HeldParcel> parcels =
+        phones.isEmpty()
+            ? List.of()
+            : List.of(HeldParcel.keep(new Parcel(1L << 32, 0, SHARD, rows.bytes()), pool.arena()));
+    ScanContext context =
+        new ScanContext(
+            new Terms(epoch, RULES, 1, Shedding.ALL, new int[0]), PARAMETERS.epochs(), geography);
+    return scanner
+        .scan(context, List.of(new EpochScanner.Input(SHARD, base, parcels)), false)
+        .shards()
+        .get(0)
+        .table();
+  }
+
+  private List<FlowTally> tally(FlowPeriod period, PhoneTable... tables) {
+    List<FlowTally> parts = FlowTally.parts();
+    for (PhoneTable each : tables) {
+      legs(each).orElseThrow().count(geography.flows(), period, parts);
+    }
+    return parts;
+  }
+
+  private static Optional<ShardLegs> legs(PhoneTable of) {
+    of.keep();
+    return of.keptLegs();
+  }
+
+  private List<FlowRow> rows(FlowPeriod period) {
+    List<FlowRow> rows = new ArrayList<>();
+    for (FlowTally part : tally(period, table)) {
+      rows.addAll(FlowCloak.apply(new FlowRules(1, 0), Holdback.NONE, period, part));
+    }
+    return rows;
+  }
+
+  private static FlowPeriod hour(int number) {
+    return new FlowPeriod(MIDNIGHT + 12L * number, MIDNIGHT + 12L * number + 12, false);
+  }
+
+  private static Geography geography(List<FlowChange> changes) {
+    return new Geography(
+        RULES,
+        GRID,
+        PARAMETERS.motions(),
+        new PlaceIndex(PARAMETERS.epochs(), PLACES),
+        new ExcludedGround(
+            GRID, List.of(new Exclusion(1, "Clinic", around(CLINIC), Place.ALWAYS, Place.FOREVER))),
+        FlowSchedule.of(changes, new TimeZones("UTC", List.of()), PLACES, GRID));
+  }
+
+  private static String around(double longitude) {
+    return "POLYGON ((%1$s 45.005, %2$s 45.005, %2$s 45.015, %1$s 45.015, %1$s 45.005))"
+        .formatted(longitude - 0.002, longitude + 0.002);
+  }
+}
