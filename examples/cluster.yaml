@@ -26,6 +26,10 @@ places: halvern-places.geojson
 # Count only phones that stay this long, unless a Feature has its own min_stay.
 min-stay: 0s
 
+# Trips and dwell times, at all the places above. Without zones, they go by squares of max-cell.
+flows: off
+# zones: zones.geojson
+
 # A node is a host, or has host, rack, name, port and listen (the address to bind).
 # It takes three ports in a row: from 7400 on a gateway, 7410 on a proxy, 7420 on storage.
 # Without a rack, its host counts as its rack.

@@ -23,6 +23,7 @@ import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 import org.snakeyaml.engine.v2.nodes.ScalarNode;
 import throng.cli.places.PlaceFile;
 import throng.cli.places.PlaceOptions;
+import throng.cli.places.ZoneFile;
 import throng.cluster.ErrorMessages;
 import throng.cluster.folder.ClusterDefinition;
 import throng.cluster.folder.ClusterSpec;
@@ -35,6 +36,7 @@ import throng.model.LocalPaths;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
+import throng.model.flows.Zoning;
 
 /** Reads the YAML file that describes a cluster, and lists all of its problems together. */
 final class ClusterFile {
@@ -57,6 +59,8 @@ final class ClusterFile {
           "time-zone",
           "places",
           "min-stay",
+          "flows",
+          "zones",
           "proxies",
           "storage",
           "gateways",
@@ -109,6 +113,7 @@ final class ClusterFile {
     Map<String, PlaceDefinition> places =
         top.get("places", name -> places(name, minStay, parameters), Map.of());
     ZoneId timeZone = top.get("time-zone", Values::timeZone, ClusterSpec.UTC);
+    Optional<Zoning> flows = flows(parameters);
     readNodes("gateways", Role.GATEWAY);
     readNodes("proxies", Role.PROXY);
     readNodes("storage", Role.STORAGE);
@@ -121,7 +126,7 @@ final class ClusterFile {
         .distinct()
         .forEach(problem -> top.problem("storage", problem));
     problems.check(file.toString());
-    return new ClusterDefinition(parameters, all, listen, clients, places, timeZone, ids);
+    return new ClusterDefinition(parameters, all, listen, clients, places, timeZone, ids, flows);
   }
 
   private IdKind ids() {
@@ -182,6 +187,26 @@ final class ClusterFile {
           PlaceOptions.withMinStay(minStay),
           parameters,
           List.of());
+    } catch (IOException e) {
+      throw new IllegalArgumentException(ErrorMessages.describe(e), e);
+    }
+  }
+
+  private Optional<Zoning> flows(Parameters parameters) {
+    if (!top.get("flows", Values::onOrOff, false)) {
+      if (top.has("zones")) {
+        top.problem("zones", "zones needs 'flows: on'");
+      }
+      return Optional.empty();
+    }
+    Zoning tiles = Zoning.ofTiles(parameters.bounds(), parameters.maxCell());
+    return Optional.of(top.get("zones", name -> zones(name, parameters), tiles));
+  }
+
+  private Zoning zones(String name, Parameters parameters) {
+    try {
+      return ZoneFile.read(
+          file.resolveSibling(LocalPaths.parse(name)), parameters, OutputOption::note);
     } catch (IOException e) {
       throw new IllegalArgumentException(ErrorMessages.describe(e), e);
     }

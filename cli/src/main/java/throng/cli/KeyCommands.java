@@ -2,6 +2,7 @@ package throng.cli;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -64,9 +65,12 @@ final class KeyCommands {
     @Override
     public void run() throws IOException {
       ArrayNode json = Json.MAPPER.createArrayNode();
-      Table table = new Table("KEY", "RATE", "COST", "STATE", "SCOPE");
+      Table table;
       try (AdminClient admin = AdminClient.open(dir())) {
-        for (PartnerKey key : admin.catalog().keys()) {
+        List<PartnerKey> keys = admin.catalog().keys();
+        String flows = keys.stream().anyMatch(key -> key.scope().flows()) ? "FLOWS" : "";
+        table = new Table("KEY", "RATE", "COST", "STATE", flows, "SCOPE");
+        for (PartnerKey key : keys) {
           KeyScope scope = key.scope();
           boolean expired = scope.expiredAt(System.currentTimeMillis());
           json.addObject()
@@ -75,12 +79,14 @@ final class KeyCommands {
               .put("cost", key.costPerSecond())
               .put("revoked", key.revoked())
               .put("expired", expired)
+              .put("flows", scope.flows())
               .putPOJO("scope", scope.limits());
           table.add(
               key.name(),
               Values.text(key.requestsPerSecond()),
               Values.text(key.costPerSecond()),
               key.revoked() ? "revoked" : expired ? "expired" : "active",
+              scope.flows() ? "yes" : "",
               String.join(", ", scope.limits()));
         }
       }

@@ -1,5 +1,7 @@
 package throng.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -7,6 +9,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,6 +18,7 @@ import picocli.CommandLine.Parameters;
 import throng.cli.places.PlaceFile;
 import throng.cli.places.PlaceOptions;
 import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.FlowAdmin;
 import throng.cluster.admin.PlaceAdmin;
 import throng.cluster.folder.PlaceDefinition;
 import throng.model.Catalog;
@@ -21,13 +26,19 @@ import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.Json;
 import throng.model.Place;
+import throng.model.flows.FlowSettings;
 import throng.proxy.catalog.CatalogValidator;
 
 /** {@code throng place}. */
 @Command(
     name = "place",
     description = "Add, retire and list the places whose different visitors are counted.",
-    subcommands = {PlaceCommands.Add.class, PlaceCommands.Retire.class, PlaceCommands.Show.class})
+    subcommands = {
+      PlaceCommands.Add.class,
+      PlaceCommands.Retire.class,
+      PlaceCommands.Flows.class,
+      PlaceCommands.Show.class
+    })
 final class PlaceCommands {
   @Command(name = "add", description = "Count new places, from the next free 5-minute slot.")
   static final class Add extends ClusterCommand {
@@ -37,6 +48,9 @@ final class PlaceCommands {
     private Path file;
 
     @Mixin private PlaceOptions options;
+
+    @Option(names = "--flows", description = "Make them flow places, from the next local midnight.")
+    private boolean flows;
 
     @Option(names = "--dry-run", description = "Show what would be added, and change nothing.")
     private boolean dryRun;
@@ -51,12 +65,18 @@ final class PlaceCommands {
             PlaceFile.read(
                 file, options, PlaceFile.newest(admin.parameters(), catalog), catalog.places());
         PlaceAdmin change = new PlaceAdmin(admin);
-        print(
-            output,
-            dryRun ? change.tryOut(places, CatalogValidator::checkSize) : change.add(places));
+        List<Place> added =
+            dryRun
+                ? change.tryOut(places, flows, CatalogValidator::checkSize)
+                : change.add(places, flows);
+        Catalog changed = dryRun ? catalog : admin.catalog();
+        print(output, added, flows ? place -> true : isFlowPlace(changed));
         if (dryRun) {
           OutputOption.note(
               "Nothing was changed. Without --dry-run, this adds " + places.size() + ".");
+        } else if (flows) {
+          OutputOption.note(ZoneCommands.text(changed));
+          ZoneCommands.noteIfOff(changed);
         }
       }
     }
@@ -72,7 +92,38 @@ final class PlaceCommands {
     @Override
     public void run() throws IOException {
       try (AdminClient admin = AdminClient.open(dir())) {
-        print(output, List.of(new PlaceAdmin(admin).retire(name)));
+        print(output, List.of(new PlaceAdmin(admin).retire(name)), isFlowPlace(admin.catalog()));
+      }
+    }
+  }
+
+  @Command(
+      name = "flows",
+      description = "Count flows and dwell times at places, from the next local midnight.")
+  static final class Flows extends ClusterCommand {
+    @Parameters(paramLabel = "NAME", description = "A place's name or id.")
+    private List<String> names = List.of();
+
+    @Option(names = "--all", description = "Every place that is not retired.")
+    private boolean all;
+
+    @Option(names = "--off", description = "Make them ordinary places again.")
+    private boolean off;
+
+    @Override
+    public void run() throws IOException {
+      checkArgument(all == names.isEmpty(), "give either places' names or --all");
+      try (AdminClient admin = AdminClient.open(dir())) {
+        List<String> chosen =
+            all
+                ? admin.catalog().places().stream()
+                    .filter(place -> place.untilSlot() == Place.FOREVER)
+                    .map(Place::publicId)
+                    .toList()
+                : names;
+        Catalog catalog = new FlowAdmin(admin).mark(chosen, !off);
+        System.out.println(ZoneCommands.text(catalog));
+        ZoneCommands.noteIfOff(catalog);
       }
     }
   }
@@ -84,14 +135,21 @@ final class PlaceCommands {
     @Override
     public void run() throws IOException {
       try (AdminClient admin = AdminClient.open(dir())) {
-        print(output, admin.catalog().places());
+        Catalog catalog = admin.catalog();
+        print(output, catalog.places(), isFlowPlace(catalog));
       }
     }
   }
 
-  private static void print(OutputOption output, List<Place> places) {
+  private static Predicate<Place> isFlowPlace(Catalog catalog) {
+    Set<Integer> ids = FlowSettings.newest(catalog).places();
+    return place -> ids.contains(place.id());
+  }
+
+  private static void print(OutputOption output, List<Place> places, Predicate<Place> flows) {
     ArrayNode json = Json.MAPPER.createArrayNode();
-    Table table = new Table("PLACE", "FROM", "UNTIL", "MIN STAY", "ID");
+    String marks = places.stream().anyMatch(flows) ? "FLOWS" : "";
+    Table table = new Table("PLACE", "FROM", "UNTIL", "MIN STAY", marks, "ID");
     for (Place place : places) {
       Optional<String> from = start(place.fromSlot());
       Optional<String> until = start(place.untilSlot());
@@ -101,8 +159,15 @@ final class PlaceCommands {
           .put("name", place.name())
           .put("from", from.orElse(null))
           .put("until", until.orElse(null))
-          .put("min_stay", minStay);
-      table.add(place.name(), from.orElse("the start"), until.orElse("-"), minStay, place.code());
+          .put("min_stay", minStay)
+          .put("flows", flows.test(place));
+      table.add(
+          place.name(),
+          from.orElse("the start"),
+          until.orElse("-"),
+          minStay,
+          flows.test(place) ? "yes" : "",
+          place.code());
     }
     output.print(json, table.toString());
   }

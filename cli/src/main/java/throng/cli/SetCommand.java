@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import throng.cli.places.ScaleFile;
 import throng.cluster.admin.AdminClient;
+import throng.cluster.admin.FlowAdmin;
 import throng.cluster.admin.ParameterAdmin;
 import throng.gateway.map.BaseMap;
 import throng.index.zones.TimeZones;
@@ -38,7 +39,7 @@ import throng.proxy.intake.ClusterOptOuts;
     name = "set",
     description =
         "Change carry or retention, raise k, or widen bbox, from the next hour of the cluster's"
-            + " time. Stored epochs keep their own rules. A time-zone or a scale begins with a coming five minutes. A scale is the people for each phone: a number, or a GeoJSON file of zones that each have one. The first scale also serves all earlier times, for good. time-zone-rules=java takes this Java's rules for all zones, from a day later. The kind of ids, with its country or id-pattern, an opt-out list, a base-map and a base-map-credit are in force at once.",
+            + " time. Stored epochs keep their own rules. A time-zone or a scale begins with a coming five minutes. A scale is the people for each phone: a number, or a GeoJSON file of zones that each have one. The first scale also serves all earlier times, for good. time-zone-rules=java takes this Java's rules for all zones, from a day later. flows=on counts trips and dwell times from the next local midnight. The kind of ids, with its country or id-pattern, an opt-out list, a base-map and a base-map-credit are in force at once.",
     footer = "%nUntil that hour begins, setting a name again replaces its new value.")
 final class SetCommand extends ClusterCommand {
   private static final String NONE = "none";
@@ -47,6 +48,7 @@ final class SetCommand extends ClusterCommand {
   private static final Set<String> NOT_HOURLY =
       Set.of(
           "scale",
+          "flows",
           "time-zone",
           "time-zone-rules",
           "ids",
@@ -61,7 +63,7 @@ final class SetCommand extends ClusterCommand {
       paramLabel = "NAME=VALUE",
       arity = "1..*",
       description =
-          "Such as carry=45s, retention=30d, k=30, bbox=9,44,11,46, scale=2.6, scale=zones.geojson, time-zone=Europe/Rome, ids=imsi or opt-out=/etc/throng/opt-outs.txt.")
+          "Such as carry=45s, retention=30d, k=30, bbox=9,44,11,46, flows=on, scale=2.6, scale=zones.geojson, time-zone=Europe/Rome, ids=imsi or opt-out=/etc/throng/opt-outs.txt.")
   private List<String> assignments = List.of();
 
   @Override
@@ -80,6 +82,7 @@ final class SetCommand extends ClusterCommand {
         "time-zone-rules can only be 'java', for those of the Java that runs this command");
     Optional<String> baseMap =
         last(all, "base-map").map(typed -> typed.equals(NONE) ? "" : BaseMap.checked(typed));
+    Optional<Boolean> flows = last(all, "flows").map(Values::onOrOff);
     Optional<String> credit = last(all, "base-map-credit");
     IdKind ids =
         Values.ids(
@@ -123,6 +126,9 @@ final class SetCommand extends ClusterCommand {
                 ? "the first epoch"
                 : Instant.ofEpochMilli(slot * Epochs.SLOT_MILLIS),
             zone.get());
+      }
+      if (flows.isPresent()) {
+        System.out.println(ZoneCommands.text(new FlowAdmin(admin).turn(flows.get())));
       }
       if (scale.isPresent()) {
         print(parameters.setScale(scale.get().factors(), scale.get().zones()));
@@ -240,7 +246,7 @@ final class SetCommand extends ClusterCommand {
           throw new IllegalArgumentException(
               "'"
                   + name
-                  + "' can't be set: only carry, retention, k, bbox, scale, time-zone, time-zone-rules, ids, country, id-pattern, opt-out, base-map and base-map-credit can");
+                  + "' can't be set: only carry, retention, k, bbox, flows, scale, time-zone, time-zone-rules, ids, country, id-pattern, opt-out, base-map and base-map-credit can");
     };
   }
 }

@@ -16,6 +16,7 @@ import throng.cluster.NodeProcess;
 import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.ClusterStatus;
 import throng.cluster.admin.ClusterStatus.Member;
+import throng.cluster.admin.FlowAdmin;
 import throng.cluster.admin.ProxyScrub;
 import throng.cluster.admin.SourceAdmin;
 import throng.cluster.admin.StorageScrub;
@@ -29,6 +30,7 @@ import throng.model.Parameters;
 import throng.model.RestoreNotes;
 import throng.model.Role;
 import throng.model.SourceStatus;
+import throng.model.flows.FlowSettings;
 import throng.net.node.NodeStatus;
 
 /** {@code throng status}. */
@@ -196,6 +198,14 @@ final class StatusCommand extends ClusterCommand {
                           Instant.ofEpochMilli(scale.fromSlot() * Epochs.SLOT_MILLIS),
                           scale.text()))
           .forEach(notes::add);
+      long flowsFrom = FlowAdmin.holdsFrom(catalog);
+      if (flowsFrom > parameters.epochs().slot(next)) {
+        notes.add(
+            "from %s: %s"
+                .formatted(
+                    Instant.ofEpochMilli(flowsFrom * Epochs.SLOT_MILLIS),
+                    FlowSettings.newest(catalog).text()));
+      }
       long countsFrom = RestoreNotes.countsFrom(catalog);
       if (countsFrom > parameters.epochs().slot(next)) {
         notes.add(

@@ -56,6 +56,7 @@ public final class Throng {
           SetCommand.class,
           SourceCommands.class,
           PlaceCommands.class,
+          ZoneCommands.class,
           ExclusionCommands.class,
           KeyCommands.class,
           AuditCommand.class,

@@ -1,5 +1,6 @@
 package throng.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
@@ -12,6 +13,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import throng.cli.places.PlaceFile;
 import throng.cli.places.PlaceOptions;
+import throng.cli.places.ZoneFile;
 import throng.cluster.LocalCluster;
 import throng.cluster.NodeProcess;
 import throng.cluster.folder.ClusterFolder;
@@ -26,12 +29,15 @@ import throng.cluster.folder.ClusterSpec;
 import throng.cluster.folder.PlaceDefinition;
 import throng.model.Bounds;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.Durations;
 import throng.model.IdKind;
 import throng.model.Parameters;
 import throng.model.Role;
 import throng.model.RuleChange;
+import throng.model.flows.FlowChange;
+import throng.model.flows.Zoning;
 
 /**
  * {@code throng up}. An option that is not given is null or empty, so that it can't contradict
@@ -139,6 +145,17 @@ final class UpCommand extends ClusterCommand {
   private @Nullable Duration minStay;
 
   @Option(
+      names = "--flows",
+      description = "Count trips and dwell times from the start, at all of --places too.")
+  private boolean flows;
+
+  @Option(
+      names = "--zones",
+      paramLabel = "FILE",
+      description = "The zones of --flows, as GeoJSON. Default: squares of a tile's side.")
+  private @Nullable Path zones;
+
+  @Option(
       names = "--clock",
       paramLabel = "wall|feed",
       description = "With feed, time follows the reports. Default: wall.")
@@ -148,6 +165,7 @@ final class UpCommand extends ClusterCommand {
 
   @Override
   public void run() throws IOException {
+    checkArgument(flows || zones == null, "--zones needs --flows");
     boolean exists = ClusterFolder.exists(dir());
     try (LocalCluster cluster =
         exists ? LocalCluster.open(dir()) : LocalCluster.create(dir(), spec())) {
@@ -195,7 +213,14 @@ final class UpCommand extends ClusterCommand {
         .withBasePort(requireNonNullElse(basePort, spec.basePort()))
         .withTimeZone(requireNonNullElse(timeZone, spec.timeZone()))
         .withIds(kind())
-        .withPlaces(places(spec.parameters()));
+        .withPlaces(places(spec.parameters()))
+        .withFlows(flows ? Optional.of(zoning(spec.parameters())) : Optional.empty());
+  }
+
+  private Zoning zoning(Parameters parameters) throws IOException {
+    return zones == null
+        ? Zoning.ofTiles(parameters.bounds(), parameters.maxCell())
+        : ZoneFile.read(zones, parameters, OutputOption::note);
   }
 
   private IdKind kind() {
@@ -260,6 +285,13 @@ final class UpCommand extends ClusterCommand {
         .containsAll(places(PlaceFile.newest(fixed, catalog)).values())) {
       contradictions.add(
           "--places: the cluster lacks some of these, or has another min_stay; use 'throng place add'");
+    }
+    List<FlowChange> changes = catalog.get(CatalogPart.FLOWS);
+    if (flows && changes.stream().noneMatch(change -> Boolean.TRUE.equals(change.on()))) {
+      contradictions.add("--flows: the cluster has none; use 'throng set flows=on'");
+    }
+    if (zones != null && !Lists.transform(changes, FlowChange::zoning).contains(zoning(fixed))) {
+      contradictions.add("--zones: the cluster has others; use 'throng zone add'");
     }
     if (!contradictions.isEmpty()) {
       throw new IllegalArgumentException(

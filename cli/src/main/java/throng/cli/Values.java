@@ -101,4 +101,12 @@ final class Values {
     PhoneHash.check(kind);
     return kind;
   }
+
+  static boolean onOrOff(String text) {
+    return switch (Ascii.toLowerCase(text)) {
+      case "on", "true" -> true;
+      case "off", "false" -> false;
+      default -> throw new IllegalArgumentException("'" + text + "' is neither on nor off");
+    };
+  }
 }

@@ -243,7 +243,9 @@ public record Catalog(
         : new Catalog(FIRST_VERSION, nodes, first, keys, revoked, List.of(), List.of(), parts)
             .with(CatalogPart.ZONE_CHANGES, List.of())
             .with(CatalogPart.SCALES, List.of())
-            .with(CatalogPart.FLOWS, List.of())
+            .with(
+                CatalogPart.FLOWS,
+                get(CatalogPart.FLOWS).stream().filter(FlowChange::wasCreated).toList())
             .with(CatalogPart.EXCLUSIONS, List.of());
   }
 

@@ -59,7 +59,13 @@ public final class KeyAdmin {
   }
 
   public static PartnerKey own(String name, String secret) {
-    return new PartnerKey(name, PartnerKey.hashOf(secret), OWN_KEY_LIMIT, OWN_KEY_LIMIT, false);
+    return own(name, secret, false);
+  }
+
+  public static PartnerKey own(String name, String secret, boolean flows) {
+    KeyScope scope = flows ? KeyScope.UNLIMITED.withFlows() : KeyScope.UNLIMITED;
+    return new PartnerKey(
+        name, PartnerKey.hashOf(secret), OWN_KEY_LIMIT, OWN_KEY_LIMIT, false, scope);
   }
 
   /**

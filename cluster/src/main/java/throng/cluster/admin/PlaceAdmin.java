@@ -21,9 +21,9 @@ public final class PlaceAdmin {
     this.admin = admin;
   }
 
-  /** Adds all of these places, given by id, or none. */
-  public List<Place> add(Map<String, PlaceDefinition> places) throws IOException {
-    Catalog catalog = admin.change(current -> draft(current, places));
+  /** Adds all of these places, given by id, or none. A flow place that is drawn anew stays one. */
+  public List<Place> add(Map<String, PlaceDefinition> places, boolean flows) throws IOException {
+    Catalog catalog = admin.change(current -> draft(current, places, flows));
     admin.awaitSpread(catalog, CONCERNED);
     return last(catalog, places.size());
   }
@@ -31,20 +31,23 @@ public final class PlaceAdmin {
   /**
    * What {@link #add} would give, once {@code check} has passed the catalog. Nothing is changed.
    */
-  public List<Place> tryOut(Map<String, PlaceDefinition> places, Consumer<Catalog> check)
+  public List<Place> tryOut(
+      Map<String, PlaceDefinition> places, boolean flows, Consumer<Catalog> check)
       throws IOException {
-    Catalog catalog = draft(admin.current(), places).build();
+    Catalog catalog = draft(admin.current(), places, flows).build();
     check.accept(catalog);
     return last(catalog, places.size());
   }
 
-  private static CatalogDraft draft(Current current, Map<String, PlaceDefinition> places) {
+  private static CatalogDraft draft(
+      Current current, Map<String, PlaceDefinition> places, boolean flows) {
     CatalogDraft draft = CatalogDraft.after(current.catalog());
     long slot = Math.max(Place.ALWAYS, current.firstFreeSlot());
     int number = draft.places().stream().mapToInt(Place::id).max().orElse(0);
     for (var place : places.entrySet()) {
       draft.places().add(place.getValue().toPlace(++number, place.getKey(), slot));
     }
+    FlowAdmin.markAdded(draft, last(draft.build(), places.size()), flows, slot);
     return draft;
   }
 

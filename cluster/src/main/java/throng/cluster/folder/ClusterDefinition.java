@@ -3,10 +3,12 @@ package throng.cluster.folder;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import throng.model.IdKind;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
+import throng.model.flows.Zoning;
 
 /**
  * All that a new cluster's folder is written from.
@@ -14,6 +16,7 @@ import throng.model.Role;
  * @param listen the address that a node binds, by its name, where that is not its host
  * @param clients the role of each feed and operator, by its name
  * @param places by name
+ * @param flows see {@link ClusterSpec}
  */
 public record ClusterDefinition(
     Parameters parameters,
@@ -22,7 +25,8 @@ public record ClusterDefinition(
     Map<String, Role> clients,
     Map<String, PlaceDefinition> places,
     ZoneId timeZone,
-    IdKind ids) {
+    IdKind ids,
+    Optional<Zoning> flows) {
   /** The clients that every cluster has, which commands use when given the cluster's folder. */
   public static final Map<String, Role> FIRST_CLIENTS =
       Map.of(FolderResolver.OPERATOR, Role.OPERATOR, FolderResolver.FEED, Role.FEED);
@@ -48,6 +52,7 @@ public record ClusterDefinition(
         FIRST_CLIENTS,
         spec.places(),
         spec.timeZone(),
-        spec.ids());
+        spec.ids(),
+        spec.flows());
   }
 }

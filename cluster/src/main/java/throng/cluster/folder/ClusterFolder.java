@@ -2,6 +2,7 @@ package throng.cluster.folder;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -27,11 +28,13 @@ import throng.model.Parameters;
 import throng.model.PartnerKey;
 import throng.model.Place;
 import throng.model.Role;
+import throng.model.flows.FlowChange;
 import throng.net.DurableFiles;
 import throng.net.Settings;
 import throng.net.tls.CertificateAuthority;
 import throng.net.tls.PublisherFile;
 import throng.proxy.catalog.CatalogValidator;
+import throng.proxy.catalog.FlowValidator;
 
 /**
  * The folder that {@code up} and {@code init} write.
@@ -114,7 +117,8 @@ public final class ClusterFolder {
         .places()
         .forEach((name, place) -> places.add(place.toPlace(places.size() + 1, name, Place.ALWAYS)));
     List<PartnerKey> keys = new ArrayList<>();
-    secrets.forEach((name, secret) -> keys.add(KeyAdmin.own(name, secret)));
+    secrets.forEach(
+        (name, secret) -> keys.add(KeyAdmin.own(name, secret, definition.flows().isPresent())));
     Catalog catalog =
         new Catalog(Catalog.FIRST_VERSION, definition.nodes(), places, keys, List.of())
             .with(CatalogPart.CLUSTER_VERSION, Build.newestVersion())
@@ -123,6 +127,12 @@ public final class ClusterFolder {
     catalog =
         catalog.with(
             CatalogPart.ZONE_CHANGES, ZoneDatabase.ofThisJava().updated(catalog, Place.ALWAYS));
+    List<Integer> flowPlaces = Lists.transform(places, Place::id);
+    catalog =
+        catalog.with(
+            CatalogPart.FLOWS,
+            definition.flows().map(zones -> FlowChange.first(zones, flowPlaces)).stream().toList());
+    definition.flows().ifPresent(FlowValidator::checkZoning);
     CatalogValidator.check(definition.parameters(), catalog);
     CatalogValidator.checkNew(definition.parameters(), places);
     return catalog;

@@ -5,12 +5,14 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import throng.model.Bounds;
 import throng.model.CatalogPart;
 import throng.model.IdKind;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
+import throng.model.flows.Zoning;
 
 /**
  * A cluster to be created on this machine.
@@ -18,6 +20,7 @@ import throng.model.Role;
  * @param basePort the first of the ports in a row that its nodes take, or {@link #ANY_PORT}
  * @param places by name
  * @param sites among how many racks the proxies and storage servers are dealt out; 0 for none
+ * @param flows the zones, if flows are on from the start. All the places are then flow places.
  */
 public record ClusterSpec(
     Parameters parameters,
@@ -28,7 +31,8 @@ public record ClusterSpec(
     Map<String, PlaceDefinition> places,
     int sites,
     ZoneId timeZone,
-    IdKind ids) {
+    IdKind ids,
+    Optional<Zoning> flows) {
   /** The service area of the simulated city. */
   public static final Bounds HALVERN = new Bounds(9.62, 44.73, 10.38, 45.27);
 
@@ -65,37 +69,48 @@ public record ClusterSpec(
         Map.of(),
         0,
         UTC,
-        IdKind.UNSTATED);
+        IdKind.UNSTATED,
+        Optional.empty());
   }
 
   public ClusterSpec withNodes(int proxies, int storage, int gateways) {
     return new ClusterSpec(
-        parameters, proxies, storage, gateways, basePort, places, sites, timeZone, ids);
+        parameters, proxies, storage, gateways, basePort, places, sites, timeZone, ids, flows);
   }
 
   public ClusterSpec withBasePort(int basePort) {
     return new ClusterSpec(
-        parameters, proxies, storage, gateways, basePort, places, sites, timeZone, ids);
+        parameters, proxies, storage, gateways, basePort, places, sites, timeZone, ids, flows);
   }
 
   public ClusterSpec withPlaces(Map<String, PlaceDefinition> places) {
     return new ClusterSpec(
-        parameters, proxies, storage, gateways, basePort, places, sites, timeZone, ids);
+        parameters, proxies, storage, gateways, basePort, places, sites, timeZone, ids, flows);
   }
 
   public ClusterSpec withSites(int sites) {
     return new ClusterSpec(
-        parameters, proxies, storage, gateways, basePort, places, sites, timeZone, ids);
+        parameters, proxies, storage, gateways, basePort, places, sites, timeZone, ids, flows);
   }
 
   public ClusterSpec withTimeZone(ZoneId timeZone) {
     return new ClusterSpec(
-        parameters, proxies, storage, gateways, basePort, places, sites, timeZone, ids);
+        parameters, proxies, storage, gateways, basePort, places, sites, timeZone, ids, flows);
   }
 
   public ClusterSpec withIds(IdKind ids) {
     return new ClusterSpec(
-        parameters, proxies, storage, gateways, basePort, places, sites, timeZone, ids);
+        parameters, proxies, storage, gateways, basePort, places, sites, timeZone, ids, flows);
+  }
+
+  public ClusterSpec withFlows(Optional<Zoning> flows) {
+    return new ClusterSpec(
+        parameters, proxies, storage, gateways, basePort, places, sites, timeZone, ids, flows);
+  }
+
+  /** With flows on, between the default squares. */
+  public ClusterSpec withFlows() {
+    return withFlows(Optional.of(Zoning.ofTiles(parameters.bounds(), parameters.maxCell())));
   }
 
   /** The rack of the proxy or storage server with a number. */

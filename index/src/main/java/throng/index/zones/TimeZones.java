@@ -77,6 +77,11 @@ public record TimeZones(String first, List<ZoneChange> changes) {
     return known(Iterables.getLast(Lists.transform(changes, ZoneChange::zone), first));
   }
 
+  /** The cluster's own zone as a five-minute slot begins. */
+  public ZoneId ownIn(long slot) {
+    return ownAt(any -> Instant.ofEpochMilli(slot * Epochs.SLOT_MILLIS));
+  }
+
   private ZoneId known(String name) {
     return named(name)
         .orElseThrow(() -> new IllegalStateException("there are no rules for the zone " + name));

@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import throng.model.Build;
 import throng.model.Output;
+import throng.model.Place;
 
 /**
  * A change to flows. It holds from the first local midnight at or after its slot, so that a day has
@@ -20,6 +21,15 @@ public record FlowChange(
 
   public FlowChange {
     places = places == null ? null : List.copyOf(places);
+  }
+
+  /** What a cluster is created with. No later change states all three. */
+  public static FlowChange first(Zoning zoning, List<Integer> places) {
+    return new FlowChange(Place.ALWAYS, true, zoning, places);
+  }
+
+  public boolean wasCreated() {
+    return fromSlot == Place.ALWAYS && on != null && zoning != null && places != null;
   }
 
   /** Such as {@code on, 12 zones, places [1, 4]}. */

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import java.util.Set;
+import throng.model.Catalog;
+import throng.model.CatalogPart;
+import throng.model.Place;
 
 /**
  * What some changes add up to. Flows are off by default, since they release more: turn them on
@@ -21,6 +24,30 @@ public record FlowSettings(boolean on, Zoning zoning, Set<Integer> places) {
       settings = change.fromSlot() <= slot ? settings.with(change) : settings;
     }
     return settings;
+  }
+
+  /** Once every change has begun. */
+  public static FlowSettings newest(Catalog catalog) {
+    return at(catalog.get(CatalogPart.FLOWS), Place.FOREVER);
+  }
+
+  public FlowSettings withPlaces(Set<Integer> others) {
+    return new FlowSettings(on, zoning, Set.copyOf(others));
+  }
+
+  /** A change that states only what differs. */
+  public FlowChange changeTo(FlowSettings next, long fromSlot) {
+    return new FlowChange(
+        fromSlot,
+        on == next.on ? null : next.on,
+        zoning.equals(next.zoning) ? null : next.zoning,
+        places.equals(next.places) ? null : next.places.stream().sorted().toList());
+  }
+
+  /** Such as {@code flows=on, 12 zones, 3 flow places}. */
+  public String text() {
+    return "flows=%s, %s, %d flow place%s"
+        .formatted(on ? "on" : "off", zoning.text(), places.size(), places.size() == 1 ? "" : "s");
   }
 
   public FlowSettings with(FlowChange change) {

@@ -19,18 +19,27 @@ public record ZoneGrid(
   /** Squares of so many metres a side, in the middle of the area. */
   public static ZoneGrid over(Bounds area, int metres) {
     checkArgument(metres > 0, "a zone's side must be above 0");
+    ZoneGrid grid = covering(area, metres);
+    checkArgument(
+        grid.count() <= FlowPairs.MAX_ZONE,
+        "squares of %s m make %s zones, and the limit is %s; use larger ones",
+        metres,
+        grid.count(),
+        FlowPairs.MAX_ZONE);
+    return grid;
+  }
+
+  static ZoneGrid covering(Bounds area, int metres) {
     double middle = (area.south() + area.north()) / 2;
     double width = metres / Wgs84.metresPerDegreeOfLongitude(middle);
     double height = metres / Wgs84.metresPerDegreeOfLatitude(middle);
-    double columns = Math.ceil((area.east() - area.west()) / width);
-    double rows = Math.ceil((area.north() - area.south()) / height);
-    checkArgument(
-        columns * rows <= FlowPairs.MAX_ZONE,
-        "squares of %s m make %s zones, and the limit is %s; use larger ones",
-        metres,
-        Math.round(columns * rows),
-        FlowPairs.MAX_ZONE);
-    return new ZoneGrid(area.west(), area.south(), width, height, (int) columns, (int) rows);
+    int columns = (int) Math.ceil((area.east() - area.west()) / width);
+    int rows = (int) Math.ceil((area.north() - area.south()) / height);
+    return new ZoneGrid(area.west(), area.south(), width, height, columns, rows);
+  }
+
+  long count() {
+    return (long) columns * rows;
   }
 
   /** The number of the zone that holds a point, or {@link ZoneTree#ELSEWHERE}. */

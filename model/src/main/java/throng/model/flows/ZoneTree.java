@@ -27,11 +27,16 @@ public final class ZoneTree {
   private final Map<FlowLevel, Numbering> levels = new EnumMap<>(FlowLevel.class);
 
   public ZoneTree(Zoning zoning) {
-    List<Zone> zones = zoning.grid() == null ? zoning.zones() : squares(zoning.grid());
+    List<Zone> zones = zonesOf(zoning);
     checkNesting(zones);
     levels.put(FlowLevel.ZONE, number(zones, Zone::id));
     levels.put(FlowLevel.GROUP, number(zones, Zone::group));
     levels.put(FlowLevel.REGION, number(zones, Zone::region));
+  }
+
+  /** In the order of their numbers. Those of a grid have no shape. */
+  public static List<Zone> zonesOf(Zoning zoning) {
+    return zoning.grid() == null ? zoning.zones() : squares(zoning.grid());
   }
 
   /** A level's ids, by their numbers. */

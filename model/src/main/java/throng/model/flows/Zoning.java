@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import throng.model.Bounds;
 import throng.model.Output;
 
 /**
@@ -24,6 +25,15 @@ public record Zoning(
 
   public static Zoning of(ZoneGrid grid) {
     return new Zoning(List.of(), grid);
+  }
+
+  /** Squares of a tile's side, which is doubled until they are few enough. */
+  public static Zoning ofTiles(Bounds area, int tileMetres) {
+    int side = tileMetres;
+    while (ZoneGrid.covering(area, side).count() > FlowPairs.MAX_ZONE) {
+      side *= 2;
+    }
+    return of(ZoneGrid.over(area, side));
   }
 
   /** Such as {@code 12 zones}, or {@code 64 by 60 square zones}. */

@@ -2,7 +2,6 @@ package throng.proxy.flows;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
-import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HashMap;
@@ -65,10 +64,7 @@ public final class FlowSchedule {
     if (changes.isEmpty()) {
       return OFF;
     }
-    FlowSchedule schedule =
-        new FlowSchedule(
-            changes,
-            slot -> timeZones.ownAt(any -> Instant.ofEpochMilli(slot * Epochs.SLOT_MILLIS)));
+    FlowSchedule schedule = new FlowSchedule(changes, timeZones::ownIn);
     schedule.places.putAll(Maps.uniqueIndex(places, Place::id));
     FlowSettings settings = FlowSettings.OFF;
     schedule.add(settings.zoning(), grid);
