@@ -20,7 +20,7 @@ import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.index.strtree.STRtree;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
-import throng.cli.Inputs;
+import throng.cli.command.Inputs;
 import throng.index.area.AreaException;
 import throng.index.area.GeoJson;
 import throng.index.area.ZoneLocator;
