@@ -38,7 +38,7 @@ import throng.model.LocalPaths;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
-import throng.model.flows.Zoning;
+import throng.model.Zoning;
 
 /** Reads the YAML file that describes a cluster, and lists all of its problems together. */
 final class ClusterFile {

@@ -37,6 +37,9 @@ final class DumpCommand extends ClusterCommand {
   @Option(names = "--place", paramLabel = "NAME", description = "As --places, for one place.")
   private @Nullable String place;
 
+  @Option(names = "--flows", description = "Print the flows that these epochs released instead.")
+  private boolean flows;
+
   @Option(names = "--epochs", description = "Print each epoch's rules, rest and coverage instead.")
   private boolean summaries;
 
@@ -49,8 +52,9 @@ final class DumpCommand extends ClusterCommand {
       throw new IllegalArgumentException("--to needs --from");
     }
     boolean named = places || place != null;
-    if (Booleans.countTrue(named, summaries, coverage) > 1) {
-      throw new IllegalArgumentException("give only one of --places, --epochs and --coverage");
+    if (Booleans.countTrue(named, flows, summaries, coverage) > 1) {
+      throw new IllegalArgumentException(
+          "give only one of --places, --flows, --epochs and --coverage");
     }
     try (AdminClient admin = AdminClient.open(dir())) {
       Epochs epochs = admin.parameters().epochs();
@@ -77,6 +81,8 @@ final class DumpCommand extends ClusterCommand {
       CsvDump dump = new CsvDump(admin.parameters(), out);
       if (named) {
         dump.places(stored, first, last, Optional.ofNullable(place));
+      } else if (flows) {
+        dump.flows(stored, first, last);
       } else if (summaries) {
         dump.epochs(stored, first, last);
       } else if (coverage) {

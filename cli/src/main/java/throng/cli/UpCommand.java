@@ -34,12 +34,12 @@ import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.ClockSource;
 import throng.model.Durations;
+import throng.model.FlowChange;
 import throng.model.IdKind;
 import throng.model.Parameters;
 import throng.model.Role;
 import throng.model.RuleChange;
-import throng.model.flows.FlowChange;
-import throng.model.flows.Zoning;
+import throng.model.Zoning;
 
 /**
  * {@code throng up}. An option that is not given is null or empty, so that it can't contradict

@@ -21,11 +21,11 @@ import throng.cluster.admin.AdminClient;
 import throng.cluster.admin.FlowAdmin;
 import throng.model.Catalog;
 import throng.model.Json;
+import throng.model.Zone;
+import throng.model.ZoneGrid;
+import throng.model.Zoning;
 import throng.model.flows.FlowSettings;
-import throng.model.flows.Zone;
-import throng.model.flows.ZoneGrid;
 import throng.model.flows.ZoneTree;
-import throng.model.flows.Zoning;
 
 /** {@code throng zone}. */
 @Command(

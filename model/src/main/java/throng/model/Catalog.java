@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import throng.model.flows.FlowChange;
 
 /**
  * All that an operator can change on a running cluster. The ledger decides each version, proxies
@@ -358,7 +357,10 @@ public record Catalog(
 
   /** What a new epoch must be made under. For a stored one, ask its manifest. */
   public Rules rulesAt(Parameters parameters, long epoch) {
-    return changeAt(parameters, epoch).rules(parameters);
+    Rules rules = changeAt(parameters, epoch).rules(parameters);
+    return FlowChange.raiseHoldback(get(CatalogPart.FLOWS), parameters.epochs().slot(epoch))
+        ? rules.withFlows()
+        : rules;
   }
 
   /** How long data is kept, in milliseconds, when this epoch is sealed. */

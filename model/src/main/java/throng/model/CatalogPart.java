@@ -3,7 +3,6 @@ package throng.model;
 import com.fasterxml.jackson.core.type.TypeReference;
 import java.util.List;
 import java.util.Map;
-import throng.model.flows.FlowChange;
 
 /**
  * A setting that a catalog may have. To add one, declare it here with a name that was never used,

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import throng.model.flows.FlowProgress;
 
 /**
  * A kind of fact that a manifest may state about its epoch. To add one, declare it here with a tag

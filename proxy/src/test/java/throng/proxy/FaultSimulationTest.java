@@ -2,9 +2,12 @@ package throng.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -16,12 +19,15 @@ import throng.model.ClockSource;
 import throng.model.Coverage;
 import throng.model.Manifest;
 import throng.model.SourceRule;
+import throng.model.flows.FlowBlock;
+import throng.proxy.wire.JournalProtocol;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
 
 /**
  * Drives the real feeds and proxies through seeded faults. Replay one seed with {@code -Dseed=N},
- * or run more with {@code -Dseeds=N}.
+ * or run more with {@code -Dseeds=N}. A twentieth as many again have {@linkplain
+ * ProxyCluster#RESTING resting} standbys.
  */
 class FaultSimulationTest {
   private static final int PHONES = 60;
@@ -39,6 +45,9 @@ class FaultSimulationTest {
           "publish-manifest",
           "ask");
 
+  private static final List<String> RESTING_STEPS =
+      ImmutableList.<String>builder().addAll(STEPS).add("rest", "fetch-journal").build();
+
   private static final long[] CLOCK_ERRORS = {5000, 3_600_000, 40 * 86_400_000L};
 
   @Test
@@ -49,6 +58,7 @@ class FaultSimulationTest {
           ProxyCluster cluster = cluster(seed, 10_000);
           World world = cluster.world;
           Feed[] feeds = {cluster.feed("a"), cluster.feed("b")};
+          letStandbysRest(cluster, feeds);
           world.schedule(world.random().nextInt(10_000), () -> failOneAtAStep(cluster));
           load(cluster, feeds, 30_000);
           cluster.finish(feeds);
@@ -66,9 +76,10 @@ class FaultSimulationTest {
               ProxyCluster.inRacks(seed, seed % 2 == 0 ? "aabbc" : "abcab", Long.MAX_VALUE);
           World world = cluster.world;
           Feed[] feeds = {cluster.feed("a"), cluster.feed("b")};
+          letStandbysRest(cluster, feeds);
           world.schedule(
               10_000 + world.random().nextInt(10_000),
-              () -> atAStep(world, () -> failSite(cluster)));
+              () -> atAStep(cluster, () -> failSite(cluster)));
           load(cluster, feeds, 50_000);
           cluster.finish(feeds);
 
@@ -91,7 +102,9 @@ class FaultSimulationTest {
           World world = cluster.world;
           Feed feed = cluster.feed("a");
           Runnable fault =
-              sites ? () -> atAStep(world, () -> failSite(cluster)) : () -> failOneAtAStep(cluster);
+              sites
+                  ? () -> atAStep(cluster, () -> failSite(cluster))
+                  : () -> failOneAtAStep(cluster);
           world.schedule(45_000 + world.random().nextInt(10_000), fault);
           for (int step = 0; step < 200; step++) {
             int first = step / 20 * 12;
@@ -130,6 +143,7 @@ class FaultSimulationTest {
         seed -> {
           ProxyCluster cluster = cluster(seed, 2000);
           Feed[] feeds = {cluster.feed("a"), cluster.feed("b")};
+          letStandbysRest(cluster, feeds);
           for (int faults = 1 + cluster.world.random().nextInt(12); faults > 0; faults--) {
             cluster.world.schedule(
                 cluster.world.random().nextInt(15_000), () -> failAnyhow(cluster));
@@ -153,6 +167,31 @@ class FaultSimulationTest {
   void aReplayReleasesTheSameCellsAndPlacesThroughAFailover() {
     List<?> unharmed = replay(-1, false);
     forSeeds(300, seed -> assertThat(replay(seed, true)).isEqualTo(unharmed));
+  }
+
+  /** One fault at any time, and later one as a period is being closed. */
+  @Test
+  void aReplayReleasesTheSameFlowsThroughFailovers() {
+    List<FlowBlock> unharmed = FlowStory.released(FlowStory.run(-1, 3, Map.of()));
+    assertThat(unharmed).anyMatch(block -> block.period().daily() && !block.rows().isEmpty());
+
+    forSeeds(
+        12,
+        seed -> {
+          Random random = new Random(seed);
+          String step = List.of("flow-cloak", "flow-legs", "publish-blocks").get((int) (seed % 3));
+          Map<Integer, Consumer<ProxyCluster>> faults =
+              Map.of(
+                  FlowStory.MINUTES.get(1 + random.nextInt(4)),
+                  FaultSimulationTest::failOneAtAStep,
+                  FlowStory.MINUTES.get(7),
+                  FaultSimulationTest::heal,
+                  FlowStory.CLOSING_MINUTE + (random.nextBoolean() ? 0 : 60),
+                  cluster -> atStep(cluster, step, () -> failOneOfEach(cluster)));
+
+          assertThat(FlowStory.released(FlowStory.run(seed, seed % 2 == 0 ? 3 : 5, faults)))
+              .isEqualTo(unharmed);
+        });
   }
 
   /** Replays the same reports each time, and gives the digests of each epoch's blocks. */
@@ -197,7 +236,9 @@ class FaultSimulationTest {
 
   private static void forSeeds(int seeds, LongConsumer run) {
     Long only = Long.getLong("seed");
-    (only == null ? LongStream.range(0, Long.getLong("seeds", seeds)) : LongStream.of(only))
+    long count = Long.getLong("seeds", seeds);
+    LongStream resting = LongStream.range(0, count / 20).map(seed -> ProxyCluster.RESTING + seed);
+    (only == null ? LongStream.concat(LongStream.range(0, count), resting) : LongStream.of(only))
         .parallel()
         .forEach(
             seed -> {
@@ -207,6 +248,16 @@ class FaultSimulationTest {
                 throw new AssertionError("replay with -Dseed=" + seed, e);
               }
             });
+  }
+
+  private static void letStandbysRest(ProxyCluster cluster, Feed[] feeds) {
+    if (cluster.rests) {
+      int[] fetches = {0};
+      cluster.world.tap(
+          call -> fetches[0] += call.request(JournalProtocol.FETCH).isPresent() ? 1 : 0);
+      load(cluster, feeds, 5 * cluster.parameters.epochMillis());
+      assertThat(fetches[0]).isPositive();
+    }
   }
 
   /** Each phone reports about once an epoch, at random, so some report twice, through two feeds. */
@@ -222,22 +273,27 @@ class FaultSimulationTest {
 
   /** Fails one proxy and one storage server, just as some step of an epoch is next taken. */
   private static void failOneAtAStep(ProxyCluster cluster) {
-    World world = cluster.world;
-    RandomGenerator random = world.random();
-    atAStep(
-        world,
-        () -> {
-          SimMachine<?> proxy =
-              random.nextBoolean()
-                  ? world.machine(cluster.ledger.leader())
-                  : pick(cluster, cluster.proxies);
-          world.schedule(random.nextInt(3), () -> failOne(cluster, proxy));
-          stop(cluster, pick(cluster, cluster.storage));
-        });
+    atAStep(cluster, () -> failOneOfEach(cluster));
   }
 
-  private static void atAStep(World world, Runnable fault) {
-    String step = STEPS.get(world.random().nextInt(STEPS.size()));
+  private static void failOneOfEach(ProxyCluster cluster) {
+    World world = cluster.world;
+    RandomGenerator random = world.random();
+    SimMachine<?> proxy =
+        random.nextBoolean()
+            ? world.machine(cluster.ledger.leader())
+            : pick(cluster, cluster.proxies);
+    world.schedule(random.nextInt(3), () -> failOne(cluster, proxy));
+    stop(cluster, pick(cluster, cluster.storage));
+  }
+
+  private static void atAStep(ProxyCluster cluster, Runnable fault) {
+    List<String> steps = cluster.rests ? RESTING_STEPS : STEPS;
+    atStep(cluster, steps.get(cluster.world.random().nextInt(steps.size())), fault);
+  }
+
+  private static void atStep(ProxyCluster cluster, String step, Runnable fault) {
+    World world = cluster.world;
     boolean[] done = {false};
     world.tap(
         delivery -> {

@@ -27,9 +27,9 @@ import throng.index.area.ZoneLocator;
 import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.Wgs84;
-import throng.model.flows.Zone;
+import throng.model.Zone;
+import throng.model.Zoning;
 import throng.model.flows.ZoneTree;
-import throng.model.flows.Zoning;
 import throng.proxy.catalog.ExclusionValidator;
 import throng.proxy.catalog.FlowValidator;
 

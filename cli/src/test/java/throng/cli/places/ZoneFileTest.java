@@ -18,9 +18,9 @@ import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.model.Grid;
 import throng.model.Parameters;
-import throng.model.flows.Zone;
+import throng.model.Zone;
+import throng.model.Zoning;
 import throng.model.flows.ZoneTree;
-import throng.model.flows.Zoning;
 import throng.proxy.catalog.FlowValidator;
 
 class ZoneFileTest {

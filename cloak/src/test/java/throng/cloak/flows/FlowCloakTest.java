@@ -14,6 +14,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import throng.cloak.Holdback;
+import throng.model.ZoneGrid;
+import throng.model.Zoning;
 import throng.model.flows.DurationBins;
 import throng.model.flows.FlowBlock;
 import throng.model.flows.FlowLevel;
@@ -22,9 +24,7 @@ import throng.model.flows.FlowPeriod;
 import throng.model.flows.FlowRow;
 import throng.model.flows.FlowRules;
 import throng.model.flows.LegKind;
-import throng.model.flows.ZoneGrid;
 import throng.model.flows.ZoneTree;
-import throng.model.flows.Zoning;
 
 class FlowCloakTest {
   private static final ZoneTree ZONES = new ZoneTree(Zoning.of(new ZoneGrid(0, 0, 1, 1, 32, 1)));

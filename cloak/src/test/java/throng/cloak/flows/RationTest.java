@@ -10,13 +10,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import throng.model.ZoneGrid;
+import throng.model.Zoning;
 import throng.model.flows.FlowLevel;
 import throng.model.flows.FlowPairs;
 import throng.model.flows.FlowPeriod;
 import throng.model.flows.FlowRules;
-import throng.model.flows.ZoneGrid;
 import throng.model.flows.ZoneTree;
-import throng.model.flows.Zoning;
 
 /** Each phone's part is bounded as journal/flows-privacy.md assumes. */
 class RationTest {

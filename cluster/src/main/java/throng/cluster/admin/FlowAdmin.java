@@ -12,14 +12,14 @@ import java.util.function.BiFunction;
 import throng.index.zones.TimeZones;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
+import throng.model.FlowChange;
 import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.PlaceDirectory;
 import throng.model.Role;
-import throng.model.flows.FlowChange;
+import throng.model.Zoning;
 import throng.model.flows.FlowDay;
 import throng.model.flows.FlowSettings;
-import throng.model.flows.Zoning;
 import throng.protocol.AdminProtocol.Current;
 
 /** Flows' switch, zones and places. A change holds from a local midnight that is still to come. */
@@ -107,7 +107,8 @@ public final class FlowAdmin {
           draft.get(CatalogPart.CLUSTER_VERSION) >= FlowChange.FIRST_VERSION,
           "flows can't be used until 'throng upgrade finish' has been run");
       long from = all.isEmpty() ? slot : Math.max(slot, Iterables.getLast(all).fromSlot());
-      all.add(newest.changeTo(wanted, from));
+      all.add(
+          newest.changeTo(wanted, wanted.on() && !newest.on() ? FlowChange.onTheHour(from) : from));
       draft.set(CatalogPart.FLOWS, List.copyOf(all));
     }
   }

@@ -118,6 +118,13 @@ public final class CsvDump {
         Objects.toString(summary.totals().overall().complete(), ""));
   }
 
+  /** The rows of flows that these epochs released. */
+  public void flows(StoredEpochs stored, long first, long last) throws IOException {
+    FlowRows rows = new FlowRows(csv, stored.catalog(), epochs);
+    stored.read(first, last, Partitions::holdsFlows, rows::write);
+    csv.flush();
+  }
+
   /** The patches of the epochs that are not complete everywhere. */
   public void districts(StoredEpochs stored, long first, long last) throws IOException {
     csv.writeRecord(

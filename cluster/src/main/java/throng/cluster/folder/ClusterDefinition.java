@@ -8,7 +8,7 @@ import throng.model.IdKind;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
-import throng.model.flows.Zoning;
+import throng.model.Zoning;
 
 /**
  * All that a new cluster's folder is written from.

@@ -12,7 +12,7 @@ import throng.model.IdKind;
 import throng.model.Node;
 import throng.model.Parameters;
 import throng.model.Role;
-import throng.model.flows.Zoning;
+import throng.model.Zoning;
 
 /**
  * A cluster to be created on this machine.

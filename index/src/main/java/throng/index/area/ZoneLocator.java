@@ -15,9 +15,9 @@ import org.locationtech.jts.io.WKTReader;
 import throng.index.geometry.Polygons;
 import throng.model.Box;
 import throng.model.Grid;
-import throng.model.flows.Zone;
+import throng.model.Zone;
+import throng.model.Zoning;
 import throng.model.flows.ZoneTree;
-import throng.model.flows.Zoning;
 
 /**
  * Gives each cell one zone, so that no zone is finer than the cells. That is the first which holds

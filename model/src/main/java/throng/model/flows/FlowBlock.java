@@ -55,6 +55,21 @@ public record FlowBlock(
     }
   }
 
+  /**
+   * With k doubled until at most so many rows are left, so that no epoch grows too large for the
+   * ledger. That goes by the released numbers alone.
+   */
+  public FlowBlock withAtMost(int most) {
+    FlowBlock block = this;
+    while (block.rows.size() > most) {
+      FlowRules raised = new FlowRules(2 * block.rules.k(), rules.holdback());
+      List<FlowRow> left =
+          rows.stream().filter(row -> row.stored() >= raised.leastStored()).toList();
+      block = new FlowBlock(epoch, period, part, raised, partialShards, left);
+    }
+    return block;
+  }
+
   public FlowBlock inEpoch(long other) {
     return new FlowBlock(other, period, part, rules, partialShards, rows);
   }

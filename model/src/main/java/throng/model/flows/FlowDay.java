@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 import throng.model.Epochs;
+import throng.model.FlowProgress;
 
 /**
  * A local day, which has one ration for each phone. It begins where the local date rises, and an
@@ -44,6 +45,20 @@ public record FlowDay(List<FlowPeriod> hours) {
 
   public FlowPeriod whole() {
     return new FlowPeriod(fromSlot(), hours.get(hours.size() - 1).untilSlot(), true);
+  }
+
+  /**
+   * A shard counts in an hour only if its log began before this time. A later log would give its
+   * phones a second ration, on top of legs that the day has released.
+   */
+  public long logsBeforeMillis(FlowProgress progress, FlowPeriod hour) {
+    long first = hour.untilSlot();
+    if (progress.doubtedUntil() > fromSlot()) {
+      first = hours.get(0).untilSlot();
+    } else if (progress.firstReleased() > fromSlot()) {
+      first = progress.firstReleased();
+    }
+    return FlowPeriod.closesMillis(first, 0);
   }
 
   /** Which of its hours holds one of its slots. */

@@ -3,18 +3,19 @@ package throng.model.flows;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import throng.model.Place;
+import throng.model.ZoneGrid;
 
 /**
  * An origin and a destination in a long. Each <em>end</em> is the number of a zone, group or region
  * in its {@link ZoneTree}, or {@link #place a place's}. Pairs are stored, and key their noise.
  */
 public final class FlowPairs {
-  public static final int MAX_ZONE = 0xffff;
+  public static final int MAX_ZONE = ZoneGrid.MAX_ZONES;
 
   /** The origin of a visit. */
   public static final int NO_ORIGIN = MAX_ZONE + 1;
 
-  private static final int END_BITS = 17;
+  private static final int END_BITS = 18;
 
   public static final int BITS = 2 * END_BITS;
 

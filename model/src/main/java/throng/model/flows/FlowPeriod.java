@@ -26,7 +26,7 @@ public record FlowPeriod(long fromSlot, long untilSlot, boolean daily) {
   }
 
   /** No period that ends after this slot has closed by some time, under any carry. */
-  static long closedUntil(long unixMillis) {
+  public static long closedUntil(long unixMillis) {
     return Math.floorDiv(unixMillis - WAIT_MILLIS, Epochs.SLOT_MILLIS);
   }
 }

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Set;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
+import throng.model.FlowChange;
 import throng.model.Place;
+import throng.model.Zoning;
 
 /**
  * What some changes add up to. Flows are off by default, since they release more: turn them on

@@ -11,6 +11,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import throng.model.Zone;
+import throng.model.ZoneGrid;
+import throng.model.Zoning;
 
 /**
  * The numbers of a zoning's zones, groups and regions. Each level is numbered in the order in which

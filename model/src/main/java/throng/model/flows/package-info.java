@@ -1,5 +1,5 @@
 /**
- * What flows and dwell times are counted by, and how they are stored. Start at {@link FlowChange}
+ * What flows and dwell times are counted by, and how they are stored. Start at {@link FlowSettings}
  * for the catalog, and at {@link FlowBlock} for storage. {@code cloak.flows} comes next.
  */
 @NullMarked

@@ -30,6 +30,15 @@ class FlowBlockTest {
   }
 
   @Test
+  void tooManyRowsRaiseK() {
+    FlowBlock cut = BLOCK.withAtMost(2);
+
+    assertThat(BLOCK.withAtMost(3)).isEqualTo(BLOCK);
+    assertThat(cut.rows()).containsExactly(VISITS);
+    assertThat(cut.rules().withheldAtMost(LegKind.TRIP)).isEqualTo(220 + 79);
+  }
+
+  @Test
   void itHoldsNoRowThatMayNotBeReleased() {
     for (FlowRow row :
         List.of(

@@ -9,6 +9,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,11 +18,32 @@ import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.CatalogStamp;
 import throng.model.Epochs;
+import throng.model.FlowChange;
 import throng.model.Json;
 import throng.model.KeyScope;
+import throng.model.Place;
+import throng.model.Zone;
+import throng.model.ZoneGrid;
+import throng.model.Zoning;
 
 /** Zones, days and settings. */
 class FlowModelTest {
+  @Test
+  void theHoldbackIsRaisedFromTheHourOfTheChangeUntilTheLastDayIsOver() {
+    List<FlowChange> changes =
+        List.of(
+            new FlowChange(24, true, null, null),
+            new FlowChange(30, null, null, List.of()),
+            new FlowChange(605, false, null, null));
+
+    assertThat(LongStream.range(0, 2000).filter(slot -> FlowChange.raiseHoldback(changes, slot)))
+        .containsExactlyElementsOf(LongStream.range(24, 612 + 26 * 12).boxed().toList());
+    FlowChange on = new FlowChange(Place.ALWAYS, true, null, null);
+    FlowChange off = new FlowChange(Place.ALWAYS, false, null, null);
+    assertThat(FlowChange.raiseHoldback(List.of(on), Long.MIN_VALUE / 30)).isTrue();
+    assertThat(FlowChange.raiseHoldback(List.of(on, off), 0)).isFalse();
+  }
+
   private static final Bounds AREA = new Bounds(10, 45, 10.4, 45.3);
   private static final Zoning GRID = Zoning.of(ZoneGrid.over(AREA, 1600));
   private static final Zoning DRAWN =

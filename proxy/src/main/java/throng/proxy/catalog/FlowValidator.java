@@ -15,14 +15,14 @@ import org.locationtech.jts.geom.Polygonal;
 import throng.index.area.ZoneLocator;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
+import throng.model.FlowChange;
 import throng.model.Place;
-import throng.model.flows.FlowChange;
+import throng.model.Zone;
+import throng.model.ZoneGrid;
+import throng.model.Zoning;
 import throng.model.flows.FlowPairs;
 import throng.model.flows.FlowSettings;
-import throng.model.flows.Zone;
-import throng.model.flows.ZoneGrid;
 import throng.model.flows.ZoneTree;
-import throng.model.flows.Zoning;
 
 /**
  * What a change to flows must obey. Each check throws an {@link IllegalArgumentException} that says
@@ -53,6 +53,10 @@ public final class FlowValidator {
       checkArgument(
           added.fromSlot() > slot && (i == 0 || added.fromSlot() >= after.get(i - 1).fromSlot()),
           "flows can change only from a slot that has not begun");
+      checkArgument(
+          !Boolean.TRUE.equals(added.on())
+              || added.fromSlot() == FlowChange.onTheHour(added.fromSlot()),
+          "flows can be turned on only on the hour");
       if (added.zoning() != null) {
         checkZoning(added.zoning());
       }

@@ -16,14 +16,14 @@ import java.util.function.Supplier;
 import throng.index.area.ZoneLocator;
 import throng.index.zones.TimeZones;
 import throng.model.Epochs;
+import throng.model.FlowChange;
 import throng.model.Grid;
 import throng.model.Place;
-import throng.model.flows.FlowChange;
+import throng.model.Zoning;
 import throng.model.flows.FlowDay;
 import throng.model.flows.FlowPeriod;
 import throng.model.flows.FlowSettings;
 import throng.model.flows.ZoneTree;
-import throng.model.flows.Zoning;
 
 /**
  * What a catalog says of flows, day by day. Each answer about a slot follows from the changes up to

@@ -9,17 +9,22 @@ import throng.model.flows.FlowPairs;
  * A leg in a long, which sorts by time. Times are in ticks of 10 s.
  *
  * <pre>
- * 0 | its time from the day's start (15 bits) | its pair (34) | how long it took (14)
+ * 0 | its time from the day's start (14 bits) | its pair (36) | how long it took (13)
  * </pre>
  */
 final class LegRecord {
   static final int TICKS_PER_SLOT = (int) (Epochs.SLOT_MILLIS / Fix.TICK_MILLIS);
 
-  private static final int LENGTH_BITS = 14;
+  private static final int LENGTH_BITS = 13;
   private static final int LONGEST = (1 << LENGTH_BITS) - 1;
   private static final int TIME_SHIFT = LENGTH_BITS + FlowPairs.BITS;
 
   private LegRecord() {}
+
+  /** Only changes of the time zone can make a day too long, at over 45 hours. */
+  static boolean fits(FlowDay day, long time) {
+    return time - day.fromSlot() * TICKS_PER_SLOT <= Long.MAX_VALUE >>> TIME_SHIFT;
+  }
 
   static long of(FlowDay day, long time, long pair, long length) {
     return (time - day.fromSlot() * TICKS_PER_SLOT) << TIME_SHIFT

@@ -39,6 +39,7 @@ final class LegWriter {
     if (!day.settings().on()
         || !counts(day, FlowPairs.origin(pair))
         || !counts(day, FlowPairs.destination(pair))
+        || !LegRecord.fits(calendar, time)
         || nowMillis >= hour.closesMillis(carryMillis)) {
       return;
     }
@@ -75,7 +76,7 @@ final class LegWriter {
   }
 
   /** With the new legs, and without the days that are no longer needed. */
-  ShardLegs finish() {
+  ShardLegs finish(long otherBytes) {
     long slot = LegRecord.slot(now());
     long oldest = schedule.dayAt(slot - FlowSchedule.KEPT_SLOTS).calendar().fromSlot();
     Map<Long, LegLog> days = new TreeMap<>(before.days().tailMap(oldest));
@@ -94,6 +95,6 @@ final class LegWriter {
                   .log(day)
                   .with(LegLog.Run.sorting(phones.toLongArray(), records.toLongArray())));
         });
-    return new ShardLegs(before.sinceMillis(), nowMillis, days);
+    return new ShardLegs(before.sinceMillis(), nowMillis, days, otherBytes);
   }
 }

@@ -6,19 +6,22 @@ import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.PrimitiveIterator;
 import java.util.stream.LongStream;
-import throng.model.Place;
 
 /**
  * The visits to flow places that have begun and not ended. Each is its start and place in a long.
  */
 final class OpenVisits {
-  private static final int PLACE_BITS = 16;
+  private static final int PLACE_BITS = 20;
+
+  /** A place in a map that is about half full, and a small array. */
+  private static final int BYTES_A_PHONE = 48;
+
   private static final long[] NONE = {};
 
   private final Long2ObjectOpenHashMap<long[]> byPhone = new Long2ObjectOpenHashMap<>();
 
   static int place(long visit) {
-    return (int) visit & Place.MAX_ID;
+    return (int) visit & ((1 << PLACE_BITS) - 1);
   }
 
   /** In ticks from 1970. */
@@ -51,6 +54,10 @@ final class OpenVisits {
       }
     }
     return start;
+  }
+
+  long heapBytes() {
+    return (long) BYTES_A_PHONE * byPhone.size();
   }
 
   void write(LongArrayList out) {

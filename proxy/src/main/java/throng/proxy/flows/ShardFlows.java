@@ -18,8 +18,15 @@ import throng.proxy.places.Visits;
  * decided tables alone, so both holders have the same. One thread at a time may use it.
  */
 public final class ShardFlows {
+  private static final int FORGETS_EVERY_MINUTES = 10;
+
   private final OpenVisits open = new OpenVisits();
+  private final AbsentPhones absent = new AbsentPhones();
   private ShardLegs legs;
+
+  /** What the last table's visitors took of the heap. */
+  private long visitorBytes;
+
   private long sweptMillis;
 
   /**
@@ -34,12 +41,26 @@ public final class ShardFlows {
 
   /** Begins with an epoch that starts at some time. */
   public ShardFlows(long sinceMillis) {
-    legs = new ShardLegs(sinceMillis, sinceMillis, Map.of());
+    legs = new ShardLegs(sinceMillis, sinceMillis, Map.of(), 0);
     sweptMillis = sinceMillis - StayRule.SWEEP_MILLIS;
   }
 
   public ShardLegs legs() {
     return legs;
+  }
+
+  public AbsentPhones absent() {
+    return absent;
+  }
+
+  /** Takes the stay and pause of a phone whose entry goes. */
+  public void noteAbsent(long phone, long stay, long pause) {
+    absent.put(phone, StayRule.timed(stay, Fix.ticks(sweptMillis)), pause);
+  }
+
+  /** Both holders give the same answer. */
+  public boolean outweighsVisitors() {
+    return legs.heapBytes() > visitorBytes;
   }
 
   /** Takes the next table's visits, and once a minute has {@code sweep} go through its phones. */
@@ -63,10 +84,20 @@ public final class ShardFlows {
               writer,
               open,
               fix -> epoch.cells.applyAsLong(Fix.longitude(fix), Fix.latitude(fix)));
-      sweep.accept(new StayRule(Fix.ticks(sweptMillis), now, trips::add));
+      StayRule rule = new StayRule(Fix.ticks(sweptMillis), now, trips::add);
+      if (minute(epoch.shard, epoch.millis) / FORGETS_EVERY_MINUTES
+          != minute(epoch.shard, sweptMillis) / FORGETS_EVERY_MINUTES) {
+        absent.forget(rule);
+      }
+      sweep.accept(rule);
       sweptMillis = epoch.millis;
     }
-    legs = writer.finish();
+    legs = writer.finish(otherBytes());
+    visitorBytes = visits.heapBytes();
+  }
+
+  private long otherBytes() {
+    return open.heapBytes() + absent.heapBytes();
   }
 
   /** The shards' minutes begin at different times, so that each epoch has as much to sweep. */
@@ -80,7 +111,9 @@ public final class ShardFlows {
     out.add(legs.sinceMillis());
     out.add(legs.throughMillis());
     out.add(sweptMillis);
+    out.add(visitorBytes);
     open.write(out);
+    absent.write(out);
     out.add(legs.days().size());
     legs.days()
         .forEach(
@@ -99,7 +132,9 @@ public final class ShardFlows {
     long throughMillis = in.nextLong();
     ShardFlows flows = new ShardFlows(sinceMillis);
     flows.sweptMillis = in.nextLong();
+    flows.visitorBytes = in.nextLong();
     flows.open.read(in);
+    flows.absent.read(in);
     Map<Long, LegLog> days = new HashMap<>();
     for (long left = in.nextLong(); left > 0; left--) {
       long day = in.nextLong();
@@ -109,7 +144,7 @@ public final class ShardFlows {
       }
       days.put(day, new LegLog(List.copyOf(runs)));
     }
-    flows.legs = new ShardLegs(sinceMillis, throughMillis, days);
+    flows.legs = new ShardLegs(sinceMillis, throughMillis, days, flows.otherBytes());
     return flows;
   }
 

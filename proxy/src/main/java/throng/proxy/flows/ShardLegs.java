@@ -13,11 +13,13 @@ import throng.model.flows.ZoneTree;
 public final class ShardLegs {
   private final long sinceMillis;
   private final long throughMillis;
+  private final long otherBytes;
 
   /** By the day's first slot. */
   private final ImmutableSortedMap<Long, LegLog> days;
 
-  ShardLegs(long sinceMillis, long throughMillis, Map<Long, LegLog> days) {
+  ShardLegs(long sinceMillis, long throughMillis, Map<Long, LegLog> days, long otherBytes) {
+    this.otherBytes = otherBytes;
     this.sinceMillis = sinceMillis;
     this.throughMillis = throughMillis;
     this.days = ImmutableSortedMap.copyOf(days);
@@ -55,8 +57,9 @@ public final class ShardLegs {
             });
   }
 
+  /** With the shard's open visits and absent phones. */
   public long heapBytes() {
-    return 2L * Long.BYTES * days.values().stream().mapToLong(LegLog::size).sum();
+    return otherBytes + 2L * Long.BYTES * days.values().stream().mapToLong(LegLog::size).sum();
   }
 
   LegLog log(long day) {

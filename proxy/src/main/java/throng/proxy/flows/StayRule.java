@@ -65,9 +65,14 @@ public final class StayRule {
 
   /** Takes a phone in hand. That is all for one with no position. */
   public void load(long lastStay, long lastPause) {
-    long timed = Fix.isMarked(lastStay) ? Fix.at(lastStay, lastSweep) : lastStay;
+    long timed = timed(lastStay, lastSweep);
     stay = isForgotten(timed) ? NONE : timed;
     pause = isForgotten(lastPause) ? NONE : lastPause;
+  }
+
+  /** A stay with its time, given that of the sweep which last saw it. */
+  static long timed(long stay, long sweep) {
+    return Fix.isMarked(stay) ? Fix.at(stay, sweep) : stay;
   }
 
   /** Takes the newest fix of the phone in hand. */
@@ -97,7 +102,7 @@ public final class StayRule {
     stay = now - time < SWEEP_TICKS ? Fix.timeless(position) : Fix.at(position, time);
   }
 
-  private boolean isForgotten(long fix) {
+  boolean isForgotten(long fix) {
     return now - lastSweep > FORGOTTEN_TICKS || now - Fix.time(fix, now) > FORGOTTEN_TICKS;
   }
 }

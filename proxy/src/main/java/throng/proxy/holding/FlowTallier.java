@@ -16,6 +16,7 @@ import throng.proxy.catalog.GeographyCache;
 import throng.proxy.flows.FlowSchedule;
 import throng.proxy.flows.ShardLegs;
 import throng.proxy.flows.StayRule;
+import throng.proxy.wire.FlowProtocol;
 import throng.proxy.wire.FlowProtocol.Closing;
 import throng.proxy.wire.FlowProtocol.Legs;
 import throng.proxy.wire.FlowProtocol.LegsRequest;
@@ -64,7 +65,8 @@ final class FlowTallier {
       recent.put(work, parts);
       loop.schedule(KEEP_MILLIS, () -> recent.invalidate(work));
     }
-    return parts.thenApply(all -> all.get(request.part()));
+    return parts.thenApply(
+        all -> all.get(request.part()).page(request.from(), FlowProtocol.PAGE_BYTES));
   }
 
   private static List<Legs> count(Work work, FlowSchedule schedule, Map<Integer, ShardLegs> logs) {
@@ -79,7 +81,7 @@ final class FlowTallier {
     List<FlowTally> parts = FlowTally.parts();
     counted.forEach(log -> log.count(schedule, period, parts));
     return parts.stream()
-        .map(part -> new Legs(part.encode(), work.lacking, counted.size(), whole))
+        .map(part -> Legs.of(part.encode(), work.lacking, counted.size(), whole))
         .toList();
   }
 }

@@ -67,8 +67,15 @@ final class TableStore {
     return (int) Arrays.stream(tables).filter(Objects::nonNull).count();
   }
 
+  /** With what flows keep on the heap, which shares their allowance. */
   long[] visitorBytes() {
-    return visitorBytes.clone();
+    long[] bytes = visitorBytes.clone();
+    Arrays.setAll(bytes, shard -> bytes[shard] + flowBytes(shard));
+    return bytes;
+  }
+
+  long flowBytes(int shard) {
+    return keptLegs(shard).map(ShardLegs::heapBytes).orElse(0L);
   }
 
   /** Each shard's table's name, or {@link Decision#NONE}. */

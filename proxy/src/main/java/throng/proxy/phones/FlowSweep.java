@@ -43,22 +43,35 @@ final class FlowSweep {
     return flows.legs();
   }
 
-  /** Takes a table that is being kept. Begins and ends a shard's flows as its catalog says. */
+  /**
+   * Takes a table that is being kept. Begins and ends a shard's flows as its catalog says. When
+   * memory is short, they begin afresh if they take more of it than the visitors.
+   */
   static void afterCommit(
-      ScanContext context, int shard, PhoneTable table, PhoneEntries entries, BufferPool pool) {
+      ScanContext context,
+      int shard,
+      PhoneTable table,
+      PhoneEntries entries,
+      PendingReports pending,
+      BufferPool pool) {
     if (!context.geography().flows().sweepsIn(context.slot())) {
       entries.setFlows(null);
       return;
     }
     FlowSweep sweep = entries.flows();
-    if (sweep == null) {
+    if (sweep == null || (context.terms().forgetsVisitors() && sweep.flows.outweighsVisitors())) {
       sweep = new FlowSweep(new ShardFlows(context.epochs().startMillis(context.epoch())), pool);
       entries.setFlows(sweep);
     }
-    sweep.follow(context, shard, table, entries);
+    sweep.follow(context, shard, table, entries, pending);
   }
 
-  private void follow(ScanContext context, int shard, PhoneTable table, PhoneEntries entries) {
+  private void follow(
+      ScanContext context,
+      int shard,
+      PhoneTable table,
+      PhoneEntries entries,
+      PendingReports pending) {
     PositionRule positions = context.positions();
     flows.follow(
         new ShardFlows.Epoch(
@@ -69,7 +82,10 @@ final class FlowSweep {
             (longitude, latitude) ->
                 positions.cellOf(Halves.pack((int) latitude, (int) longitude))),
         table.visits(),
-        rule -> sweep(rule, context, table.tick(), entries));
+        rule -> {
+          pending.writeAll();
+          sweep(rule, context, table.tick(), entries);
+        });
   }
 
   private void sweep(StayRule rule, ScanContext context, int tick, PhoneEntries entries) {
@@ -79,12 +95,18 @@ final class FlowSweep {
     for (int slot = 0; slot < size; slot++) {
       long standing = entries.word(slot, STANDING);
       long position = entries.word(slot, POSITION);
+      long stay = stays.get(WORDS * slot);
+      long pause = stays.get(WORDS * slot + 1);
+      if ((stay | pause) == Fix.NONE) {
+        stay = flows.absent().takeStay(entries.rank(slot));
+        pause = flows.absent().takePause(entries.rank(slot));
+      }
       // A phone that has left, or is on excluded ground, makes no trip from where it was.
       if (position == PositionRule.LEFT || position == PositionRule.HIDDEN) {
         set(slot, Fix.NONE, Fix.NONE);
         continue;
       }
-      rule.load(stays.get(WORDS * slot), stays.get(WORDS * slot + 1));
+      rule.load(stay, pause);
       if (Standing.has(standing, Standing.IN_CELL)) {
         int word = (int) entries.word(slot, MOTION);
         long settled = middle - Standing.ticksUntil(standing, tick) * epochMillis;
@@ -101,8 +123,11 @@ final class FlowSweep {
     }
   }
 
-  /** The last entry has been moved to a slot, which may be its own, and its own is gone. */
-  void move(int last, int slot) {
+  /** A phone's entry goes, and the last one takes its slot. */
+  void remove(long phone, int slot, int last) {
+    if (slot < size) {
+      flows.noteAbsent(phone, stays.get(WORDS * slot), stays.get(WORDS * slot + 1));
+    }
     if (last < size) {
       set(slot, stays.get(WORDS * last), stays.get(WORDS * last + 1));
       size = last;

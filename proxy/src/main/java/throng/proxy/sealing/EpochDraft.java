@@ -13,6 +13,7 @@ import throng.model.CatalogStamp;
 import throng.model.Digest;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
+import throng.model.FlowProgress;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.ManifestPart;
@@ -20,7 +21,7 @@ import throng.model.Parameters;
 import throng.model.Placement;
 import throng.model.RestoreNotes;
 import throng.model.Rules;
-import throng.model.flows.FlowProgress;
+import throng.model.flows.FlowPeriod;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.Decision.Crowding;
 import throng.proxy.decisions.LedgerEntry.Release;
@@ -169,7 +170,8 @@ record EpochDraft(
   Release gapAfterLoss() {
     EpochTotals.V2 totals = EpochTotals.V2.ofGap(rules());
     FlowProgress flows =
-        FlowCloser.progressOf(before.last()).afterLoss(parameters.epochs().endMillis(epoch));
+        FlowCloser.progressOf(before.last())
+            .afterLoss(FlowPeriod.closedUntil(parameters.epochs().endMillis(epoch)));
     return gap(
         List.of(),
         catalog.get(CatalogPart.FLOWS).isEmpty() ? totals : totals.with(ManifestPart.FLOWS, flows));

@@ -33,6 +33,9 @@ import throng.proxy.wire.FlowProtocol.LegsRequest;
  * exactly one holder, and fails rather than leave out a shard that may count.
  */
 public final class FlowCloaker {
+  /** Of a block. They take about half a megabyte, and a day of 300 million phones has as many. */
+  private static final int MOST_ROWS = 1 << 17;
+
   private final Loop loop;
   private final Parameters parameters;
   private final PeerClient peers;
@@ -70,12 +73,8 @@ public final class FlowCloaker {
     byHolder.forEach(
         (holder, some) ->
             calls.add(
-                peers
-                    .work(
-                        holder,
-                        FlowProtocol.LEGS,
-                        new LegsRequest(task.closing(), some, task.part()))
-                    .exceptionally(failure -> new Legs(new byte[0], some, 0, 0))));
+                fetch(holder, new LegsRequest(task.closing(), some, task.part(), 0))
+                    .exceptionally(failure -> Legs.of(new byte[0], some, 0, 0))));
     return Futures.all(calls)
         .thenCompose(
             replies -> {
@@ -84,6 +83,20 @@ public final class FlowCloaker {
                   replies.stream().flatMap(each -> each.lacking().stream()).sorted().toList();
               return gather(task, lacking, rank + 1, sofar);
             });
+  }
+
+  private CompletableFuture<Legs> fetch(String holder, LegsRequest first) {
+    return peers
+        .work(holder, FlowProtocol.LEGS, first)
+        .thenCompose(page -> rest(holder, first, page));
+  }
+
+  private CompletableFuture<Legs> rest(String holder, LegsRequest first, Legs sofar) {
+    return sofar.tally().length == sofar.bytes()
+        ? completedFuture(sofar)
+        : peers
+            .work(holder, FlowProtocol.LEGS, first.from(sofar.tally().length))
+            .thenCompose(page -> rest(holder, first, sofar.plus(page)));
   }
 
   private Cloaked cloak(CloakTask task, List<Legs> legs) {
@@ -95,7 +108,9 @@ public final class FlowCloaker {
         FlowCloak.apply(rules, secret.holdback(parameters.initialRules()), closing.period(), tally);
     int partial = Shards.COUNT - legs.stream().mapToInt(Legs::whole).sum();
     return new Cloaked(
-        new FlowBlock(0, closing.period(), task.part(), rules, partial, rows).encode(),
+        new FlowBlock(0, closing.period(), task.part(), rules, partial, rows)
+            .withAtMost(MOST_ROWS)
+            .encode(),
         legs.stream().mapToInt(Legs::counted).sum());
   }
 }

@@ -1,13 +1,17 @@
 package throng.proxy.sealing;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +19,7 @@ import throng.client.wire.Shards;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.Epochs;
+import throng.model.FlowProgress;
 import throng.model.Manifest;
 import throng.model.ManifestPart;
 import throng.model.Node;
@@ -23,7 +28,6 @@ import throng.model.flows.FlowBlock;
 import throng.model.flows.FlowDay;
 import throng.model.flows.FlowPairs;
 import throng.model.flows.FlowPeriod;
-import throng.model.flows.FlowProgress;
 import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.proxy.catalog.GeographyCache;
@@ -45,7 +49,13 @@ import throng.proxy.wire.FlowProtocol.Closing;
 final class FlowCloser {
   private static final Logger LOG = LoggerFactory.getLogger(FlowCloser.class);
 
+  private static final long OVERDUE_MILLIS = 5 * 60_000;
+
+  /** Under the feed clock, the epochs wait for so many attempts at an hour. */
+  private static final int AWAITED_ATTEMPTS = 3;
+
   private final Loop loop;
+  private final Runnable onEnd;
   private final Parameters parameters;
   private final PeerClient peers;
   private final LedgerClient ledgerClient;
@@ -55,6 +65,15 @@ final class FlowCloser {
   private long triedAfter = Epochs.NONE;
   private @Nullable Closed ready;
 
+  /** Since the last attempt that did not fail. */
+  private int failures;
+
+  /** Whether an attempt is under way that has found an hour to close. */
+  private boolean awaited;
+
+  private long overdueMillis;
+  private int partialShards;
+
   /** Blocks that may follow one progress, and give another. */
   record Closed(FlowProgress before, FlowProgress after, List<FlowBlock> blocks) {}
 
@@ -62,12 +81,46 @@ final class FlowCloser {
       NodeContext context,
       PeerClient peers,
       LedgerClient ledgerClient,
-      GeographyCache geographies) {
+      GeographyCache geographies,
+      Runnable onEnd) {
+    this.onEnd = onEnd;
     this.peers = peers;
     this.ledgerClient = ledgerClient;
     this.geographies = geographies;
     loop = context.loop();
     parameters = context.settings().parameters();
+    gauge(
+        context,
+        "throng_flows_overdue_seconds",
+        "For how long the next hour of flows has been closed, and not decided",
+        () -> overdueMillis / 1e3);
+    gauge(
+        context,
+        "throng_flows_partial_shards",
+        "Shards that the last hour of flows lacked, in whole or in part",
+        () -> partialShards);
+  }
+
+  private void gauge(NodeContext context, String name, String help, DoubleSupplier value) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .callback(gauge -> gauge.call(ledgerClient.ledger().leading() ? value.getAsDouble() : 0))
+        .register(context.metrics());
+  }
+
+  /** For the leader to tell. */
+  Optional<String> problem() {
+    return overdueMillis < OVERDUE_MILLIS
+        ? Optional.empty()
+        : Optional.of(
+            "an hour of flows is %d min overdue, and is lost at 60"
+                .formatted(overdueMillis / 60_000));
+  }
+
+  /** Whether a replay must wait, lest it pass the hour in which a period can be decided. */
+  boolean isAwaited() {
+    return awaited && failures < AWAITED_ATTEMPTS;
   }
 
   static FlowProgress progressOf(@Nullable Manifest last) {
@@ -89,6 +142,7 @@ final class FlowCloser {
     if (catalog.get(CatalogPart.FLOWS).isEmpty()
         || !ledgerClient.ledger().leading()
         || ready != null
+        || awaited
         || !underWay.isDone()
         || state.lastEpoch() == triedAfter
         || state.lastDecision().isEmpty()
@@ -101,8 +155,24 @@ final class FlowCloser {
     underWay = attempt;
     loop.when(
         attempt,
-        made -> ready = made.orElse(null),
-        failure -> LOG.warn("an attempt to close flows failed: {}", failure.getMessage()));
+        made -> {
+          ready = made.orElse(null);
+          failures = 0;
+          made.ifPresent(closed -> partialShards = closed.blocks.get(0).partialShards());
+          end();
+        },
+        failure -> {
+          LOG.warn("an attempt to close flows failed: {}", failure.getMessage());
+          failures++;
+          end();
+        });
+  }
+
+  private void end() {
+    if (awaited) {
+      awaited = false;
+      onEnd.run();
+    }
   }
 
   private CompletableFuture<Optional<Closed>> close(
@@ -110,13 +180,16 @@ final class FlowCloser {
     FlowProgress progress = progressOf(state.last());
     Epochs epochs = parameters.epochs();
     long carry = catalog.rulesAt(parameters, state.lastEpoch()).carryMillis();
-    // By now both holders have kept the table of the epoch before.
-    long now = epochs.startMillis(state.lastEpoch() - 1);
+    // By now both holders have kept the table of the decision before.
+    long previous = requireNonNull(state.last()).previous();
+    long now = epochs.startMillis(previous == Epochs.NONE ? state.lastEpoch() : previous);
     FlowPeriod hour = schedule.nextDue(progress.decidedUntil(), now, carry).orElse(null);
     List<String> proxies = peers.all().stream().filter(peers::up).map(Node::name).toList();
+    overdueMillis = hour == null ? 0 : now - hour.closesMillis(carry);
     if (hour == null || proxies.isEmpty()) {
       return completedFuture(Optional.empty());
     }
+    awaited = true;
     FlowDay day = schedule.dayAt(hour.fromSlot()).calendar();
     boolean last = hour.untilSlot() == day.whole().untilSlot();
     Map<Integer, List<String>> holders = holders(state);
@@ -128,10 +201,10 @@ final class FlowCloser {
               greatestK(catalog, epochs.at(period.fromSlot() * Epochs.SLOT_MILLIS), triedAfter),
               catalog.version(),
               period.closesMillis(carry),
-              progress.logsBeforeMillis(day, hour));
+              day.logsBeforeMillis(progress, hour));
       for (int part = 0; part < FlowPairs.PARTS; part++) {
         // Each attempt deals the parts anew, so that no one proxy can fail them all.
-        String proxy = proxies.get(Math.floorMod(part + triedAfter, proxies.size()));
+        String proxy = proxies.get((part + failures) % proxies.size());
         calls.add(peers.work(proxy, FlowProtocol.CLOAK, new CloakTask(closing, part, holders)));
       }
     }
@@ -144,7 +217,9 @@ final class FlowCloser {
                             new Closed(
                                 progress,
                                 progress.after(
-                                    day, hour, parts.stream().anyMatch(part -> part.counted() > 0)),
+                                    day.fromSlot(),
+                                    hour.untilSlot(),
+                                    parts.stream().anyMatch(part -> part.counted() > 0)),
                                 parts.stream()
                                     .map(part -> FlowBlock.decode(part.block()))
                                     .toList()))));
@@ -157,11 +232,16 @@ final class FlowCloser {
         .reduce(catalog.rulesAt(parameters, from).k(), Math::max);
   }
 
-  private static Map<Integer, List<String>> holders(LedgerState state) {
+  /**
+   * A holder that is up but does not answer fails a whole attempt, so they take turns at being
+   * first.
+   */
+  private Map<Integer, List<String>> holders(LedgerState state) {
     Map<Integer, List<String>> holders = new TreeMap<>();
     for (int shard = 0; shard < Shards.COUNT; shard++) {
       if (state.shard(shard).table() != Decision.NONE) {
-        holders.put(shard, state.shard(shard).holders());
+        List<String> both = state.shard(shard).holders();
+        holders.put(shard, failures % 2 == 0 ? both : Lists.reverse(both));
       }
     }
     return holders;

@@ -3,6 +3,7 @@ package throng.proxy.sealing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -72,7 +73,7 @@ public final class Sealer {
     parameters = context.settings().parameters();
     standInTurn = new StandInTurn(context, peers, ledgerClient.ledger(), activity);
     proposer = new Proposer(context, peers, ledgerClient, leaderCheck, this::poll);
-    flows = new FlowCloser(context, peers, ledgerClient, geographies);
+    flows = new FlowCloser(context, peers, ledgerClient, geographies, this::poll);
     means =
         new TallyRace.Means(
             context.self().name(),
@@ -98,6 +99,10 @@ public final class Sealer {
     return means.lateProxies().lasting(ledgerClient.now().lastEpoch());
   }
 
+  public Optional<String> flowsProblem() {
+    return flows.problem();
+  }
+
   /** Starts an attempt, if one is due and none is under way. */
   public void poll() {
     LedgerState state = ledgerClient.now();
@@ -112,7 +117,7 @@ public final class Sealer {
         .filter(release -> release.decision().epoch() > expired(clock, 0))
         .ifPresent(release -> startAfresh(proposer.append(release)));
     flows.poll();
-    if (!underWay.isDone()) {
+    if (!underWay.isDone() || (!clock.hasDeadlines() && flows.isAwaited())) {
       return;
     }
     long through = clock.closed();

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import throng.client.wire.Parcel;
@@ -24,23 +26,24 @@ import throng.index.zones.TimeZones;
 import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.model.Exclusion;
+import throng.model.FlowChange;
 import throng.model.Grid;
 import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.Rules;
+import throng.model.ZoneGrid;
+import throng.model.Zoning;
 import throng.model.flows.DurationBins;
-import throng.model.flows.FlowChange;
 import throng.model.flows.FlowLevel;
 import throng.model.flows.FlowPairs;
 import throng.model.flows.FlowPeriod;
 import throng.model.flows.FlowRow;
 import throng.model.flows.FlowRules;
-import throng.model.flows.ZoneGrid;
-import throng.model.flows.Zoning;
 import throng.proxy.catalog.Geography;
 import throng.proxy.flows.FlowSchedule;
 import throng.proxy.flows.ShardLegs;
 import throng.proxy.places.PlaceIndex;
+import throng.proxy.wire.Doubts;
 import throng.proxy.wire.ProxyProtocol.Terms;
 
 /** From reports to rows with no noise, through one shard's real tables. All is on one parallel. */
@@ -76,6 +79,8 @@ class FlowSweepTest {
   private final EpochScanner scanner = new EpochScanner(pool);
   private Geography geography = geography(List.of(ON));
   private PhoneTable table;
+  private int admitted = Shedding.ALL;
+  private boolean forgetsVisitors;
   private long epoch = (MIDNIGHT - 6) * 30;
 
   @Test
@@ -143,7 +148,7 @@ class FlowSweepTest {
       stay(1, SILENT);
       assertThat(table.size()).isZero();
     }
-    assertThat(rows(DAY)).extracting(FlowRow::stored).containsExactly(2 * 160);
+    assertThat(rows(DAY)).extracting(FlowRow::stored).containsExactly(2 * 160, 2 * 160);
 
     epoch = DAY.untilSlot() * 30;
     stay(20, HOME);
@@ -151,7 +156,7 @@ class FlowSweepTest {
     assertThat(rows(new FlowPeriod(MIDNIGHT + 288, MIDNIGHT + 576, true)))
         .extracting(FlowRow::stored)
         .containsExactly(160);
-    assertThat(rows(DAY)).hasSize(1);
+    assertThat(rows(DAY)).hasSize(2);
     epoch += 3 * 360;
     stay(1, HOME);
     assertThat(rows(DAY)).as("a day's log is forgotten").isEmpty();
@@ -186,36 +191,96 @@ class FlowSweepTest {
     assertThat(legs(table)).isEmpty();
   }
 
-  /** Phones come and go, so that entries move. Each phone alone has slot 0, and never moves. */
   @Test
-  void aHolderThatIsCopiedAndUndoesDraftsHasTheLegsOfEachPhoneAlone() {
-    double[] spots = {HOME, QUAY, STADIUM, 10.145, 10.165, CLINIC, SILENT};
+  void aPhoneWhoseEntryIsEvictedStillMakesItsTrip() {
+    stay(35, HOME);
+    stay(10, SILENT);
+    assertThat(table.size()).isLessThan(PHONES.length / 4);
+    stay(20, 10.145);
+
+    assertThat(rows(DAY)).extracting(FlowRow::stored).containsExactly(160);
+  }
+
+  @Test
+  void absentPhonesAreForgottenAfterEightHours() {
+    stay(20, HOME);
+    epoch += 7 * 360;
+    stay(12, SILENT);
+    assertThat(legs(table).orElseThrow().heapBytes()).isPositive();
+
+    epoch += 360;
+    stay(12, SILENT);
+    assertThat(legs(table).orElseThrow().heapBytes()).isZero();
+  }
+
+  @Test
+  void whenMemoryIsShortALogThatOutweighsTheVisitorsBeginsAfresh() {
+    stay(35, HOME);
+    stay(20, 10.145);
+    assertThat(rows(DAY)).hasSize(1);
+    long began = epoch;
+
+    forgetsVisitors = true;
+    stay(1, 10.145);
+
+    assertThat(rows(DAY)).isEmpty();
+    assertThat(legs(table).orElseThrow().sinceMillis()).isEqualTo(began * 10_000);
+  }
+
+  /**
+   * What the proof of privacy needs. A crowd's table evicts phones, moves entries and is copied,
+   * and its standby rests. A table of eight phones has room for all that are off.
+   */
+  @Test
+  void noPhoneChangesAnothersLegsOnEitherHolder() {
+    double[] spots = {HOME, QUAY, STADIUM, 10.145, 10.165, CLINIC, SILENT, SILENT, SILENT, SILENT};
     for (int seed = 0; seed < 3; seed++) {
       Random random = new Random(seed);
-      double[] where = new double[8];
+      double[] where = new double[64];
       Arrays.fill(where, HOME);
-      PhoneTable[] alone = new PhoneTable[where.length];
-      table = null;
+      PhoneTable[] apart = new PhoneTable[where.length / 8];
+      table = scanner.emptyTable();
+      PhoneTable standby = scanner.emptyTable();
+      int followed = 0;
       for (epoch = MIDNIGHT * 30; epoch < (MIDNIGHT + 60) * 30; epoch++) {
-        Map<Long, Double> reports = new HashMap<>();
-        for (int i = 0; i < where.length; i++) {
-          where[i] = random.nextInt(130) == 0 ? spots[random.nextInt(spots.length)] : where[i];
-          reports.put(PHONES[i], where[i]);
-          alone[i] = scan(alone[i], Map.of(PHONES[i], where[i]), 0);
+        admitted = epoch % 500 < 20 ? Shedding.ALL / 2 : Shedding.ALL;
+        Map<Long, Double> reports = new TreeMap<>();
+        for (int group = 0; group < apart.length; group++) {
+          Map<Long, Double> some = new TreeMap<>();
+          for (int i = 8 * group; i < 8 * group + 8; i++) {
+            where[i] = random.nextInt(130) == 0 ? spots[random.nextInt(spots.length)] : where[i];
+            some.put(PHONES[i], where[i]);
+          }
+          apart[group] = scan(apart[group], some, 0);
+          reports.putAll(some);
         }
-        if (table != null && random.nextInt(20) == 0) {
-          scan(table, Map.of(PHONES[20], HOME, PHONES[1], CLINIC), 0);
+        if (random.nextInt(20) == 0) {
+          scan(table, Map.of(PHONES[100], HOME, PHONES[1], CLINIC), 0);
         }
-        table = table != null && random.nextInt(50) == 0 ? table.image().toTable(pool) : table;
-        table = scan(table, reports, 0);
+        table = random.nextInt(50) == 0 ? table.image().toTable(pool) : table;
+        List<HeldParcel> parcels = parcels(reports, 0);
+        EpochScanner.Scanned made = scan(table, parcels);
+        table = made.table();
+        Optional<Journal> journal =
+            scanner.keep(List.of(made), index -> true, new BitSet()).shards().get(0).journal();
+        if (journal.isPresent() && random.nextInt(100) > 0) {
+          EpochScanner.Input input = new EpochScanner.Input(SHARD, standby, parcels);
+          standby = scanner.follow(context(), input, journal.get()).shard().table();
+          followed++;
+        } else {
+          standby = scan(standby, parcels).table();
+        }
       }
 
+      assertThat(followed).isGreaterThan(1000);
       for (FlowPeriod period : List.of(DAY, hour(1), hour(2), hour(3))) {
-        List<byte[]> together = tally(period, table).stream().map(FlowTally::encode).toList();
-        assertThat(together).as("seed %d", seed).anyMatch(bytes -> bytes.length > 0);
-        assertThat(tally(period, alone).stream().map(FlowTally::encode))
-            .as("seed %d", seed)
-            .containsExactlyElementsOf(together);
+        List<byte[]> expected = tally(period, apart).stream().map(FlowTally::encode).toList();
+        assertThat(expected).as("seed %d", seed).anyMatch(bytes -> bytes.length > 0);
+        for (PhoneTable holder : List.of(table, standby)) {
+          assertThat(tally(period, holder).stream().map(FlowTally::encode))
+              .as("seed %d", seed)
+              .containsExactlyElementsOf(expected);
+        }
       }
     }
   }
@@ -237,24 +302,42 @@ class FlowSweepTest {
   }
 
   private PhoneTable scan(PhoneTable base, Map<Long, Double> reports, int speed) {
+    return scan(base, parcels(reports, speed)).table();
+  }
+
+  private List<HeldParcel> parcels(Map<Long, Double> reports, int speed) {
     List<Long> phones = reports.keySet().stream().filter(id -> reports.get(id) != SILENT).toList();
     Rows rows = new Rows(new byte[Rows.BYTES * phones.size()]);
     for (int row = 0; row < phones.size(); row++) {
       rows.set(
           row, phones.get(row), 450_100_000, Rows.units(reports.get(phones.get(row))), speed, 0, 0);
     }
-    List<HeldParcel> parcels =
-        phones.isEmpty()
-            ? List.of()
-            : List.of(HeldParcel.keep(new Parcel(1L << 32, 0, SHARD, rows.bytes()), pool.arena()));
-    ScanContext context =
-        new ScanContext(
-            new Terms(epoch, RULES, 1, Shedding.ALL, new int[0]), PARAMETERS.epochs(), geography);
+    return phones.isEmpty()
+        ? List.of()
+        : List.of(HeldParcel.keep(new Parcel(1L << 32, 0, SHARD, rows.bytes()), pool.arena()));
+  }
+
+  private EpochScanner.Scanned scan(PhoneTable base, List<HeldParcel> parcels) {
     return scanner
-        .scan(context, List.of(new EpochScanner.Input(SHARD, base, parcels)), false)
+        .scan(context(), List.of(new EpochScanner.Input(SHARD, base, parcels)), false)
         .shards()
-        .get(0)
-        .table();
+        .get(0);
+  }
+
+  private ScanContext context() {
+    Terms terms =
+        new Terms(
+            epoch,
+            RULES,
+            1,
+            admitted,
+            new int[0],
+            forgetsVisitors,
+            false,
+            admitted,
+            Doubts.NONE,
+            0);
+    return new ScanContext(terms, PARAMETERS.epochs(), geography);
   }
 
   private List<FlowTally> tally(FlowPeriod period, PhoneTable... tables) {

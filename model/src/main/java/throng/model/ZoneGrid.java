@@ -1,9 +1,6 @@
-package throng.model.flows;
+package throng.model;
 
 import static com.google.common.base.Preconditions.checkArgument;
-
-import throng.model.Bounds;
-import throng.model.Wgs84;
 
 /**
  * Square zones, row by row from the south-west. A group is 2 of them a side, and a region 8. They
@@ -13,19 +10,20 @@ import throng.model.Wgs84;
  */
 public record ZoneGrid(
     double west, double south, double width, double height, int columns, int rows) {
-  static final int GROUP_SIDE = 2;
-  static final int REGION_SIDE = 8;
+  public static final int MAX_ZONES = 0xffff;
+  public static final int GROUP_SIDE = 2;
+  public static final int REGION_SIDE = 8;
 
   /** Squares of so many metres a side, in the middle of the area. */
   public static ZoneGrid over(Bounds area, int metres) {
     checkArgument(metres > 0, "a zone's side must be above 0");
     ZoneGrid grid = covering(area, metres);
     checkArgument(
-        grid.count() <= FlowPairs.MAX_ZONE,
+        grid.count() <= MAX_ZONES,
         "squares of %s m make %s zones, and the limit is %s; use larger ones",
         metres,
         grid.count(),
-        FlowPairs.MAX_ZONE);
+        MAX_ZONES);
     return grid;
   }
 
@@ -42,12 +40,12 @@ public record ZoneGrid(
     return (long) columns * rows;
   }
 
-  /** The number of the zone that holds a point, or {@link ZoneTree#ELSEWHERE}. */
+  /** The number of the zone that holds a point, or 0. */
   public int zoneAt(double longitude, double latitude) {
     double column = Math.floor((longitude - west) / width);
     double row = Math.floor((latitude - south) / height);
     return column < 0 || column >= columns || row < 0 || row >= rows
-        ? ZoneTree.ELSEWHERE
+        ? 0
         : 1 + (int) (row * columns + column);
   }
 }

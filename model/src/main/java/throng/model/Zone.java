@@ -1,4 +1,4 @@
-package throng.model.flows;
+package throng.model;
 
 /**
  * Ground where trips begin and end. It has the cells whose middles it holds.

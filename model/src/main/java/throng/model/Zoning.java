@@ -1,12 +1,10 @@
-package throng.model.flows;
+package throng.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import throng.model.Bounds;
-import throng.model.Output;
 
 /**
  * The operator's zones, or else a grid. Zones are numbered from 1, in order.
@@ -30,7 +28,7 @@ public record Zoning(
   /** Squares of a tile's side, which is doubled until they are few enough. */
   public static Zoning ofTiles(Bounds area, int tileMetres) {
     int side = tileMetres;
-    while (ZoneGrid.covering(area, side).count() > FlowPairs.MAX_ZONE) {
+    while (ZoneGrid.covering(area, side).count() > ZoneGrid.MAX_ZONES) {
       side *= 2;
     }
     return of(ZoneGrid.over(area, side));

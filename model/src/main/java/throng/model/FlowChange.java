@@ -1,12 +1,9 @@
-package throng.model.flows;
+package throng.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Joiner;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import throng.model.Build;
-import throng.model.Output;
-import throng.model.Place;
 
 /**
  * A change to flows. It holds from the first local midnight at or after its slot, so that a day has
@@ -19,8 +16,33 @@ public record FlowChange(
     long fromSlot, @Nullable Boolean on, @Nullable Zoning zoning, @Nullable List<Integer> places) {
   public static final int FIRST_VERSION = Build.VERSION_7;
 
+  /** While flows are on, every other holdback is so many times as large, to make up for them. */
+  public static final double HOLDBACK_FACTOR = 1.1;
+
+  private static final int HOUR_SLOTS = (int) (3_600_000 / Epochs.SLOT_MILLIS);
+
+  /** Flows that are turned off go on until midnight, which is at most so far away. */
+  private static final int LAST_DAY_SLOTS = 26 * HOUR_SLOTS;
+
   public FlowChange {
     places = places == null ? null : List.copyOf(places);
+  }
+
+  /** The first slot at or after one from which flows can be turned on. An hour has one holdback. */
+  public static long onTheHour(long slot) {
+    return slot <= Place.ALWAYS ? Place.ALWAYS : -Math.floorDiv(-slot, HOUR_SLOTS) * HOUR_SLOTS;
+  }
+
+  /** Whether some changes raise the holdback in a slot's hour. They do in every day with flows. */
+  public static boolean raiseHoldback(List<FlowChange> changes, long slot) {
+    long hour = Math.max(Place.ALWAYS, slot - Math.floorMod(slot, HOUR_SLOTS));
+    boolean raised = false;
+    for (FlowChange change : changes) {
+      if (change.on != null && change.fromSlot <= hour) {
+        raised = change.on || (raised && hour < change.fromSlot + LAST_DAY_SLOTS);
+      }
+    }
+    return raised;
   }
 
   /** What a cluster is created with. No later change states all three. */
