@@ -34,6 +34,14 @@ async function ask(path: string, body: unknown) {
       return throng.AnswersToJSON(await firstEvent(throng.WatchQuestionFromJSON(body)));
     case "/v1/grid":
       return throng.GridToJSON(await api.grid({ gridQuestion: throng.GridQuestionFromJSON(body) }));
+    case "/v1/flows":
+      return throng.FlowsToJSON(
+        await api.flows({ flowQuestion: throng.FlowQuestionFromJSON(body) }),
+      );
+    case "/v1/dwell":
+      return throng.DwellToJSON(
+        await api.dwell({ dwellQuestion: throng.DwellQuestionFromJSON(body) }),
+      );
     case "/region-device-count/v0.2/count":
       return api.countDevices({ deviceCountQuestion: throng.DeviceCountQuestionFromJSON(body) });
     case "/population-density-data/v0.3/retrieve":
@@ -63,5 +71,6 @@ function servedName(this: object, name: string, value: unknown) {
 }
 const places = await api.places();
 const fetched = await api.getCounts({ places: ["Quay", "Quay"], to: "+5m", unit: "people" });
+const zones = await api.zones({ level: "region" });
 const metrics = await api.metrics({ unit: "people" });
-console.log(JSON.stringify({ answers, places, fetched, metrics }, servedName));
+console.log(JSON.stringify({ answers, places, zones, fetched, metrics }, servedName));

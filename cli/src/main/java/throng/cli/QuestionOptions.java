@@ -137,7 +137,7 @@ final class QuestionOptions {
       question.set("areas", Inputs.json(where.areas));
     }
     if (where.places != null) {
-      names(where.places).forEach(question.putArray("places")::add);
+      names("--places", where.places).forEach(question.putArray("places")::add);
     }
     if (where.grid != null && !where.grid.isEmpty()) {
       Values.numbers(where.grid, BBOX).forEach(question.putArray("bbox")::add);
@@ -167,11 +167,11 @@ final class QuestionOptions {
     return Boolean.TRUE.equals(columns);
   }
 
-  private static List<String> names(String row) {
+  static List<String> names(String option, String row) {
     try {
       return Batch.names(row);
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException("--places: " + e.getMessage(), e);
+      throw new IllegalArgumentException(option + ": " + e.getMessage(), e);
     }
   }
 }

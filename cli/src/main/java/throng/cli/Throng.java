@@ -52,6 +52,8 @@ public final class Throng {
           SimulateCommand.class,
           CountCommand.class,
           WatchCommand.class,
+          FlowsCommand.class,
+          DwellCommand.class,
           DumpCommand.class,
           SetCommand.class,
           SourceCommands.class,

@@ -11,6 +11,9 @@ import java.util.List;
 import java.util.function.DoubleSupplier;
 import throng.gateway.answer.AnswerJson;
 import throng.gateway.camara.Camara;
+import throng.gateway.flows.FlowCalendar;
+import throng.gateway.flows.FlowRoute;
+import throng.gateway.flows.ZonesRoute;
 import throng.gateway.forecast.ForecastReader;
 import throng.gateway.history.ServiceAreaSums;
 import throng.gateway.history.SumCache;
@@ -18,6 +21,8 @@ import throng.gateway.map.BaseMapRoute;
 import throng.gateway.map.MapPage;
 import throng.gateway.partner.AuditLog;
 import throng.gateway.partner.Partners;
+import throng.gateway.question.FlowQuestion;
+import throng.gateway.read.FlowReader;
 import throng.gateway.read.HistoryReader;
 import throng.gateway.read.ManifestFollower;
 import throng.gateway.read.StorageReaders;
@@ -80,6 +85,15 @@ public final class GatewayService implements Service {
         (caller, request) ->
             completedFuture(AnswerJson.response(InfoAnswer.of(parameters, readers, caller))));
     pipeline.on("GET", "/v1/places", (caller, request) -> completedFuture(places.list(caller)));
+    FlowReader flows = new FlowReader(context.network(), readers);
+    FlowCalendar calendar = new FlowCalendar();
+    pipeline.onQuestion(
+        "/v1/flows",
+        new FlowRoute(readers, flows, calendar, countExecutor::scales, FlowQuestion::ofTrips));
+    pipeline.onQuestion(
+        "/v1/dwell",
+        new FlowRoute(readers, flows, calendar, countExecutor::scales, FlowQuestion::ofVisits));
+    pipeline.onAddress("/v1/zones", new ZonesRoute(readers, calendar));
     new Camara(context, credentials, pipeline, http, partners)
         .addRoutes(readers.frames(), readers.resolver(), countExecutor);
     Response openApi =

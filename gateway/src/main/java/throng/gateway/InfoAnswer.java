@@ -70,7 +70,8 @@ record InfoAnswer(
       @Nullable String history,
       @Nullable String minStep,
       @Nullable Instant expires,
-      List<String> origins) {
+      List<String> origins,
+      @Nullable Boolean flows) {
     static StatedScope of(Caller caller) {
       KeyScope scope = caller.key().scope();
       return new StatedScope(
@@ -79,7 +80,8 @@ record InfoAnswer(
           scope.historyMillis() == 0 ? null : Durations.text(scope.historyMillis()),
           scope.minStepMillis() == 0 ? null : Durations.text(scope.minStepMillis()),
           scope.expiresMillis() == 0 ? null : Instant.ofEpochMilli(scope.expiresMillis()),
-          scope.origins());
+          scope.origins(),
+          scope.flows() ? true : null);
     }
   }
 
@@ -98,6 +100,7 @@ record InfoAnswer(
       int watches,
       int gridCells,
       int gridRegions,
+      int flowRows,
       double requestsPerSecond,
       double costPerSecond) {}
 
@@ -145,6 +148,7 @@ record InfoAnswer(
             Limits.MAX_WATCHES_PER_KEY,
             Limits.MAX_GRID_CELLS,
             Limits.MAX_GRID_REGIONS,
+            Limits.MAX_FLOW_ROWS,
             key.requestsPerSecond(),
             key.costPerSecond()),
         StatedScope.of(caller));

@@ -46,6 +46,8 @@ import throng.model.ScaleChange;
 import throng.model.Signed;
 import throng.model.VaguePhones;
 import throng.model.ZoneChange;
+import throng.model.flows.FlowBlock;
+import throng.model.flows.FlowProgress;
 import throng.model.legacy.EpochCoverage;
 import throng.net.rpc.Empty;
 import throng.net.rpc.Network;
@@ -100,6 +102,11 @@ public final class FakePublisher {
 
   /** Runs when an epoch's blocks are stored and its manifest is not. */
   Runnable beforeManifest = () -> {};
+
+  /** The next epoch that is no gap carries these. */
+  List<FlowBlock> flowBlocks = List.of();
+
+  FlowProgress flowProgress = FlowProgress.NONE;
 
   private byte[] newestManifest = {};
   private Node onlyTo;
@@ -172,6 +179,8 @@ public final class FakePublisher {
     if (rules.version() > 1) {
       placeBlocks.apply(epoch).forEach(block -> blocks.add(block.encode()));
     }
+    flowBlocks.forEach(block -> blocks.add(block.inEpoch(epoch).encode()));
+    flowBlocks = List.of();
     for (byte[] bytes : blocks) {
       int partition = BlockId.of(bytes).partition();
       digests.put(partition, Digest.of(bytes));
@@ -231,6 +240,11 @@ public final class FakePublisher {
     publish(catalog.withVersion(catalog.version() + 1).with(CatalogPart.SCALES, List.copyOf(all)));
   }
 
+  /** Publishes the next catalog, with all its other parts as they are. */
+  void edit(UnaryOperator<Catalog> change) {
+    publish(change.apply(catalog).withVersion(catalog.version() + 1));
+  }
+
   void add(Node node) {
     change(
         Stream.concat(catalog.nodes().stream(), Stream.of(node)).toList(),
@@ -248,6 +262,7 @@ public final class FakePublisher {
                 List.of(),
                 catalog.gaps(),
                 catalog.changes())
+            .with(CatalogPart.FLOWS, catalog.get(CatalogPart.FLOWS))
             .with(CatalogPart.CLUSTER_VERSION, catalog.get(CatalogPart.CLUSTER_VERSION)));
   }
 
@@ -265,6 +280,7 @@ public final class FakePublisher {
                 List.of(),
                 gaps,
                 catalog.changes())
+            .with(CatalogPart.FLOWS, catalog.get(CatalogPart.FLOWS))
             .with(CatalogPart.CLUSTER_VERSION, catalog.get(CatalogPart.CLUSTER_VERSION)));
   }
 
@@ -320,6 +336,9 @@ public final class FakePublisher {
             : EpochTotals.V2.of(rules, 0, weight, releasingTiles, statedCompleteness());
     totals =
         totals.with(ManifestPart.CATALOG, CatalogStamp.of(catalog, parameters.epochs(), epoch));
+    if (!flowProgress.equals(FlowProgress.NONE)) {
+      totals = totals.with(ManifestPart.FLOWS, flowProgress);
+    }
     return Manifest.of(epoch, head(), blocks, stating.apply(totals), expiredBefore);
   }
 

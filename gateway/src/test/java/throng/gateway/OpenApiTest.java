@@ -17,6 +17,7 @@ class OpenApiTest {
   @Test
   void theDocumentIsServedWithoutAKeyAndItsExamplesWork() {
     GatewayCluster cluster = new GatewayCluster(1, ClockSource.FEED);
+    FlowCity.turnOn(cluster);
     cluster.publisher.publish(GatewayCluster.START);
     cluster.world.runFor(100);
 
@@ -36,7 +37,7 @@ class OpenApiTest {
         String method = operation.getKey().toUpperCase(Locale.ROOT);
         Request request =
             GatewayCluster.request(
-                GatewayCluster.KEY,
+                FlowCity.KEY,
                 method,
                 path.getKey() + examples(operation.getValue()),
                 body.path("example").toString());

@@ -29,6 +29,8 @@ import org.openapitools.client.model.BatchQuestion;
 import org.openapitools.client.model.DensityQuestion;
 import org.openapitools.client.model.DensityQuestionV1;
 import org.openapitools.client.model.DeviceCountQuestion;
+import org.openapitools.client.model.DwellQuestion;
+import org.openapitools.client.model.FlowQuestion;
 import org.openapitools.client.model.GridQuestion;
 import org.openapitools.client.model.Question;
 import org.openapitools.client.model.Unit;
@@ -64,6 +66,7 @@ class GeneratedClientsTest {
         LocalCluster.create(
             home.resolve("c"),
             ClusterSpec.of(parameters)
+                .withFlows()
                 .withPlaces(Map.of("Quay", new PlaceDefinition("Quay", QUAY, 0))));
     cluster.tether();
     cluster.start(progress -> {});
@@ -71,11 +74,19 @@ class GeneratedClientsTest {
       new ParameterAdmin(admin).setScale(List.of(2.5), List.of());
     }
     try (Feed feed = Feed.connect(cluster.feedFolder(), (tag, epoch, verdict, sent, at) -> {})) {
-      for (long time = START; time < START + 120_000; time += 10_000) {
-        feed.advanceTo(parameters.epochs().at(time));
-        for (int phone = 0; phone < 500; phone++) {
-          feed.send(phone, new Report("p" + phone, time + 3000, 45.001, 10.001, 0, 0));
-        }
+      // An earlier visit, whose hour closes with the first epochs from the start.
+      stand(feed, parameters, START - 4_000_000, 45.001);
+      stand(feed, parameters, START - 3_880_000, 45.02);
+      stand(feed, parameters, START, 45.001);
+    }
+  }
+
+  private static void stand(Feed feed, Parameters parameters, long from, double latitude)
+      throws IOException {
+    for (long time = from; time < from + 120_000; time += 10_000) {
+      feed.advanceTo(parameters.epochs().at(time));
+      for (int phone = 0; phone < 500; phone++) {
+        feed.send(phone, new Report("p" + phone, time + 3000, latitude, 10.001, 0, 0));
       }
     }
   }
@@ -98,6 +109,9 @@ class GeneratedClientsTest {
     }
     assertOutline(Json.MAPPER.readTree(api.places().toJson()));
     assertThat(api.metrics(List.of("Quay"), Unit.PEOPLE, null)).contains("unit=\"people\"");
+    assertThat(api.zones(null, null, null).getPlaces()).containsExactly("Quay");
+    assertThat(api.dwell(new DwellQuestion(), null).getRows().get(0).getMedianSeconds())
+        .isNotNull();
     assertThat(api.info().getK()).isEqualTo(Parameters.DEFAULT_K);
   }
 
@@ -123,6 +137,8 @@ class GeneratedClientsTest {
       case "/v1/count" -> api.count(Question.fromJson(body), null);
       case "/v1/grid" -> api.grid(GridQuestion.fromJson(body), null);
       case "/v1/counts" -> api.counts(BatchQuestion.fromJson(body), null);
+      case "/v1/flows" -> api.flows(FlowQuestion.fromJson(body), null);
+      case "/v1/dwell" -> api.dwell(DwellQuestion.fromJson(body), null);
       case "/v1/watch" -> firstEvent(api, WatchQuestion.fromJson(body));
       case "/region-device-count/v0.2/count" ->
           api.countDevices(DeviceCountQuestion.fromJson(body), null);
@@ -180,6 +196,7 @@ class GeneratedClientsTest {
       assertSame(questions().get(i), answers.get("answers").get(i));
     }
     assertOutline(answers.get("places"));
+    assertThat(answers.at("/zones/features/0/properties/id").asText()).isEqualTo("r0-0");
     assertThat(answers.get("fetched").findValuesAsText("scale")).containsExactly("2.5", "2.5");
     assertThat(answers.get("metrics").asText()).contains("throng_place_present{");
   }

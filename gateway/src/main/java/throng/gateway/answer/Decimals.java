@@ -11,7 +11,7 @@ public final class Decimals {
   private Decimals() {}
 
   /** Six significant digits, rounded down, so that only none is 0 and only all is 1. */
-  static BigDecimal share(long part, long whole) {
+  public static BigDecimal share(long part, long whole) {
     return part == whole
         ? BigDecimal.ONE
         : BigDecimal.valueOf(part).divide(BigDecimal.valueOf(whole), SHARE).stripTrailingZeros();

@@ -78,7 +78,8 @@ public final class KeyGround {
             : "this key may ask only about its own places");
   }
 
-  private static Geometry read(String text) {
+  /** Reads a shape of the catalog. */
+  public static Geometry read(String text) {
     try {
       return new WKTReader().read(text);
     } catch (ParseException e) {

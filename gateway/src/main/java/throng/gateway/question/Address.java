@@ -51,7 +51,7 @@ public final class Address {
 
   private static final Map<String, Kind> KINDS =
       ImmutableListMultimap.<Kind, String>builder()
-          .putAll(Kind.TEXT, "place", "step", "unit", "time_zone", "max_staleness")
+          .putAll(Kind.TEXT, "place", "level", "step", "unit", "time_zone", "max_staleness")
           .putAll(Kind.TIME, "from", "to", "time")
           .putAll(
               Kind.FLAG,
@@ -66,7 +66,7 @@ public final class Address {
           .put(Kind.NUMBER, "cell")
           .put(Kind.NUMBERS, "bbox")
           .put(Kind.CIRCLE, "circle")
-          .put(Kind.NAMES, "places")
+          .putAll(Kind.NAMES, "places", "origins", "destinations")
           .putAll(Kind.JSON, "area", "areas", "events")
           .build()
           .entries()

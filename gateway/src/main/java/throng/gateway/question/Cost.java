@@ -41,6 +41,12 @@ public final class Cost {
   /** A heat map pays for a whole city at least. */
   private static final int MIN_PARTITIONS = 16;
 
+  private static final double FLOW_SLOTS_PER_UNIT = 60;
+  private static final double FLOW_BLOCKS_PER_UNIT = 50;
+  private static final double FLOW_ROWS_PER_UNIT = 5000;
+  private static final double MEASURES_PER_UNIT = 200;
+  private static final double OUTLINE_BYTES_PER_UNIT = 50_000;
+
   private Cost() {}
 
   /** Reading a body, and checking the shape in it. */
@@ -86,6 +92,20 @@ public final class Cost {
   public static double ofMeans(int cells, long epochs, int steps) {
     return PARTITION * MIN_PARTITIONS
         + cells * (steps / MEANS_PER_UNIT + epochs / CELL_EPOCHS_PER_UNIT);
+  }
+
+  /** Reading the manifests of so many slots of flows, and so many blocks. */
+  public static double ofFlows(long slots, int blocks) {
+    return 1 + slots / FLOW_SLOTS_PER_UNIT + blocks / FLOW_BLOCKS_PER_UNIT;
+  }
+
+  /** What only those blocks can tell: their rows, the ends' coverage, and the answer's rows. */
+  public static double ofFlowRows(long read, long measures, int written) {
+    return read / FLOW_ROWS_PER_UNIT + measures / MEASURES_PER_UNIT + written / POINTS_PER_UNIT;
+  }
+
+  public static double ofOutlines(int heapBytes) {
+    return 1 + heapBytes / OUTLINE_BYTES_PER_UNIT;
   }
 
   public static double ofGrid(int partitions, long cells, boolean regions, boolean predicted) {

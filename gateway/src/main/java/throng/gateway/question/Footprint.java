@@ -32,6 +32,9 @@ public final class Footprint {
   private static final int BYTES_PER_HEAD = 8 << 10;
   private static final int BYTES_PER_KEPT_BYTE = 8;
 
+  private static final int BYTES_PER_FLOW_ROW = 1000;
+  private static final int BYTES_PER_FLOW_SLOT = 200;
+
   private Footprint() {}
 
   /** A shape that has been read, and not yet used. */
@@ -64,6 +67,11 @@ public final class Footprint {
   /** The cells of all of a heat map's steps, as numbers and as text. */
   public static long ofSteps(int cells) {
     return (long) BYTES_PER_CELL_OF_A_STEP * cells;
+  }
+
+  /** So many rows of flows, as sums and as text, and what the manifests say of so many slots. */
+  public static long ofFlows(long slots, long rows) {
+    return BYTES_PER_FLOW_SLOT * slots + BYTES_PER_FLOW_ROW * rows;
   }
 
   /** A request that keeps its head, and its body both as it came and as a tree. */

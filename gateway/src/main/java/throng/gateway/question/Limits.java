@@ -46,5 +46,8 @@ public final class Limits {
 
   public static final int MAX_GRID_REGIONS = 20_000;
 
+  /** Of an answer about flows or dwell times. */
+  public static final int MAX_FLOW_ROWS = 100_000;
+
   private Limits() {}
 }

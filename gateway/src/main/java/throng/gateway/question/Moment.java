@@ -14,7 +14,7 @@ public record Moment(long millis, boolean relative) {
     return new Moment(millis, true);
   }
 
-  long unixMillis(long nowMillis) {
+  public long unixMillis(long nowMillis) {
     return relative ? nowMillis + millis : millis;
   }
 }

@@ -70,7 +70,7 @@ public record Series(
     return new Window(start(window, point), start(window, point + 1), window.newest());
   }
 
-  int pointOf(Window window, long epoch) {
+  public int pointOf(Window window, long epoch) {
     if (starts.isEmpty()) {
       return step == 0 ? 0 : (int) ((epoch - window.first()) / step);
     }

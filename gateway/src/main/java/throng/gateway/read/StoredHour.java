@@ -31,6 +31,7 @@ public final class StoredHour {
           ManifestPart.VAGUE_PHONES,
           ManifestPart.NO_VELOCITY_PATCHES,
           ManifestPart.IN_BLANK_TILES,
+          ManifestPart.FLOWS,
           ManifestPart.CATALOG);
 
   private final long span;

@@ -1,0 +1,58 @@
+package throng.gateway.flows;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import throng.gateway.read.FlowSlot;
+import throng.gateway.read.FlowSlot.Carrier;
+import throng.model.Coverage;
+import throng.model.EpochTotals;
+import throng.model.Epochs;
+import throng.model.flows.FlowPeriod;
+
+/**
+ * What the manifests say of a closed period, from its start until its trips were known.
+ *
+ * @param carrier none if it is a gap
+ * @see FlowSlot
+ */
+record Evidence(
+    Optional<Carrier> carrier,
+    Coverage everywhere,
+    List<EpochTotals> uneven,
+    List<EpochTotals> doubts) {
+
+  /** Of each closed period of a window, given the slots from its first on. */
+  static List<Evidence> of(FlowWindow window, List<FlowSlot> slots, Epochs epochs) {
+    Map<Long, Carrier> carriers = new HashMap<>();
+    boolean daily = window.periods().get(0).time().daily();
+    slots.stream()
+        .flatMap(slot -> slot.carriers().stream())
+        .filter(each -> each.daily() == daily)
+        .filter(
+            each -> epochs.slot(each.epoch()) < each.untilSlot() + FlowWindow.CARRIED_WITHIN_SLOTS)
+        .forEach(each -> carriers.putIfAbsent(each.untilSlot(), each));
+    List<Evidence> all = new ArrayList<>();
+    for (FlowCalendar.Period period : window.periods().subList(0, window.closed())) {
+      FlowPeriod time = period.time();
+      Carrier carrier = period.layout() == null ? null : carriers.get(time.untilSlot());
+      if (carrier == null) {
+        all.add(new Evidence(Optional.empty(), FlowSlot.LACKING, List.of(), List.of()));
+        continue;
+      }
+      int from = (int) (time.fromSlot() - window.slot(0));
+      int until = (int) (time.untilSlot() - window.slot(0));
+      int known = (int) (time.closesMillis(0) / Epochs.SLOT_MILLIS - window.slot(0));
+      List<FlowSlot> followed = slots.subList(from, known);
+      all.add(
+          new Evidence(
+              Optional.of(carrier),
+              followed.stream().map(FlowSlot::everywhere).reduce(Coverage.COMPLETE, Coverage::and),
+              followed.stream().flatMap(slot -> slot.uneven().stream()).toList(),
+              slots.subList(from, until).stream().flatMap(slot -> slot.doubt().stream()).toList()));
+    }
+    return all;
+  }
+}
