@@ -34,18 +34,18 @@ import throng.model.CloakedObjects;
 import throng.model.Completeness;
 import throng.model.Completeness.Patch;
 import throng.model.Completeness.State;
+import throng.model.FlowChange;
+import throng.model.FlowProgress;
 import throng.model.Grid;
 import throng.model.KeyScope;
 import throng.model.Place;
 import throng.model.PositionDoubt;
 import throng.model.ScaleChange;
 import throng.model.VaguePhones;
-import throng.model.flows.FlowChange;
+import throng.model.Zoning;
 import throng.model.flows.FlowPairs;
 import throng.model.flows.FlowPeriod;
-import throng.model.flows.FlowProgress;
 import throng.model.flows.FlowRow;
-import throng.model.flows.Zoning;
 
 /** What partners get from {@code /v1/flows}, {@code /v1/dwell} and {@code /v1/zones}. */
 class FlowAnswerTest {

@@ -19,21 +19,21 @@ import throng.model.CatalogPart;
 import throng.model.CloakedObjects;
 import throng.model.ClockSource;
 import throng.model.Completeness;
+import throng.model.FlowChange;
+import throng.model.FlowProgress;
 import throng.model.KeyScope;
 import throng.model.Parameters;
 import throng.model.PartnerKey;
 import throng.model.Place;
+import throng.model.Zone;
+import throng.model.Zoning;
 import throng.model.flows.DurationBins;
 import throng.model.flows.FlowBlock;
-import throng.model.flows.FlowChange;
 import throng.model.flows.FlowLevel;
 import throng.model.flows.FlowPairs;
 import throng.model.flows.FlowPeriod;
-import throng.model.flows.FlowProgress;
 import throng.model.flows.FlowRow;
 import throng.model.flows.FlowRules;
-import throng.model.flows.Zone;
-import throng.model.flows.Zoning;
 
 /**
  * A cluster with flows on, whose tables a test makes up. The zones a and b are the group west, and

@@ -14,12 +14,12 @@ import throng.index.zones.TimeZones;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.Epochs;
-import throng.model.flows.FlowChange;
+import throng.model.FlowChange;
+import throng.model.Zoning;
 import throng.model.flows.FlowDay;
 import throng.model.flows.FlowLevel;
 import throng.model.flows.FlowPeriod;
 import throng.model.flows.FlowSettings;
-import throng.model.flows.Zoning;
 import throng.net.MemoryBudget;
 
 /** A catalog's hours and days of flows, and what each was counted by. Threads may share it. */

@@ -19,8 +19,8 @@ import throng.gateway.question.Window;
 import throng.gateway.read.StoredRange;
 import throng.model.Catalog;
 import throng.model.Epochs;
+import throng.model.FlowProgress;
 import throng.model.flows.FlowPeriod;
-import throng.model.flows.FlowProgress;
 
 /**
  * A question's hours or days.

@@ -14,10 +14,10 @@ import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 import throng.index.area.ZoneLocator;
 import throng.index.geometry.Polygons;
+import throng.model.ZoneGrid;
+import throng.model.Zoning;
 import throng.model.flows.FlowLevel;
-import throng.model.flows.ZoneGrid;
 import throng.model.flows.ZoneTree;
-import throng.model.flows.Zoning;
 
 /** One level of a zoning: its ids, and their outlines in degrees. Threads may share it. */
 final class ZoneShapes {
