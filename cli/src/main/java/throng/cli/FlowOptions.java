@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import throng.cli.command.OutputOption;
 import throng.cluster.partner.GatewayClient;
 import throng.model.Json;
 

@@ -292,7 +292,8 @@ final class UpCommand extends ClusterCommand {
     if (flows && changes.stream().noneMatch(change -> Boolean.TRUE.equals(change.on()))) {
       contradictions.add("--flows: the cluster has none; use 'throng set flows=on'");
     }
-    if (zones != null && !Lists.transform(changes, FlowChange::zoning).contains(zoning(fixed))) {
+    if (zones != null
+        && changes.stream().map(FlowChange::zoning).noneMatch(zoning(fixed)::equals)) {
       contradictions.add("--zones: the cluster has others; use 'throng zone add'");
     }
     if (!contradictions.isEmpty()) {
