@@ -7,7 +7,7 @@ It covers flows alone, not the cells' or places' counts. It is for `holdback=1`:
 
 ## What is compared
 
-Two runs in which one phone has any legs in a day, or none, and all other legs are the same. The observer knows those, and sees every stored row, but not the proxies' secret.
+Two runs in which one phone has any legs in a day, or none, and all other phones report the same, with [the same faults](#5-one-phone-changes-no-others-legs). The observer knows their legs, and sees every stored row, but not the proxies' secret.
 AES is taken for a random function, so draws with different names are independent.
 
 ## 1. A phone's part
@@ -62,31 +62,70 @@ A phone is in at most 36 numbers of trips, and 48 of places. That makes **1.8 ×
 **A month has no ε at δ = 10⁻⁵**, since its clipping alone is 1.2 × 10⁻⁴. The design's "11 or 14" left the clipping out, so the manual must give this table instead.
 To exchange a phone's day for another, and not for none, counts as two such changes.
 
-## 4. Nothing is drawn twice
+## 4. One ration a day, and one draw
 
-A draw is named by its period's first slot, table, pair and step. Two different tallies of one period would differ by no noise at all, so:
+A draw is named by its period's first slot, table, pair and step. Two different tallies of one period would differ by no noise at all, and a second log would give a second ration.
 
-- A period is released once. The manifests' chain decides that, and a gap in place of lost decisions gives up every hour that had closed ([flows.md](flows.md#the-closing)).
-- A shard whose log began after the day's first release stays out until midnight, since its phones would have a second ration.
-- A cloaker takes each shard from one holder.
+| What happens | What keeps the bound | Test |
+|---|---|---|
+| A phone's entry is evicted, or it is shed | The ration is read from the day's log (`LegWriter`), which no entry's end touches. | `FlowSweepTest` |
+| A holder is lost, or restarts | The log is copied with the table, and follows from the decided tables alone. A cloaker takes each shard from one holder. | `FaultSimulationTest`, `chaos --flow-replay` |
+| Both holders are lost; the cluster restarts; `cert rotate`, which stops it and gives every phone a new hash | The new log has a later `sinceMillis`. It counts only if it began before the day's first released hour closed (`FlowDay.logsBeforeMillis`). No older log can have reached that close, so a day has one log of each shard. | `FlowClosingTest` |
+| Memory is short | A shard's log begins afresh in the same epoch on both holders, and the same rule applies. | `FlowSweepTest` |
+| A sealer fails, or two race | Each manifest says how far flows are decided, and the ledger takes only a release that follows the last. | `FaultSimulationTest` |
+| The ledger is lost, or a backup is restored | The gap in place of the lost decisions gives up every hour that had closed, and takes the day's first hour for released (`EpochDraft.gapAfterLoss`). | `FlowClosingTest`, `FlowsIT` |
+| The zones or flow places change | A change holds from a midnight, so a day's log is rationed and counted by one `ZoneTree`. A stay is a position, and has no zone. | `FlowSweepTest` |
+| The time zone changes | A day begins where the local date rises, and no change touches a slot that has begun. The day of the change may be short. | `FlowModelTest` |
+| `carry` grows after an hour has closed | Late legs may then be in the day's table and not in the hour's. The bound holds for any subset. | |
+
+Under the feed clock, `reopen` with too early a time can give two cloaks of a period, [as it can of an epoch](bug-leak-8-two-cloaks-of-one-epoch.md).
+
+## 5. One phone changes no other's legs
+
+The comparison needs the other phones' legs to be the same in both runs.
+
+**Eviction broke that, with no fault at all.** A stay went with its phone's entry, and `Eviction` drops silent phones by a cutoff that goes by how many there are. So one phone could cost a few others a trip.
+
+| Option | |
+|---|---|
+| Take the cutoff as given | It is in no manifest, so the observer does not know it already. |
+| Forget every stay as its phone runs out | No phone would touch another, but every tunnel and every late event would cost a trip. |
+| **Keep the stay and a still pause by phone (`AbsentPhones`)** | They come back at the phone's next sweep, and are forgotten after eight hours, just as in an entry. It costs about 32 bytes for each absent phone. |
+
+`FlowSweepTest` holds a crowd's table, which evicts, to tables of eight phones, which never do. Their legs are the same, also under shedding, and on a standby that rests.
+
+**Faults are taken as given.** Three decisions go by all phones together, and change what is seen of others:
+
+| Decision | What it does to others | Where storage sees it anyway |
+|---|---|---|
+| The share that is shed, and under a long carry whether shed phones keep their reports | Their fixes are missed, and a visit is cut in two | The share is in each manifest. The second is not, but matters only while phones are shed. |
+| That a source has failed | A silent phone's visit ends up to 90 s sooner | The coverage |
+| That memory is short | Places' rations begin afresh, and so may a shard's log | The places' `since`, and the block's partial shards |
+
+So the guarantee is for two runs with the same such decisions. A phone that tips one is shown by the manifests, with or without flows; the tables may then show it too.
+No rule can take that away, since any system with a limit acts otherwise once one phone passes it. To count only phones that were never shed would rest on one public number a day, but a cold start that sheds 60% for a minute would cost 60% of the day.
+
+**A phone is one id for the day.** An id that the network changes gets a second ration. The time at which a period is released is not covered.
 
 ## The sampler
 
 | Option | |
 |---|---|
 | Google's `GaussianNoise` | It makes its own `SecureRandom`. Later versions take a generator only through a factory that is marked for tests. It also takes ε and δ for each number, not a deviation. |
-| Commons RNG's `ZigguratSampler` | It takes any generator, so it could be keyed. But it is a plain floating-point sampler, and claims no more than the inverse function does. |
 | `Knots.gaussian` | It interpolates, to within 0.00001. That can change a rounded number's chance by 0.02%, and 84 numbers could use up the 0.017 that ε has to spare. |
-| **`Knots.exactGaussian`** | One AES block's 52 bits, through Commons Numbers' `InverseErfc`. Only a whole number or a comparison's result leaves, so no low bits of a double can show. |
+| One AES block through Commons Numbers' `InverseErfc` | It was built first, and is as good. But it is a sampler of our own. |
+| **Commons RNG's `ZigguratSampler`** | It takes any generator. `Knots.exactGaussian` gives it the AES blocks of the draw's name and a counter. `FlowCloakTest` checks 4 million draws out to four deviations. |
 
-## What the proof assumes, and the code does not quite give
+It is a floating-point sampler. Only a whole number or a comparison's result leaves, so no low bits of a double can show.
 
-- **One phone changes no other's legs.** But a stay goes with its phone's entry, and `Eviction` drops the entries of silent phones by a cutoff that depends on how many there are. Shedding depends on the load.
-  So one phone can, rarely, make a few others lose a trip. Either say that the guarantee takes the cutoff and the shed share as given, or keep an evicted stay for four hours in a map by phone.
-- **A phone is one id for the day.** An id that changes gets a second ration.
-- `partialShards` has no noise. It can show a shard's first phone only in a cluster with a few hundred phones.
+## The other counts
+
+While flows are on, every other holdback is 1.1 times as large (`FlowChange.raiseHoldback`). An hour has one set of rules, so flows are turned on only on the hour, and the raise begins there.
+It ends 26 hours after they are turned off, which is past any midnight. The same knot at two sizes could be solved for, so `HoldbackSecret` gives the raised holdback a key of its own.
 
 ## Wrong guesses
 
 - That it would do to hold each table's sum of m² to 12, with no tokens. Six legs to places and six between places then reach 0.1188 / 2.25, against the tokens' 0.1176 / 2.25.
 - That the clipping could be added as a distance between distributions. That multiplies it by 1 + e^ε, and passes 10⁻⁵. Hence the good outcomes.
+- That a shard with no phone has no log, so that its first phone would show. Every shard has a table in every epoch, and `FlowClosingTest` finds none partial.
+- That a proxy which is short of memory could drop a log by itself. The two holders would then spend rations differently, and hours from both could add up to more than one.

@@ -7,6 +7,8 @@ import java.util.stream.IntStream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
 import org.apache.commons.numbers.gamma.InverseErfc;
+import org.apache.commons.rng.UniformRandomProvider;
+import org.apache.commons.rng.sampling.distribution.ZigguratSampler;
 
 /**
  * Independent standard normal numbers that only the holders of the secret can work out. Each is the
@@ -19,6 +21,7 @@ import org.apache.commons.numbers.gamma.InverseErfc;
 public final class Knots {
   public static final int PARTS = 1 << 20;
 
+  private static final int EXACT_PARTS = 64;
   private static final int INDEX_BITS = 37;
   private static final int PART_SHIFT = 40;
   private static final int STREAM_SHIFT = 60;
@@ -61,12 +64,21 @@ public final class Knots {
   }
 
   /**
-   * One knot of scale 0, with no interpolation. A formal guarantee needs that: an error of 0.00001
-   * changes the chance of a rounded number by 0.02%.
+   * A draw by Commons RNG's sampler, from the AES blocks that a name begins. A formal guarantee
+   * can't rest on interpolated quantiles: an error of 0.00001 changes a rounded number's chance by
+   * 0.02%.
+   *
+   * @param part under 64; the rest of that field counts the blocks
    */
   public double exactGaussian(long key, int part, long index) {
-    encrypt(key, part, new long[] {name(0, index)});
-    return quantile(uniform(0));
+    int[] next = {Objects.checkIndex(part, EXACT_PARTS)};
+    UniformRandomProvider bits =
+        () -> {
+          encrypt(key, next[0], new long[] {name(0, index)});
+          next[0] += EXACT_PARTS;
+          return random.getLong(0);
+        };
+    return ZigguratSampler.NormalizedGaussian.of(bits).sample();
   }
 
   static long name(int scale, long index) {

@@ -12,8 +12,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.apache.commons.numbers.gamma.Erfc;
 import org.junit.jupiter.api.Test;
 import throng.cloak.Holdback;
+import throng.cloak.Knots;
 import throng.model.ZoneGrid;
 import throng.model.Zoning;
 import throng.model.flows.DurationBins;
@@ -56,6 +58,25 @@ class FlowCloakTest {
     assertSpread(pairs.yStats(), 235, 30);
     assertThat(List.of(tables, hours, pairs))
         .allMatch(each -> Math.abs(each.pearsonsCorrelationCoefficient()) < 0.06);
+  }
+
+  /** The budget takes each draw for normal, far into the tails. */
+  @Test
+  void drawsAreNormal() {
+    Knots knots = SECRET.knots(Holdback.Stream.FLOWS);
+    int draws = 4_000_000;
+    int[] beyond = new int[9];
+    for (int i = 0; i < draws; i++) {
+      double draw = knots.exactGaussian(i / 39, i % 39, 12);
+      for (int edge = -4; edge <= 4; edge++) {
+        beyond[edge + 4] += (edge < 0 ? draw < edge : draw > edge) ? 1 : 0;
+      }
+    }
+
+    for (int edge = -4; edge <= 4; edge++) {
+      double expected = draws * Erfc.value(Math.abs(edge) / Math.sqrt(2)) / 2;
+      assertThat((double) beyond[edge + 4]).isCloseTo(expected, within(4 * Math.sqrt(expected)));
+    }
   }
 
   /** With so many legs more than half below the first edge, the noise beats them one time in 6. */
