@@ -73,7 +73,7 @@ A draw is named by its period's first slot, table, pair and step. Two different 
 | Both holders are lost; the cluster restarts; `cert rotate`, which stops it and gives every phone a new hash | The new log has a later `sinceMillis`. It counts only if it began before the day's first released hour closed (`FlowDay.logsBeforeMillis`). No older log can have reached that close, so a day has one log of each shard. | `FlowClosingTest` |
 | Memory is short | A shard's log begins afresh in the same epoch on both holders, and the same rule applies. | `FlowSweepTest` |
 | A sealer fails, or two race | Each manifest says how far flows are decided, and the ledger takes only a release that follows the last. | `FaultSimulationTest` |
-| The ledger is lost, or a backup is restored | The gap in place of the lost decisions gives up every hour that had closed, and takes the day's first hour for released (`EpochDraft.gapAfterLoss`). | `FlowClosingTest`, `FlowsIT` |
+| The ledger is lost, or a backup is restored | The gap in place of the lost decisions gives up every hour that had closed, and takes the day's first hour for released (`EpochDraft.gapAfterLoss`). | `FlowClosingTest`, `FlowOperationsIT` |
 | The zones or flow places change | A change holds from a midnight, so a day's log is rationed and counted by one `ZoneTree`. A stay is a position, and has no zone. | `FlowSweepTest` |
 | The time zone changes | A day begins where the local date rises, and no change touches a slot that has begun. The day of the change may be short. | `FlowModelTest` |
 | `carry` grows after an hour has closed | Late legs may then be in the day's table and not in the hour's. The bound holds for any subset. | |

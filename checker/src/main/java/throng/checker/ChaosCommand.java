@@ -19,7 +19,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 import throng.checker.fault.FaultKind;
 import throng.checker.fault.Schedule;
@@ -68,6 +70,17 @@ public final class ChaosCommand implements Callable<Integer> {
           EnumSet.of(FaultKind.KILL, FaultKind.PAUSE));
 
   private static final int GATEWAYS = 2;
+  private static final int FLOW_REPLAY_PHONES = 3000;
+  private static final Set<String> FOR_FLOW_REPLAY =
+      Set.of(
+          "--flow-replay",
+          "--seed",
+          "--phones",
+          "--proxies",
+          "--storage",
+          "--holdback",
+          "--base-port",
+          "--keep");
   private static final int MAX_PHONES = 100_000_000;
 
   /** With the default epoch, this makes the promised 15 s. */
@@ -127,6 +140,16 @@ public final class ChaosCommand implements Callable<Integer> {
       description =
           "Send a mobile network's events: late, coarse, and up to a carry apart (default carry: 1m).")
   private boolean network;
+
+  @Option(names = "--flows", description = "Turn flows on. The run is too short for a trip.")
+  private boolean flows;
+
+  @Option(
+      names = "--flow-replay",
+      description =
+          "Check flows alone: replay known trips, and kill a proxy and a storage server three times"
+              + " (default: 3000 phones, and no holdback, so that every number must be exact).")
+  private boolean flowReplay;
 
   @Option(
       names = "--old-hours",
@@ -206,12 +229,50 @@ public final class ChaosCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--exclusions does not go with --network");
     }
     Size size = fullSize ? FULL : SMALL;
-    SeedOutcome outcome = dir == null ? withFaults(size) : withoutFaults(size, dir);
+    SeedOutcome outcome =
+        flowReplay ? replayFlows() : dir == null ? withFaults(size) : withoutFaults(size, dir);
     report(outcome);
     if (outcome.passed() && keep == null) {
       MoreFiles.deleteRecursively(outcome.folder(), RecursiveDeleteOption.ALLOW_INSECURE);
     }
     return outcome.passed() ? 0 : 1;
+  }
+
+  private SeedOutcome replayFlows() throws IOException {
+    ParseResult given = command.commandLine().getParseResult();
+    for (OptionSpec option : given.matchedOptions()) {
+      if (!FOR_FLOW_REPLAY.contains(option.longestName())) {
+        throw new IllegalArgumentException(
+            option.longestName() + " does not go with --flow-replay");
+      }
+    }
+    Parameters parameters =
+        parameters(FlowReplay.EPOCH_MILLIS, ClockSource.FEED)
+            .withHoldback(given.hasMatchedOption("--holdback") ? holdback : 0)
+            .withCarry(FlowReplay.EPOCH_MILLIS);
+    phones = Objects.requireNonNullElse(phones, FLOW_REPLAY_PHONES);
+    ClusterSpec spec =
+        ClusterSpec.of(parameters)
+            .withNodes(
+                Objects.requireNonNullElse(proxies, SMALL.proxies),
+                Objects.requireNonNullElse(storage, SMALL.storage),
+                1)
+            .withBasePort(basePort);
+    return new FlowReplay(plan(SMALL, parameters), newFolder(), this::say).run(spec);
+  }
+
+  private static Parameters parameters(long epochMillis, ClockSource clock) {
+    Parameters usual = Parameters.defaults(ClusterSpec.HALVERN, clock);
+    return new Parameters(
+        usual.bounds(),
+        usual.k(),
+        usual.minCell(),
+        usual.maxCell(),
+        usual.speeds(),
+        epochMillis,
+        usual.graceMillis(),
+        RETENTION.toMillis(),
+        clock);
   }
 
   private SeedOutcome withFaults(Size size) throws IOException {
@@ -229,18 +290,8 @@ public final class ChaosCommand implements Callable<Integer> {
     long epochMillis = Objects.requireNonNullElse(epoch, size.epoch).toMillis();
     long usualCarry =
         Math.max(network ? NETWORK_CARRY.toMillis() : 0, ChaosRun.usualCarryMillis(epochMillis));
-    Parameters usual = Parameters.defaults(ClusterSpec.HALVERN, ClockSource.WALL);
     Parameters parameters =
-        new Parameters(
-                usual.bounds(),
-                usual.k(),
-                usual.minCell(),
-                usual.maxCell(),
-                usual.speeds(),
-                epochMillis,
-                usual.graceMillis(),
-                RETENTION.toMillis(),
-                usual.clock())
+        parameters(epochMillis, ClockSource.WALL)
             .withHoldback(holdback)
             .withCarry(carry == null ? usualCarry : carry.toMillis());
     ClusterSpec spec =
@@ -265,7 +316,7 @@ public final class ChaosCommand implements Callable<Integer> {
             schedule.withOldHours(oldHours).withColdStart(coldStart),
             newFolder(),
             this::say)
-        .run(spec, limited.equals(plain) ? List.of() : List.of(limited));
+        .run(flows ? spec.withFlows() : spec, limited.equals(plain) ? List.of() : List.of(limited));
   }
 
   private SeedOutcome withoutFaults(Size size, Path cluster) throws IOException {
@@ -283,6 +334,7 @@ public final class ChaosCommand implements Callable<Integer> {
             "--max-delay",
             "--min-phones",
             "--holdback",
+            "--flows",
             "--base-port")) {
       if (command.commandLine().getParseResult().hasMatchedOption(option)) {
         throw new IllegalArgumentException(option + " is for a new cluster, not with --dir");

@@ -121,9 +121,13 @@ final class CheckedWorkload implements Closeable, LoadControl {
     this.clock = clock;
     this.findings = findings;
     admin = access.admin();
-    parameters = admin.parameters();
-    epochs = parameters.epochs();
+    epochs = admin.parameters().epochs();
     catalog = admin.catalog();
+    // Flows raise the holdback.
+    parameters =
+        admin
+            .parameters()
+            .withHoldback(catalog.rulesAt(admin.parameters(), epochs.at(clock.now())).holdback());
     exchanges = new Log<>(folder.resolve("answers.jsonl"), Exchange.class);
     population =
         new Population(

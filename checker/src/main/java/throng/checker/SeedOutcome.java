@@ -45,6 +45,15 @@ public record SeedOutcome(
           .put("reports that are scanned before their epoch closes", "early_scans")
           .buildOrThrow();
 
+  /** Likewise for a {@link FlowReplay}, which has no other checks, and must give work to all. */
+  private static final ImmutableMap<String, String> FLOW_WORK =
+      ImmutableMap.of(
+          "the numbers of flows", "flow_numbers_checked",
+          "their blanks", "flow_blanks_checked",
+          "their answers", "flow_answers_checked");
+
+  static final ImmutableSet<String> FLOWS = ImmutableSet.copyOf(FLOW_WORK.values());
+
   /** What every run must check. */
   static final ImmutableSet<String> SAFETY =
       ImmutableSet.of("answers_checked", "closed_answers_repeated");
@@ -99,13 +108,17 @@ public record SeedOutcome(
 
   /** The idle checks that fail the run. */
   public List<String> missedChecks() {
-    return idleChecks().stream().filter(check -> needed.contains(WORK.get(check))).toList();
+    return idleChecks().stream().filter(check -> needed.contains(work().get(check))).toList();
   }
 
   /** The checks that had nothing to check, so that a pass says nothing about them. */
   public List<String> idleChecks() {
-    return WORK.keySet().stream()
-        .filter(check -> figures.getOrDefault(WORK.get(check), 0L) == 0)
+    return work().keySet().stream()
+        .filter(check -> figures.getOrDefault(work().get(check), 0L) == 0)
         .toList();
+  }
+
+  private Map<String, String> work() {
+    return needed.equals(FLOWS) ? FLOW_WORK : WORK;
   }
 }

@@ -9,19 +9,19 @@ import throng.cluster.LocalCluster;
 import throng.cluster.admin.ClusterStatus;
 
 /** Waits for what a cluster must do by itself. */
-final class Await {
+public final class Await {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Duration PAUSE = Duration.ofMillis(100);
 
   /** Says what is still in the way, if anything is. */
-  interface Obstacle {
+  public interface Obstacle {
     Optional<String> find() throws IOException;
   }
 
   private Await() {}
 
   /** Returns as soon as nothing is in the way, and otherwise throws with what was. */
-  static void clear(Obstacle obstacle) throws IOException {
+  public static void clear(Obstacle obstacle) throws IOException {
     Stopwatch waited = Stopwatch.createStarted();
     for (Optional<String> found = obstacle.find(); found.isPresent(); found = obstacle.find()) {
       if (waited.elapsed().compareTo(TIMEOUT) > 0) {
@@ -32,7 +32,7 @@ final class Await {
   }
 
   /** Returns as soon as {@code status --check} would pass. */
-  static void healthy(LocalCluster cluster) throws IOException {
+  public static void healthy(LocalCluster cluster) throws IOException {
     clear(() -> unhealthy(cluster.status()));
   }
 

@@ -36,6 +36,7 @@ import throng.model.Partitions;
 import throng.model.PlaceBlock;
 import throng.model.Role;
 import throng.model.Wgs84;
+import throng.model.flows.FlowBlock;
 import throng.net.rpc.RpcMethod;
 import throng.protocol.BlockReader.StoredEpoch;
 import throng.protocol.EpochSummary;
@@ -68,6 +69,7 @@ public final class TrafficCheck implements Consumer<Message> {
   private final ReadBackCheck readsBack;
   private final ExpiryCheck expiry;
   private final CatalogCheck catalogs;
+  private final FlowTrafficCheck flows;
 
   private final Map<Part, Long> blockMillis = new HashMap<>();
   private final Map<Part, Digest> digests = new HashMap<>();
@@ -89,6 +91,7 @@ public final class TrafficCheck implements Consumer<Message> {
     notices = new NoticeCheck(servers, findings);
     readsBack = new ReadBackCheck(epochMillis, findings);
     expiry = new ExpiryCheck(parameters, findings);
+    flows = new FlowTrafficCheck(parameters, findings);
     catalogs = new CatalogCheck(parameters.epochs(), findings);
   }
 
@@ -222,6 +225,10 @@ public final class TrafficCheck implements Consumer<Message> {
     notices.onBlock(part.epoch());
     if (Partitions.holdsPlaces(part.partition())) {
       exactly(bytes, PlaceBlock.decode(bytes).encode());
+    } else if (Partitions.holdsFlows(part.partition())) {
+      FlowBlock block = FlowBlock.decode(bytes);
+      exactly(bytes, block.encode());
+      flows.onBlock(block);
     } else {
       readCells(bytes);
     }
