@@ -247,9 +247,7 @@ public final class ChaosCommand implements Callable<Integer> {
       }
     }
     Parameters parameters =
-        parameters(FlowReplay.EPOCH_MILLIS, ClockSource.FEED)
-            .withHoldback(given.hasMatchedOption("--holdback") ? holdback : 0)
-            .withCarry(FlowReplay.EPOCH_MILLIS);
+        FlowReplay.parameters(given.hasMatchedOption("--holdback") ? holdback : 0);
     phones = Objects.requireNonNullElse(phones, FLOW_REPLAY_PHONES);
     ClusterSpec spec =
         ClusterSpec.of(parameters)
@@ -261,8 +259,8 @@ public final class ChaosCommand implements Callable<Integer> {
     return new FlowReplay(plan(SMALL, parameters), newFolder(), this::say).run(spec);
   }
 
-  private static Parameters parameters(long epochMillis, ClockSource clock) {
-    Parameters usual = Parameters.defaults(ClusterSpec.HALVERN, clock);
+  private static Parameters parameters(long epochMillis) {
+    Parameters usual = Parameters.defaults(ClusterSpec.HALVERN, ClockSource.WALL);
     return new Parameters(
         usual.bounds(),
         usual.k(),
@@ -272,7 +270,7 @@ public final class ChaosCommand implements Callable<Integer> {
         epochMillis,
         usual.graceMillis(),
         RETENTION.toMillis(),
-        clock);
+        usual.clock());
   }
 
   private SeedOutcome withFaults(Size size) throws IOException {
@@ -291,7 +289,7 @@ public final class ChaosCommand implements Callable<Integer> {
     long usualCarry =
         Math.max(network ? NETWORK_CARRY.toMillis() : 0, ChaosRun.usualCarryMillis(epochMillis));
     Parameters parameters =
-        parameters(epochMillis, ClockSource.WALL)
+        parameters(epochMillis)
             .withHoldback(holdback)
             .withCarry(carry == null ? usualCarry : carry.toMillis());
     ClusterSpec spec =

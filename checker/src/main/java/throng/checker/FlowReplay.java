@@ -44,6 +44,7 @@ import throng.cluster.NodeProcess;
 import throng.cluster.export.StoredEpochs;
 import throng.cluster.folder.ClusterSpec;
 import throng.model.Catalog;
+import throng.model.ClockSource;
 import throng.model.Json;
 import throng.model.Parameters;
 import throng.model.Role;
@@ -59,7 +60,7 @@ import throng.protocol.BlockReader.StoredEpoch;
  */
 public final class FlowReplay {
   /** A sweep comes once a minute, so no shorter epoch would show flows more. */
-  public static final long EPOCH_MILLIS = 60_000;
+  private static final long EPOCH_MILLIS = 60_000;
 
   private static final long START = Instant.parse("2026-03-04T22:40:00Z").toEpochMilli();
   private static final long FIRST_EPOCH = START / EPOCH_MILLIS;
@@ -89,7 +90,24 @@ public final class FlowReplay {
     random = new Random(plan.seed());
   }
 
-  /** Takes a cluster with the feed clock, and with {@link #EPOCH_MILLIS} as its epoch and carry. */
+  /** With a holdback of 0, every number must be exact. */
+  public static Parameters parameters(double holdback) {
+    Parameters usual = Parameters.defaults(ClusterSpec.HALVERN, ClockSource.FEED);
+    return new Parameters(
+            usual.bounds(),
+            usual.k(),
+            usual.minCell(),
+            usual.maxCell(),
+            usual.speeds(),
+            EPOCH_MILLIS,
+            usual.graceMillis(),
+            usual.retentionMillis(),
+            usual.clock())
+        .withCarry(EPOCH_MILLIS)
+        .withHoldback(holdback);
+  }
+
+  /** Takes a cluster with such {@link #parameters}. */
   public SeedOutcome run(ClusterSpec plain) throws IOException {
     ClusterSpec spec =
         plain.withPlaces(Itineraries.places()).withFlows(Optional.of(Itineraries.zoning()));

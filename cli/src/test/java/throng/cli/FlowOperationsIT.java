@@ -1,19 +1,19 @@
 package throng.cli;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
-import com.google.common.io.MoreFiles;
-import java.io.IOException;
 import java.util.ArrayList;
-import static org.assertj.core.api.Assertions.assertThat;
-
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** An operator turns flows on in a cluster that runs, and later restores it from a backup. */
 class FlowOperationsIT {
@@ -76,7 +76,11 @@ class FlowOperationsIT {
   private void turnOn() throws Exception {
     Path crossed = write(square("id", "west", HOME, 0.01), square("id", "east", HOME, 0.01));
     assertThat(throng.refused("zone", "add", crossed, DIR)).contains("zone 'west'", "overlaps");
-    throng.ok("zone", "add", write(square("id", "west", HOME, 0.01), square("id", "east", QUAY, 0.01)), DIR);
+    throng.ok(
+        "zone",
+        "add",
+        write(square("id", "west", HOME, 0.01), square("id", "east", QUAY, 0.01)),
+        DIR);
     assertThat(throng.ok("zone", "list", DIR).out()).containsPattern("west +west +west");
 
     throng.ok("place", "add", write(square("name", "Quay", QUAY, 0.001)), "--flows", DIR);
@@ -101,7 +105,9 @@ class FlowOperationsIT {
   }
 
   private JsonNode flows(String key, int from) throws Exception {
-    return throng.ok("flows", DIR, key, "--json", "--from", time(from), "--to", time(from + 60)).json();
+    return throng
+        .ok("flows", DIR, key, "--json", "--from", time(from), "--to", time(from + 60))
+        .json();
   }
 
   private String dump(String what, int from, int to) throws Exception {
@@ -115,7 +121,8 @@ class FlowOperationsIT {
   private Path write(String... features) throws IOException {
     return Files.writeString(
         home.resolve("shapes.geojson"),
-        "{\"type\": \"FeatureCollection\", \"features\": [%s]}".formatted(String.join(",", features)));
+        "{\"type\": \"FeatureCollection\", \"features\": [%s]}"
+            .formatted(String.join(",", features)));
   }
 
   private static String square(String property, String value, double longitude, double half) {

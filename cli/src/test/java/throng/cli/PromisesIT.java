@@ -16,12 +16,15 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import throng.checker.FlowReplay;
 import throng.checker.LoadPlan;
+import throng.checker.SeedOutcome;
 import throng.checker.evidence.OldHours;
 import throng.checker.fault.FaultKind;
 import throng.checker.fault.Schedule;
 import throng.checker.fault.Schedule.Severity;
 import throng.city.Scenario;
+import throng.cluster.folder.ClusterSpec;
 import throng.model.Parameters;
 
 /**
@@ -167,6 +170,19 @@ class PromisesIT {
 
     assertThat(figures.get("coverages_checked_under_1")).isPositive();
     assertThat(figures).containsKeys("verdict_overloaded", "coverages_demanded");
+  }
+
+  @Test
+  void killingAProxyAndAStorageServerChangesNoTableOfFlows() throws IOException {
+    LoadPlan plan = new LoadPlan(SEED, Scenario.RUSH, 3000, Duration.ZERO, PROMISED);
+
+    SeedOutcome outcome =
+        new FlowReplay(plan, folder, System.err::println)
+            .run(ClusterSpec.of(FlowReplay.parameters(0)));
+
+    assertThat(outcome.examples()).as("broken promises; the record is in %s", folder).isEmpty();
+    assertThat(outcome.figures())
+        .containsKeys("flow_numbers_checked", "flow_medians_checked", "flow_legs_rationed");
   }
 
   private Map<String, Long> run(

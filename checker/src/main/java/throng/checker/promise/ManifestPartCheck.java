@@ -12,6 +12,8 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import throng.checker.evidence.EpochPhones;
 import throng.model.Block;
+import throng.model.Epochs;
+import throng.model.FlowProgress;
 import throng.model.Grid;
 import throng.model.ManifestPart;
 import throng.model.ManifestParts;
@@ -40,7 +42,8 @@ public final class ManifestPartCheck {
           ManifestPart.VAGUE_PHONES,
           ManifestPart.IN_BLANK_TILES,
           ManifestPart.NO_VELOCITY_PATCHES,
-          ManifestPart.POSITION_DOUBT);
+          ManifestPart.POSITION_DOUBT,
+          ManifestPart.FLOWS);
 
   /** Where the record leaves a number more open, it can't show the holdback. */
   private static final int MOST_DOUBT = 2;
@@ -57,6 +60,7 @@ public final class ManifestPartCheck {
   private final long mean;
   private final boolean holdsBack;
   private final Grid grid;
+  private final Epochs epochs;
   private final List<ManifestPart<?>> checked;
   private final Findings findings;
 
@@ -75,6 +79,7 @@ public final class ManifestPartCheck {
     mean = Math.round(VaguePhones.HOLDBACK.scaled(parameters.initialRules().holdback()).mean());
     holdsBack = parameters.initialRules().holdback() >= 1;
     grid = parameters.grid(parameters.initialRules());
+    epochs = parameters.epochs();
     this.checked = checked;
     this.findings = findings;
   }
@@ -126,6 +131,16 @@ public final class ManifestPartCheck {
       parts.get(ManifestPart.IN_BLANK_TILES).ifPresent(this::checkBlankTiles);
       parts.get(ManifestPart.NO_VELOCITY_PATCHES).ifPresent(this::checkNoVelocity);
       parts.get(ManifestPart.POSITION_DOUBT).ifPresent(this::checkDoubt);
+      parts.get(ManifestPart.FLOWS).ifPresent(this::checkFlows);
+    }
+
+    /** It has three slots that are past, and so no room for a number of phones. */
+    private void checkFlows(FlowProgress stated) {
+      long epoch = stored.summary().epoch();
+      if (stated.decidedUntil() > epochs.slot(epoch)
+          || Math.max(stated.firstReleased(), stated.doubtedUntil()) > stated.decidedUntil()) {
+        findings.add(Promise.P5, "epoch %d says what it can't of flows: %s", epoch, stated);
+      }
     }
 
     private void checkVague(VaguePhones stated) {
