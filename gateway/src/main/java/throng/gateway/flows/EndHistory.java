@@ -11,6 +11,7 @@ import throng.gateway.read.FlowSlot;
 import throng.index.area.Area;
 import throng.index.area.AreaException;
 import throng.index.estimate.AreaDoubt;
+import throng.index.estimate.Surroundings;
 import throng.index.geometry.ReferenceFrame;
 import throng.index.geometry.ReferenceFrames;
 import throng.model.Coverage;
@@ -130,6 +131,6 @@ final class EndHistory {
     } catch (AreaException e) {
       area = Area.everywhere(drawing.frame);
     }
-    return new Ground(area, AreaDoubt.squaresOf(drawing.frame.grid(), area.shape()));
+    return new Ground(area, new Surroundings(drawing.frame.grid(), area.shape()).squares());
   }
 }

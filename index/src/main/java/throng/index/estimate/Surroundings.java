@@ -30,7 +30,7 @@ public final class Surroundings {
   }
 
   /** The shape's share of each square of tiles that it overlaps, by patch. */
-  Map<Integer, Double> squares() {
+  public Map<Integer, Double> squares() {
     return squares.get();
   }
 
