@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static throng.model.flows.DurationBins.NONE;
 
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,16 @@ class FlowBlockTest {
     assertThat(BlockId.of(BLOCK.encode())).isEqualTo(new BlockId(177_000_700, 515));
     FlowBlock day = new FlowBlock(1, new FlowPeriod(0, 288, true), 15, RULES, 128, List.of());
     assertThat(FlowBlock.decode(day.encode())).isEqualTo(day);
+  }
+
+  @Test
+  void storedBytesAreReadInEveryLaterRelease() {
+    assertThat(
+            FlowBlock.decode(
+                HexFormat.of()
+                    .parseHex(
+                        "5448464201f8c3e6a8018304c89bd0050c14fc1f0003828090808002000a8180f4ff3ff81e0140fdffab80c0012510cc2f1f")))
+        .isEqualTo(BLOCK);
   }
 
   @Test

@@ -21,15 +21,19 @@ import throng.client.wire.Rows;
 import throng.client.wire.Shards;
 import throng.client.wire.Shedding;
 import throng.index.area.ExcludedGround;
+import throng.index.zones.TimeZones;
 import throng.model.Bounds;
 import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Exclusion;
+import throng.model.FlowChange;
 import throng.model.Grid;
 import throng.model.Parameters;
 import throng.model.Place;
 import throng.model.Rules;
+import throng.model.Zoning;
 import throng.proxy.catalog.Geography;
+import throng.proxy.flows.FlowSchedule;
 import throng.proxy.places.PlaceIndex;
 import throng.proxy.wire.Doubts;
 import throng.proxy.wire.Doubts.Doubt;
@@ -74,6 +78,7 @@ final class RandomEpochs {
   private int crowding;
   private PastShares past = PastShares.NONE;
   private Geography geography;
+  private List<FlowChange> flows = List.of();
   private int sequence;
 
   private final class Phone {
@@ -275,6 +280,12 @@ final class RandomEpochs {
         .toText();
   }
 
+  /** Before the first epoch. */
+  void turnFlowsOn() {
+    flows = List.of(FlowChange.first(Zoning.ofTiles(bounds, 200), List.of(1, 2, 3)));
+    geography = geography();
+  }
+
   private Geography geography() {
     Grid grid = PARAMETERS.grid(rules());
     return new Geography(
@@ -282,7 +293,8 @@ final class RandomEpochs {
         grid,
         PARAMETERS.motions(),
         new PlaceIndex(epochs, List.copyOf(places)),
-        new ExcludedGround(grid, exclusions));
+        new ExcludedGround(grid, exclusions),
+        FlowSchedule.of(flows, new TimeZones("UTC", List.of()), places, grid));
   }
 
   private Rules rules() {

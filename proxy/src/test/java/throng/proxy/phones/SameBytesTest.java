@@ -5,8 +5,10 @@ import static throng.proxy.phones.RandomEpochs.SHARDS;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,13 +18,17 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import throng.client.Verdict;
+import throng.proxy.flows.ShardFlows;
+import throng.proxy.flows.ShardLegs;
 import throng.proxy.places.PlaceTally;
 import throng.proxy.wire.ScanCounts;
 import throng.proxy.wire.SenderCount;
@@ -66,6 +72,9 @@ class SameBytesTest {
     boolean large = seed % 30 == 0;
     epochs =
         new RandomEpochs(random, large ? 20_000 : 1 + random.nextInt(seed % 3 == 1 ? 60 : 600));
+    if (seed % 2 == 1) {
+      epochs.turnFlowsOn();
+    }
     restless = List.of(4, 30, 2000).get(random.nextInt(3));
     List<List<List<Integer>>> tasks = new ArrayList<>(List.of(tasks(), tasks()));
     for (int left = large ? 25 : seed % 3 == 1 ? 1100 : 120; left > 0; left--) {
@@ -84,9 +93,35 @@ class SameBytesTest {
         }
       }
       IntStream.range(0, SHARDS).forEach(shard -> rest(shard, context, parcels));
+      assertAlike(table -> table.keptLegs().map(ShardLegs::heapBytes));
     }
+    assertAlike(SameBytesTest::stays);
     Arrays.stream(holders).flatMap(Arrays::stream).forEach(PhoneTable::free);
     assertThat(pool.usedBytes()).isZero();
+  }
+
+  private void assertAlike(Function<PhoneTable, Object> of) {
+    for (int shard = 0; shard < SHARDS; shard++) {
+      assertThat(of.apply(holders[0][shard]))
+          .isEqualTo(of.apply(holders[1][shard]))
+          .isEqualTo(of.apply(holders[2][shard]));
+    }
+  }
+
+  /** The pairs of a stay and a pause, which end an image's flows, in any order. */
+  private static Multiset<List<Long>> stays(PhoneTable table) {
+    TableImage image = table.image();
+    PrimitiveIterator.OfLong in = image.flows().stream().flatMapToLong(Arrays::stream).iterator();
+    image.free();
+    Multiset<List<Long>> stays = HashMultiset.create();
+    if (in.hasNext()) {
+      ShardFlows.read(in);
+      for (long left = in.nextLong(); left > 0; left--) {
+        stays.add(List.of(in.nextLong(), in.nextLong()));
+      }
+    }
+    stays.setCount(List.of(0L, 0L), 0);
+    return stays;
   }
 
   private List<List<Integer>> tasks() {

@@ -1,4 +1,4 @@
-package throng.checker.load;
+package throng.checker.evidence;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
-import throng.checker.evidence.FeedSpec;
 import throng.client.Report;
 import throng.cluster.folder.PlaceDefinition;
 import throng.model.Zone;
