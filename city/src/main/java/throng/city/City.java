@@ -52,6 +52,7 @@ public enum City {
   static final double GROUND_Y = 130;
 
   private static final int GROUND_CORNERS = 16;
+  private static final int STOP_CORNERS = 16;
   private static final double CUT_CORNER = 20;
 
   private final Bounds bounds;
@@ -116,6 +117,28 @@ public enum City {
           ground().plus(GROUND_X * StrictMath.cos(angle), GROUND_Y * StrictMath.sin(angle)));
     }
     return landmark(stadiumName, corners, projection);
+  }
+
+  /** Every stop of the railway but the main station, as a circle of so many metres. */
+  public List<Landmark> stops(double metres) {
+    List<Landmark> stops = new ArrayList<>();
+    for (int line = 0; line < railway.lines(); line++) {
+      for (int stop = 1; stop <= railway.stops(); stop++) {
+        stops.add(stop("Stop %d-%d".formatted(line, stop), line, stop, metres));
+      }
+    }
+    return stops;
+  }
+
+  Landmark stop(String name, int line, int stop, double metres) {
+    Point middle = railway.station(line, stop);
+    List<Point> corners =
+        IntStream.range(0, STOP_CORNERS)
+            .mapToDouble(corner -> 2 * Math.PI * corner / STOP_CORNERS)
+            .mapToObj(
+                turn -> middle.plus(metres * StrictMath.cos(turn), metres * StrictMath.sin(turn)))
+            .toList();
+    return landmark(name, corners, projection);
   }
 
   /** For a new cluster's catalog: the station, the stadium, and in the country 9,998 more. */

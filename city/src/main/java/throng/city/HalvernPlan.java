@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 public final class HalvernPlan {
 
   private static final City CITY = City.HALVERN;
-  private static final int CORNERS = 16;
 
   /** It ends well short of the stadium's gates. */
   private static final double STADIUM_STATION_METRES = 200;
@@ -32,7 +31,7 @@ public final class HalvernPlan {
   private HalvernPlan() {}
 
   public static Landmark stadiumStation() {
-    return station("Stadium Station", City.STADIUM_LINE, City.STADIUM_STOP, STADIUM_STATION_METRES);
+    return CITY.stop("Stadium Station", City.STADIUM_LINE, City.STADIUM_STOP, STADIUM_STATION_METRES);
   }
 
   /** The city's own two landmarks, the stadium's station, and the first stop of each line. */
@@ -40,7 +39,7 @@ public final class HalvernPlan {
     List<Landmark> all = new ArrayList<>(List.of(CITY.station(), CITY.stadium()));
     all.add(stadiumStation());
     for (int line = 0; line < CITY.railway().lines(); line++) {
-      all.add(station(INNER_STATIONS.get(line), line, 1, STATION_METRES));
+      all.add(CITY.stop(INNER_STATIONS.get(line), line, 1, STATION_METRES));
     }
     return all;
   }
@@ -58,17 +57,6 @@ public final class HalvernPlan {
             "#8c1d5b",
             2));
     return Map.of("type", "FeatureCollection", "features", features);
-  }
-
-  private static Landmark station(String name, int line, int stop, double metres) {
-    Point middle = CITY.railway().station(line, stop);
-    List<Point> corners =
-        IntStream.range(0, CORNERS)
-            .mapToDouble(corner -> 2 * Math.PI * corner / CORNERS)
-            .mapToObj(
-                turn -> middle.plus(metres * StrictMath.cos(turn), metres * StrictMath.sin(turn)))
-            .toList();
-    return CITY.landmark(name, corners, CITY.projection());
   }
 
   private static Stream<List<List<Double>>> grid(double spacing) {
