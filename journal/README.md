@@ -29,6 +29,7 @@ Flows and dwell times are begun, and are not in the build. Commit `7cdb5b9abf`, 
 - [The page where counts are thin, short or dead](the-page-in-a-control-room.md)
 - [CAMARA's hours, and its release 1.0.0](camara-hours.md)
 - [Flows and dwell times: where the work stands](flows.md)
+- [Answering questions about flows, and the acceptance table](flow-answers.md)
 - [The privacy guarantee of flows](flows-privacy.md)
 
 ## The trusted side

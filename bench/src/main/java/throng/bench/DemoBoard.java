@@ -2,6 +2,7 @@ package throng.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -26,7 +27,8 @@ import throng.model.Place;
 
 /**
  * What the demo's board needs beside today's counts: stations, their limits, roads, and a past. An
- * ordinary evening a week ago gives the usual levels, and an earlier match teaches the forecast.
+ * ordinary evening a week ago gives the usual levels, and an earlier match teaches the forecast and
+ * has flows.
  */
 record DemoBoard(LocalDate today, Epochs epochs, long seed, int phones, boolean rough) {
   /** By then nearly every phone has got a report through. */
@@ -36,6 +38,12 @@ record DemoBoard(LocalDate today, Epochs epochs, long seed, int phones, boolean 
   private static final LocalTime WHISTLE = LocalTime.of(17, 15);
   private static final LocalTime FIRST_SAMPLE = LocalTime.of(17, 0);
   private static final LocalTime LAST_SAMPLE = LocalTime.of(17, 50);
+
+  // Flows need a stay at the match, and then 21 minutes after the last hour of trips.
+  private static final LocalTime SEATED = LocalTime.of(16, 55);
+  private static final LocalTime LAST_ARRIVAL = LocalTime.of(19, 0);
+  private static final LocalTime ALL_HOME = LocalTime.of(19, 30);
+
   private static final int MATCH_DAYS_AGO = 3;
 
   // Limits are shares of the city's phones, so that they suit a demo of any size.
@@ -72,19 +80,40 @@ record DemoBoard(LocalDate today, Epochs epochs, long seed, int phones, boolean 
    */
   void replayThePast(PhoneDriver driver, LocalTime live) {
     LocalDate lastWeek = today.minusWeeks(1);
-    sample(driver, lastWeek, Scenario.RUSH, live);
+    sample(driver, lastWeek, Scenario.RUSH, FIRST_SAMPLE, live);
     long last = epochs.at(at(lastWeek, LAST_SAMPLE).toEpochMilli());
     for (long epoch = epochs.at(at(lastWeek, live).toEpochMilli()); epoch < last; epoch++) {
       driver.replay();
     }
-    sample(driver, today.minusDays(MATCH_DAYS_AGO), Scenario.STADIUM, LAST_SAMPLE);
+    sample(driver, today.minusDays(MATCH_DAYS_AGO), Scenario.STADIUM, SEATED, ALL_HOME);
   }
 
-  /** Forecasts can do with the first epoch of each slot, so the rest are skipped. */
-  private void sample(PhoneDriver driver, LocalDate day, Scenario scenario, LocalTime through) {
+  /** Where the earlier match's crowd went. */
+  ObjectNode flowsFromTheMatch() {
+    LocalDate day = today.minusDays(MATCH_DAYS_AGO);
+    return Json.MAPPER
+        .createObjectNode()
+        .put("origins", HalvernPlan.STADIUM_ZONE)
+        .put("from", at(day, FIRST_SAMPLE).toString())
+        .put("to", at(day, LAST_ARRIVAL).toString());
+  }
+
+  /** The members of the page's address that show the same. */
+  String flowsAddress() {
+    LocalDate day = today.minusDays(MATCH_DAYS_AGO);
+    return "view=flows&flow-end=zone:%s&flow-way=out&flow-span=fixed&flow-from=%s&flow-to=%s"
+        .formatted(
+            URLEncoder.encode(HalvernPlan.STADIUM_ZONE, UTF_8),
+            day.atTime(FIRST_SAMPLE),
+            day.atTime(LAST_ARRIVAL));
+  }
+
+  /** Forecasts and flows can do with the first epoch of each slot, so the rest are skipped. */
+  private void sample(
+      PhoneDriver driver, LocalDate day, Scenario scenario, LocalTime from, LocalTime through) {
     SimulationSpec city = evening(day, scenario);
     long end = at(day, through).toEpochMilli();
-    for (long slot = city.startMillis(); slot <= end; slot += Epochs.SLOT_MILLIS) {
+    for (long slot = at(day, from).toEpochMilli(); slot <= end; slot += Epochs.SLOT_MILLIS) {
       long first = epochs.at(slot - LEAD_IN.toMillis());
       driver.start(city, first);
       for (long epoch = first; epoch <= epochs.at(slot); epoch++) {

@@ -11,6 +11,7 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -42,11 +43,12 @@ import throng.model.ClockSource;
 import throng.model.Epochs;
 import throng.model.Json;
 import throng.model.Role;
+import throng.model.Zoning;
 
-/** {@code throng demo}: replays a match day to 17:20, asks the two questions, and goes on live. */
+/** {@code throng demo}: replays a match day to 17:20, asks its questions, and goes on live. */
 @Command(
     name = "demo",
-    description = "Runs a small cluster with simulated phones, and answers two questions.")
+    description = "Runs a small cluster with simulated phones, and answers three questions.")
 public final class DemoCommand implements Callable<Integer> {
   private static final City CITY = City.HALVERN;
   private static final LocalTime START = LocalTime.of(17, 0);
@@ -81,7 +83,8 @@ public final class DemoCommand implements Callable<Integer> {
   private final LocalDate today = LocalDate.now(ZoneOffset.UTC);
   private final ClusterSpec smallest =
       ScratchCluster.specFor(CITY, ClockSource.FEED)
-          .withPlaces(PlaceDefinition.byId(DemoBoard.places()));
+          .withPlaces(PlaceDefinition.byId(DemoBoard.places()))
+          .withFlows(Optional.of(Zoning.of(HalvernPlan.zones())));
   private final Epochs epochs = smallest.parameters().epochs();
   private final Landmark station = CITY.station();
   private final Landmark stadium = CITY.stadium();
@@ -128,10 +131,12 @@ public final class DemoCommand implements Callable<Integer> {
         printStation(out, partner, atStation.join());
         printStadium(out, partner, board, atStadium.join());
         printStadiumStation(out, partner, board, onPlatforms.join());
+        printFlows(out, partner, board);
         printMovers(out, partner);
         String link = partner.url() + "/#key=" + cluster.partnerKey();
         out.printf("%nMap: %s&%s%n", link, board.address());
         out.printf("Board: %s&view=board&%s%n", link, board.address());
+        out.printf("Flows: %s&%s&%s%n", link, board.flowsAddress(), board.address());
         if (!exit) {
           out.printf("Try: throng count --dir %s --place '%s'%n", scratch.dir(), station.name());
           out.printf(
@@ -217,6 +222,24 @@ public final class DemoCommand implements Callable<Integer> {
         "at the busiest moment",
         answer.path("peak"),
         Arrays.stream(truth.present()).max().orElseThrow());
+  }
+
+  private static void printFlows(PrintWriter out, GatewayClient partner, DemoBoard board)
+      throws IOException {
+    JsonNode answer =
+        Json.MAPPER.readTree(partner.export("/v1/flows", "json", board.flowsFromTheMatch()));
+    out.printf("%nWhere did the earlier match's crowd go?%n%-24s%9s%18s%n", "", "trips", "range");
+    for (JsonNode row : answer.path("rows")) {
+      JsonNode trips = row.at("/trips/estimate");
+      out.printf(
+          "  %-22s%,9d%18s%n",
+          row.path("destination").asText(),
+          trips.path("value").asInt(),
+          range(trips, "low", "high"));
+    }
+    out.printf(
+        "  any other zone: too few to release, at most %,d%n",
+        answer.path("withheld_at_most").asInt());
   }
 
   /** What the map's arrows around the stadium stand for. */

@@ -22,14 +22,14 @@ final class FlowText {
     }
     List<String> lines = new ArrayList<>();
     lines.add(
-        "%s of %s that ended from %s to %s"
+        "%s, in %s, that ended from %s to %s"
             .formatted(trips ? "Trips" : "Visits", answer.path("unit").asText(), from, until));
     if (!answer.path("rows").isEmpty()) {
       lines.add(table(answer.path("rows"), legs, trips, stepped).toString());
     }
     if (answer.path("withheld_at_most").asLong() > 0) {
       lines.add(
-          "A %s with no row had too few %s to release: at most %d phones'%s."
+          "A %s with no row had too few %s to release: at most %d%s, in phones."
               .formatted(
                   trips ? "pair" : "place",
                   legs,

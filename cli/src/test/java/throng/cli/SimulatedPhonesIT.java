@@ -102,12 +102,13 @@ class SimulatedPhonesIT {
   }
 
   @Test
-  void demoAnswersBothQuestionsBesideTheTruth() throws Exception {
+  void demoAnswersItsQuestionsBesideTheTruth() throws Exception {
     assertThat(throng.ok("demo", "--exit", "--phones", 20_000).out())
         .contains("inside Quay Station between 17:00 and 17:20?", "in the next 15 minutes?")
         .containsPattern("different people +[1-9][\\d,]* +[\\d,]+ to [\\d,]+ +[1-9]")
         .containsPattern("Map: http://\\S+#key=\\S+&zone=UTC\\S+&events=")
-        .contains("And at Stadium Station", "&view=board&");
+        .contains("And at Stadium Station", "&view=board&")
+        .containsPattern("crowd go\\?[^?]+at most 518\n");
   }
 
   private static JsonNode run(String line) throws Exception {

@@ -115,7 +115,7 @@ public record InfoAnswer(
     return new InfoAnswer(
         List.of(bounds.west(), bounds.south(), bounds.east(), bounds.north()),
         inForce.k(),
-        parameters.holdback(),
+        readers.follower().catalog().rulesAt(parameters, range.isEmpty() ? 0 : newest).holdback(),
         Durations.text(inForce.carryMillis()),
         parameters.margin(),
         parameters.minCell(),

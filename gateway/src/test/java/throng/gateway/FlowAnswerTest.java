@@ -43,9 +43,11 @@ import throng.model.PositionDoubt;
 import throng.model.ScaleChange;
 import throng.model.VaguePhones;
 import throng.model.Zoning;
+import throng.model.flows.FlowBlock;
 import throng.model.flows.FlowPairs;
 import throng.model.flows.FlowPeriod;
 import throng.model.flows.FlowRow;
+import throng.model.flows.FlowRules;
 
 /** What partners get from {@code /v1/flows}, {@code /v1/dwell} and {@code /v1/zones}. */
 class FlowAnswerTest {
@@ -88,6 +90,18 @@ class FlowAnswerTest {
     assertThat(rows(city.flows(between(0, 180) + ",'step':'2h'"), "/time", "/origin", "/trips/max"))
         .containsExactly(time(0) + " west 979", time(0) + " east 519", time(120) + " west 320");
     assertThat(city.flows("").get("from").asText()).isEqualTo(time(120));
+  }
+
+  @Test
+  void aBlockWithAHigherKRaisesItsHoursBoundOnce() {
+    city.prepare(0, hour(0), COMMUTE);
+    FlowBlock first = city.publisher.flowBlocks.get(0);
+    city.publisher.flowBlocks.set(
+        0, new FlowBlock(0, first.period(), 0, new FlowRules(40, 1), 0, List.of()));
+    city.publisher.publish(MIDNIGHT + 81);
+
+    assertThat(city.flows("").get("withheld_at_most").asInt()).isEqualTo(299);
+    assertThat(rows(city.flows(""), "/trips/max")).containsExactly("720");
   }
 
   @Test
@@ -213,13 +227,15 @@ class FlowAnswerTest {
 
   @Test
   void coarsePositionsGiveNoTimes() {
-    city.publisher.state(doubt(3));
+    city.publisher.state(doubt(3, 700));
     city.release(0, COMMUTE);
-    city.publisher.state(doubt(100));
+    city.publisher.state(doubt(100, 700));
     city.release(1, COMMUTE);
+    city.publisher.state(doubt(60, 20));
+    city.release(2, COMMUTE);
 
-    assertThat(rows(city.flows(between(0, 120) + ",'step':'1h'"), "/median_seconds", "/blur"))
-        .containsExactly("547 ", "null 700");
+    assertThat(rows(city.flows(between(0, 180) + ",'step':'1h'"), "/median_seconds", "/blur"))
+        .containsExactly("547 ", "null 700", "547 ");
   }
 
   @Test
@@ -367,9 +383,13 @@ class FlowAnswerTest {
     return answers;
   }
 
-  private static PositionDoubt doubt(int percent) {
+  private static PositionDoubt doubt(int percent, int metres) {
     return new PositionDoubt(
-        ImmutableSortedMap.of(), new PositionDoubt.Square(3000, percent, 700, 0), List.of(), 0, 0);
+        ImmutableSortedMap.of(),
+        new PositionDoubt.Square(3000, percent, metres, 0),
+        List.of(),
+        0,
+        0);
   }
 
   private String assertRefused(int status, String field, String fields) {

@@ -22,8 +22,11 @@ import throng.model.flows.FlowPeriod;
 
 /** How well one end was counted in each closed period of a window. One thread at a time. */
 final class EndHistory {
-  /** A median stands some coarse positions, such as a GPS feed's fallbacks on cells. */
-  private static final double MOST_IN_DOUBT = 0.1;
+  /**
+   * Half of what makes two fixes near. A GPS feed stays under it, with its old fixes and its
+   * fallbacks on cells.
+   */
+  private static final double MOST_BLUR_METRES = 100;
 
   private record Drawing(Layout layout, int number, ReferenceFrame frame) {}
 
@@ -37,15 +40,10 @@ final class EndHistory {
   /** Those of which nobody has said whether they are complete. */
   final BitSet unstated = new BitSet();
 
-  private final Map<Integer, Blur> blurBySteps = new HashMap<>();
-  private int measured;
-
   /** Sums over one epoch of each hour. */
-  private record Blur(double share, double metres) {
-    Blur plus(Blur other) {
-      return new Blur(share + other.share, metres + other.metres);
-    }
-  }
+  private final Map<Integer, Double> blurBySteps = new HashMap<>();
+
+  private int measured;
 
   EndHistory(End end, FlowWindow window, List<Evidence> evidence, ReferenceFrames frames) {
     // An outline takes far more memory than what is learned from it, so none outlasts this.
@@ -92,19 +90,18 @@ final class EndHistory {
     return measured;
   }
 
-  /** The mean accuracy of its positions in metres, if too many in a step were old or coarse. */
+  /** The mean accuracy of a step's positions in metres, if that is too coarse for times. */
   OptionalInt blur(int step, double hours) {
-    Blur blur = blurBySteps.get(step);
-    return blur == null || blur.share / hours <= MOST_IN_DOUBT
+    double metres = blurBySteps.getOrDefault(step, 0.0) / hours;
+    return metres <= MOST_BLUR_METRES
         ? OptionalInt.empty()
-        : OptionalInt.of((int) Math.round(blur.metres / hours));
+        : OptionalInt.of((int) Math.round(metres));
   }
 
   private void addDoubt(int step, EpochTotals totals, Ground ground) {
     AreaDoubt doubt =
         AreaDoubt.inSquares(PositionDoubt.of(totals), ground.area.frame().grid(), ground.squares);
-    blurBySteps.merge(
-        step, new Blur(doubt.share(), doubt.share() * doubt.blurMetres()), Blur::plus);
+    blurBySteps.merge(step, doubt.share() * doubt.blurMetres(), Double::sum);
   }
 
   private static @Nullable Integer number(Layout layout, End end, FlowPeriod time) {

@@ -88,11 +88,22 @@ final class FlowMatrix {
         .toList();
   }
 
-  void add(int period, FlowBlock block) {
+  /** Takes all of a period's blocks. One that was too large has a higher k, which bounds all. */
+  void add(int period, List<FlowBlock> blocks) {
+    blocks.stream()
+        .map(FlowBlock::rules)
+        .max(Comparator.comparingInt(FlowRules::k))
+        .ifPresent(
+            rules -> {
+              periodsByRules.computeIfAbsent(rules, absent -> new BitSet()).set(period);
+              blocks.forEach(block -> add(period, block, rules));
+            });
+  }
+
+  private void add(int period, FlowBlock block, FlowRules rules) {
     checkState(
         block.period().equals(window.periods().get(period).time()),
         "a block of flows is not of the period that its manifest names");
-    periodsByRules.computeIfAbsent(block.rules(), absent -> new BitSet()).set(period);
     if (block.partialShards() > 0) {
       partial.set(period);
     }
@@ -107,8 +118,8 @@ final class FlowMatrix {
       End destination = layout.end(FlowPairs.destination(row.pair()));
       if (plan.wants(origin, destination)) {
         Cell cell = cells.computeIfAbsent(new Key(step, new Pair(origin, destination)), Cell::new);
-        cell.sum.add(block.rules(), row);
-        cell.stored.merge(block.rules(), 1, Integer::sum);
+        cell.sum.add(rules, row);
+        cell.stored.merge(rules, 1, Integer::sum);
       }
     }
     if (cells.size() > Limits.MAX_FLOW_ROWS) {

@@ -169,9 +169,11 @@ public final class FlowRoute implements RequestPipeline.Handler {
   private static void add(
       FlowMatrix matrix, List<Integer> periods, Map<FlowReader.Part, byte[]> blocks) {
     for (int period : periods) {
-      for (FlowReader.Part part : matrix.parts(period)) {
-        matrix.add(period, FlowBlock.decode(requireNonNull(blocks.get(part))));
-      }
+      matrix.add(
+          period,
+          matrix.parts(period).stream()
+              .map(part -> FlowBlock.decode(requireNonNull(blocks.get(part))))
+              .toList());
     }
   }
 

@@ -54,6 +54,18 @@ export class Api {
     return this.#call("v1/counts", inUnit(question));
   }
 
+  flows(question, query = "") {
+    return this.#call(`v1/flows${query}`, inUnit(question));
+  }
+
+  dwell(question) {
+    return this.#call("v1/dwell", inUnit(question));
+  }
+
+  zones(parameters) {
+    return this.#call(`v1/zones?${new URLSearchParams(parameters)}`);
+  }
+
   baseMap() {
     return this.#call("map/base");
   }

@@ -14,8 +14,8 @@ const style = ({ properties }) => ({
   fillOpacity: properties?.fill ? (properties["fill-opacity"] ?? 0.3) : 0,
 });
 
-/** Takes the answer of /map/base. */
-export function showBaseMap(map, { tiles, geojson, credit }) {
+/** Takes the answer of /map/base, and the id of the element for its credit. */
+export function showBaseMap(map, { tiles, geojson, credit }, creditId = "credit") {
   if (!map.getPane(pane)) map.createPane(pane);
   // Tile servers ask to be told which site uses them.
   if (tiles) L.tileLayer(tiles, { pane, referrerPolicy: "origin" }).addTo(map);
@@ -24,5 +24,5 @@ export function showBaseMap(map, { tiles, geojson, credit }) {
     const pointToLayer = (_, at) => L.circleMarker(at, { ...options, radius: 2 });
     L.geoJSON(geojson, { ...options, style, pointToLayer }).addTo(map);
   }
-  byId("credit").textContent = credit;
+  byId(creditId).textContent = credit;
 }

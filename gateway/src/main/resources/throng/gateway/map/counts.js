@@ -13,6 +13,7 @@ import {
   lacksForecast,
   NO_FORECAST,
   range,
+  saveCsv,
   UNKNOWN_COVERAGE,
   WITHHELD,
   whole,
@@ -258,10 +259,7 @@ export class Counts {
       timeline.fixed ? "" : table({ ...this.#ahead(where), from: past.to }).catch(() => null),
     ]);
     const rows = [counted, coming?.slice(coming.indexOf("\n") + 1) ?? ""];
-    const href = URL.createObjectURL(new Blob(rows, { type: "text/csv" }));
-    const download = `${name} ${local(past.from).slice(0, 10)}.csv`;
-    Object.assign(document.createElement("a"), { href, download }).click();
-    URL.revokeObjectURL(href);
+    saveCsv(`${name} ${local(past.from).slice(0, 10)}.csv`, rows);
     if (coming === null) return "Saved without the forecast, which can't be given just now.";
   }
 

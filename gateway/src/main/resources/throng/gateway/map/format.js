@@ -9,6 +9,13 @@ export function element(tag, text, className = "") {
   return Object.assign(document.createElement(tag), { textContent: text, className });
 }
 
+/** Has the browser save some pieces of text as one file. */
+export function saveCsv(download, pieces) {
+  const href = URL.createObjectURL(new Blob(pieces, { type: "text/csv" }));
+  Object.assign(document.createElement("a"), { href, download }).click();
+  URL.revokeObjectURL(href);
+}
+
 export const whole = (number) => WHOLE.format(number);
 
 /** Bounds are rounded outwards, so that they still hold. */

@@ -1,10 +1,11 @@
-// The page's two views, the board and the map. Each is built when it is first shown, and only the
-// one that is shown follows the clock.
+// The page's views: the board, flows and the map. Each is built when it is first shown, and only
+// the one that is shown follows the clock.
 
 import * as address from "./address.js";
 import { Areas } from "./areas.js";
 import { Board } from "./board.js";
 import { Counts } from "./counts.js";
+import { Flows } from "./flows.js";
 import { byId } from "./format.js";
 import { MapView } from "./view.js";
 
@@ -39,8 +40,14 @@ function buildBoard(page, onOpen) {
   };
 }
 
+function buildFlows(page) {
+  const flows = new Flows(page);
+  return { refresh: (info, places) => flows.follow(info, places), retry: () => flows.retry() };
+}
+
 export class Views {
   #page;
+  #builders;
   #built = {};
   #shown;
   #info;
@@ -49,7 +56,13 @@ export class Views {
   /** `page` has what the views share: `api`, `info`, `timeline`, `events` and `freshness`. */
   constructor(page) {
     this.#page = page;
-    for (const name of ["board", "map"]) {
+    this.#builders = new Map([
+      ["board", () => buildBoard(this.#page, (id) => this.#open(id))],
+      ["map", () => buildMap(this.#page, this.#places)],
+    ]);
+    if (page.info.scope.flows) this.#builders.set("flows", () => buildFlows(this.#page));
+    for (const name of this.#builders.keys()) {
+      byId(`show-${name}`).hidden = false;
       byId(`show-${name}`).addEventListener("click", () => this.#places && this.#go(name));
     }
   }
@@ -57,7 +70,7 @@ export class Views {
   refresh(info, places) {
     [this.#info, this.#places] = [info, places];
     if (this.#shown) this.#shown.refresh(info, places);
-    else this.#show(address.read("view") === "board" ? "board" : "map");
+    else this.#show(this.#builders.has(address.read("view")) ? address.read("view") : "map");
   }
 
   retry() {
@@ -66,11 +79,8 @@ export class Views {
 
   #show(name) {
     document.body.dataset.view = name;
-    for (const each of ["board", "map"]) byId(`show-${each}`).ariaPressed = each === name;
-    this.#built[name] ??=
-      name === "map"
-        ? buildMap(this.#page, this.#places)
-        : buildBoard(this.#page, (id) => this.#open(id));
+    for (const each of this.#builders.keys()) byId(`show-${each}`).ariaPressed = each === name;
+    this.#built[name] ??= this.#builders.get(name)();
     this.#shown = this.#built[name];
     this.#shown.refresh(this.#info, this.#places);
     address.write({ view: name });

@@ -1,12 +1,11 @@
 package throng.rivals.flows;
 
 import java.util.ArrayList;
-import org.locationtech.jts.geom.Envelope;
-import throng.city.Landmark;
 import java.util.List;
-import throng.city.Simulation;
-
+import org.locationtech.jts.geom.Envelope;
 import throng.city.Fix;
+import throng.city.Landmark;
+import throng.city.Simulation;
 
 /** Where a simulated person really stayed, and what they visited. Times are Unix seconds. */
 final class Diary {
@@ -29,7 +28,10 @@ final class Diary {
   Diary(Simulation simulation, List<Landmark> places) {
     this.simulation = simulation;
     this.places = places;
-    boxes = places.stream().map(place -> place.outline().getEnvelopeInternal()).toArray(Envelope[]::new);
+    boxes =
+        places.stream()
+            .map(place -> place.outline().getEnvelopeInternal())
+            .toArray(Envelope[]::new);
   }
 
   List<Stay> stays(int phone, long from, long to) {
@@ -63,10 +65,11 @@ final class Diary {
       locate(phone, time);
       int place = placeOfFix();
       if (place != open.place) {
-        if (open.place >= 0 && time - open.from >= MIN_VISIT_SECONDS) {
-          visits.add(new Visit(open.place, open.from, time));
+        long crossed = crossing(phone, place, time);
+        if (open.place >= 0 && crossed - open.from >= MIN_VISIT_SECONDS) {
+          visits.add(new Visit(open.place, open.from, crossed));
         }
-        open = new Visit(place, time, Long.MAX_VALUE);
+        open = new Visit(place, crossed, Long.MAX_VALUE);
       }
       while (next < stays.size() && stays.get(next).to < time) {
         next++;
@@ -79,6 +82,15 @@ final class Diary {
       visits.add(open);
     }
     return visits;
+  }
+
+  /** To the second: a train is at a stop for 54 s, which two looks may take for a minute. */
+  private long crossing(int phone, int place, long seen) {
+    long time = seen;
+    do {
+      locate(phone, --time);
+    } while (placeOfFix() == place && seen - time < LOOK_SECONDS);
+    return time + 1;
   }
 
   private int placeOfFix() {
@@ -106,7 +118,8 @@ final class Diary {
 
   private boolean isAt(int phone, long time, Stay point) {
     locate(phone, time);
-    return Math.abs(fix.longitude() - point.longitude) + Math.abs(fix.latitude() - point.latitude) < 1e-8;
+    return Math.abs(fix.longitude() - point.longitude) + Math.abs(fix.latitude() - point.latitude)
+        < 1e-8;
   }
 
   private void locate(int phone, long time) {

@@ -1,20 +1,20 @@
 package throng.rivals.flows;
 
-import throng.model.flows.FlowLevel;
-import java.util.HashMap;
-import com.fasterxml.jackson.databind.JsonNode;
-import throng.model.flows.LegKind;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import com.google.common.collect.Range;
-import com.google.common.collect.Sets;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Range;
+import com.google.common.collect.Sets;
 import com.google.common.math.Quantiles;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import throng.model.flows.FlowLevel;
+import throng.model.flows.LegKind;
 import throng.rivals.flows.TrueLegs.Key;
 
 /** Holds the rows of answers against the true legs. Errors are a median and a 90th percentile. */
@@ -24,17 +24,25 @@ record FlowScores(Map<Key, IntArrayList> truth, Map<Key, JsonNode> rows) {
 
   /** A line of the table for a kind of leg at a level. */
   String line(LegKind kind, FlowLevel level) {
-    List<Key> all = truth.keySet().stream().filter(key -> key.kind() == kind && key.level() == level).toList();
-    List<Key> released = rows.keySet().stream().filter(key -> key.kind() == kind && key.level() == level).toList();
+    List<Key> all =
+        truth.keySet().stream().filter(key -> key.kind() == kind && key.level() == level).toList();
+    List<Key> released =
+        rows.keySet().stream().filter(key -> key.kind() == kind && key.level() == level).toList();
     double inRows = released.stream().mapToLong(this::legs).sum();
     return Stream.of(
             Stream.of(
                 "%s by %s".formatted(kind, level).toLowerCase(Locale.ROOT).replace('_', ' '),
                 "%,d".formatted(released.size()),
                 percent(inRows / all.stream().mapToLong(this::legs).sum()),
-                percent(released.stream().mapToDouble(key -> estimate(key, "value")).sum() / inRows)),
-            SIZES.stream().map(size -> errors(of(released, size).map(key -> estimate(key, "value") / legs(key)))),
-            Stream.of(percent((double) released.stream().filter(this::isInRange).count() / released.size())),
+                percent(
+                    released.stream().mapToDouble(key -> estimate(key, "value")).sum() / inRows)),
+            SIZES.stream()
+                .map(
+                    size ->
+                        errors(of(released, size).map(key -> estimate(key, "value") / legs(key)))),
+            Stream.of(
+                percent(
+                    (double) released.stream().filter(this::isInRange).count() / released.size())),
             SIZES.stream()
                 .skip(1)
                 .map(
@@ -42,7 +50,9 @@ record FlowScores(Map<Key, IntArrayList> truth, Map<Key, JsonNode> rows) {
                         errors(
                             of(released, size)
                                 .filter(key -> row(key).hasNonNull("median_seconds"))
-                                .map(key -> row(key).get("median_seconds").asDouble() / median(key)))))
+                                .map(
+                                    key ->
+                                        row(key).get("median_seconds").asDouble() / median(key)))))
         .flatMap(cells -> cells)
         .collect(joining(" | ", "| ", " |"));
   }
@@ -52,12 +62,14 @@ record FlowScores(Map<Key, IntArrayList> truth, Map<Key, JsonNode> rows) {
     Map<List<String>, double[]> sums = new HashMap<>();
     for (Key key : Sets.union(truth.keySet(), rows.keySet())) {
       if (key.kind() == LegKind.TRIP && key.level() == FlowLevel.ZONE) {
-        double[] sum = sums.computeIfAbsent(List.of(key.origin(), key.destination()), absent -> new double[2]);
+        double[] sum =
+            sums.computeIfAbsent(List.of(key.origin(), key.destination()), absent -> new double[2]);
         sum[0] += rows.containsKey(key) ? estimate(key, "value") : 0;
         sum[1] += legs(key);
       }
     }
-    return errors(sums.values().stream().filter(sum -> sum[1] >= 300.0 * days).map(sum -> sum[0] / sum[1]));
+    return errors(
+        sums.values().stream().filter(sum -> sum[1] >= 300.0 * days).map(sum -> sum[0] / sum[1]));
   }
 
   private Stream<Key> of(List<Key> keys, Range<Integer> size) {

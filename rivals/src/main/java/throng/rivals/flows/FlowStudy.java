@@ -1,47 +1,47 @@
 package throng.rivals.flows;
 
-import java.util.ArrayList;
-import com.google.common.base.Ascii;
-import throng.city.City;
-import throng.model.ClockSource;
-import com.google.common.io.Closer;
-import throng.cluster.folder.ClusterSpec;
-import throng.model.Epochs;
-import throng.client.FeedSource;
-import throng.model.flows.FlowLevel;
-import throng.model.flows.FlowPeriod;
-import throng.cluster.partner.GatewayClient;
-import throng.model.Grid;
-import java.util.HashMap;
-import java.io.IOException;
-import java.time.Instant;
-import throng.model.Json;
-import com.fasterxml.jackson.databind.JsonNode;
-import throng.city.Landmark;
-import throng.model.flows.LegKind;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.Map;
-import throng.city.NetworkPlan;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Optional;
-import throng.model.Parameters;
-import throng.model.Partitions;
-import throng.bench.phones.PhoneDriver;
-import throng.bench.phones.PhoneSlice;
-import throng.cluster.folder.PlaceDefinition;
-import throng.city.Scenario;
-import throng.bench.servers.ScratchCluster;
-import throng.bench.phones.SimulationSpec;
-import com.google.common.base.Splitter;
-import com.google.common.base.Stopwatch;
-import throng.cluster.export.StoredEpochs;
-import java.util.stream.Stream;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import throng.model.flows.Zoning;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.common.base.Stopwatch;
+import com.google.common.io.Closer;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import throng.bench.phones.PhoneDriver;
+import throng.bench.phones.PhoneSlice;
+import throng.bench.phones.SimulationSpec;
+import throng.bench.servers.ScratchCluster;
+import throng.city.City;
+import throng.city.Landmark;
+import throng.city.NetworkPlan;
+import throng.city.Scenario;
+import throng.client.FeedSource;
+import throng.cluster.export.StoredEpochs;
+import throng.cluster.folder.ClusterSpec;
+import throng.cluster.folder.PlaceDefinition;
+import throng.cluster.partner.GatewayClient;
+import throng.model.ClockSource;
+import throng.model.Epochs;
+import throng.model.Grid;
+import throng.model.Json;
+import throng.model.Parameters;
+import throng.model.Partitions;
+import throng.model.Zoning;
+import throng.model.flows.FlowLevel;
+import throng.model.flows.FlowPeriod;
+import throng.model.flows.LegKind;
 import throng.rivals.flows.TrueLegs.Key;
 
 /**
@@ -54,8 +54,8 @@ public final class FlowStudy {
   private static final long MIDNIGHT = Instant.parse("2027-02-02T00:00:00Z").getEpochSecond();
   private static final double STOP_METRES = 150;
 
-  /** Nearly every trip that ends in the first hour, and a match's visits, began since. */
-  private static final int LEAD_IN_SECONDS = 3 * TrueLegs.HOUR;
+  /** Nearly every trip that ends in the first hour began since. A match is longer. */
+  private static final int LEAD_IN_SECONDS = 2 * TrueLegs.HOUR;
 
   private static final int PHONES_A_FEED = 500_000;
 
@@ -69,7 +69,8 @@ public final class FlowStudy {
 
   private FlowStudy(List<String> words) {
     City city = City.valueOf(constant(words.get(0)));
-    NetworkPlan network = words.get(3).equals("gps") ? null : NetworkPlan.valueOf(constant(words.get(3)));
+    NetworkPlan network =
+        words.get(3).equals("gps") ? null : NetworkPlan.valueOf(constant(words.get(3)));
     story =
         new SimulationSpec(
             city,
@@ -93,13 +94,16 @@ public final class FlowStudy {
                 Parameters.DEFAULT_RETENTION_MILLIS,
                 ClockSource.FEED)
             .withCarry(network == null ? 3 * epochMillis : Parameters.MAX_CARRY_MILLIS);
-    places = Stream.concat(Stream.of(city.station(), city.stadium()), city.stops(STOP_METRES).stream()).toList();
+    places =
+        Stream.concat(Stream.of(city.station(), city.stadium()), city.stops(STOP_METRES).stream())
+            .toList();
     from = MIDNIGHT + (long) TrueLegs.HOUR * Integer.parseInt(words.get(5));
     to = from + (long) TrueLegs.HOUR * Integer.parseInt(words.get(6));
   }
 
   public static void main(String[] arguments) throws IOException {
-    for (String argument : arguments.length > 0 ? List.of(arguments) : List.of("halvern/400000/8101/gps/10/0/24")) {
+    for (String argument :
+        arguments.length > 0 ? List.of(arguments) : List.of("halvern/400000/8101/gps/10/0/24")) {
       List<String> words = Splitter.on('/').splitToList(argument);
       checkArgument(words.size() == 7, "give CITY/PHONES/SEED/FEED/EPOCH/FIRST_HOUR/HOURS");
       System.out.printf("### %s%n%n%s%n%n", argument, new FlowStudy(words).run());
@@ -116,10 +120,12 @@ public final class FlowStudy {
     for (Landmark place : places) {
       named.put(
           place.name(),
-          new PlaceDefinition(place.name(), place.outline().toText(), 1000L * Diary.MIN_VISIT_SECONDS));
+          new PlaceDefinition(
+              place.name(), place.outline().toText(), 1000L * Diary.MIN_VISIT_SECONDS));
     }
     boolean wholeDays = from % TrueLegs.DAY == 0 && to % TrueLegs.DAY == 0;
-    List<FlowLevel> levels = Stream.of(FlowLevel.values()).filter(level -> wholeDays || !level.isDaily()).toList();
+    List<FlowLevel> levels =
+        Stream.of(FlowLevel.values()).filter(level -> wholeDays || !level.isDaily()).toList();
     ClusterSpec spec = ClusterSpec.of(parameters).withPlaces(named).withFlows(Optional.of(zoning));
     try (ScratchCluster scratch = new ScratchCluster(spec, System.err::println)) {
       scratch.cluster().start(progress -> {});
@@ -135,7 +141,9 @@ public final class FlowStudy {
       noteStored(scratch);
     }
     Grid grid = parameters.grid(parameters.initialRules());
-    FlowScores scores = new FlowScores(new TrueLegs(story.simulation(), grid, zoning, places, from, to).all(), rows);
+    FlowScores scores =
+        new FlowScores(
+            new TrueLegs(story.simulation(), grid, zoning, places, from, to).all(), rows);
     List<String> lines = new ArrayList<>();
     lines.add(
         "| Legs | Rows | Released | Estimates over truth | 150+ | 300+ | 1,000+ | In range | Median time, 300+ | 1,000+ |");
@@ -143,11 +151,15 @@ public final class FlowStudy {
     rows.keySet().stream()
         .map(key -> Map.entry(key.kind(), key.level()))
         .distinct()
-        .sorted(Map.Entry.<LegKind, FlowLevel>comparingByKey().thenComparing(Map.Entry.comparingByValue()))
+        .sorted(
+            Map.Entry.<LegKind, FlowLevel>comparingByKey()
+                .thenComparing(Map.Entry.comparingByValue()))
         .forEach(table -> lines.add(scores.line(table.getKey(), table.getValue())));
     int days = (int) ((to - from) / TrueLegs.DAY);
     if (wholeDays && days > 1) {
-      notes.add("Pairs of zones with 300 trips a day, over %d days: %s".formatted(days, scores.errorsOfSums(days)));
+      notes.add(
+          "Pairs of zones with 300 trips a day, over %d days: %s"
+              .formatted(days, scores.errorsOfSums(days)));
     }
     return String.join("\n", lines) + "\n\n" + String.join("\n", notes);
   }
@@ -155,15 +167,18 @@ public final class FlowStudy {
   private void replay(ScratchCluster scratch, int feeds) throws IOException {
     Epochs epochs = parameters.epochs();
     long first = epochs.at(1000 * (from - LEAD_IN_SECONDS));
-    long closes = new FlowPeriod(0, 1000 * to / Epochs.SLOT_MILLIS, false).closesMillis(parameters.carryMillis());
+    long closes =
+        new FlowPeriod(0, 1000 * to / Epochs.SLOT_MILLIS, false)
+            .closesMillis(parameters.carryMillis());
     // The last tables are made while a few more epochs go by.
-    long end = epochs.at(closes) + 20;
+    long end = epochs.at(closes) + 8;
     List<PhoneDriver> drivers = new ArrayList<>();
     try (Closer closer = Closer.create()) {
       for (int part = 0; part < feeds; part++) {
         PhoneSlice slice = PhoneSlice.all(story.seed(), story.phones()).part(part, feeds);
         PhoneDriver driver =
-            new PhoneDriver(scratch.cluster().feedFolder(), FeedSource.DEFAULT, slice, (epoch, outcome) -> {});
+            new PhoneDriver(
+                scratch.cluster().feedFolder(), FeedSource.DEFAULT, slice, (epoch, outcome) -> {});
         closer.register(driver::close);
         driver.start(story, first);
         drivers.add(driver);
@@ -177,11 +192,14 @@ public final class FlowStudy {
     }
   }
 
-  private void ask(GatewayClient gateway, LegKind kind, FlowLevel level, String origins, String destinations)
+  private void ask(
+      GatewayClient gateway, LegKind kind, FlowLevel level, String origins, String destinations)
       throws IOException {
     boolean visits = kind == LegKind.VISIT;
     ObjectNode question = Json.MAPPER.createObjectNode().put("step", level.isDaily() ? "1d" : "1h");
-    question.put("from", Instant.ofEpochSecond(from).toString()).put("to", Instant.ofEpochSecond(to).toString());
+    question
+        .put("from", Instant.ofEpochSecond(from).toString())
+        .put("to", Instant.ofEpochSecond(to).toString());
     if (!visits) {
       question.put("origins", origins).put("destinations", destinations).put("level", level.name());
     }

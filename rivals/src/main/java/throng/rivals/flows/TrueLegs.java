@@ -1,22 +1,21 @@
 package throng.rivals.flows;
 
-import java.util.concurrent.ConcurrentHashMap;
-import throng.model.flows.FlowLevel;
-import throng.model.flows.FlowPairs;
-import throng.model.Grid;
-import java.util.stream.IntStream;
 import com.google.common.collect.Iterables;
-import throng.city.Landmark;
-import throng.model.flows.LegKind;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import throng.city.Landmark;
 import throng.city.Simulation;
-import throng.model.Wgs84;
 import throng.index.area.ZoneLocator;
+import throng.model.Grid;
+import throng.model.Wgs84;
+import throng.model.Zoning;
+import throng.model.flows.FlowLevel;
+import throng.model.flows.FlowPairs;
+import throng.model.flows.LegKind;
 import throng.model.flows.ZoneTree;
-
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import throng.model.flows.Zoning;
 import throng.rivals.flows.Diary.Stay;
 import throng.rivals.flows.Diary.Visit;
 
@@ -43,7 +42,8 @@ final class TrueLegs {
   private final long to;
 
   /** Those that ended in some Unix seconds, on all cores. */
-  TrueLegs(Simulation simulation, Grid grid, Zoning zoning, List<Landmark> places, long from, long to) {
+  TrueLegs(
+      Simulation simulation, Grid grid, Zoning zoning, List<Landmark> places, long from, long to) {
     this.grid = grid;
     this.places = places;
     this.from = from;
@@ -51,7 +51,9 @@ final class TrueLegs {
     tree = new ZoneTree(zoning);
     locator = new ZoneLocator(grid, zoning);
     ThreadLocal<Diary> diaries = ThreadLocal.withInitial(() -> new Diary(simulation, places));
-    IntStream.range(0, simulation.phones()).parallel().forEach(phone -> follow(diaries.get(), phone));
+    IntStream.range(0, simulation.phones())
+        .parallel()
+        .forEach(phone -> follow(diaries.get(), phone));
   }
 
   Map<Key, IntArrayList> all() {
@@ -67,8 +69,10 @@ final class TrueLegs {
     for (int i = 1; i < stays.size(); i++) {
       Stay left = stays.get(i - 1);
       Stay came = stays.get(i);
-      double east = (came.longitude() - left.longitude()) * Wgs84.metresPerDegreeOfLongitude(left.latitude());
-      double north = (came.latitude() - left.latitude()) * Wgs84.metresPerDegreeOfLatitude(left.latitude());
+      double east =
+          (came.longitude() - left.longitude()) * Wgs84.metresPerDegreeOfLongitude(left.latitude());
+      double north =
+          (came.latitude() - left.latitude()) * Wgs84.metresPerDegreeOfLatitude(left.latitude());
       if (came.from() - left.to() <= LONGEST_TRIP && Math.hypot(east, north) > NEAR_METRES) {
         addTrip(left, came, visits);
       }
@@ -81,7 +85,9 @@ final class TrueLegs {
       add(FlowPairs.of(origin, zoneOf(came)), came.from(), came.from() - left.to());
     }
     List<Visit> during =
-        visits.stream().filter(each -> each.to() >= left.to() && each.from() <= came.from()).toList();
+        visits.stream()
+            .filter(each -> each.to() >= left.to() && each.from() <= came.from())
+            .toList();
     if (during.isEmpty()) {
       return;
     }
@@ -101,7 +107,8 @@ final class TrueLegs {
   }
 
   private int zoneOf(Stay stay) {
-    return locator.zoneOf(grid.nearestCell((int) grid.x(stay.longitude()), (int) grid.y(stay.latitude())));
+    return locator.zoneOf(
+        grid.nearestCell((int) grid.x(stay.longitude()), (int) grid.y(stay.latitude())));
   }
 
   private void add(long pair, long end, long seconds) {

@@ -1,4 +1,6 @@
-/** Holds a running cluster's flows against the simulator's true trips. Start at {@link FlowStudy}. */
+/**
+ * Holds a running cluster's flows against the simulator's true trips. Start at {@link FlowStudy}.
+ */
 @NullMarked
 package throng.rivals.flows;
 
