@@ -111,6 +111,16 @@ public final class Fix {
     return (fix & ~TIME) | MARK;
   }
 
+  /** Negative only if both are marked, and the fix is near the other and no finer. */
+  static long confirms(long known, long fix) {
+    long east = ((long) longitude(fix) - longitude(known)) >> DROPPED;
+    long north = ((long) latitude(fix) - latitude(known)) >> DROPPED;
+    long classes = (long) (CLASSES - 1) << CLASS_SHIFT;
+    return (east * east + north * north - SURELY_NEAR * SURELY_NEAR)
+        & ((known & classes) - (fix & classes) - 1)
+        & -(known & fix & MARK);
+  }
+
   /** Within 200 m, or 1.5 times the sum of their accuracies. Nothing is near {@link #NONE}. */
   static boolean isNear(long known, long fix) {
     if (known == NONE) {

@@ -35,25 +35,37 @@ final class OpenVisits {
 
   /** Unless it is there already. */
   void begin(long phone, int place, long start) {
-    if (of(phone).noneMatch(visit -> place(visit) == place)) {
-      long visit = start << PLACE_BITS | place;
-      byPhone.put(phone, LongStream.concat(of(phone), LongStream.of(visit)).toArray());
+    long[] visits = byPhone.getOrDefault(phone, NONE);
+    if (indexOf(visits, place) < 0) {
+      long[] more = Arrays.copyOf(visits, visits.length + 1);
+      more[visits.length] = start << PLACE_BITS | place;
+      byPhone.put(phone, more);
     }
   }
 
   /** Gives the visit's start, if there was one. */
   OptionalLong end(long phone, int place) {
-    OptionalLong start =
-        of(phone).filter(visit -> place(visit) == place).map(OpenVisits::start).findAny();
-    if (start.isPresent()) {
-      long[] left = of(phone).filter(visit -> place(visit) != place).toArray();
-      if (left.length == 0) {
-        byPhone.remove(phone);
-      } else {
-        byPhone.put(phone, left);
-      }
+    long[] visits = byPhone.getOrDefault(phone, NONE);
+    int at = indexOf(visits, place);
+    if (at < 0) {
+      return OptionalLong.empty();
     }
-    return start;
+    long start = start(visits[at]);
+    if (visits.length == 1) {
+      byPhone.remove(phone);
+    } else {
+      visits[at] = visits[visits.length - 1];
+      byPhone.put(phone, Arrays.copyOf(visits, visits.length - 1));
+    }
+    return OptionalLong.of(start);
+  }
+
+  private static int indexOf(long[] visits, int place) {
+    int at = visits.length - 1;
+    while (at >= 0 && place(visits[at]) != place) {
+      at--;
+    }
+    return at;
   }
 
   long heapBytes() {

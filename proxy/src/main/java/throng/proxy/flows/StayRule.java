@@ -63,6 +63,24 @@ public final class StayRule {
     return pause;
   }
 
+  /**
+   * Lists the phones that {@link #load} and {@link #see} may change, and gives how many. It takes
+   * no branch, since they come in no order.
+   *
+   * @param kept a stay and a pause for each
+   */
+  public int findChanging(long[] kept, long[] fixes, int count, int[] into) {
+    long recent = now - lastSweep - FORGOTTEN_TICKS;
+    int found = 0;
+    for (int i = 0; i < count; i++) {
+      long paused = kept[2 * i + 1] | -kept[2 * i + 1];
+      long fresh = now - Fix.time(fixes[i], now) - SWEEP_TICKS;
+      into[found] = i;
+      found += (int) (~(Fix.confirms(kept[2 * i], fixes[i]) & fresh & recent & ~paused) >>> 63);
+    }
+    return found;
+  }
+
   /** Takes a phone in hand. That is all for one with no position. */
   public void load(long lastStay, long lastPause) {
     long timed = timed(lastStay, lastSweep);

@@ -16,6 +16,7 @@ import throng.proxy.flows.Fix;
 import throng.proxy.flows.ShardFlows;
 import throng.proxy.flows.ShardLegs;
 import throng.proxy.flows.StayRule;
+import throng.proxy.places.WatchedPhone;
 
 /**
  * Flows' part of a shard's entries: a stay and a pause for each slot, and the shard's legs. It
@@ -24,6 +25,9 @@ import throng.proxy.flows.StayRule;
  */
 final class FlowSweep {
   private static final int WORDS = 2;
+
+  /** So many entries fit the first cache. */
+  private static final int BLOCK = 256;
 
   /** A quarter of a megabyte, like a chunk of a phone table. */
   private static final int PIECE_LONGS = 1 << 15;
@@ -88,39 +92,67 @@ final class FlowSweep {
         });
   }
 
+  /** Nine phones in ten are at rest, so those are sorted out first, a block at a time. */
   private void sweep(StayRule rule, ScanContext context, int tick, PhoneEntries entries) {
     resize(entries.size());
     long middle = context.epochs().referenceMillis(context.epoch());
     long epochMillis = context.epochs().lengthMillis();
-    for (int slot = 0; slot < size; slot++) {
-      long standing = entries.word(slot, STANDING);
-      long position = entries.word(slot, POSITION);
-      long stay = stays.get(WORDS * slot);
-      long pause = stays.get(WORDS * slot + 1);
-      if ((stay | pause) == Fix.NONE) {
-        stay = flows.absent().takeStay(entries.rank(slot));
-        pause = flows.absent().takePause(entries.rank(slot));
+    int most = Math.min(BLOCK, size);
+    long[] words = new long[most * PhoneEntries.WORDS];
+    long[] own = new long[most * WORDS];
+    long[] fixes = new long[most];
+    int[] changing = new int[most + 1];
+    for (int first = 0; first < size; first += BLOCK) {
+      int count = Math.min(BLOCK, size - first);
+      entries.readAll(first, count, words);
+      stays.copyOut(WORDS * first, own, 0, WORDS * count);
+      findFixes(words, count, middle, epochMillis, tick, fixes);
+      for (int each = 0, found = rule.findChanging(own, fixes, count, changing);
+          each < found;
+          each++) {
+        int i = changing[each];
+        take(rule, first + i, words, i * PhoneEntries.WORDS, fixes[i]);
       }
-      // A phone that has left, or is on excluded ground, makes no trip from where it was.
-      if (position == PositionRule.LEFT || position == PositionRule.HIDDEN) {
-        set(slot, Fix.NONE, Fix.NONE);
-        continue;
-      }
-      rule.load(stay, pause);
-      if (Standing.has(standing, Standing.IN_CELL)) {
-        int word = (int) entries.word(slot, MOTION);
-        long settled = middle - Standing.ticksUntil(standing, tick) * epochMillis;
-        rule.see(
-            entries.rank(slot),
-            Fix.of(
-                (int) position,
-                high(position),
-                CoarseFix.ofPosition(word),
-                PositionRule.isStill(word),
-                settled + EntryTimes.fixTime(entries.word(slot, TIMES))));
-      }
-      set(slot, rule.stay(), rule.pause());
     }
+  }
+
+  /** An entry that is in no cell has {@link Fix#NONE}. */
+  private static void findFixes(
+      long[] words, int count, long middle, long epochMillis, int tick, long[] into) {
+    for (int i = 0, at = 0; i < count; i++, at += PhoneEntries.WORDS) {
+      long standing = words[at + STANDING];
+      long position = words[at + POSITION];
+      int word = (int) words[at + MOTION];
+      long settled = middle - Standing.ticksUntil(standing, tick) * epochMillis;
+      long fix =
+          Fix.of(
+              (int) position,
+              high(position),
+              CoarseFix.ofPosition(word),
+              PositionRule.isStill(word),
+              settled + EntryTimes.fixTime(words[at + TIMES]));
+      into[i] = fix & (-(standing & Standing.IN_CELL) >> 63);
+    }
+  }
+
+  private void take(StayRule rule, int slot, long[] words, int at, long fix) {
+    long phone = WatchedPhone.phone(words[at]);
+    long stay = stays.get(WORDS * slot);
+    long pause = stays.get(WORDS * slot + 1);
+    if ((stay | pause) == Fix.NONE) {
+      stay = flows.absent().takeStay(phone);
+      pause = flows.absent().takePause(phone);
+    }
+    // A phone that has left, or is on excluded ground, makes no trip from where it was.
+    if (words[at + POSITION] == PositionRule.LEFT || words[at + POSITION] == PositionRule.HIDDEN) {
+      set(slot, Fix.NONE, Fix.NONE);
+      return;
+    }
+    rule.load(stay, pause);
+    if (fix != Fix.NONE) {
+      rule.see(phone, fix);
+    }
+    set(slot, rule.stay(), rule.pause());
   }
 
   /** A phone's entry goes, and the last one takes its slot. */

@@ -137,19 +137,21 @@ final class FlowCloser {
   /** Starts an attempt if an hour is due: one at a time, and one for each decided epoch at most. */
   void poll() {
     LedgerState state = ledgerClient.now();
-    Catalog catalog = ledgerClient.catalog();
     ready = readyAfter(state).orElse(null);
-    if (catalog.get(CatalogPart.FLOWS).isEmpty()
+    if (state.lastEpoch() == triedAfter
         || !ledgerClient.ledger().leading()
         || ready != null
         || awaited
         || !underWay.isDone()
-        || state.lastEpoch() == triedAfter
         || state.lastDecision().isEmpty()
         || state.recovered()) {
       return;
     }
     triedAfter = state.lastEpoch();
+    Catalog catalog = ledgerClient.catalog();
+    if (catalog.get(CatalogPart.FLOWS).isEmpty()) {
+      return;
+    }
     CompletableFuture<Optional<Closed>> attempt =
         geographies.flows(catalog.version()).thenCompose(known -> close(state, catalog, known));
     underWay = attempt;

@@ -6,10 +6,41 @@ import static org.assertj.core.api.Assertions.within;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import throng.model.Wgs84;
 
 class StayRuleTest {
+  @Test
+  void aPhoneThatIsNotListedAsChangingDoesNotChange() {
+    Random random = new Random(1);
+    long now = 180_000_000;
+    LongSupplier any =
+        () ->
+            Fix.of(
+                100_000_000 + random.nextInt(40_000),
+                450_000_000 + random.nextInt(40_000),
+                random.nextInt(3) * random.nextInt(200),
+                random.nextInt(4) > 0,
+                (now - random.nextInt(9)) * Fix.TICK_MILLIS);
+    int resting = 0;
+    for (int i = 0; i < 100_000; i++) {
+      long since = i % 10 == 0 ? StayRule.FORGOTTEN_TICKS + 1 : 6;
+      StayRule rule = new StayRule(now - since, now, trip -> {});
+      long stay =
+          random.nextBoolean() ? Fix.timeless(any.getAsLong()) : Fix.at(any.getAsLong(), now - 9);
+      long pause = random.nextInt(4) == 0 ? any.getAsLong() : Fix.NONE;
+      long fix = random.nextInt(10) == 0 ? Fix.NONE : any.getAsLong();
+      if (rule.findChanging(new long[] {stay, pause}, new long[] {fix}, 1, new int[2]) == 0) {
+        resting++;
+        rule.load(stay, pause);
+        rule.see(1, fix);
+        assertThat(List.of(rule.stay(), rule.pause())).containsExactly(stay, pause);
+      }
+    }
+    assertThat(resting).isGreaterThan(3000);
+  }
+
   private static final double UNITS_A_METRE = 1e7 / Wgs84.metresPerDegreeOfLongitude(-33.9);
 
   private final List<StayRule.Trip> trips = new ArrayList<>();
