@@ -24,12 +24,12 @@ import throng.cluster.admin.FlowAdmin;
 import throng.cluster.admin.PlaceAdmin;
 import throng.cluster.folder.PlaceDefinition;
 import throng.model.Catalog;
+import throng.model.CatalogPart;
 import throng.model.Durations;
 import throng.model.Epochs;
 import throng.model.Json;
 import throng.model.Place;
 import throng.model.flows.FlowSettings;
-import throng.proxy.catalog.CatalogValidator;
 
 /** {@code throng place}. */
 @Command(
@@ -65,12 +65,13 @@ final class PlaceCommands {
         Catalog catalog = admin.catalog();
         Map<String, PlaceDefinition> places =
             PlaceFile.read(
-                file, options, PlaceFile.newest(admin.parameters(), catalog), catalog.places());
+                file,
+                options,
+                PlaceFile.newest(admin.parameters(), catalog),
+                admin.sheets().places(catalog),
+                catalog.get(CatalogPart.CLUSTER_VERSION));
         PlaceAdmin change = new PlaceAdmin(admin);
-        List<Place> added =
-            dryRun
-                ? change.tryOut(places, flows, CatalogValidator::checkSize)
-                : change.add(places, flows);
+        List<Place> added = dryRun ? change.tryOut(places, flows) : change.add(places, flows);
         Catalog changed = dryRun ? catalog : admin.catalog();
         print(output, added, flows ? place -> true : isFlowPlace(changed));
         if (dryRun) {
@@ -118,7 +119,7 @@ final class PlaceCommands {
       try (AdminClient admin = AdminClient.open(dir())) {
         List<String> chosen =
             all
-                ? admin.catalog().places().stream()
+                ? admin.sheets().places(admin.catalog()).stream()
                     .filter(place -> place.untilSlot() == Place.FOREVER)
                     .map(Place::publicId)
                     .toList()
@@ -138,7 +139,7 @@ final class PlaceCommands {
     public void run() throws IOException {
       try (AdminClient admin = AdminClient.open(dir())) {
         Catalog catalog = admin.catalog();
-        print(output, catalog.places(), isFlowPlace(catalog));
+        print(output, admin.sheets().places(catalog), isFlowPlace(catalog));
       }
     }
   }

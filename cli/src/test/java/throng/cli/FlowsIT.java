@@ -104,7 +104,8 @@ class FlowsIT {
       browser.awaitText("#area-name", STATION);
       browser.find("#show-flows").click();
       browser.awaitText("#flow-rows", "West\t" + trips, "North");
-      browser.awaitText("#flow-notes", "Half lasted under about ", "07:00 to 09:00", "Not complete");
+      browser.awaitText(
+          "#flow-notes", "Half lasted under about ", "07:00 to 09:00", "Not complete");
       browser.find(".flow-line");
       assertThat(browser.complaints()).isEmpty();
 

@@ -52,9 +52,9 @@ public final class FlowAdmin {
 
   /** Makes places, given by name or id, flow places or ordinary ones. */
   public Catalog mark(List<String> names, boolean flows) throws IOException {
+    PlaceDirectory directory = new PlaceDirectory(admin.sheets().places(admin.catalog()));
     return change(
         (catalog, newest) -> {
-          PlaceDirectory directory = new PlaceDirectory(catalog.places());
           Set<Integer> places = new HashSet<>(newest.places());
           for (String name : names) {
             Place place = directory.one(name);
@@ -69,19 +69,14 @@ public final class FlowAdmin {
         });
   }
 
-  /** Marks places that a draft adds: all, or else those that are a flow place drawn anew. */
-  static void markAdded(CatalogDraft draft, List<Place> added, boolean all, long slot) {
-    FlowSettings newest = FlowSettings.newest(draft.build());
-    PlaceDirectory directory = new PlaceDirectory(draft.places());
-    Set<Integer> places = new HashSet<>(newest.places());
-    for (Place place : added) {
-      if (all
-          || directory.drawings(place).stream()
-              .anyMatch(drawing -> newest.places().contains(drawing.id()))) {
-        places.add(place.id());
-      }
+  /** Makes flow places of some that a draft adds. */
+  static void mark(CatalogDraft draft, List<Place> added) {
+    if (!added.isEmpty()) {
+      FlowSettings newest = FlowSettings.newest(draft.build());
+      Set<Integer> places = new HashSet<>(newest.places());
+      added.forEach(place -> places.add(place.id()));
+      append(draft, newest.withPlaces(places), added.get(0).fromSlot());
     }
-    append(draft, newest.withPlaces(places), slot);
   }
 
   private Catalog change(BiFunction<Catalog, FlowSettings, FlowSettings> edit) throws IOException {

@@ -120,7 +120,7 @@ public final class CsvDump {
 
   /** The rows of flows that these epochs released. */
   public void flows(StoredEpochs stored, long first, long last) throws IOException {
-    FlowRows rows = new FlowRows(csv, stored.catalog(), epochs);
+    FlowRows rows = new FlowRows(csv, stored.catalog(), stored.places(), epochs);
     stored.read(first, last, Partitions::holdsFlows, rows::write);
     csv.flush();
   }
@@ -227,7 +227,7 @@ public final class CsvDump {
    */
   public void places(StoredEpochs stored, long first, long last, Optional<String> name)
       throws IOException {
-    List<Place> all = stored.catalog().places();
+    List<Place> all = stored.places();
     PlaceDirectory directory = new PlaceDirectory(all);
     Map<Integer, String> names = new HashMap<>();
     for (Place place : name.map(directory::one).map(directory::drawings).orElse(all)) {
@@ -243,7 +243,7 @@ public final class CsvDump {
             csv,
             epochs,
             id -> names.getOrDefault(id, name.isEmpty() ? "#" + id : ""),
-            new ExcludedPlaces(frames, stored.catalog())::share,
+            new ExcludedPlaces(frames, stored.catalog(), all)::share,
             widths.stream().max(Integer::compare).orElse(PlaceRows.ALL_COLUMNS));
     rows.writeHeader();
     stored.read(

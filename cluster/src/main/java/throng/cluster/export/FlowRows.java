@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import throng.index.zones.TimeZones;
 import throng.model.Catalog;
@@ -35,11 +36,11 @@ final class FlowRows {
   private final Map<Long, ZoneTree> zonesByDay = new HashMap<>();
 
   /** Writes the header. */
-  FlowRows(CsvWriter csv, Catalog catalog, Epochs epochs) {
+  FlowRows(CsvWriter csv, Catalog catalog, List<Place> all, Epochs epochs) {
     this.csv = csv;
     this.catalog = catalog;
     this.epochs = epochs;
-    places = Maps.uniqueIndex(catalog.places(), Place::id);
+    places = Maps.uniqueIndex(all, Place::id);
     csv.writeRecord(
         "epoch",
         "from",

@@ -15,6 +15,7 @@ import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.Epochs;
 import throng.model.FlowChange;
+import throng.model.Place;
 import throng.model.Zoning;
 import throng.model.flows.FlowDay;
 import throng.model.flows.FlowLevel;
@@ -37,7 +38,8 @@ public final class FlowCalendar {
           .build(CacheLoader.from(key -> new ZoneShapes(key.zoning, key.level)));
 
   /** A level's periods that have any of the slots {@code [from, until)}. */
-  List<Period> periods(Catalog catalog, FlowLevel level, long from, long until) {
+  List<Period> periods(
+      Catalog catalog, List<Place> places, FlowLevel level, long from, long until) {
     Map<FlowSettings, Layout> layouts = new HashMap<>();
     List<Period> periods = new ArrayList<>();
     for (long slot = from; slot < until; ) {
@@ -45,7 +47,7 @@ public final class FlowCalendar {
       FlowSettings settings = FlowSettings.at(catalog.get(CatalogPart.FLOWS), day.fromSlot());
       Layout layout =
           settings.on()
-              ? layouts.computeIfAbsent(settings, absent -> layout(catalog, settings, level))
+              ? layouts.computeIfAbsent(settings, absent -> layout(places, settings, level))
               : null;
       (level.isDaily() ? List.of(day.whole()) : day.hours())
           .stream()
@@ -87,9 +89,9 @@ public final class FlowCalendar {
     return FlowDay.at(slot, TimeZones.of(catalog)::ownIn);
   }
 
-  private Layout layout(Catalog catalog, FlowSettings settings, FlowLevel level) {
+  private Layout layout(List<Place> places, FlowSettings settings, FlowLevel level) {
     return new Layout(
         zones.getUnchecked(new Level(settings.zoning(), level)),
-        catalog.places().stream().filter(place -> settings.places().contains(place.id())).toList());
+        places.stream().filter(place -> settings.places().contains(place.id())).toList());
   }
 }

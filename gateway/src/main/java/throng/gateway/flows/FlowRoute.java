@@ -31,6 +31,7 @@ import throng.gateway.scale.Scales;
 import throng.index.geometry.ReferenceFrames;
 import throng.index.zones.TimeZones;
 import throng.model.Catalog;
+import throng.model.Place;
 import throng.model.flows.FlowBlock;
 import throng.net.http.Request;
 import throng.net.http.Response;
@@ -94,11 +95,12 @@ public final class FlowRoute implements RequestPipeline.Handler {
         .thenCompose(
             asked -> {
               Catalog catalog = readers.follower().catalog();
+              List<Place> places = readers.follower().places().directory().all();
               StoredRange range = readers.follower().range();
               ScopeCheck scope = caller.scope();
               return flows
                   .progress(range.newest())
-                  .thenApply(progress -> new FlowWindow.Known(catalog, range, progress))
+                  .thenApply(progress -> new FlowWindow.Known(catalog, places, range, progress))
                   .thenCompose(
                       known ->
                           caller.readOn(

@@ -20,6 +20,7 @@ import throng.gateway.read.StoredRange;
 import throng.model.Catalog;
 import throng.model.Epochs;
 import throng.model.FlowProgress;
+import throng.model.Place;
 import throng.model.flows.FlowPeriod;
 
 /**
@@ -37,7 +38,7 @@ record FlowWindow(List<Period> periods, List<Integer> points, int closed, long n
   static final int CARRIED_WITHIN_SLOTS = (int) (3 * 3_600_000 / Epochs.SLOT_MILLIS);
 
   /** What a gateway knows as a question is asked. */
-  record Known(Catalog catalog, StoredRange range, FlowProgress progress) {}
+  record Known(Catalog catalog, List<Place> places, StoredRange range, FlowProgress progress) {}
 
   /** Widens the asked epochs to whole periods, or throws a {@link Problem}. */
   static FlowWindow of(
@@ -57,7 +58,8 @@ record FlowWindow(List<Period> periods, List<Integer> points, int closed, long n
       until = FlowCalendar.startOfPeriod(known.catalog, question.level(), closedUntil);
       from = epochs.slot(clock.startOfStep(until * epochs.perSlot() - 1));
     }
-    List<Period> periods = calendar.periods(known.catalog, question.level(), from, until);
+    List<Period> periods =
+        calendar.periods(known.catalog, known.places, question.level(), from, until);
     long earliest = Math.max(known.range.expiredBefore(), clock.earliest(scope.newest()));
     // So a key with a week's history can ask for -7d.
     if (start != null

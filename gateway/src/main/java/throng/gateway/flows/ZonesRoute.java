@@ -52,21 +52,23 @@ public record ZonesRoute(StorageReaders readers, FlowCalendar calendar)
     if (readers.follower().range().isEmpty()) {
       throw Problem.unavailable("no epoch has been published yet");
     }
+    List<Place> places = readers.follower().places().directory().all();
     long now = readers.follower().frames().epochs().startMillis(readers.resolver().newest());
     return caller
         .read(request.body(), body -> FlowQuestion.ofZones(TimeZones.of(catalog), body))
         .thenCompose(
             question ->
                 caller
-                    .readOn(() -> layout(catalog, question, now))
+                    .readOn(() -> layout(catalog, places, question, now))
                     .thenCompose(layout -> write(caller, layout, question.level())))
         .thenApply(format::response);
   }
 
-  private Layout layout(Catalog catalog, FlowQuestion question, long now) {
+  private Layout layout(Catalog catalog, List<Place> places, FlowQuestion question, long now) {
     Moment time = question.terms().when().from();
     long slot = Math.floorDiv(time == null ? now : time.unixMillis(now), Epochs.SLOT_MILLIS);
-    Layout layout = calendar.periods(catalog, question.level(), slot, slot + 1).get(0).layout();
+    Layout layout =
+        calendar.periods(catalog, places, question.level(), slot, slot + 1).get(0).layout();
     if (layout == null) {
       throw FlowCalendar.off(catalog, "time");
     }

@@ -18,6 +18,7 @@ import throng.gateway.InfoAnswer;
 import throng.gateway.MetricsRoute;
 import throng.gateway.NamedPlaces;
 import throng.gateway.PastSweep;
+import throng.gateway.PlacesRoute;
 import throng.gateway.RequestPipeline;
 import throng.gateway.WarmUp;
 import throng.gateway.answer.AnswerJson;
@@ -79,8 +80,7 @@ public final class GatewayService implements Service {
     RequestPipeline pipeline = new RequestPipeline(context, http, follower, partners, audit);
     CountRoute counts = new CountRoute(readers, countExecutor);
     pipeline.onQuestion("/v1/count", counts);
-    BatchExecutor batches =
-        new BatchExecutor(context.loop(), parameters.epochs(), places, countExecutor);
+    BatchExecutor batches = new BatchExecutor(context.loop(), readers, places, countExecutor);
     pipeline.onQuestion("/v1/counts", new BatchRoute(readers, batches));
     WatchRoute watches = new WatchRoute(context.loop(), readers, pipeline, batches);
     pipeline.on("POST", "/v1/watch", watches);
@@ -95,7 +95,7 @@ public final class GatewayService implements Service {
         "/v1/info",
         (caller, request) ->
             completedFuture(AnswerJson.response(InfoAnswer.of(parameters, readers, caller))));
-    pipeline.on("GET", "/v1/places", (caller, request) -> completedFuture(places.list(caller)));
+    pipeline.on("GET", "/v1/places", new PlacesRoute(follower));
     FlowReader flows = new FlowReader(context.network(), readers);
     FlowCalendar calendar = new FlowCalendar();
     pipeline.onQuestion(
@@ -164,6 +164,8 @@ public final class GatewayService implements Service {
           "only %d of %d storage servers answer, so open windows are refused"
               .formatted(
                   follower.majority().answering(), follower.catalog().nodes(Role.STORAGE).size()));
+    } else if (!follower.places().isUsable()) {
+      ready = false;
     } else if (warmUp.delaysReadiness()) {
       ready = false;
       problems.add(
@@ -178,6 +180,7 @@ public final class GatewayService implements Service {
           "can't reach " + String.join(", ", follower.majority().unreachable()) + " in time");
     }
     past.diskProblem().ifPresent(problems::add);
+    follower.places().problem().ifPresent(problems::add);
     if (audit.problem() != null) {
       problems.add(audit.problem());
     }

@@ -4,11 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Lists;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.Polygonal;
@@ -16,7 +14,6 @@ import throng.index.area.ZoneLocator;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
 import throng.model.FlowChange;
-import throng.model.Place;
 import throng.model.Zone;
 import throng.model.ZoneGrid;
 import throng.model.Zoning;
@@ -48,6 +45,7 @@ public final class FlowValidator {
         current.get(CatalogPart.CLUSTER_VERSION) >= FlowChange.FIRST_VERSION
             || (after.isEmpty() && next.keys().stream().noneMatch(key -> key.scope().flows())),
         "flows can't be used until 'throng upgrade finish' has been run");
+    int last = next.lastPlaceId();
     for (int i = before.size(); i < after.size(); i++) {
       FlowChange added = after.get(i);
       checkArgument(
@@ -63,8 +61,7 @@ public final class FlowValidator {
       if (added.places() != null) {
         checkArgument(
             Comparators.isInStrictOrder(added.places(), Comparator.naturalOrder())
-                && Set.copyOf(Lists.transform(next.places(), Place::id))
-                    .containsAll(added.places()),
+                && added.places().stream().allMatch(id -> id > 0 && id <= last),
             "flow places must be named places, by rising id");
       }
       FlowSettings settings = FlowSettings.at(after.subList(0, i + 1), added.fromSlot());

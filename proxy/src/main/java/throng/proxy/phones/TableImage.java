@@ -31,7 +31,8 @@ public record TableImage(
     BufferPool.Arena arena) {
   public static final int PHONE_BYTES = WORDS * Long.BYTES;
 
-  private static final int CHUNK_PHONES = BufferPool.SLAB_BYTES / PHONE_BYTES;
+  /** Jackson copies a value of over 250,000 bytes twice more as it reads it. */
+  private static final int CHUNK_PHONES = BufferPool.SLAB_BYTES / 2 / PHONE_BYTES;
 
   /** Of the table from which a draft was begun, if there is one. */
   static TableImage of(
@@ -78,6 +79,7 @@ public record TableImage(
   /** Makes the table, and {@linkplain #free frees} this image. */
   public PhoneTable toTable(BufferPool pool) {
     PhoneEntries entries = new PhoneEntries(pool);
+    entries.expect(chunks.stream().mapToInt(chunk -> chunk.capacity() / PHONE_BYTES).sum());
     Standing.Totals totals = new Standing.Totals();
     NewRows rows = new NewRows();
     long[] words = new long[PhoneBatch.SIZE * WORDS];
