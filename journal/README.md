@@ -3,8 +3,6 @@
 One entry for each design decision: the problem, the options with their figures, and the choice. And one for each [bug](#bugs). The figures are those
 of the time. [The manual](../README.md#docs) has today's.
 
-Flows and dwell times are begun, and are not in the build. Commit `7cdb5b9abf`, which is in this history, has them and their entries: apply `git diff a9e48dc9cb 7cdb5b9abf` to go on.
-
 ## Privacy and accuracy
 
 - [The cloak: exact weights, multiples of k, or multiples with a margin](the-cloak.md)
@@ -28,7 +26,7 @@ Flows and dwell times are begun, and are not in the build. Commit `7cdb5b9abf`, 
 - [Time zone rules that no Java and no release can change](time-zone-rules.md)
 - [The page where counts are thin, short or dead](the-page-in-a-control-room.md)
 - [CAMARA's hours, and its release 1.0.0](camara-hours.md)
-- [Flows and dwell times: where the work stands](flows.md)
+- [Flows and dwell times](flows.md)
 - [Answering questions about flows, and the acceptance table](flow-answers.md)
 - [The privacy guarantee of flows](flows-privacy.md)
 

@@ -85,15 +85,7 @@ That a quarter more traffic harms nothing. With resting standbys, `SlowNodeTest`
 
 ## Flows
 
-Flows will keep a stay and a pause for each phone, and sweep a sixth of the shards in each epoch. A resting standby lacks the newest fixes, so it can't sweep. The agreement is:
-
-1. **The sweep is a function of a decided table.** It runs in `PhoneTable.keep` and `keepWithJournal`, on the tallier and on a scanning standby alike, after the commit.
-2. **Its changes go into the journal,** as one more section: each changed phone's rank, stay and pause, and the new legs. `PhoneTable.follow` applies it. Slots differ between holders, so nothing is named by its slot.
-3. **A phone at rest must not be in that section.** The rule notes the time of each still fix, which would change nearly every phone in every sweep: 24 bytes, or 4 a report.
-   So keep that time in the stay only once the phone has left it. Until then it is the time of the last sweep's fix, which must be journaled as the phone leaves.
-   If that can't be had, have the standby `wake` before its sweep, which costs about 10 ns a report.
-4. Stay and pause move with their entry in `PhoneEntries.moveLastTo`, go into `TableImage`, and never depend on an entry's key or alarm.
-5. A new section needs new numbers in `JournalProtocol`, and a check of the third holder in `SameBytesTest`.
+A resting standby lacks the newest fixes. So once a minute it writes its pending reports into its entries, and [sweeps for itself](flows.md#the-resting-standby).
 
 ## How it was checked
 
