@@ -53,6 +53,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [How an epoch knew what it lacked, up to 0.4.0](coverage.md)
 - [Named sources, and when one is complete](named-sources.md)
 - [Charging each phone to its last sender](last-sender.md)
+- [Towns that have too few phones once their feed is back](short-towns.md)
 - [What a feed declares, and how](declarations.md)
 - [What a feed says of its rows: senders, marks and stretches](senders-and-marks.md)
 - [Reading a Kafka topic](reading-kafka.md)
@@ -77,6 +78,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Reading real feeds](reading-real-feeds.md)
 - [Reports that come late](late-reports.md)
 - [Shedding an overload](shedding.md)
+- [Shedding a leap before it is taken in](shedding-a-leap.md)
 - [An hour's carry](an-hours-carry.md)
 - [Going on sealing when the cores run out](overload.md)
 - [A country on eight cores](country-on-eight-cores.md)

@@ -83,6 +83,7 @@ They take the largest figure of any proxy, so a deposed leader's work excuses it
 
 | Message | Its bound |
 |---|---|
+| A decision's [census and awaited towns](short-towns.md#bounds-and-cost) | 262,144 patches and 2,048 towns |
 | Any call or reply | 4 MiB from a feed, 64 MiB between proxies, and otherwise 16 MiB. **Over 64 kB, CBOR leaves the loop.** |
 | Heartbeat | One under way to each proxy, five times a second. It lists the shares of at most 128 epochs. |
 | A feed's progress | **An account has a fixed size.** There is one for each part and unpublished epoch, of at most 128. |
@@ -102,6 +103,8 @@ They take the largest figure of any proxy, so a deposed leader's work excuses it
 |---|---|
 | Calls on a connection, and so the coders' queue | 4,096, and twice the longest message |
 | A feed's batches | Four to each proxy, or eight with urgent ones |
+| Batches that a proxy is copying | **[16 MiB](shedding-a-leap.md). The others wait for their turn.** |
+| An epoch's rows on a proxy | **In a leap, twice its limit, and what was already on its way** |
 | Copies owed to a holder that was passed over | **Those of 3 s, sent 1 MiB at a time while it is prompt** |
 | Undecided epochs | 128, and a share of the heap. Each becomes a gap after 60 s. |
 | Scans | A proxy that is far behind refuses tallies, and copies tables. Equal tallies are made once. |

@@ -2,15 +2,12 @@ package throng.proxy.sources;
 
 import static throng.model.Completeness.MOST_MISSING;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.Supplier;
-import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.Sender.Group;
 import throng.proxy.sources.SourceNoise.Counted;
@@ -21,16 +18,15 @@ import throng.proxy.wire.TileCounts;
 final class Grounds {
   private static final Ground NOWHERE = new Ground(0, TileCounts.NONE, TileCounts.NONE);
 
-  private final EpochFacts facts;
-  private final Patches patches;
+  final EpochFacts facts;
+  final Patches patches;
+
   private final Map<Integer, Ground> byGroup;
   private final Map<String, Integer> indexes = new HashMap<>();
-  private final Supplier<PatchSums> present;
-  private final Supplier<Long> crowdsGone;
+  private final PatchSums present;
+  private final Layer held;
   private final boolean burst;
   private final Map<String, Double> mostLeft = new HashMap<>();
-  private final Map<Long, Crowd> crowds;
-  private final Map<Integer, Double> dents = new HashMap<>();
 
   /** Takes the memory that the scan's terms were made from. */
   Grounds(SourceMemory memory, EpochFacts facts, Patches patches) {
@@ -38,11 +34,9 @@ final class Grounds {
     this.patches = patches;
     byGroup = Maps.uniqueIndex(facts.counts().grounds(), Ground::group);
     memory.states().forEach(each -> indexes.put(each.name(), indexes.size()));
-    present = Suppliers.memoize(() -> patches.sum(facts.present().byTile()));
-    crowdsGone =
-        Suppliers.memoize(() -> Crowd.gone(memory.crowds(), facts.present().byTile(), patches));
+    present = patches.sum(facts.present());
+    held = patches.hold(Counted.PRESENT, Shortfall.ALL_SOURCES, present);
     burst = findBurst();
-    crowds = Maps.uniqueIndex(memory.crowds(), Crowd::ground);
   }
 
   /** Of the source that is so far down the memory's list. */
@@ -58,12 +52,12 @@ final class Grounds {
 
   /** The counted phones that have a position. */
   PatchSums present() {
-    return present.get();
+    return present;
   }
 
-  /** The phones of the crowds that were there before tables were lost, and are not now. */
-  long crowdsGone() {
-    return crowdsGone.get();
+  /** The same, as held back. */
+  Layer held() {
+    return held;
   }
 
   /** Whether many of some tile's phones ran out in this epoch. */
@@ -76,43 +70,14 @@ final class Grounds {
     return mostLeft.computeIfAbsent(source, this::findMostLeft);
   }
 
-  /** The greatest share of any crowd that a group's senders miss, and that nobody has made up. */
-  double deepestDent(String source, Group group) {
-    Integer index = indexes.get(source);
-    return index == null
-        ? 0
-        : dents.computeIfAbsent(number(index, group), unused -> findDent(of(source, group)));
-  }
-
-  private double findDent(Ground ground) {
-    PatchSums lost = patches.sum(ground.missing());
-    double deepest = 0;
-    for (Map.Entry<PatchId, Double> each :
-        patches.hold(Counted.ABSENT, Shortfall.ALL_SOURCES, lost).shown().entrySet()) {
-      PatchId key = each.getKey();
-      Crowd crowd = key.level() == PatchLevel.TILE ? crowds.get(patches.ground(key)) : null;
-      if (crowd != null) {
-        double now =
-            patches.noisy(Counted.PRESENT, Shortfall.ALL_SOURCES, present()).applyAsDouble(key);
-        double fewer = Math.min(each.getValue(), (double) crowd.phones() - now);
-        deepest =
-            patches.beyondNoise(fewer, 1)
-                ? Math.max(deepest, fewer / (double) crowd.phones())
-                : deepest;
-      }
-    }
-    return deepest;
-  }
-
   private boolean findBurst() {
-    TileCounts ranOut = facts.counts().ranOut();
-    return facts.carryMillis() > EpochFacts.WATCH_MILLIS
-        && patches
-            .hold(Counted.RAN_OUT, Shortfall.ALL_SOURCES, patches.sum(ranOut))
-            .shown()
-            .entrySet()
-            .stream()
-            .anyMatch(each -> each.getValue() > MOST_MISSING * present().of(each.getKey()));
+    if (facts.carryMillis() <= EpochFacts.WATCH_MILLIS) {
+      return false;
+    }
+    PatchSums sums = patches.sum(facts.counts().ranOut());
+    sums.add(sum(Ground::missing, Group.FORMER));
+    PatchSums ranOut = patches.hold(Counted.RAN_OUT, Shortfall.ALL_SOURCES, sums).shown();
+    return ranOut.any(key -> ranOut.of(key) > MOST_MISSING * present.of(key));
   }
 
   private double findMostLeft(String source) {
@@ -120,13 +85,16 @@ final class Grounds {
     TileCounts stale = of(source, Group.REPLACED).standing();
     TileCounts silent = sum(Ground::standing, Group.REPLACED, Group.TAKEN, Group.QUIET);
     PatchSums left = patches.sum(TileCounts.sum(List.of(lost, stale)));
-    return patches.hold(Counted.LEFT, Shortfall.ALL_SOURCES, left).shown().keySet().stream()
-        .filter(key -> key.level() == PatchLevel.TILE)
+    return patches
+        .hold(Counted.LEFT, Shortfall.ALL_SOURCES, left)
+        .shown()
+        .at(PatchLevel.TILE)
+        .stream()
         .map(Patches.PatchId::id)
         .mapToDouble(
             tile -> {
               double gone = lost.in(tile) + stale.in(tile) / 10.0;
-              return gone / Math.max(1, gone + facts.present().byTile().in(tile) - silent.in(tile));
+              return gone / Math.max(1, gone + facts.present().in(tile) - silent.in(tile));
             })
         .max()
         .orElse(0);

@@ -3,14 +3,13 @@ package throng.proxy.sources;
 import static throng.proxy.sources.Shortfall.ALL_SOURCES;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import throng.model.Completeness;
 import throng.proxy.sources.Patches.PatchId;
 import throng.proxy.sources.SourceNoise.Counted;
@@ -31,7 +30,9 @@ final class Refill {
   private final long phones;
   private final TileCounts unshed;
   private final TileCounts back;
-  private final Set<PatchId> odd = new HashSet<>();
+
+  /** The patches that lack another share than their neighbours, and their {@link #spread}. */
+  private final Map<PatchId, Double> odd = new HashMap<>();
 
   Refill(EpochFacts facts, Patches patches) {
     this.facts = facts;
@@ -56,18 +57,21 @@ final class Refill {
   }
 
   /** How many each patch lacks; nothing if all lack about the same share. */
-  Map<PatchId, Double> ifUneven(Map<PatchId, Double> present) {
+  PatchSums ifUneven(PatchSums present) {
     if (lacking() == 0) {
-      return Map.of();
+      return patches.empty();
     }
     Placing placing = new Placing(present);
     placing.place(Patches.WHOLE, lacking());
-    return odd.isEmpty() ? Map.of() : placing.lacking;
+    return odd.isEmpty() ? patches.empty() : placing.lacking;
   }
 
-  /** Whether {@link #ifUneven} found a patch to lack another share than its neighbours. */
-  boolean standsOut(PatchId key) {
-    return odd.contains(key);
+  /**
+   * The greatest deviation of the loss within a patch, if all that sets it apart from its
+   * neighbours is in one place. It is 0 unless {@link #ifUneven} found it to differ from them.
+   */
+  double spread(PatchId key) {
+    return odd.getOrDefault(key, 0.0);
   }
 
   /**
@@ -88,29 +92,42 @@ final class Refill {
     double deviations(double perPresent) {
       return Math.abs(lacking - perPresent * present) / Math.sqrt(variance + perPresent * present);
     }
+
+    double spreadBeside(double perPresent) {
+      double own = Math.max(0, lacking) / (Math.max(0, lacking) + present);
+      double around = perPresent / (1 + perPresent);
+      return Math.sqrt(own > around ? (own - around) * (1 - own) : (around - own) * own);
+    }
   }
 
   /** Shares a patch's number out by the phones that are there, but for children that stand out. */
   private final class Placing {
-    private final Map<PatchId, Double> present;
+    private final PatchSums present;
     private final ListMultimap<PatchId, PatchId> children;
     private final Layer heldUnshed =
         patches.hold(Counted.CARRIED_UNSHED, ALL_SOURCES, patches.sum(unshed));
     private final Layer heldBack =
         patches.hold(Counted.CARRIED_BACK, ALL_SOURCES, patches.sum(back));
-    final Map<PatchId, Double> lacking = new HashMap<>();
+    final PatchSums lacking = patches.empty();
 
-    Placing(Map<PatchId, Double> present) {
+    Placing(PatchSums present) {
       this.present = present;
-      children = patches.byParent(present.keySet());
+      List<PatchId> all = present.those(key -> !key.equals(Patches.WHOLE));
+      children = Multimaps.index(all, PatchId::parent);
+      heldUnshed.draw(all);
+      heldBack.draw(all);
     }
 
     void place(PatchId key, double all) {
       lacking.put(key, all);
+      if (key.level() == Patches.PatchLevel.TILE) {
+        return;
+      }
       List<Reading> alike = new ArrayList<>(children.get(key).stream().map(this::read).toList());
       alike.sort(Comparator.comparingInt(each -> each.key.id()));
+      List<Reading> apart = new ArrayList<>();
       double left = all;
-      double people = present.getOrDefault(key, 0.0);
+      double people = present.of(key);
       while (!alike.isEmpty()) {
         double perPresent =
             Math.max(0, left)
@@ -119,9 +136,11 @@ final class Refill {
             Collections.max(alike, Comparator.comparingDouble(each -> each.deviations(perPresent)));
         if (most.deviations(perPresent) <= CLEAR) {
           alike.forEach(each -> place(each.key, perPresent * each.present));
+          apart.forEach(each -> odd.put(each.key, each.spreadBeside(perPresent)));
           return;
         }
-        odd.add(most.key);
+        odd.put(most.key, 1.0);
+        apart.add(most);
         alike.remove(most);
         place(most.key, Math.max(0, most.lacking));
         left -= Math.max(0, most.lacking);
@@ -135,7 +154,7 @@ final class Refill {
       double noise = 1 + Math.pow(patches.noise().patchSd(), 2);
       return new Reading(
           key,
-          present.getOrDefault(key, 0.0),
+          present.of(key),
           weight() * some - returned,
           weight() * weight() * (Math.max(0, some) + noise) + Math.max(0, returned) + noise);
     }

@@ -31,7 +31,7 @@ final class Shortfall {
   /** In place of a source's number, for a sum over all of them. */
   static final int ALL_SOURCES = 0;
 
-  private static final Set<PatchId> EVERYWHERE = Set.of(Patches.WHOLE);
+  static final Set<PatchId> EVERYWHERE = Set.of(Patches.WHOLE);
 
   private static final int MOST_LAPSING = 128;
 
@@ -79,15 +79,10 @@ final class Shortfall {
 
   record Served(Set<PatchId> ground, State state) {}
 
-  Shortfall(
-      EpochFacts facts,
-      Patches patches,
-      Grounds grounds,
-      List<SourceJudge> sources,
-      List<Long> lapsedBefore) {
+  Shortfall(Grounds grounds, List<SourceJudge> sources, ShortTowns towns, List<Long> lapsedBefore) {
     wereLapsing = Set.copyOf(lapsedBefore);
-    this.facts = facts;
-    this.patches = patches;
+    facts = grounds.facts;
+    patches = grounds.patches;
     this.grounds = grounds;
     this.sources = sources;
     counts = facts.counts();
@@ -95,30 +90,34 @@ final class Shortfall {
     phones = counts.senders().stream().mapToLong(SenderCount::phones).sum();
     refill = new Refill(facts, patches);
 
-    PatchSums out = patches.sum(TileCounts.NONE);
+    PatchSums out = patches.empty();
     sources.forEach(each -> addMissing(each, out));
+    towns.addLacking(out);
     senderLacks = noise.shown(Counted.ABSENT, ALL_SOURCES, Math.round(out.of(Patches.WHOLE))) > 0;
     long markedNowhere = counts.marked().in(TileCounts.NO_TILE);
     out.add(counts.marked());
-    out.add(TileCounts.NO_TILE, (double) -markedNowhere);
+    out.addTo(Patches.WHOLE, (double) -markedNowhere);
     Set<PatchId> guessed = addNameless(out);
     absent = patches.hold(Counted.ABSENT, ALL_SOURCES, out);
-    serve(Sets.intersection(patches.footprint(absent.shown()), guessed), State.UNKNOWN);
+    if (!guessed.isEmpty()) {
+      serve(Sets.intersection(patches.footprint(absent.shown()), guessed), State.UNKNOWN);
+    }
     long excluded = noise.shown(Counted.EXCLUDED, ALL_SOURCES, counts.hidden() + markedNowhere);
     hidden = (double) excluded > Subject.SLACK * (double) phones ? excluded : 0;
     long noTile = counts.unplaced().in(TileCounts.NO_TILE);
     PatchSums rough = patches.sum(counts.unplaced());
-    rough.add(TileCounts.NO_TILE, (double) -noTile);
+    rough.addTo(Patches.WHOLE, (double) -noTile);
     unplaced = patches.hold(Counted.UNPLACED, ALL_SOURCES, rough);
     nowhere = noise.shown(Counted.UNPLACED, ALL_SOURCES, noTile);
 
     sources.forEach(
-        each -> serve(each.state == State.COMPLETE ? Set.of() : area(each), each.state));
+        each -> serve(each.state == State.COMPLETE ? Set.of() : each.area(patches), each.state));
     addLacking();
     addStrayMarks();
     addAway();
     addUndeclared();
     addUnknown();
+    towns.serve(this);
     // The holdback hides a few phones, but never most of them.
     if (out.of(Patches.WHOLE) > (double) phones && absent.isEmpty()) {
       serve(EVERYWHERE, State.UNKNOWN);
@@ -127,7 +126,7 @@ final class Shortfall {
 
   /** States it for each patch. */
   Completeness state() {
-    Layer lapsed = everywhere() == State.UNKNOWN ? Layer.NONE : lapsed();
+    Layer lapsed = everywhere() == State.UNKNOWN ? noLayer() : lapsed();
     if (lapsed.isEmpty() && lapsing.isEmpty()) {
       addLagging();
     }
@@ -142,7 +141,11 @@ final class Shortfall {
             && nowhere + hidden == 0
             && plain.reached() == Completeness.WHOLE
             && served.stream().allMatch(each -> each.state().compareTo(everywhere()) <= 0);
-    return uniform ? plain : new CompletenessBuilder(this, plain).build(lapsed);
+    return uniform ? plain : new CompletenessBuilder(this, plain, lapsed).build();
+  }
+
+  private Layer noLayer() {
+    return patches.hold(Counted.LAPSED, ALL_SOURCES, patches.empty());
   }
 
   /** Adds a source's missing phones, less those that usually run out. */
@@ -152,7 +155,7 @@ final class Shortfall {
       return;
     }
     // A group's tiles may also have phones that their senders have vouched for since.
-    PatchSums theirs = patches.sum(TileCounts.NONE);
+    PatchSums theirs = patches.empty();
     behind.stream()
         .filter(each -> SourceMemory.isDoubted(each.last))
         .collect(Collectors.groupingBy(each -> each.last.group()))
@@ -169,7 +172,7 @@ final class Shortfall {
             .mapToDouble(each -> each.excused / (double) Math.max(1, each.peak.phones()))
             .reduce(
                 number / Math.max(1, (double) source.subject.count().phones() + number), Math::max);
-    PatchSums beyond = patches.sum(TileCounts.NONE);
+    PatchSums beyond = patches.empty();
     theirs.forEach(
         (key, missing) -> {
           double usual = number == 0 ? 0 : share * (grounds.present().of(key) + missing);
@@ -229,10 +232,11 @@ final class Shortfall {
 
   /** A source that lacks over a hundredth is short where it does, so no noise hides 2%. */
   private void addLacking() {
-    Set<PatchId> ground = clearGround(absent, excused);
+    Set<PatchId> ground =
+        sources.stream().anyMatch(SourceJudge::lacks) ? clearGround(absent, excused) : Set.of();
     for (SourceJudge source : sources) {
       if (source.awaitsPhones()) {
-        PatchSums left = patches.sum(TileCounts.NONE);
+        PatchSums left = patches.empty();
         source.those(SenderJudge::mayBeOff).stream()
             .map(each -> ground(source, each.last.group()))
             .distinct()
@@ -243,7 +247,7 @@ final class Shortfall {
         }
         Set<PatchId> theirs =
             patches.footprint(patches.hold(Counted.LEFT, ALL_SOURCES, left).shown());
-        serve(theirs.isEmpty() ? area(source) : theirs, State.FALLEN);
+        serve(theirs.isEmpty() ? source.area(patches) : theirs, State.FALLEN);
         source.blame(SourceRule.FALLEN, Double.NaN);
       }
       if (source.lacks() && !ground.isEmpty()) {
@@ -252,15 +256,17 @@ final class Shortfall {
         // They are too few to show anywhere, so a number would be off if they are many.
         boolean unlocated =
             source.senders.stream()
-                .allMatch(each -> each.last.group() == Group.RUNNING && each.unexcused() == 0);
-        Set<PatchId> own = overlap(watch(source), area(source));
+                .allMatch(each -> !each.last.group().locates() && each.unexcused() == 0);
+        Set<PatchId> own = overlap(watch(source), source.area(patches));
         SenderCount count = source.subject.count();
         boolean many =
             source.subject.over(
                 Counted.FIXLESS, (double) count.marked(), MOST_MISSING, (double) count.phones());
         if (own.isEmpty() && source.sizeable()) {
           serve(
-              unlocated && (many || source.beginsToLoseIdlePhones()) ? area(source) : Set.of(),
+              unlocated && (many || source.beginsToLoseIdlePhones())
+                  ? source.area(patches)
+                  : Set.of(),
               State.UNKNOWN);
           own = patches.footprint(absent.shown());
         }
@@ -273,8 +279,8 @@ final class Shortfall {
   private Set<PatchId> overlap(Set<PatchId> some, Set<PatchId> others) {
     return Set.copyOf(
         Sets.union(
-            Sets.filter(some, key -> patches.within(key, others)),
-            Sets.filter(others, key -> patches.within(key, some))));
+            Sets.filter(some, key -> key.within(others)),
+            Sets.filter(others, key -> key.within(some))));
   }
 
   /** Marks that come in the grace are tallied an epoch before their feed declares them. */
@@ -288,9 +294,10 @@ final class Shortfall {
 
   /** Phones that barely show may do so only in a patch far larger than their ground. */
   private Set<PatchId> clearGround(Layer phones, double spared) {
-    return Sets.filter(
-        patches.footprint(phones.shown(), spared),
-        key -> key.level() == Patches.PatchLevel.TILE || phones.of(key) >= 2 * noise.floor());
+    Set<PatchId> ground = patches.footprint(phones.shown(), spared);
+    ground.removeIf(
+        key -> key.level() != Patches.PatchLevel.TILE && phones.of(key) < 2 * noise.floor());
+    return ground;
   }
 
   /** Where a source's phones are, from the next epoch on. */
@@ -314,7 +321,7 @@ final class Shortfall {
                   tiles.add(ground(source, group).standing());
                   tiles.add(ground(source, group).missing());
                 } else if (source.subject.over(Counted.AWAY, (double) theirs, 0, (double) phones)) {
-                  serve(area(source), State.SHORT);
+                  serve(source.area(patches), State.SHORT);
                 }
               });
     }
@@ -337,11 +344,10 @@ final class Shortfall {
     }
     for (SourceJudge source : sources.stream().filter(SourceJudge::undeclared).toList()) {
       long unlocated =
-          SourceJudge.sum(
-              source.those(each -> each.last.group() == Group.RUNNING), SenderCount::phones);
+          SourceJudge.sum(source.those(each -> !each.last.group().locates()), SenderCount::phones);
       if (source.subject.limits().area() != null
           || source.subject.over(Counted.HEARD, (double) unlocated, 0, (double) phones)) {
-        serve(area(source), State.UNDECLARED);
+        serve(source.area(patches), State.UNDECLARED);
       }
       serve(source.subject.limits().area() == null ? watch(source) : Set.of(), State.UNDECLARED);
     }
@@ -374,32 +380,30 @@ final class Shortfall {
 
   /** The phones that are out between two of their reports, if they are too many anywhere. */
   private Layer lapsed() {
-    PatchSums sums = patches.sum(counts.lapsed());
+    PatchSums sums = withoutRetired(patches.sum(counts.lapsed()));
     Layer lapsed = patches.hold(Counted.LAPSED, ALL_SOURCES, sums);
     if (lapsed.isEmpty() && wereLapsing.isEmpty()) {
       return lapsed;
     }
-    ToDoubleFunction<PatchId> present =
-        patches.noisy(Counted.PRESENT, ALL_SOURCES, grounds.present());
-    ToDoubleFunction<PatchId> others = key -> Math.max(0, present.applyAsDouble(key));
+    ToDoubleFunction<PatchId> others = key -> Math.max(0, grounds.held().noisy(key));
     Predicate<PatchId> tooMany =
         key -> Completeness.tooManyLapsed(lapsed.noisy(key), others.applyAsDouble(key));
-    Set<PatchId> shown = Set.copyOf(Sets.filter(lapsed.shown().keySet(), tooMany::test));
+    Set<PatchId> shown = Set.copyOf(lapsed.shown().those(tooMany));
     // A number near the holdback would show only now and then, so a town's is followed below that.
     Set<PatchId> towns =
         IntStream.of(counts.lapsed().tiles())
             .filter(tile -> tile != TileCounts.NO_TILE)
-            .mapToObj(Patches::tile)
+            .mapToObj(patches::tile)
             .filter(key -> noise.mayShow(sums.of(key)))
-            .filter(key -> wereLapsing.contains(patches.ground(key)) || patches.within(key, shown))
+            .filter(key -> wereLapsing.contains(patches.ground(key)) || key.within(shown))
             .filter(key -> lapsed.noisy(key) >= noise.floor() / 2 && tooMany.test(key))
             .collect(Collectors.toSet());
     Set<PatchId> found = Sets.union(shown, towns);
     if (found.isEmpty()) {
-      return Layer.NONE;
+      return noLayer();
     }
     serve(
-        towns.stream().filter(key -> !patches.within(key, shown)).collect(Collectors.toSet()),
+        towns.stream().filter(key -> !key.within(shown)).collect(Collectors.toSet()),
         State.UNKNOWN);
     towns.stream()
         .sorted(Comparator.<PatchId>comparingDouble(lapsed::noisy).thenComparingInt(PatchId::id))
@@ -414,11 +418,32 @@ final class Shortfall {
     return lapsed;
   }
 
+  /**
+   * Nobody waits for a retired source's phones. The tables don't say which tiles' those are, so
+   * they are taken to lie like all others, except in the towns that were lapsing before.
+   */
+  private PatchSums withoutRetired(PatchSums lapsed) {
+    double retired =
+        lapsed.of(Patches.WHOLE)
+            - (double) sources.stream().mapToLong(each -> each.subject.count().lapsed()).sum();
+    if (retired > 0) {
+      double share = retired / Math.max(1, grounds.present().of(Patches.WHOLE));
+      lapsed.forEach(
+          (key, all) -> {
+            boolean known =
+                key.level() == Patches.PatchLevel.TILE && wereLapsing.contains(patches.ground(key));
+            lapsed.put(key, known ? all : Math.max(0, all - share * grounds.present().of(key)));
+          });
+      patches.raiseParents(lapsed);
+    }
+    return lapsed;
+  }
+
   /** A source's own sum shows fewer lapsed phones than a tile's can, but not where they are. */
   private void addLagging() {
     for (SourceJudge source : sources) {
       if (source.lapsesByLagging() && !source.lacks()) {
-        serve(area(source), State.UNKNOWN);
+        serve(source.area(patches), State.UNKNOWN);
         source.blame(SourceRule.DELAYED, Double.NaN);
       }
     }
@@ -440,13 +465,7 @@ final class Shortfall {
   }
 
   private Ground ground(SourceJudge source, Group group) {
-    return grounds.of(source.subject.before().name(), group);
-  }
-
-  /** Where a source's unknown phones may be. */
-  private Set<PatchId> area(SourceJudge source) {
-    String area = source.subject.limits().area();
-    return area == null ? EVERYWHERE : DeclaredArea.footprint(area, patches);
+    return grounds.of(source.name(), group);
   }
 
   private State everywhere() {

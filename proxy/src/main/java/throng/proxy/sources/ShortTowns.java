@@ -1,0 +1,370 @@
+package throng.proxy.sources;
+
+import static throng.model.Completeness.MOST_MISSING;
+import static throng.proxy.sources.Shortfall.ALL_SOURCES;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import throng.client.wire.Shedding;
+import throng.model.Completeness;
+import throng.model.Completeness.State;
+import throng.model.SourceRule;
+import throng.proxy.sources.Patches.PatchId;
+import throng.proxy.sources.Patches.PatchLevel;
+import throng.proxy.sources.Sender.Group;
+import throng.proxy.sources.ShortTown.Kind;
+import throng.proxy.sources.SourceNoise.Counted;
+import throng.proxy.wire.SenderCount;
+import throng.proxy.wire.TileCounts;
+
+/**
+ * Missing phones pass for switched off only where their patch has its number again. The {@link
+ * Census} has that number, since it does not fall by phones that nobody vouches for. Any other
+ * patch is awaited as a {@link ShortTown}. See {@code journal/short-towns.md}.
+ */
+final class ShortTowns {
+  /** However long a feed was away, a patch that lacks this share has been left behind. */
+  private static final double DESERTED = 0.9;
+
+  /** More are awaited in the patches that hold them. */
+  private static final int MOST = Completeness.MAX_TILES;
+
+  private final EpochFacts facts;
+  private final Patches patches;
+  private final Grounds grounds;
+  private final List<SourceJudge> sources;
+  private final Map<String, SourceJudge> byName;
+  private final @Nullable Census census;
+  private final Supplier<PatchSums> had;
+  private Map<Key, ShortTown> towns = new LinkedHashMap<>();
+
+  private record Key(String source, Kind kind, PatchId patch) {}
+
+  /**
+   * A sender's phones that have not come back are being taken for switched off.
+   *
+   * @param group where the tables have summed them; null if the tables were lost
+   * @param killed its run ended with no word, and another has taken its place
+   * @param replaced another sender has taken its place
+   * @param allowed the share of any patch's phones that may have switched off meanwhile
+   */
+  record WriteOff(@Nullable Group group, boolean killed, boolean replaced, double allowed) {
+    WriteOff and(WriteOff other) {
+      return new WriteOff(
+          group,
+          killed || other.killed,
+          replaced || other.replaced,
+          Math.max(allowed, other.allowed));
+    }
+  }
+
+  ShortTowns(SourceMemory memory, Grounds grounds, List<SourceJudge> sources) {
+    facts = grounds.facts;
+    patches = grounds.patches;
+    this.grounds = grounds;
+    this.sources = sources;
+    byName = Maps.uniqueIndex(sources, SourceJudge::name);
+    Census last = memory.census();
+    Census valid = last != null && last.isOf(patches.grid()) ? last : null;
+    census = valid;
+    had = Suppliers.memoize(() -> valid == null ? patches.empty() : valid.numbers(patches));
+    grounds.held().draw(grounds.present().those(grounds.held()::mayShow));
+    memory.townsIn(facts).forEach(this::keep);
+    for (SourceJudge source : sources) {
+      source.writeOffs().forEach(each -> find(source, each));
+    }
+    for (PatchLevel level : List.of(PatchLevel.TILE, PatchLevel.SQUARE, PatchLevel.DISTRICT)) {
+      if (towns.size() > MOST) {
+        mergeUp(level);
+      }
+    }
+  }
+
+  /** The next epoch's {@link SourceMemory#towns}. */
+  List<ShortTown> awaited() {
+    return List.copyOf(towns.values());
+  }
+
+  private void keep(ShortTown town) {
+    String name = town.source().isEmpty() ? fullestSource() : town.source();
+    SourceJudge source = byName.get(name);
+    if (!name.isEmpty() && (source == null || !source.subject.before().listed())) {
+      return;
+    }
+    double drift =
+        town.kind() == Kind.DOUBTED ? Fall.drift(facts.millisSince(facts.previous())) : 0;
+    double least = town.least() - drift * town.due();
+    // The phones of before an upgrade must run out before they can be missed.
+    boolean early =
+        town.kind() == Kind.INHERITED
+            && source != null
+            && facts.countOf(source.subject.number()).phones() > 0;
+    town.patch(patches)
+        .ifPresent(
+            patch -> {
+              long since = town.reachedMillis() > 0 ? town.reachedMillis() : facts.endMillis();
+              boolean reached = now(patch) >= least || 2 * least < patches.noise().floor();
+              ShortTown next = town.with(name, least, reached ? since : 0);
+              if (early || facts.shed() || isShort(patch, next)) {
+                towns.put(new Key(name, town.kind(), patch), next);
+              }
+            });
+  }
+
+  private String fullestSource() {
+    return sources.stream()
+        .filter(each -> each.subject.before().listed())
+        .max(Comparator.comparingLong(each -> each.subject.heldPhones()))
+        .map(SourceJudge::name)
+        .orElse("");
+  }
+
+  /** One that has the least may still be filling, unless it has all that are due. */
+  private boolean isShort(PatchId patch, ShortTown town) {
+    return town.reachedMillis() == 0
+        || (facts.endMillis() < town.reachedMillis() + facts.watchMillis()
+            && now(patch) < (1 - MOST_MISSING) * town.due() - patches.noise().floor() / 3);
+  }
+
+  /** A patch's phones, as held back, and as if none had been shed. */
+  private double now(PatchId patch) {
+    return nowWith(patch, 0) / facts.admittedShare();
+  }
+
+  private double nowWith(PatchId patch, double more) {
+    if (patch.equals(Patches.WHOLE)) {
+      return (double) (facts.stored() + patches.noise().phones(Counted.ABSENT, ALL_SOURCES, more));
+    }
+    return patches.noise().mayShow(grounds.present().of(patch) + more)
+        ? Math.max(0, grounds.held().noisyWith(patch, more))
+        : 0;
+  }
+
+  /** A patch that is not in the census may have had any number. */
+  private double mostHad(PatchId patch) {
+    return had.get().has(patch) ? had.get().of(patch) : Double.MAX_VALUE;
+  }
+
+  private void find(SourceJudge source, WriteOff writeOff) {
+    Group group = writeOff.group();
+    double allowed = writeOff.allowed();
+    PatchSums dents;
+    boolean alone = true;
+    if (group != null) {
+      dents = missed(source, group);
+    } else if (census != null) {
+      allowed = MOST_MISSING + Fall.drift(facts.endMillis() - census.millis());
+      alone = sources.stream().flatMap(each -> each.senders.stream()).noneMatch(SenderJudge::isOut);
+      // Without the tables, only the total tells a town that is lacking from one that has moved.
+      double inAll = had.get().of(Patches.WHOLE) - now(Patches.WHOLE);
+      boolean deserts = alone && writeOff.replaced();
+      dents = fewer(source);
+      dents.forEach(
+          (key, dent) ->
+              dents.put(key, deserts && isDeserted(key, dent) ? dent : Math.min(dent, inAll)));
+    } else {
+      return;
+    }
+    for (PatchId patch : where(dents, Math.min(DESERTED, allowed))) {
+      double dent = dents.of(patch);
+      double due = now(patch) + dent;
+      boolean lost =
+          (writeOff.killed() && group != null)
+              || (writeOff.replaced() && alone && isDeserted(patch, dent));
+      double slack = Math.max(patches.noise().floor() / 3, Math.min(Fall.LARGE, allowed) * due);
+      Kind kind = lost ? Kind.LOST : Kind.DOUBTED;
+      double known = group == null || group == Group.FORMER ? 0 : dent;
+      towns.merge(
+          new Key(source.name(), kind, patch),
+          town(source.name(), kind, patch, due - Math.min(slack, dent / 2), known, due),
+          (one, other) -> one.least() >= other.least() ? one : other);
+    }
+  }
+
+  private boolean isDeserted(PatchId patch, double dent) {
+    return dent > DESERTED * (dent + now(patch));
+  }
+
+  /** By how many of a group's missing phones each patch is short. */
+  private PatchSums missed(SourceJudge source, Group group) {
+    PatchSums sums = patches.sum(grounds.of(source.name(), group).missing());
+    PatchSums dents = patches.empty();
+    if (group != Group.FORMER) {
+      patches
+          .hold(Counted.ABSENT, ALL_SOURCES, sums)
+          .shown()
+          .forEach((key, missing) -> dents.put(key, dent(key, unshed(missing))));
+      return dents;
+    }
+    // The tables have only those that ran out in this epoch, which must be more than a night's.
+    Layer held = patches.hold(Counted.RAN_OUT, ALL_SOURCES, sums);
+    double epochs = Math.max(1, (double) SenderCount.LATELY_MILLIS / (double) facts.epochMillis());
+    sums.forEach(
+        (key, exact) -> {
+          double ranOut = held.mayShow(key) ? unshed(held.noisy(key)) : 0;
+          if (ranOut > Fall.drift(facts.epochMillis()) * mostHad(key)) {
+            dents.put(key, dent(key, epochs * ranOut));
+          }
+        });
+    return dents;
+  }
+
+  private double dent(PatchId patch, double missing) {
+    return Math.min(missing, mostHad(patch) - now(patch));
+  }
+
+  private double unshed(double phones) {
+    return phones * Shedding.ALL / Math.max(1, facts.leastAdmitted());
+  }
+
+  /** By how many each patch of a source's area is short, for whatever cause. */
+  private PatchSums fewer(SourceJudge source) {
+    Set<PatchId> area = source.area(patches);
+    PatchSums dents = patches.empty();
+    had.get()
+        .forEach(
+            (key, phones) -> {
+              double dent = phones - now(key);
+              if (patches.beyondNoise(dent, 1) && key.within(area)) {
+                dents.put(key, dent);
+              }
+            });
+    return dents;
+  }
+
+  /** The smallest patches that account for some dents, and lack over a share of their phones. */
+  private List<PatchId> where(PatchSums dents, double allowed) {
+    PatchSums clear = patches.empty();
+    dents.forEach(
+        (key, dent) -> {
+          if (patches.beyondNoise(dent, 1)) {
+            clear.addUpwards(key, 0);
+            clear.put(key, dent);
+          }
+        });
+    return patches.footprint(clear).stream()
+        .filter(key -> clear.of(key) > allowed * (now(key) + clear.of(key)))
+        .sorted(Comparator.comparing(PatchId::level).thenComparingInt(PatchId::id))
+        .toList();
+  }
+
+  private ShortTown town(
+      String source, Kind kind, PatchId patch, double least, double lacking, double due) {
+    return ShortTown.in(
+        patches.grid(), patch.level(), patches.box(patch), source, kind, least, lacking, due);
+  }
+
+  /** Awaits those of a level in their parents, which must gain as many phones. */
+  private void mergeUp(PatchLevel level) {
+    Map<Key, Double> gains = new LinkedHashMap<>();
+    towns.forEach(
+        (key, town) -> {
+          PatchId patch = key.patch.level() == level ? key.patch.parent() : key.patch;
+          double gain = Math.max(0, town.least() - now(key.patch));
+          gains.merge(new Key(key.source, key.kind, patch), gain, Double::sum);
+        });
+    towns = new LinkedHashMap<>();
+    gains.forEach(
+        (key, gain) -> {
+          double due = now(key.patch) + gain;
+          towns.put(key, town(key.source, key.kind, key.patch, due, 0, due));
+        });
+  }
+
+  /** Adds the phones that the tables have given up, beside those that are {@code out} anyway. */
+  void addLacking(PatchSums out) {
+    towns.forEach(
+        (key, town) -> {
+          double left = (town.due() - now(key.patch)) * facts.admittedShare() - out.of(key.patch);
+          double lacking = Math.min(town.lacking() * facts.admittedShare(), left);
+          if (key.kind == Kind.LOST && lacking > 0) {
+            out.addUpwards(key.patch, lacking);
+          }
+        });
+  }
+
+  /** Says what holds in each, and in the ground that has shrunk as some sender fell. */
+  void serve(Shortfall shortfall) {
+    Map<State, Set<PatchId>> byState =
+        Maps.filterEntries(towns, each -> isShort(each.getKey().patch, each.getValue()))
+            .entrySet()
+            .stream()
+            .collect(
+                Collectors.groupingBy(
+                    each -> blame(each.getValue()),
+                    Collectors.mapping(each -> each.getKey().patch, Collectors.toSet())));
+    byState.forEach((state, ground) -> shortfall.serve(ground, state));
+    for (SourceJudge source : sources) {
+      List<SenderJudge> fallen = source.fallenSenders();
+      List<PatchId> ground = fallen.isEmpty() ? List.of() : where(fewer(source), MOST_MISSING);
+      if (!ground.isEmpty()) {
+        shortfall.serve(Set.copyOf(ground), State.FALLEN);
+        fallen.forEach(source::blameFall);
+      }
+    }
+  }
+
+  private State blame(ShortTown town) {
+    SourceJudge source = byName.get(town.source());
+    if (source != null) {
+      source.blame(town.kind() == Kind.LOST ? SourceRule.SILENT : SourceRule.FALLEN, Double.NaN);
+    }
+    if (town.kind() != Kind.LOST) {
+      return State.FALLEN;
+    }
+    return town.lacking() > 0 ? State.SHORT : State.UNKNOWN;
+  }
+
+  /**
+   * Each patch's number follows its phones, but not down by those that are missing. It falls no
+   * faster than in a night while a loss may be under way that the tables don't keep.
+   */
+  @Nullable Census nextCensus() {
+    if (facts.shed() || anySender(each -> each.blind() && !each.forgotten())) {
+      return census;
+    }
+    PatchSums next = patches.empty();
+    grounds.present().forEach((key, exact) -> next.put(key, now(key)));
+    patches
+        .sum(unvouched())
+        .forEach((key, missing) -> raise(next, key, Math.min(mostHad(key), nowWith(key, missing))));
+    if (anySender(SenderJudge::slowsCensus)) {
+      double kept = StrictMath.exp(-Fall.drift(facts.millisSince(facts.previous())));
+      had.get().forEach((key, phones) -> raise(next, key, kept * phones));
+    }
+    return Census.of(next, patches, facts.endMillis());
+  }
+
+  private static void raise(PatchSums sums, PatchId key, double least) {
+    sums.put(key, Math.max(sums.of(key), least));
+  }
+
+  private TileCounts unvouched() {
+    return TileCounts.sum(
+        sources.stream()
+            .flatMap(
+                source ->
+                    source.those(SenderJudge::holdsCensus).stream()
+                        .map(
+                            each ->
+                                SourceMemory.isDoubted(each.last)
+                                    ? grounds.of(source.name(), each.last.group()).missing()
+                                    : facts.counts().ranOut()))
+            .distinct()
+            .toList());
+  }
+
+  private boolean anySender(Predicate<SenderJudge> test) {
+    return sources.stream().map(each -> each.senders).flatMap(Collection::stream).anyMatch(test);
+  }
+}
