@@ -94,12 +94,13 @@ The comparison needs the other phones' legs to be the same in both runs.
 
 `FlowSweepTest` holds a crowd's table, which evicts, to tables of eight phones, which never do. Their legs are the same, also under shedding, and on a standby that rests.
 
-**Faults are taken as given.** Three decisions go by all phones together, and change what is seen of others:
+**Faults are taken as given.** Four decisions go by all phones together, and change what is seen of others:
 
 | Decision | What it does to others | Where storage sees it anyway |
 |---|---|---|
 | The share that is shed, and under a long carry whether shed phones keep their reports | Their fixes are missed, and a visit is cut in two | The share is in each manifest. The second is not, but matters only while phones are shed. |
 | That a source has failed | A silent phone's visit ends up to 90 s sooner | The coverage |
+| That a shard's table is lost. One that has had no phone since the ledger began is made again from it. | Its later phones count, or stay out | The block's partial shards. This takes a cluster of a few hundred phones. |
 | That memory is short | Places' rations begin afresh, and so may a shard's log | The places' `since`, and the block's partial shards |
 
 So the guarantee is for two runs with the same such decisions. A phone that tips one is shown by the manifests, with or without flows; the tables may then show it too.

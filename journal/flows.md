@@ -89,18 +89,20 @@ When that is full the sealer has all visitors forgotten, as before, and each sha
 
 A wall clock needs 35 minutes for one trip and its release, so `chaos --flow-replay` replays scripted phones under the feed clock, in epochs of a minute.
 The checker works their legs and rations out by itself. It runs with no holdback: a lost shard is 1 in 128 of a number, and would hide in the noise. `FaultSimulationTest` compares the noisy bytes.
-`chaos --flows` is the usual run with flows on. It has no trip, but releases the empty hour before it.
+`chaos --flows` is the usual run with flows on. It has no trip, but its phones are swept, and its holdback is raised.
 
 ## What is left
 
 - Under the feed clock, a period closes only if the recording goes on for 21 minutes past its end, and a hole of over an hour there makes it a gap. A hole is a gap, and a gap has no blocks. Sealing an empty epoch instead would publish a count of 0.
 - The catalog keeps every zoning, at up to 1 MB each, within its 4 MiB. They could go into sheets, as places do.
-- Shedding cuts a visit in two, and a visit that began before flows' first midnight is not counted.
+- Shedding cuts a visit in two. A visit that began over 4 h 15 min before a period, and before its phone was followed, is too short there.
 - A day's tallies are on the heap for a minute, and no limit counts them. The design reckons 2.4 million rows for 4 million phones.
 - `SavedDataIT` has no fixture with flows. `FlowBlockTest` holds one block's bytes.
 
 ## Wrong guesses
 
+- That a log is whole if it began 15 minutes before the period. An independent check fed one city from 14:00 and from 16:45: the hour at 17:00 had 8,506 trips and 4,990, and both were `complete`.
+  A trip may take four hours, so it is now 4 h 15 min (`FlowPeriod.followedFromSlot`). Hours in which no shard counted were released as blank, and read as "too few trips"; they are now gaps.
 - That a test could run two and a half hours on the simulated wall clock. It took over a minute, so `FlowStory` uses the feed clock, and makes a short day by changing the time zone. Reports in only 23 of its minutes then took a run from 6 s to about 1.
 - That restarting every proxy loses every log. A shard that never had a phone is rebuilt from the recent decisions, log and all.
 - That a phone which comes back to its stay has made a trip through the places on its way. The checker's first model said so, and the product was right.

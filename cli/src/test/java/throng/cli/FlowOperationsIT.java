@@ -70,7 +70,7 @@ class FlowOperationsIT {
     assertThat(dump("--flows", 0, 340)).isEqualTo(stored);
     JsonNode later = flows(key, 240);
     assertThat(later.path("closed").asBoolean()).isTrue();
-    assertThat(later.path("complete").asText()).isEqualTo("false");
+    assertThat(later.path("gaps")).hasSize(1);
   }
 
   private void turnOn() throws Exception {

@@ -182,9 +182,9 @@ class FaultSimulationTest {
           String step = List.of("flow-cloak", "flow-legs", "publish-blocks").get((int) (seed % 3));
           Map<Integer, Consumer<ProxyCluster>> faults =
               Map.of(
-                  FlowStory.MINUTES.get(1 + random.nextInt(4)),
+                  FlowStory.MINUTES.get(2 + random.nextInt(4)),
                   FaultSimulationTest::failOneAtAStep,
-                  FlowStory.MINUTES.get(7),
+                  FlowStory.MINUTES.get(8),
                   FaultSimulationTest::heal,
                   FlowStory.CLOSING_MINUTE + (random.nextBoolean() ? 0 : 60),
                   cluster -> atStep(cluster, step, () -> failOneOfEach(cluster)));

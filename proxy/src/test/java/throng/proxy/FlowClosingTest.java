@@ -10,11 +10,14 @@ import static throng.proxy.FlowStory.SECOND;
 import static throng.proxy.FlowStory.released;
 import static throng.proxy.FlowStory.run;
 
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import throng.client.wire.Shards;
+import throng.model.FlowProgress;
+import throng.model.ManifestPart;
 import throng.model.flows.FlowBlock;
 import throng.model.flows.FlowLevel;
 import throng.model.flows.FlowPairs;
@@ -45,17 +48,10 @@ class FlowClosingTest {
     assertThat(blocks.stream().flatMap(block -> block.rows().stream()))
         .allMatch(row -> row.stored() < PHONES && row.stored() >= PHONES - 17);
     assertThat(blocks).allMatch(block -> block.rules().holdback() == 0.05);
+    assertThat(PHONES).as("some shards have no phone").isLessThan(Shards.COUNT);
+    assertThat(blocks).allMatch(block -> block.partialShards() == 0);
     assertThat(unharmed.archive.manifests())
         .allMatch(each -> each.rules(unharmed.parameters).holdback() == 0.05 * 1.1);
-  }
-
-  @Test
-  void aShardThatHadNoPhoneIsWholeAllTheSame() {
-    assertThat(PHONES).isLessThan(Shards.COUNT);
-    assertThat(released(run(1, 3, Map.of())))
-        .filteredOn(block -> block.period().equals(SECOND))
-        .isNotEmpty()
-        .allMatch(block -> block.partialShards() == 0);
   }
 
   @Test
@@ -77,6 +73,9 @@ class FlowClosingTest {
 
     assertThat(rows(blocks, FIRST)).isEmpty();
     assertThat(rows(blocks, SECOND)).extracting(FlowRow::pair).contains(FlowPairs.of(1, 2));
+    assertThat(blocks)
+        .as("a longer trip would be missed")
+        .allMatch(block -> block.partialShards() > 0);
   }
 
   @Test
@@ -86,8 +85,11 @@ class FlowClosingTest {
     long lost = cluster.parameters.epochs().at(World.START_MILLIS) + 6 * (CLOSING_MINUTE + 1);
 
     assertThat(cluster.archive.manifests()).anyMatch(each -> each.epoch() >= lost && each.gap());
+    assertThat(
+            Iterables.getLast(cluster.archive.manifests()).totals().parts().get(ManifestPart.FLOWS))
+        .map(FlowProgress::decidedUntil)
+        .contains(DAY.untilSlot());
     assertThat(cluster.archive.flowBlocks())
-        .anyMatch(block -> block.period().equals(DAY))
         .filteredOn(block -> block.period().equals(FIRST))
         .map(FlowBlock::epoch)
         .containsOnly(lost);

@@ -38,8 +38,8 @@ final class FlowStory {
   /** Those with reports. The holes between them cost a test nothing. */
   static final List<Integer> MINUTES =
       List.of(
-          1, 17, 29, 30, 46, 50, 66, 70, 72, 81, 82, 83, 84, 88, 104, 106, 110, 126, 141, 142, 143,
-          144, 145);
+          -250, 1, 17, 29, 30, 46, 50, 66, 70, 72, 81, 82, 83, 84, 88, 104, 106, 110, 126, 141, 142,
+          143, 144, 145);
 
   private FlowStory() {}
 
@@ -57,7 +57,7 @@ final class FlowStory {
     cluster.propose(
         first
             .withVersion(first.version() + 1)
-            .with(CatalogPart.FLOWS, List.of(new FlowChange(SLOT, true, zones, List.of(1))))
+            .with(CatalogPart.FLOWS, List.of(new FlowChange(SLOT - 60, true, zones, List.of(1))))
             .with(
                 CatalogPart.ZONE_CHANGES,
                 List.of(

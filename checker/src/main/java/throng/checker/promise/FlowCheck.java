@@ -183,8 +183,9 @@ public final class FlowCheck {
         stored.add(number);
         check(number, row);
       }
-      if (block.partialShards() > 0 && from >= startMinute + Itineraries.STAY_MINUTES) {
-        findings.add(Promise.P1, "%s lacks %d shards", block.period(), block.partialShards());
+      // No trip that began before the script did is known.
+      if (block.partialShards() == 0) {
+        findings.add(Promise.P3, "%s is said to be whole", block.period());
       }
     }
     for (TableCell number : Sets.difference(truth.keySet(), stored)) {

@@ -8,6 +8,14 @@ public record FlowPeriod(long fromSlot, long untilSlot, boolean daily) {
   /** A trip is known once its phone has stayed for 15 minutes. The rest is for the next report. */
   private static final long WAIT_MILLIS = 20 * 60_000;
 
+  /** The longest trip, and the stay before it. */
+  private static final long LEAD_SLOTS = (4 * 60 + 15) * 60_000 / Epochs.SLOT_MILLIS;
+
+  /** It has all its trips only if their phones were followed from this slot on. */
+  public long followedFromSlot() {
+    return fromSlot - LEAD_SLOTS;
+  }
+
   public List<FlowLevel> levels() {
     return daily ? List.of(FlowLevel.ZONE) : List.of(FlowLevel.GROUP, FlowLevel.REGION);
   }

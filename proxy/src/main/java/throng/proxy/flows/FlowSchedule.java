@@ -7,8 +7,11 @@ import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongFunction;
@@ -51,6 +54,10 @@ public final class FlowSchedule {
   private final LongFunction<ZoneId> timeZones;
   private final Map<Zoning, Supplier<Zones>> zonings = new HashMap<>();
   private final Map<Integer, Place> places = new HashMap<>();
+
+  /** The flow places after each change, by its slot. */
+  private final NavigableMap<Long, Set<Integer>> marked = new TreeMap<>();
+
   private final ConcurrentNavigableMap<Long, Day> days = new ConcurrentSkipListMap<>();
 
   private FlowSchedule(List<FlowChange> changes, LongFunction<ZoneId> timeZones) {
@@ -71,6 +78,7 @@ public final class FlowSchedule {
     for (FlowChange change : changes) {
       settings = settings.with(change);
       schedule.add(settings.zoning(), grid);
+      schedule.marked.put(change.fromSlot(), settings.places());
     }
     if (settings.on()) {
       Objects.requireNonNull(schedule.zones(settings).get());
@@ -135,6 +143,20 @@ public final class FlowSchedule {
       slot = hour.untilSlot();
     }
     return Optional.empty();
+  }
+
+  /** Whether one of a period's flow places was marked too late for all its visits to be known. */
+  public boolean addsPlacesShortlyBefore(FlowPeriod period) {
+    Set<Integer> own = dayAt(period.fromSlot()).settings.places();
+    long early = period.followedFromSlot();
+    return !own.stream().allMatch(place -> followsVisitsTo(place, early));
+  }
+
+  /** That begins as a place is marked, so that the first day's visits have starts. */
+  boolean followsVisitsTo(int place, long slot) {
+    Map.Entry<Long, Set<Integer>> newest = marked.floorEntry(slot);
+    return dayAt(slot).settings.places().contains(place)
+        || (newest != null && newest.getValue().contains(place));
   }
 
   /** A visit is counted once it has lasted so long. */

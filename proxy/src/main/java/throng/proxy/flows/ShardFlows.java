@@ -67,13 +67,13 @@ public final class ShardFlows {
   public void follow(Epoch epoch, Visits visits, Consumer<StayRule> sweep) {
     LegWriter writer = new LegWriter(legs, epoch.schedule, epoch.millis, epoch.carryMillis);
     long now = writer.now();
-    FlowSchedule.Day today = epoch.schedule.dayAt(LegRecord.slot(now));
+    long slot = LegRecord.slot(now);
     visits.forEachChange(
         (phone, place, present) -> {
           if (!present) {
             open.end(phone, place)
                 .ifPresent(start -> writer.offer(phone, now, FlowPairs.visit(place), now - start));
-          } else if (today.settings().places().contains(place)) {
+          } else if (epoch.schedule.followsVisitsTo(place, slot)) {
             open.begin(phone, place, Fix.ticks(epoch.millis - epoch.schedule.minStayMillis(place)));
           }
         });

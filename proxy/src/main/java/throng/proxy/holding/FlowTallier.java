@@ -15,7 +15,6 @@ import throng.net.node.NodeContext;
 import throng.proxy.catalog.GeographyCache;
 import throng.proxy.flows.FlowSchedule;
 import throng.proxy.flows.ShardLegs;
-import throng.proxy.flows.StayRule;
 import throng.proxy.wire.FlowProtocol;
 import throng.proxy.wire.FlowProtocol.Closing;
 import throng.proxy.wire.FlowProtocol.Legs;
@@ -71,13 +70,16 @@ final class FlowTallier {
 
   private static List<Legs> count(Work work, FlowSchedule schedule, Map<Integer, ShardLegs> logs) {
     FlowPeriod period = work.closing.period();
+    long before =
+        Math.min(work.closing.logsBeforeMillis(), period.untilSlot() * Epochs.SLOT_MILLIS);
     List<ShardLegs> counted =
-        logs.values().stream()
-            .filter(log -> log.sinceMillis() < work.closing.logsBeforeMillis())
-            .toList();
-    // A younger log knows no stay as the period begins, and so misses its first trips.
-    long settled = period.fromSlot() * Epochs.SLOT_MILLIS - StayRule.STAY_MILLIS;
-    int whole = (int) counted.stream().filter(log -> log.sinceMillis() <= settled).count();
+        logs.values().stream().filter(log -> log.sinceMillis() < before).toList();
+    // A younger log lacks the origins of some trips, and a younger flow place the starts of visits.
+    long settled = period.followedFromSlot() * Epochs.SLOT_MILLIS;
+    int whole =
+        schedule.addsPlacesShortlyBefore(period)
+            ? 0
+            : (int) counted.stream().filter(log -> log.sinceMillis() <= settled).count();
     List<FlowTally> parts = FlowTally.parts();
     counted.forEach(log -> log.count(schedule, period, parts));
     return parts.stream()

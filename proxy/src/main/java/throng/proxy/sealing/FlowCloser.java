@@ -75,7 +75,11 @@ final class FlowCloser {
   private int partialShards;
 
   /** Blocks that may follow one progress, and give another. */
-  record Closed(FlowProgress before, FlowProgress after, List<FlowBlock> blocks) {}
+  record Closed(FlowProgress before, FlowProgress after, List<FlowBlock> blocks) {
+    int partialShards() {
+      return blocks.isEmpty() ? Shards.COUNT : blocks.get(0).partialShards();
+    }
+  }
 
   FlowCloser(
       NodeContext context,
@@ -160,7 +164,7 @@ final class FlowCloser {
         made -> {
           ready = made.orElse(null);
           failures = 0;
-          made.ifPresent(closed -> partialShards = closed.blocks.get(0).partialShards());
+          made.ifPresent(closed -> partialShards = closed.partialShards());
           end();
         },
         failure -> {
@@ -223,6 +227,9 @@ final class FlowCloser {
                                     hour.untilSlot(),
                                     parts.stream().anyMatch(part -> part.counted() > 0)),
                                 parts.stream()
+                                    // A period in which no shard counts is a gap, and not one with
+                                    // too few trips.
+                                    .filter(part -> part.counted() > 0)
                                     .map(part -> FlowBlock.decode(part.block()))
                                     .toList()))));
   }

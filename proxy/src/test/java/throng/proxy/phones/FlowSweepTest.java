@@ -202,6 +202,18 @@ class FlowSweepTest {
   }
 
   @Test
+  void aVisitThatBeganBeforeTheFirstMidnightCounts() {
+    stay(40, STADIUM);
+    ride(2, 10.1);
+
+    assertThat(rows(hour(0)))
+        .extracting(FlowRow::pair, FlowRow::median)
+        .containsExactly(tuple(FlowPairs.visit(2), DurationBins.of(40 * 60)));
+    assertThat(geography.flows().addsPlacesShortlyBefore(hour(3))).isTrue();
+    assertThat(geography.flows().addsPlacesShortlyBefore(hour(4))).isFalse();
+  }
+
+  @Test
   void absentPhonesAreForgottenAfterEightHours() {
     stay(20, HOME);
     epoch += 7 * 360;
