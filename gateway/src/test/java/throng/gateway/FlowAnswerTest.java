@@ -275,6 +275,24 @@ class FlowAnswerTest {
   }
 
   @Test
+  void aRedrawnPlaceKeepsItsIdAndLacksTheRestOfThatDay() {
+    Place old = FlowCity.PLACES.get(0);
+    Place redrawn =
+        new Place(4, old.name(), GatewayCluster.wkt(FlowCity.C), slot(30), Place.FOREVER);
+    city.replacePlaces(List.of(old.retiredAt(slot(30)), FlowCity.PLACES.get(1), redrawn));
+    city.change(new FlowChange(slot(30), null, null, List.of(2, 4)));
+    city.release(0, new FlowRow(GROUP, FlowPairs.visit(1), 400, NONE, NONE));
+    city.release(1);
+    city.carry(1521, 0, hour(24), new FlowRow(GROUP, FlowPairs.visit(4), 50, NONE, NONE));
+
+    String place = "'places':'Quay Station',";
+    assertThat(
+            rows(city.dwell(place + between(0, 120) + ",'step':'1h'"), "/visits/max", "/complete"))
+        .containsExactly("730 false", " false");
+    assertThat(rows(city.dwell(place + between(0, 1500)), "/visits/count")).containsExactly("450");
+  }
+
+  @Test
   void aKeyNeedsFlowsAndOneEndInItsScope() {
     city.release(0, RUSH);
     city.key = GatewayCluster.KEY;

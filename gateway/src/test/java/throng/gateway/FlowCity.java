@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import throng.gateway.GatewayCluster.Reply;
@@ -131,13 +132,24 @@ final class FlowCity {
     key += "+";
     PartnerKey added =
         new PartnerKey(key, PartnerKey.hashOf(key), 1e6, 1e9, false, scope.withFlows());
+    replace(
+        Catalog::places,
+        catalog -> Stream.concat(catalog.keys().stream(), Stream.of(added)).toList());
+  }
+
+  void replacePlaces(List<Place> places) {
+    replace(catalog -> places, Catalog::keys);
+  }
+
+  private void replace(
+      Function<Catalog, List<Place>> places, Function<Catalog, List<PartnerKey>> keys) {
     publisher.edit(
         catalog ->
             new Catalog(
                     catalog.version(),
                     catalog.nodes(),
-                    catalog.places(),
-                    Stream.concat(catalog.keys().stream(), Stream.of(added)).toList(),
+                    places.apply(catalog),
+                    keys.apply(catalog),
                     List.of())
                 .with(CatalogPart.CLUSTER_VERSION, catalog.get(CatalogPart.CLUSTER_VERSION))
                 .with(CatalogPart.FLOWS, catalog.get(CatalogPart.FLOWS)));

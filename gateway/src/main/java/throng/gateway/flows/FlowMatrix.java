@@ -6,7 +6,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntArrayMap;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -41,10 +44,12 @@ import throng.model.flows.ZoneTree;
 final class FlowMatrix {
   private static final double SLOTS_PER_HOUR = 3_600_000.0 / Epochs.SLOT_MILLIS;
 
+  private record Numbering(Layout layout, int step) {}
+
   private record Key(int step, Pair pair) {}
 
   /** A row's stored numbers, and how many periods had one under each of the rules. */
-  private record Cell(FlowSum sum, Map<FlowRules, Integer> stored) {
+  private record Cell(FlowSum sum, Object2IntMap<FlowRules> stored) {
     Cell(Key key) {
       this(new FlowSum(key.pair.kind()), new Object2IntArrayMap<>());
     }
@@ -65,6 +70,11 @@ final class FlowMatrix {
   private final Map<FlowRules, BitSet> periodsByRules = new HashMap<>();
   private final BitSet partial = new BitSet();
   private final Map<End, EndHistory> histories = new HashMap<>();
+
+  /** The cells of one numbering, by their stored pairs. Finding one by its ids is far dearer. */
+  private final Long2ObjectMap<Cell> byNumbers = new Long2ObjectOpenHashMap<>();
+
+  private @Nullable Numbering numbered;
   private long rowsRead;
 
   FlowMatrix(FlowPlan plan, List<Evidence> evidence, ReferenceFrames frames) {
@@ -110,21 +120,37 @@ final class FlowMatrix {
     rowsRead += block.rows().size();
     Layout layout = layout(period);
     int step = window.stepOf(period);
+    Numbering numbering = new Numbering(layout, step);
+    if (!numbering.equals(numbered)) {
+      numbered = numbering;
+      byNumbers.clear();
+    }
     for (FlowRow row : block.rows()) {
-      if (row.level() != plan.question().level()) {
-        continue;
-      }
-      End origin = layout.end(FlowPairs.origin(row.pair()));
-      End destination = layout.end(FlowPairs.destination(row.pair()));
-      if (plan.wants(origin, destination)) {
-        Cell cell = cells.computeIfAbsent(new Key(step, new Pair(origin, destination)), Cell::new);
+      Cell cell = row.level() == plan.question().level() ? cell(numbering, row.pair()) : null;
+      if (cell != null) {
         cell.sum.add(rules, row);
-        cell.stored.merge(rules, 1, Integer::sum);
+        cell.stored.mergeInt(rules, 1, Integer::sum);
       }
     }
     if (cells.size() > Limits.MAX_FLOW_ROWS) {
       throw FlowPlan.tooManyRows(plan.question());
     }
+  }
+
+  /** None if the question does not ask for the pair. */
+  private @Nullable Cell cell(Numbering numbering, long pair) {
+    Cell cell = byNumbers.get(pair);
+    if (cell == null) {
+      End origin = numbering.layout.end(FlowPairs.origin(pair));
+      End destination = numbering.layout.end(FlowPairs.destination(pair));
+      if (plan.wants(origin, destination)) {
+        cell =
+            cells.computeIfAbsent(
+                new Key(numbering.step, new Pair(origin, destination)), Cell::new);
+        byNumbers.put(pair, cell);
+      }
+    }
+    return cell;
   }
 
   /** What the work has cost so far, beyond what was known before it began. */

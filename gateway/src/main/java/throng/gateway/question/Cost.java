@@ -48,7 +48,7 @@ public final class Cost {
 
   private static final double FLOW_SLOTS_PER_UNIT = 60;
   private static final double FLOW_BLOCKS_PER_UNIT = 50;
-  private static final double FLOW_ROWS_PER_UNIT = 5000;
+  private static final double FLOW_ROWS_PER_UNIT = 2000;
   private static final double MEASURES_PER_UNIT = 200;
   private static final double OUTLINE_BYTES_PER_UNIT = 50_000;
 
