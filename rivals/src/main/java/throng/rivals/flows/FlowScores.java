@@ -15,18 +15,18 @@ import java.util.Map;
 import java.util.stream.Stream;
 import throng.model.flows.FlowLevel;
 import throng.model.flows.LegKind;
-import throng.rivals.flows.TrueLegs.Key;
+import throng.rivals.flows.TrueLegs.RowKey;
 
 /** Holds the rows of answers against the true legs. Errors are a median and a 90th percentile. */
-record FlowScores(Map<Key, IntArrayList> truth, Map<Key, JsonNode> rows) {
+record FlowScores(Map<RowKey, IntArrayList> truth, Map<RowKey, JsonNode> rows) {
   private static final List<Range<Integer>> SIZES =
       List.of(Range.closedOpen(150, 300), Range.closedOpen(300, 1000), Range.atLeast(1000));
 
   /** A line of the table for a kind of leg at a level. */
   String line(LegKind kind, FlowLevel level) {
-    List<Key> all =
+    List<RowKey> all =
         truth.keySet().stream().filter(key -> key.kind() == kind && key.level() == level).toList();
-    List<Key> released =
+    List<RowKey> released =
         rows.keySet().stream().filter(key -> key.kind() == kind && key.level() == level).toList();
     double inRows = released.stream().mapToLong(this::legs).sum();
     return Stream.of(
@@ -60,7 +60,7 @@ record FlowScores(Map<Key, IntArrayList> truth, Map<Key, JsonNode> rows) {
   /** The errors of the pairs of zones with 300 trips a day, over all the days. */
   String errorsOfSums(int days) {
     Map<List<String>, double[]> sums = new HashMap<>();
-    for (Key key : Sets.union(truth.keySet(), rows.keySet())) {
+    for (RowKey key : Sets.union(truth.keySet(), rows.keySet())) {
       if (key.kind() == LegKind.TRIP && key.level() == FlowLevel.ZONE) {
         double[] sum =
             sums.computeIfAbsent(List.of(key.origin(), key.destination()), absent -> new double[2]);
@@ -72,27 +72,27 @@ record FlowScores(Map<Key, IntArrayList> truth, Map<Key, JsonNode> rows) {
         sums.values().stream().filter(sum -> sum[1] >= 300.0 * days).map(sum -> sum[0] / sum[1]));
   }
 
-  private Stream<Key> of(List<Key> keys, Range<Integer> size) {
+  private Stream<RowKey> of(List<RowKey> keys, Range<Integer> size) {
     return keys.stream().filter(key -> size.contains(legs(key)));
   }
 
-  private boolean isInRange(Key key) {
+  private boolean isInRange(RowKey key) {
     return estimate(key, "low") <= legs(key) && legs(key) <= estimate(key, "high");
   }
 
-  private int legs(Key key) {
+  private int legs(RowKey key) {
     return truth.getOrDefault(key, IntArrayList.of()).size();
   }
 
-  private double median(Key key) {
+  private double median(RowKey key) {
     return Quantiles.median().compute(requireNonNull(truth.get(key)).toIntArray());
   }
 
-  private JsonNode row(Key key) {
+  private JsonNode row(RowKey key) {
     return requireNonNull(rows.get(key));
   }
 
-  private double estimate(Key key, String field) {
+  private double estimate(RowKey key, String field) {
     return row(key).findValue("estimate").get(field).asDouble();
   }
 

@@ -42,7 +42,7 @@ import throng.model.Zoning;
 import throng.model.flows.FlowLevel;
 import throng.model.flows.FlowPeriod;
 import throng.model.flows.LegKind;
-import throng.rivals.flows.TrueLegs.Key;
+import throng.rivals.flows.TrueLegs.RowKey;
 
 /**
  * Replays match days to a real cluster with flows on, asks its gateway for every table, and holds
@@ -64,7 +64,7 @@ public final class FlowStudy {
   private final List<Landmark> places;
   private final long from;
   private final long to;
-  private final Map<Key, JsonNode> rows = new HashMap<>();
+  private final Map<RowKey, JsonNode> rows = new HashMap<>();
   private final List<String> notes = new ArrayList<>();
 
   private FlowStudy(List<String> words) {
@@ -214,7 +214,7 @@ public final class FlowStudy {
     for (JsonNode row : answer.get("rows")) {
       long start = Instant.parse(row.get("time").asText()).getEpochSecond();
       String destination = row.get(visits ? "place" : "destination").asText();
-      rows.put(new Key(kind, level, start, row.path("origin").asText(), destination), row);
+      rows.put(new RowKey(kind, level, start, row.path("origin").asText(), destination), row);
     }
   }
 

@@ -31,9 +31,9 @@ final class TrueLegs {
    * @param start of its hour or day, in Unix seconds
    * @param origin empty for a visit
    */
-  record Key(LegKind kind, FlowLevel level, long start, String origin, String destination) {}
+  record RowKey(LegKind kind, FlowLevel level, long start, String origin, String destination) {}
 
-  private final Map<Key, IntArrayList> legs = new ConcurrentHashMap<>();
+  private final Map<RowKey, IntArrayList> legs = new ConcurrentHashMap<>();
   private final List<Landmark> places;
   private final Grid grid;
   private final ZoneTree tree;
@@ -56,7 +56,7 @@ final class TrueLegs {
         .forEach(phone -> follow(diaries.get(), phone));
   }
 
-  Map<Key, IntArrayList> all() {
+  Map<RowKey, IntArrayList> all() {
     return legs;
   }
 
@@ -116,8 +116,8 @@ final class TrueLegs {
     for (FlowLevel level : FlowLevel.values()) {
       if (kind.isCountedAt(level) && end >= from && end < to) {
         long counted = tree.pairAt(level, pair);
-        Key key =
-            new Key(
+        RowKey key =
+            new RowKey(
                 kind,
                 level,
                 end - end % (level.isDaily() ? DAY : HOUR),
