@@ -9,6 +9,9 @@ import java.util.Locale;
 
 /** Flows or dwell times, for a person to read. */
 final class FlowText {
+  private static final String CLOSING =
+      "An hour closes about 21 minutes after its end, and a day with its last hour.";
+
   private FlowText() {}
 
   static String of(JsonNode answer, boolean stepped) {
@@ -17,8 +20,11 @@ final class FlowText {
     String from = answer.path("from").asText();
     String until = answer.path("closed_until").asText();
     if (until.equals(from)) {
-      return "Nothing from %s on has closed yet. An hour closes about 21 minutes after its end, and a day with its last hour."
-          .formatted(from);
+      return "Nothing from %s on has closed yet. %s".formatted(from, CLOSING);
+    }
+    JsonNode gaps = answer.path("gaps");
+    if (gaps.at("/0/from").asText().equals(from) && gaps.at("/0/to").asText().equals(until)) {
+      return "No data from %s to %s. %s".formatted(from, until, CLOSING);
     }
     List<String> lines = new ArrayList<>();
     lines.add(
@@ -36,12 +42,12 @@ final class FlowText {
                   answer.path("withheld_at_most").asLong(),
                   stepped ? " in a step" : ""));
     }
-    for (JsonNode gap : answer.path("gaps")) {
+    for (JsonNode gap : gaps) {
       lines.add(
           "No data from %s to %s.".formatted(gap.path("from").asText(), gap.path("to").asText()));
     }
     if (isIncomplete(answer)) {
-      lines.add("Not complete: some phones were not counted, so numbers may be short.");
+      lines.add("Not complete: some phones were not followed, then or in the hours before.");
     }
     if (!answer.path("closed").asBoolean()) {
       lines.add("The time after %s has yet to close.".formatted(until));

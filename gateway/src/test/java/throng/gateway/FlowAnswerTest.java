@@ -67,6 +67,7 @@ class FlowAnswerTest {
 
   @Test
   void hoursAddUpAndABlankOneRaisesOnlyTheBounds() {
+    city.leadIn();
     city.release(0, RUSH);
     city.release(1);
     city.release(2, row(GROUP, WEST, EAST, 100, 30));
@@ -128,6 +129,7 @@ class FlowAnswerTest {
 
   @Test
   void anAddressGivesTheSameAndCsvKeepsNamesAsText() {
+    city.leadIn();
     city.release(0, RUSH);
 
     assertThat(city.get("/v1/flows?origins=west,east&destinations=s2&level=group").text())
@@ -152,6 +154,7 @@ class FlowAnswerTest {
 
   @Test
   void anHourIsOpenUntilItIsReleasedOrGivenUpAndThenNeverChanges() {
+    city.leadIn();
     city.release(0, COMMUTE);
     city.runUntil(130);
     String asked = PAIR + between(0, 180) + ",'step':'1h'";
@@ -192,10 +195,15 @@ class FlowAnswerTest {
   }
 
   @Test
-  void aFaultShowsOnlyWhereAndWhenItWas() {
+  void aFaultShowsOnlyWhereItWasAndForAsLongAsATripLasts() {
     Grid grid = city.publisher.grid();
     int dead = grid.nearestTile((int) grid.x(10.16), (int) grid.y(45.1));
-    city.runUntil(70);
+    city.leadIn(-196);
+    city.release(0);
+    city.release(1);
+    city.runUntil(201);
+    city.carry(201, 1, hour(2));
+    city.runUntil(250);
     city.publisher.completeness =
         new Completeness(
             WHOLE,
@@ -204,13 +212,9 @@ class FlowAnswerTest {
             List.of(new Patch(grid.district(dead), 9000, 3000, State.COMPLETE)),
             List.of(new Patch(Grid.tileOfPatch(grid.quarterPatch(dead)), 0, 3000, State.COMPLETE)),
             List.of(new Patch(dead, 0, 3000, State.SHORT)));
-    city.runUntil(71);
+    city.runUntil(251);
     city.publisher.completeness = Completeness.COMPLETE;
-    for (int hour = 0; hour < 3; hour++) {
-      city.release(hour);
-    }
-    city.runUntil(261);
-    city.carry(261, 1, hour(3));
+    city.release(3);
     city.publisher.completeness = Completeness.everywhere(State.UNDECLARED);
     city.release(4);
     city.publisher.completeness = Completeness.COMPLETE;
@@ -219,10 +223,10 @@ class FlowAnswerTest {
 
     String hours = between(0, 360) + ",'step':'1h'";
     assertThat(rows(city.flows(PAIR + hours), "/complete"))
-        .containsExactly("false", "false", "true", "false", "null", "false");
+        .containsExactly("false", "true", "false", "false", "false", "false");
     assertThat(rows(city.flows("'origins':'west','destinations':'west'," + hours), "/complete"))
-        .containsExactly("true", "true", "true", "false", "null", "false");
-    assertThat(city.flows(between(0, 60)).get("complete").toString()).isEqualTo("false");
+        .containsExactly("false", "true", "false", "true", "null", "false");
+    assertThat(city.flows(between(180, 240)).get("complete").toString()).isEqualTo("false");
   }
 
   @Test
@@ -230,11 +234,16 @@ class FlowAnswerTest {
     city.publisher.state(doubt(3, 700));
     city.release(0, COMMUTE);
     city.publisher.state(doubt(100, 700));
-    city.release(1, COMMUTE);
+    city.release(1, RUSH);
     city.publisher.state(doubt(60, 20));
     city.release(2, COMMUTE);
 
-    assertThat(rows(city.flows(between(0, 180) + ",'step':'1h'"), "/median_seconds", "/blur"))
+    assertThat(city.flows(PAIR + between(60, 120)).findValue("estimate").toString())
+        .isEqualTo("{\"value\":610,\"low\":448,\"high\":790}");
+    assertThat(city.get("/v1/dwell?format=csv&from=" + time(60)).text())
+        .contains(",4165,3272,,4000,");
+    assertThat(
+            rows(city.flows(PAIR + between(0, 180) + ",'step':'1h'"), "/median_seconds", "/blur"))
         .containsExactly("547 ", "null 700", "547 ");
   }
 
@@ -356,7 +365,7 @@ class FlowAnswerTest {
     assertRefused(400, "step", "'step':'30m'");
     assertRefused(400, "step", "'step':'1h','level':'zone'");
     assertRefused(400, "unit", "'unit':'people'");
-    assertRefused(410, "from", between(-200_000, 0));
+    assertRefused(410, "from", between(-99_900, 0));
 
     city.change(new FlowChange(slot(90), false, null, null));
     city.change(new FlowChange(slot(1500), true, null, null));

@@ -155,6 +155,17 @@ final class FlowCity {
                 .with(CatalogPart.FLOWS, catalog.get(CatalogPart.FLOWS)));
   }
 
+  /**
+   * Publishes the time before midnight on which the first hour's trips rest, but for some minutes.
+   */
+  void leadIn(Integer... missing) {
+    for (int minute = -255; minute < 0; minute++) {
+      if (!List.of(missing).contains(minute)) {
+        publisher.publish(MIDNIGHT + minute, new CloakedObjects.Builder().build());
+      }
+    }
+  }
+
   /** Publishes every epoch that is still to come before a minute. */
   void runUntil(long minute) {
     for (long epoch = Math.max(MIDNIGHT, publisher.newest() + 1);

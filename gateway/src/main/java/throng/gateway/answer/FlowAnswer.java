@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import throng.gateway.question.Unit;
 import throng.gateway.scale.Factor;
 import throng.index.flows.FlowSum;
+import throng.model.flows.LegKind;
 
 /**
  * The answer of {@code /v1/flows} or {@code /v1/dwell}.
@@ -46,17 +47,32 @@ public record FlowAnswer(
 
   /** Trips or visits. */
   public record Legs(long count, long min, long max, @Nullable Estimate estimate) {
+    /**
+     * A network's events miss some trips and make up others. See {@code journal/flow-answers.md}.
+     */
+    private static final double BLURRED_ERROR = 0.2;
+
     /** The estimate is in people, if there is a factor. */
-    public static Legs of(FlowSum sum, @Nullable Factor factor) {
+    public static Legs of(FlowSum sum, LegKind kind, boolean blurred, @Nullable Factor factor) {
       Estimate estimate =
           sum.estimate()
               .map(
                   own ->
                       new Estimate(
                           (double) own.value(), (double) own.low(), (double) own.high(), 0))
+              .map(own -> blurred ? widened(own, kind) : own)
               .map(phones -> factor == null ? phones : phones.times(factor))
               .orElse(null);
       return new Legs(sum.count(), sum.count(), sum.max(), estimate);
+    }
+
+    /** Coarse positions may miss nearly all of a small place's visits. */
+    private static Estimate widened(Estimate own, LegKind kind) {
+      double error = BLURRED_ERROR * own.exactValue();
+      Estimate wider =
+          new Estimate(
+              own.exactValue(), Math.max(0, own.exactLow() - error), own.exactHigh() + error, 0);
+      return kind == LegKind.TRIP ? wider : wider.unlimited();
     }
   }
 

@@ -49,7 +49,7 @@ public final class FlowCsv {
       cells.addAll(Collections.nCopies(5, null));
     } else {
       Collections.addAll(
-          cells, estimate.value(), estimate.low(), estimate.high(), legs.count(), legs.min());
+          cells, estimate.value(), estimate.low(), estimate.statedHigh(), legs.count(), legs.min());
     }
     cells.add(legs == null ? null : legs.max());
     cells.add(FlowAnswer.orNull(row.medianSeconds()));

@@ -2,6 +2,7 @@ package throng.gateway.flows;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -30,7 +31,9 @@ final class EndHistory {
 
   private record Drawing(Layout layout, int number, ReferenceFrame frame) {}
 
-  private record Ground(Area area, Map<Integer, Double> squares) {}
+  /** Several hours go by each epoch, so its coverage is kept. */
+  private record Ground(
+      Area area, Map<Integer, Double> squares, IdentityHashMap<EpochTotals, Coverage> coverages) {}
 
   /** The periods that were released, and had this end. */
   final BitSet counted = new BitSet();
@@ -74,7 +77,7 @@ final class EndHistory {
             };
         for (int i = 0; i < known.uneven().size() && !coverage.isIncomplete(); i++) {
           EpochTotals totals = known.uneven().get(i);
-          coverage = coverage.and(ground.apply(totals).area.coverageIn(totals));
+          coverage = coverage.and(coverage(ground.apply(totals), totals));
         }
         for (EpochTotals totals : known.doubts()) {
           addDoubt(window.stepOf(at), totals, ground.apply(totals));
@@ -96,6 +99,10 @@ final class EndHistory {
     return metres <= MOST_BLUR_METRES
         ? OptionalInt.empty()
         : OptionalInt.of((int) Math.round(metres));
+  }
+
+  private static Coverage coverage(Ground ground, EpochTotals totals) {
+    return ground.coverages.computeIfAbsent(totals, ground.area::coverageIn);
   }
 
   private void addDoubt(int step, EpochTotals totals, Ground ground) {
@@ -128,6 +135,7 @@ final class EndHistory {
     } catch (AreaException e) {
       area = Area.everywhere(drawing.frame);
     }
-    return new Ground(area, new Surroundings(drawing.frame.grid(), area.shape()).squares());
+    Surroundings around = new Surroundings(drawing.frame.grid(), area.shape());
+    return new Ground(area, around.squares(), new IdentityHashMap<>());
   }
 }

@@ -13,7 +13,7 @@ import throng.model.Epochs;
 import throng.model.flows.FlowPeriod;
 
 /**
- * What the manifests say of a closed period, from its start until its trips were known.
+ * What the manifests say of a closed period, from before its longest trip until all were known.
  *
  * @param carrier none if it is a gap
  * @see FlowSlot
@@ -24,7 +24,7 @@ record Evidence(
     List<EpochTotals> uneven,
     List<EpochTotals> doubts) {
 
-  /** Of each closed period of a window, given the slots from its first on. */
+  /** Of each closed period of a window, given the slots from {@link FlowWindow#followedFrom} on. */
   static List<Evidence> of(FlowWindow window, List<FlowSlot> slots, Epochs epochs) {
     Map<Long, Carrier> carriers = new HashMap<>();
     boolean daily = window.periods().get(0).time().daily();
@@ -42,10 +42,11 @@ record Evidence(
         all.add(new Evidence(Optional.empty(), FlowSlot.LACKING, List.of(), List.of()));
         continue;
       }
-      int from = (int) (time.fromSlot() - window.slot(0));
-      int until = (int) (time.untilSlot() - window.slot(0));
-      int known = (int) (time.closesMillis(0) / Epochs.SLOT_MILLIS - window.slot(0));
-      List<FlowSlot> followed = slots.subList(from, known);
+      int from = (int) (time.fromSlot() - window.followedFrom());
+      int until = (int) (time.untilSlot() - window.followedFrom());
+      int known = (int) (time.closesMillis(0) / Epochs.SLOT_MILLIS - window.followedFrom());
+      List<FlowSlot> followed =
+          slots.subList((int) (time.followedFromSlot() - window.followedFrom()), known);
       all.add(
           new Evidence(
               Optional.of(carrier),

@@ -221,7 +221,9 @@ final class FlowMatrix {
         window.start(from),
         key.pair.origin().equals(End.NOWHERE) ? null : stated(key.pair.origin()),
         stated(key.pair.destination()),
-        counted.isEmpty() ? null : FlowAnswer.Legs.of(sum, factor),
+        counted.isEmpty()
+            ? null
+            : FlowAnswer.Legs.of(sum, key.pair.kind(), blur.isPresent(), factor),
         blur.isPresent() ? OptionalLong.empty() : sum.medianSeconds(),
         blur.isPresent() ? OptionalLong.empty() : sum.ninetiethPercentileSeconds(),
         sum.withheldAtMost(),

@@ -119,7 +119,7 @@ public final class FlowRoute implements RequestPipeline.Handler {
         terms.additions().inPeople()
             ? new FlowFactors(scales.get().required(), window, frames.epochs())
             : null;
-    long slots = window.slot(window.periods().size()) - window.slot(0);
+    long slots = window.slot(window.periods().size()) - window.followedFrom();
     int parts = plan.parts(window.layouts().get(0)).size();
     return caller.spend(
         Cost.ofFlows(slots, window.closed() * parts),
@@ -145,7 +145,7 @@ public final class FlowRoute implements RequestPipeline.Handler {
     CompletableFuture<List<FlowSlot>> slots =
         window.closed() == 0
             ? completedFuture(List.of())
-            : flows.slots(window.slot(0), last, worker);
+            : flows.slots(window.followedFrom(), last, worker);
     return slots.thenCompose(
         all ->
             worker.compute(

@@ -60,14 +60,15 @@ record FlowWindow(List<Period> periods, List<Integer> points, int closed, long n
     }
     List<Period> periods =
         calendar.periods(known.catalog, known.places, question.level(), from, until);
-    long earliest = Math.max(known.range.expiredBefore(), clock.earliest(scope.newest()));
-    // So a key with a week's history can ask for -7d.
-    if (start != null
-        && start.relative()
-        && periods.size() > 1
-        && asked.first() >= earliest
-        && periods.get(0).time().fromSlot() * epochs.perSlot() < earliest) {
-      periods = periods.subList(1, periods.size());
+    long earliest = clock.earliest(scope.newest());
+    // So a key with a week's history can ask for -7d, and anybody for all that is kept.
+    if (start != null && start.relative() && asked.first() >= earliest) {
+      while (periods.size() > 1
+          && (periods.get(0).time().fromSlot() * epochs.perSlot() < earliest
+              || periods.get(0).time().followedFromSlot() * epochs.perSlot()
+                  < known.range.expiredBefore())) {
+        periods = periods.subList(1, periods.size());
+      }
     }
     int closed =
         (int) periods.stream().filter(each -> each.time().untilSlot() <= closedUntil).count();
@@ -105,12 +106,14 @@ record FlowWindow(List<Period> periods, List<Integer> points, int closed, long n
     clock.requireRecent("from", slot(0) * perSlot, scope.newest());
     clock.requireWholeSteps("from", slot(0) * perSlot, slot(periods.size()) * perSlot);
     clock.requireWholeSteps("step", points.stream().mapToLong(at -> slot(at) * perSlot).toArray());
-    if (slot(0) * perSlot < known.range.expiredBefore()) {
+    if (followedFrom() * perSlot < known.range.expiredBefore()) {
       throw Problem.of(
           Problem.Kind.EXPIRED,
           "from",
-          "flows are counted from %s, and data before %s has expired"
-              .formatted(start(0), clock.epochs().start(known.range.expiredBefore())));
+          "these flows rest on the data from %s, and data before %s has expired"
+              .formatted(
+                  FlowCalendar.start(followedFrom()),
+                  clock.epochs().start(known.range.expiredBefore())));
     }
     if (layouts().isEmpty()) {
       throw FlowCalendar.off(known.catalog, "from");
@@ -122,6 +125,11 @@ record FlowWindow(List<Period> periods, List<Integer> points, int closed, long n
     return period < periods.size()
         ? periods.get(period).time().fromSlot()
         : Iterables.getLast(periods).time().untilSlot();
+  }
+
+  /** The first slot whose faults can cost it a trip. */
+  long followedFrom() {
+    return periods.get(0).time().followedFromSlot();
   }
 
   Instant start(int period) {

@@ -93,7 +93,7 @@ record FlowScores(Map<RowKey, IntArrayList> truth, Map<RowKey, JsonNode> rows) {
   }
 
   private double estimate(RowKey key, String field) {
-    return row(key).findValue("estimate").get(field).asDouble();
+    return row(key).findValue("estimate").get(field).asDouble(Double.POSITIVE_INFINITY);
   }
 
   private static String errors(Stream<Double> ratios) {
