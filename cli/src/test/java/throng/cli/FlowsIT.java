@@ -76,7 +76,7 @@ class FlowsIT {
     assertThat(FROM_WEST)
         .isBetween(came.at("/0/trips/min").asInt(), came.at("/0/trips/max").asInt());
     assertThat(ask("flows", "--origins", "North,South", "--destinations", "Centre").out())
-        .containsPattern("North +Centre +\\d+ \\(\\d+ to \\d+\\) +\\d+\\.\\d min\n")
+        .containsPattern("North +Centre +\\d+ \\(\\d+ to \\d+\\) +\\d+\\.\\d min +not complete")
         .containsPattern("South +Centre +at most 259");
     JsonNode waited = ask("dwell", "--place", STATION, "--json").json();
     assertThat(waited.at("/rows/0/median_seconds").asInt()).isBetween(500, 720);
