@@ -39,6 +39,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Warming up](warming-up.md)
 - [What a report costs its tallier](a-reports-cost.md)
 - [One loop for an entry](one-loop-for-an-entry.md)
+- [A hundred million phones on eight cores](a-hundred-million-phones.md)
 - [A standby that follows its tallier, which lost](following-standby.md)
 - [A standby that rests](resting-standby.md), and [its review](review-of-the-resting-standby.md)
 - [Checking the in-place tables and the hourly sums](checking-tables-and-sums.md)
@@ -159,6 +160,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [The first version, and what moved the number](first-version.md)
 - [Measuring against other databases](peers.md)
 - [Cheaper counts, boards and watches](cheaper-reads.md)
+- [The city's cores: counts, repair and idle servers](the-citys-cores.md)
 - [A period's heat map, summed by tile](heat-maps-by-tile.md)
 - [The runs behind the comparison](earlier-comparisons.md)
 - [Benchmarks before release 0.5.0](earlier-benchmarks.md)
