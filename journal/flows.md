@@ -55,7 +55,7 @@ An hour closes 20 minutes and a carry after its end, and a day with its last hou
 | A leg is rationed as it is logged, and one that is known after its hour has closed is dropped. | The log is then bounded, and a tally does not depend on when it is made. |
 | A stay has no time while its phone is there. | A phone at rest then changes nothing, as a resting standby needs. |
 | A fix that is as fine as the cells has an accuracy of 0, and one that has run out is not seen. | The entries have no more. |
-| Excluded ground and leaving erase a stay only if that report stands at a sweep. | Reports never touch flows. No stay is ever on such ground. |
+| Excluded ground and leaving erase a stay only after 15 minutes, and only if that report stands at a sweep. | When they did so at once, one exclusion on a road cost all 100 trips that crossed it. No stay is ever on such ground. |
 | Parts are dealt by pair, not by the origin's region. | A busy centre is spread over all of them. |
 
 ## Measured
@@ -71,7 +71,23 @@ One shard of 200,000 made-up phones, 8% of them moving, was scanned with flows o
 The scan took 84 to 91 ns a report either way. Keeping the table took 0.1 ns with flows off, and **6 to 11 ns with them on**, against the design's 4. A logged leg costs about 4 µs of that.
 By their layout, a phone takes 16 bytes and each leg 16. 
 
-MEASURED
+### On real processes
+
+Three proxies took 4 million Halvern phones on the wall clock, in the morning rush, with 74 flow places. All shared three cores of a busy Xeon, and over half of the standbys rested.
+async-profiler sampled the proxies, and flows' part is all samples under their classes, over the rest. It is one run, in windows of two minutes. Their share of garbage collection is not in it.
+
+| | Flows add | Sweep | The standbys' writes | Legs | Visits and the rest |
+|---|---|---|---|---|---|
+| The first 15 minutes, when every phone has a pause | 4.2 to 4.9% | 2.7 to 3.0% | 0.7% | 0.3% | 0.6 to 0.9% |
+| From then on | **3.8 and 4.1%** | 2.0% | 0.7% | 0.5% | 0.7% |
+
+That is 34 ns a report on both holders together, of 900. At 1 million phones, before the sweep was sorted, flows added 2.6 to 3.3%. A larger load costs less for each report, so their share will be larger there; that is not measured.
+
+A sweep takes 50 ns a phone and holder. Reading its 80 bytes at 10 GB/s would take 8, and the copies do take 13. The rest is arithmetic on a shared core: making each fix, and testing it against its stay.
+Sorting out the phones at rest with no branch gains nothing while all have a pause, and took the sweep from about 65 ns to 50 afterwards. The next step is to journal the sweep, so that a resting standby does none.
+
+Memory was read from `throng_flows_bytes` through a replayed day of 100,000 rough phones, with the same places. It goes by the layouts, and was not held against a heap dump.
+It was 12 bytes a phone and holder at 09:00, 22 at 14:00, and 44 at midnight. With the 16 of the stay, that is **60 bytes**.
 
 ## The resting standby
 

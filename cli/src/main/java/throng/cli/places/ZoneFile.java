@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,7 +14,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Geometry;
@@ -180,10 +183,18 @@ public final class ZoneFile {
         file);
     if (inside.size() < drawn.size()) {
       notes.accept(
-          "left out %d of %d zones, which are outside the service area"
-              .formatted(drawn.size() - inside.size(), drawn.size()));
+          "left out %d of %d zones, which are outside the service area: %s"
+              .formatted(
+                  drawn.size() - inside.size(),
+                  drawn.size(),
+                  Ascii.truncate(
+                      String.join(", ", Sets.difference(ids(drawn), ids(inside))), 200, "...")));
     }
     return inside;
+  }
+
+  private static Set<String> ids(List<Drawn> zones) {
+    return new TreeSet<>(Lists.transform(zones, Drawn::id));
   }
 
   private void checkNames(List<Drawn> zones) {

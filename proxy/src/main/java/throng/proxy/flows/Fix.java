@@ -30,6 +30,9 @@ public final class Fix {
 
   private static final int SOUTH = -(1 << 30);
 
+  /** It is marked, and beyond the pole, so that no fix is near it. */
+  private static final long AWAY = -1L << LATITUDE_SHIFT | MARK;
+
   private static final double NEAR_METRES = 200;
   private static final double NEAR_ACCURACIES = 1.5;
 
@@ -74,6 +77,15 @@ public final class Fix {
         | (long) CLASS_OF[accuracyMetres] << CLASS_SHIFT
         | (still ? MARK : 0)
         | (ticks(unixMillis) & TIME);
+  }
+
+  /** In place of a pause: the phone has been on no counted ground since some time. */
+  static long away(long ticks) {
+    return AWAY | (ticks & TIME);
+  }
+
+  static boolean isAway(long fix) {
+    return (fix & ~TIME) == AWAY;
   }
 
   static long ticks(long unixMillis) {

@@ -86,6 +86,20 @@ public final class StayRule {
     long timed = timed(lastStay, lastSweep);
     stay = isForgotten(timed) ? NONE : timed;
     pause = isForgotten(lastPause) ? NONE : lastPause;
+    if (Fix.isAway(lastPause) && (pause == NONE || now - Fix.time(pause, now) >= STAY_TICKS)) {
+      stay = NONE;
+      pause = NONE;
+    }
+  }
+
+  /**
+   * The phone in hand is outside, or on excluded ground. A trip may pass there. But after 15
+   * minutes the phone may have stayed there, and makes no trip from where it was.
+   */
+  public void seeAway() {
+    if (!Fix.isAway(pause)) {
+      pause = stay == NONE ? NONE : Fix.away(now);
+    }
   }
 
   /** A stay with its time, given that of the sweep which last saw it. */

@@ -143,13 +143,10 @@ final class FlowSweep {
       stay = flows.absent().takeStay(phone);
       pause = flows.absent().takePause(phone);
     }
-    // A phone that has left, or is on excluded ground, makes no trip from where it was.
-    if (words[at + POSITION] == PositionRule.LEFT || words[at + POSITION] == PositionRule.HIDDEN) {
-      set(slot, Fix.NONE, Fix.NONE);
-      return;
-    }
     rule.load(stay, pause);
-    if (fix != Fix.NONE) {
+    if (words[at + POSITION] == PositionRule.LEFT || words[at + POSITION] == PositionRule.HIDDEN) {
+      rule.seeAway();
+    } else if (fix != Fix.NONE) {
       rule.see(phone, fix);
     }
     set(slot, rule.stay(), rule.pause());

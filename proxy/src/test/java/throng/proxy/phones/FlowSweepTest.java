@@ -126,11 +126,12 @@ class FlowSweepTest {
   }
 
   @Test
-  void noTripBeginsEndsOrGoesOnAtExcludedGroundOrOutside() {
+  void noTripBeginsEndsOrPausesLongAtExcludedGroundOrOutside() {
     stay(35, HOME);
     stay(20, CLINIC);
     stay(20, 10.145);
-    stay(2, 10.3);
+    stay(1, 10.3);
+    stay(19, SILENT);
     stay(20, 10.165);
     assertThat(rows(DAY)).isEmpty();
     stay(20, HOME);
@@ -211,6 +212,16 @@ class FlowSweepTest {
         .containsExactly(tuple(FlowPairs.visit(2), DurationBins.of(40 * 60)));
     assertThat(geography.flows().addsPlacesShortlyBefore(hour(3))).isTrue();
     assertThat(geography.flows().addsPlacesShortlyBefore(hour(4))).isFalse();
+  }
+
+  @Test
+  void aTripMayPassExcludedGroundAndTheOutside() {
+    stay(35, HOME);
+    ride(3, CLINIC);
+    ride(3, 10.3);
+    stay(20, 10.145);
+
+    assertThat(rows(DAY)).extracting(FlowRow::pair).containsExactly(FlowPairs.of(1, 15));
   }
 
   @Test
