@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import throng.bench.phones.PhoneDriver;
 import throng.bench.phones.PhoneSlice;
@@ -127,7 +128,8 @@ public final class FlowStudy {
     List<FlowLevel> levels =
         Stream.of(FlowLevel.values()).filter(level -> wholeDays || !level.isDaily()).toList();
     ClusterSpec spec = ClusterSpec.of(parameters).withPlaces(named).withFlows(Optional.of(zoning));
-    try (ScratchCluster scratch = new ScratchCluster(spec, System.err::println)) {
+    Consumer<String> complaints = System.err::println;
+    try (ScratchCluster scratch = new ScratchCluster(spec, complaints)) {
       scratch.cluster().start(progress -> {});
       int feeds = 1 + story.phones() / PHONES_A_FEED;
       replay(scratch, Math.min(feeds, Math.max(1, Runtime.getRuntime().availableProcessors() / 3)));
