@@ -59,6 +59,7 @@ Each column is one run. Errors are a median and a 90th percentile.
 
 The targets are for 4 million. At 400,000 a band's pairs lie near its lower end, and the study itself had 5.6/14.6% for travel times there.
 A network's events (Halvern, 400,000, two hours, seed 8104) gave 106% of the trips. Groups' pairs of 300+ were off by 4.0/12.2%, and regions' by 5.4/20.8%. Stops of 150 m got 32% of their visits.
+With the wider ranges, Port Ansel's (seed 8108) gave 105 to 107%, and 99 to 100% of its ranges held.
 
 - **Travel times miss by a little** at a report a minute, which is 8% of a usual trip. The one run at 10 s is better, but has only 26 pairs.
 - **Places miss at a report a minute.** A visit of a minute needs two reports. Legs at places were 8 to 22% short at 4 million, and their ranges held 7 to 25%. At 10 s they held 90 to 92%. The manual says so; no answer does, since manifests don't state how often phones report.
