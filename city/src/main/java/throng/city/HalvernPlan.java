@@ -1,21 +1,28 @@
 package throng.city;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.locationtech.jts.geom.Geometry;
+import throng.model.Zone;
 
 /** Halvern as its transit agency sees it: the inner stations, and the roads and railway lines. */
 public final class HalvernPlan {
 
+  public static final String STADIUM_ZONE = "Stadium Park";
+
   private static final City CITY = City.HALVERN;
-  private static final int CORNERS = 16;
 
   /** It ends well short of the stadium's gates. */
   private static final double STADIUM_STATION_METRES = 200;
 
   private static final double STATION_METRES = 300;
+
+  private static final double STADIUM_ZONE_METRES = 300;
+  private static final double CENTRE_METRES = 4500;
 
   /** The first stop of each line. */
   private static final List<String> INNER_STATIONS =
@@ -32,7 +39,8 @@ public final class HalvernPlan {
   private HalvernPlan() {}
 
   public static Landmark stadiumStation() {
-    return station("Stadium Station", City.STADIUM_LINE, City.STADIUM_STOP, STADIUM_STATION_METRES);
+    return CITY.stop(
+        "Stadium Station", City.STADIUM_LINE, City.STADIUM_STOP, STADIUM_STATION_METRES);
   }
 
   /** The city's own two landmarks, the stadium's station, and the first stop of each line. */
@@ -40,9 +48,48 @@ public final class HalvernPlan {
     List<Landmark> all = new ArrayList<>(List.of(CITY.station(), CITY.stadium()));
     all.add(stadiumStation());
     for (int line = 0; line < CITY.railway().lines(); line++) {
-      all.add(station(INNER_STATIONS.get(line), line, 1, STATION_METRES));
+      all.add(CITY.stop(INNER_STATIONS.get(line), line, 1, STATION_METRES));
     }
     return all;
+  }
+
+  /** The stadium's own ground, the centre, and the four quarters around them. */
+  public static List<Zone> zones() {
+    Point middle = new Point(0, 0);
+    Geometry stadium = square(CITY.ground(), STADIUM_ZONE_METRES);
+    Map<String, Geometry> shapes = new LinkedHashMap<>();
+    shapes.put(STADIUM_ZONE, stadium);
+    shapes.put("Centre", square(middle, CENTRE_METRES));
+    List<Point> inner = corners(middle, CENTRE_METRES);
+    List<Point> outer = corners(middle, CITY.reach());
+    List<String> quarters = List.of("South", "East", "North", "West");
+    for (int side = 0; side < quarters.size(); side++) {
+      int next = (side + 1) % quarters.size();
+      List<Point> wedge =
+          List.of(inner.get(side), outer.get(side), outer.get(next), inner.get(next));
+      shapes.put(quarters.get(side), outline(wedge).difference(stadium));
+    }
+    return shapes.entrySet().stream()
+        .map(
+            each -> new Zone(each.getKey(), each.getKey(), each.getKey(), each.getValue().toText()))
+        .toList();
+  }
+
+  private static Geometry square(Point middle, double halfSide) {
+    return outline(corners(middle, halfSide));
+  }
+
+  /** Anticlockwise from the south-west. */
+  private static List<Point> corners(Point middle, double half) {
+    return List.of(
+        middle.plus(-half, -half),
+        middle.plus(half, -half),
+        middle.plus(half, half),
+        middle.plus(-half, half));
+  }
+
+  private static Geometry outline(List<Point> corners) {
+    return CITY.landmark("", corners, CITY.projection()).outline();
   }
 
   /** The avenues, motorways and railway lines, as a GeoJSON FeatureCollection. */
@@ -58,17 +105,6 @@ public final class HalvernPlan {
             "#8c1d5b",
             2));
     return Map.of("type", "FeatureCollection", "features", features);
-  }
-
-  private static Landmark station(String name, int line, int stop, double metres) {
-    Point middle = CITY.railway().station(line, stop);
-    List<Point> corners =
-        IntStream.range(0, CORNERS)
-            .mapToDouble(corner -> 2 * Math.PI * corner / CORNERS)
-            .mapToObj(
-                turn -> middle.plus(metres * StrictMath.cos(turn), metres * StrictMath.sin(turn)))
-            .toList();
-    return CITY.landmark(name, corners, CITY.projection());
   }
 
   private static Stream<List<List<Double>>> grid(double spacing) {

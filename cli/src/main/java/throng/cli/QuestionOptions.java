@@ -83,7 +83,7 @@ abstract class QuestionOptions {
       question.set("areas", Inputs.json(where.areas));
     }
     if (where.places != null) {
-      names(where.places).forEach(question.putArray("places")::add);
+      names("--places", where.places).forEach(question.putArray("places")::add);
     }
     for (String event : events) {
       List<String> times = Splitter.on('/').trimResults().splitToList(event);
@@ -100,11 +100,11 @@ abstract class QuestionOptions {
     return question.put("unit", unit).put("time_zone", timeZone).removeNulls();
   }
 
-  private static List<String> names(String row) {
+  static List<String> names(String option, String row) {
     try {
       return Batch.names(row);
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException("--places: " + e.getMessage(), e);
+      throw new IllegalArgumentException(option + ": " + e.getMessage(), e);
     }
   }
 }

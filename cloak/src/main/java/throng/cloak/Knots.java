@@ -7,6 +7,8 @@ import java.util.stream.IntStream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
 import org.apache.commons.numbers.gamma.InverseErfc;
+import org.apache.commons.rng.UniformRandomProvider;
+import org.apache.commons.rng.sampling.distribution.ZigguratSampler;
 
 /**
  * Independent standard normal numbers that only the holders of the secret can work out. Each is the
@@ -19,6 +21,7 @@ import org.apache.commons.numbers.gamma.InverseErfc;
 public final class Knots {
   public static final int PARTS = 1 << 20;
 
+  private static final int EXACT_PARTS = 64;
   private static final int INDEX_BITS = 37;
   private static final int PART_SHIFT = 40;
   private static final int STREAM_SHIFT = 60;
@@ -60,6 +63,24 @@ public final class Knots {
     return blend(key, part, new long[] {name(scale, index)}, new double[] {1});
   }
 
+  /**
+   * A draw by Commons RNG's sampler, from the AES blocks that a name begins. A formal guarantee
+   * can't rest on interpolated quantiles: an error of 0.00001 changes a rounded number's chance by
+   * 0.02%.
+   *
+   * @param part under 64; the rest of that field counts the blocks
+   */
+  public double exactGaussian(long key, int part, long index) {
+    int[] next = {Objects.checkIndex(part, EXACT_PARTS)};
+    UniformRandomProvider bits =
+        () -> {
+          encrypt(key, next[0], new long[] {name(0, index)});
+          next[0] += EXACT_PARTS;
+          return random.getLong(0);
+        };
+    return ZigguratSampler.NormalizedGaussian.of(bits).sample();
+  }
+
   static long name(int scale, long index) {
     return ((long) Objects.checkIndex(scale, SCALES) << INDEX_BITS)
         | (index & ((1L << INDEX_BITS) - 1));
@@ -67,6 +88,19 @@ public final class Knots {
 
   /** The weighted sum of the knots with some {@linkplain #name names}. */
   double blend(long key, int part, long[] names, double[] weights) {
+    encrypt(key, part, names);
+    double sum = 0;
+    for (int i = 0; i < names.length; i++) {
+      sum += weights[i] * normal(uniform(i));
+    }
+    return sum;
+  }
+
+  private double uniform(int block) {
+    return ((random.getLong(block * BLOCK) >>> 12) + 0.5) * 0x1p-52;
+  }
+
+  private void encrypt(long key, int part, long[] names) {
     long prefix = stream | (long) Objects.checkIndex(part, PARTS) << PART_SHIFT;
     for (int i = 0; i < names.length; i++) {
       plain.putLong(i * BLOCK, key).putLong(i * BLOCK + Long.BYTES, prefix | names[i]);
@@ -76,11 +110,6 @@ public final class Knots {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
-    double sum = 0;
-    for (int i = 0; i < names.length; i++) {
-      sum += weights[i] * normal(((random.getLong(i * BLOCK) >>> 12) + 0.5) * 0x1p-52);
-    }
-    return sum;
   }
 
   private static double normal(double uniform) {

@@ -202,6 +202,7 @@ public record Catalog(
         && get(CatalogPart.PLACE_SHEETS).follows(earlier.get(CatalogPart.PLACE_SHEETS))
         && get(CatalogPart.ZONE_CHANGES).containsAll(earlier.get(CatalogPart.ZONE_CHANGES))
         && Collections.indexOfSubList(get(CatalogPart.SCALES), earlier.get(CatalogPart.SCALES)) == 0
+        && Collections.indexOfSubList(get(CatalogPart.FLOWS), earlier.get(CatalogPart.FLOWS)) == 0
         && earlier.get(CatalogPart.EXCLUSIONS).stream().allMatch(this::keeps);
   }
 
@@ -254,12 +255,17 @@ public record Catalog(
     return get(CatalogPart.SCALES).stream().filter(each -> each.fromSlot() <= slot).toList();
   }
 
+  List<FlowChange> flowsThrough(long slot) {
+    return get(CatalogPart.FLOWS).stream().filter(each -> each.fromSlot() <= slot).toList();
+  }
+
   /** This with the places, the exclusions and the changes of another. */
   public Catalog withRulesOf(Catalog other) {
     return new Catalog(version, nodes, other.places, keys, revoked, gaps, other.changes, parts)
         .with(CatalogPart.PLACE_SHEETS, other.get(CatalogPart.PLACE_SHEETS))
         .with(CatalogPart.ZONE_CHANGES, other.get(CatalogPart.ZONE_CHANGES))
         .with(CatalogPart.SCALES, other.get(CatalogPart.SCALES))
+        .with(CatalogPart.FLOWS, other.get(CatalogPart.FLOWS))
         .with(CatalogPart.EXCLUSIONS, other.get(CatalogPart.EXCLUSIONS));
   }
 
@@ -278,18 +284,22 @@ public record Catalog(
                 new PlaceSheets(sheetsThrough(Place.ALWAYS).sheets(), List.of()))
             .with(CatalogPart.ZONE_CHANGES, List.of())
             .with(CatalogPart.SCALES, List.of())
+            .with(
+                CatalogPart.FLOWS,
+                get(CatalogPart.FLOWS).stream().filter(FlowChange::wasCreated).toList())
             .with(CatalogPart.EXCLUSIONS, List.of());
   }
 
   /**
-   * Whether this gives an epoch up to {@code last} other rules, places, exclusions, time zones or
-   * scales than another does.
+   * Whether this gives an epoch up to {@code last} other rules, places, exclusions, time zones,
+   * scales or flows than another does.
    */
   public boolean backdates(Catalog other, Epochs epochs, long last) {
     return last != Epochs.NONE
         && !(changesThrough(last).equals(other.changesThrough(last))
             && zonesThrough(epochs.slot(last)).equals(other.zonesThrough(epochs.slot(last)))
             && scalesThrough(epochs.slot(last)).equals(other.scalesThrough(epochs.slot(last)))
+            && flowsThrough(epochs.slot(last)).equals(other.flowsThrough(epochs.slot(last)))
             && hasPlacesOf(other, epochs.slot(last))
             && exclusionsThrough(epochs.slot(last))
                 .equals(other.exclusionsThrough(epochs.slot(last))));
@@ -393,7 +403,10 @@ public record Catalog(
 
   /** What a new epoch must be made under. For a stored one, ask its manifest. */
   public Rules rulesAt(Parameters parameters, long epoch) {
-    return changeAt(parameters, epoch).rules(parameters);
+    Rules rules = changeAt(parameters, epoch).rules(parameters);
+    return FlowChange.raiseHoldback(get(CatalogPart.FLOWS), parameters.epochs().slot(epoch))
+        ? rules.withFlows()
+        : rules;
   }
 
   /** How long data is kept, in milliseconds, when this epoch is sealed. */

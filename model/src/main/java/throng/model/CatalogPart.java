@@ -42,6 +42,10 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
   public static final CatalogPart<List<ScaleChange>> SCALES =
       new CatalogPart<>("scales", new TypeReference<>() {}, List.of());
 
+  /** From cluster version 7, in order of time. None is ever taken back. */
+  public static final CatalogPart<List<FlowChange>> FLOWS =
+      new CatalogPart<>("flows", new TypeReference<>() {}, List.of());
+
   /** From cluster version 7. */
   public static final CatalogPart<PlaceSheets> PLACE_SHEETS =
       new CatalogPart<>("placeSheets", new TypeReference<>() {}, PlaceSheets.NONE);
@@ -100,6 +104,7 @@ public record CatalogPart<T>(String name, TypeReference<T> type, T absent) {
           TIME_ZONE,
           ZONE_CHANGES,
           EXCLUSIONS,
+          FLOWS,
           IDS,
           JSON_OPT_OUT,
           JSON_OPT_OUT_CHOSEN,

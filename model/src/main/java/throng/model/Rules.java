@@ -29,6 +29,11 @@ public record Rules(int version, Bounds bounds, int k, double holdback, long car
     return new Rules(other, bounds, k, holdback, carryMillis);
   }
 
+  /** The same while flows are on. */
+  public Rules withFlows() {
+    return new Rules(version, bounds, k, holdback * FlowChange.HOLDBACK_FACTOR, carryMillis);
+  }
+
   /**
    * In words, the ways in which these and a cell's side protect phones less than the defaults do.
    */

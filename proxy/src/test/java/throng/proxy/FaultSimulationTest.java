@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -17,6 +19,7 @@ import throng.model.ClockSource;
 import throng.model.Coverage;
 import throng.model.Manifest;
 import throng.model.SourceRule;
+import throng.model.flows.FlowBlock;
 import throng.proxy.wire.JournalProtocol;
 import throng.testkit.SimMachine;
 import throng.testkit.World;
@@ -166,6 +169,31 @@ class FaultSimulationTest {
     forSeeds(300, seed -> assertThat(replay(seed, true)).isEqualTo(unharmed));
   }
 
+  /** One fault at any time, and later one as a period is being closed. */
+  @Test
+  void aReplayReleasesTheSameFlowsThroughFailovers() {
+    List<FlowBlock> unharmed = FlowStory.released(FlowStory.run(-1, 3, Map.of()));
+    assertThat(unharmed).anyMatch(block -> block.period().daily() && !block.rows().isEmpty());
+
+    forSeeds(
+        12,
+        seed -> {
+          Random random = new Random(seed);
+          String step = List.of("flow-cloak", "flow-legs", "publish-blocks").get((int) (seed % 3));
+          Map<Integer, Consumer<ProxyCluster>> faults =
+              Map.of(
+                  FlowStory.MINUTES.get(2 + random.nextInt(4)),
+                  FaultSimulationTest::failOneAtAStep,
+                  FlowStory.MINUTES.get(8),
+                  FaultSimulationTest::heal,
+                  FlowStory.CLOSING_MINUTE + (random.nextBoolean() ? 0 : 60),
+                  cluster -> atStep(cluster, step, () -> failOneOfEach(cluster)));
+
+          assertThat(FlowStory.released(FlowStory.run(seed, seed % 2 == 0 ? 3 : 5, faults)))
+              .isEqualTo(unharmed);
+        });
+  }
+
   /** Replays the same reports each time, and gives the digests of each epoch's blocks. */
   private static List<?> replay(long seed, boolean fail) {
     ProxyCluster cluster =
@@ -245,24 +273,27 @@ class FaultSimulationTest {
 
   /** Fails one proxy and one storage server, just as some step of an epoch is next taken. */
   private static void failOneAtAStep(ProxyCluster cluster) {
+    atAStep(cluster, () -> failOneOfEach(cluster));
+  }
+
+  private static void failOneOfEach(ProxyCluster cluster) {
     World world = cluster.world;
     RandomGenerator random = world.random();
-    atAStep(
-        cluster,
-        () -> {
-          SimMachine<?> proxy =
-              random.nextBoolean()
-                  ? world.machine(cluster.ledger.leader())
-                  : pick(cluster, cluster.proxies);
-          world.schedule(random.nextInt(3), () -> failOne(cluster, proxy));
-          stop(cluster, pick(cluster, cluster.storage));
-        });
+    SimMachine<?> proxy =
+        random.nextBoolean()
+            ? world.machine(cluster.ledger.leader())
+            : pick(cluster, cluster.proxies);
+    world.schedule(random.nextInt(3), () -> failOne(cluster, proxy));
+    stop(cluster, pick(cluster, cluster.storage));
   }
 
   private static void atAStep(ProxyCluster cluster, Runnable fault) {
-    World world = cluster.world;
     List<String> steps = cluster.rests ? RESTING_STEPS : STEPS;
-    String step = steps.get(world.random().nextInt(steps.size()));
+    atStep(cluster, steps.get(cluster.world.random().nextInt(steps.size())), fault);
+  }
+
+  private static void atStep(ProxyCluster cluster, String step, Runnable fault) {
+    World world = cluster.world;
     boolean[] done = {false};
     world.tap(
         delivery -> {

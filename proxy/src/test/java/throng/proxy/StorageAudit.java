@@ -129,7 +129,8 @@ public final class StorageAudit {
       }
     }
     SortedMap<Integer, CellTally> tallies = CellTally.byPartition(grid, keys, keys.length);
-    Holdback holdback = new HoldbackSecret(cluster.world.signingKey()).holdback(rules);
+    Holdback holdback =
+        new HoldbackSecret(cluster.world.signingKey(), cluster.parameters).holdback(rules);
     long rest = newest.size();
     int takenBack = 0;
     for (Block block : cluster.archive.blocks(epoch)) {

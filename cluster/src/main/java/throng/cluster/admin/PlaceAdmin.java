@@ -8,7 +8,10 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import throng.cluster.folder.PlaceDefinition;
 import throng.model.Catalog;
 import throng.model.Place;
@@ -16,6 +19,7 @@ import throng.model.PlaceDirectory;
 import throng.model.PlaceSheet;
 import throng.model.PlaceSheets;
 import throng.model.Role;
+import throng.model.flows.FlowSettings;
 import throng.protocol.AdminProtocol.Current;
 import throng.proxy.catalog.CatalogValidator;
 
@@ -31,13 +35,14 @@ public final class PlaceAdmin {
     this.admin = admin;
   }
 
-  /** Adds all of these places, given by id, or none. */
-  public List<Place> add(Map<String, PlaceDefinition> places) throws IOException {
+  /** Adds all of these places, given by id, or none. A flow place that is drawn anew stays one. */
+  public List<Place> add(Map<String, PlaceDefinition> places, boolean flows) throws IOException {
     Current before = admin.current();
     List<Place> drafted = numbered(before, places);
     List<byte[]> files = filesFor(before.catalog(), drafted);
+    Predicate<Place> marked = marked(before.catalog(), flows);
     if (!files.isEmpty()) {
-      CatalogValidator.checkSize(draft(before.catalog(), drafted, files).build());
+      CatalogValidator.checkSize(draft(before.catalog(), drafted, files, marked).build());
       admin.sheets().send(before.catalog(), files);
     }
     AtomicReference<List<Place>> added = new AtomicReference<>(drafted);
@@ -47,18 +52,38 @@ public final class PlaceAdmin {
                 draft(
                     current.catalog(),
                     added.updateAndGet(old -> numbered(current, places)),
-                    files));
+                    files,
+                    marked));
     admin.awaitSpread(catalog, CONCERNED);
     return requireNonNull(added.get());
   }
 
   /** What {@link #add} would give, if there is room for it. Nothing is changed. */
-  public List<Place> tryOut(Map<String, PlaceDefinition> places) throws IOException {
+  public List<Place> tryOut(Map<String, PlaceDefinition> places, boolean flows) throws IOException {
     Current current = admin.current();
     List<Place> added = numbered(current, places);
     CatalogValidator.checkSize(
-        draft(current.catalog(), added, filesFor(current.catalog(), added)).build());
+        draft(
+                current.catalog(),
+                added,
+                filesFor(current.catalog(), added),
+                marked(current.catalog(), flows))
+            .build());
     return added;
+  }
+
+  /** Which new places are flow places: all, or else those that are one drawn anew. */
+  private Predicate<Place> marked(Catalog catalog, boolean all) throws IOException {
+    Set<Integer> numbers = FlowSettings.newest(catalog).places();
+    if (all || numbers.isEmpty()) {
+      return place -> all;
+    }
+    Set<String> ids =
+        admin.sheets().places(catalog).stream()
+            .filter(place -> numbers.contains(place.id()))
+            .map(Place::publicId)
+            .collect(Collectors.toSet());
+    return place -> ids.contains(place.publicId());
   }
 
   private static List<byte[]> filesFor(Catalog catalog, List<Place> added) {
@@ -79,13 +104,15 @@ public final class PlaceAdmin {
     return started ? current.firstFreeSlot() + (places > QUICKLY_INDEXED ? 1 : 0) : Place.ALWAYS;
   }
 
-  private static CatalogDraft draft(Catalog catalog, List<Place> added, List<byte[]> files) {
+  private static CatalogDraft draft(
+      Catalog catalog, List<Place> added, List<byte[]> files, Predicate<Place> flows) {
     CatalogDraft draft = CatalogDraft.after(catalog);
     if (files.isEmpty()) {
       draft.places().addAll(added);
     } else {
       draft.set(PLACE_SHEETS, catalog.get(PLACE_SHEETS).plus(files, added.get(0)));
     }
+    FlowAdmin.mark(draft, added.stream().filter(flows).toList());
     return draft;
   }
 

@@ -62,7 +62,7 @@ public final class CsvDump {
   public void objects(StoredEpochs stored, long first, long last) throws IOException {
     csv.writeRecord(
         "epoch", "west", "south", "east", "north", "east_mps", "north_mps", "weight", "kind");
-    stored.read(first, last, partition -> !Partitions.holdsPlaces(partition), this::write);
+    stored.read(first, last, Partitions::holdsCells, this::write);
     csv.flush();
   }
 
@@ -116,6 +116,13 @@ public final class CsvDump {
             .orElse(""),
         Double.isNaN(summary.coverage()) ? "" : number(summary.coverage()),
         Objects.toString(summary.totals().overall().complete(), ""));
+  }
+
+  /** The rows of flows that these epochs released. */
+  public void flows(StoredEpochs stored, long first, long last) throws IOException {
+    FlowRows rows = new FlowRows(csv, stored.catalog(), stored.places(), epochs);
+    stored.read(first, last, Partitions::holdsFlows, rows::write);
+    csv.flush();
   }
 
   /** The patches of the epochs that are not complete everywhere. */

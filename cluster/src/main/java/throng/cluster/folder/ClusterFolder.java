@@ -2,6 +2,7 @@ package throng.cluster.folder;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import throng.index.zones.ZoneDatabase;
 import throng.model.Build;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
+import throng.model.FlowChange;
 import throng.model.IdKind;
 import throng.model.Node;
 import throng.model.Parameters;
@@ -34,6 +36,7 @@ import throng.net.tls.CertificateAuthority;
 import throng.net.tls.PublisherFile;
 import throng.protocol.sheets.SheetFolder;
 import throng.proxy.catalog.CatalogValidator;
+import throng.proxy.catalog.FlowValidator;
 
 /**
  * The folder that {@code up} and {@code init} write.
@@ -141,7 +144,8 @@ public final class ClusterFolder {
         .places()
         .forEach((name, place) -> places.add(place.toPlace(places.size() + 1, name, Place.ALWAYS)));
     List<PartnerKey> keys = new ArrayList<>();
-    secrets.forEach((name, secret) -> keys.add(OwnKeys.own(name, secret)));
+    secrets.forEach(
+        (name, secret) -> keys.add(OwnKeys.own(name, secret, definition.flows().isPresent())));
     Catalog catalog =
         new Catalog(Catalog.FIRST_VERSION, definition.nodes(), List.of(), keys, List.of())
             .with(CatalogPart.CLUSTER_VERSION, Build.newestVersion())
@@ -150,6 +154,12 @@ public final class ClusterFolder {
     catalog =
         catalog.with(
             CatalogPart.ZONE_CHANGES, ZoneDatabase.ofThisJava().updated(catalog, Place.ALWAYS));
+    List<Integer> flowPlaces = Lists.transform(places, Place::id);
+    catalog =
+        catalog.with(
+            CatalogPart.FLOWS,
+            definition.flows().map(zones -> FlowChange.first(zones, flowPlaces)).stream().toList());
+    definition.flows().ifPresent(FlowValidator::checkZoning);
     if (PlaceSheets.areNeeded(catalog, places)) {
       sheets.addAll(PlaceSheet.encode(places));
       catalog =

@@ -2,6 +2,7 @@ package throng.cluster.folder;
 
 import java.security.SecureRandom;
 import java.util.Base64;
+import throng.model.KeyScope;
 import throng.model.PartnerKey;
 
 /** The API keys that a cluster makes for itself: the first one, and each operator's. */
@@ -29,6 +30,11 @@ public final class OwnKeys {
   }
 
   public static PartnerKey own(String name, String secret) {
-    return new PartnerKey(name, PartnerKey.hashOf(secret), LIMIT, LIMIT, false);
+    return own(name, secret, false);
+  }
+
+  static PartnerKey own(String name, String secret, boolean flows) {
+    KeyScope scope = flows ? KeyScope.UNLIMITED.withFlows() : KeyScope.UNLIMITED;
+    return new PartnerKey(name, PartnerKey.hashOf(secret), LIMIT, LIMIT, false, scope);
   }
 }

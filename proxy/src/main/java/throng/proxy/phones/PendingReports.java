@@ -86,6 +86,13 @@ final class PendingReports {
     }
   }
 
+  /** As {@link #wake}, for a standby that only reads its entries, and goes on resting. */
+  void writeAll() {
+    if (size > 0) {
+      writeAll(new PhoneBatch());
+    }
+  }
+
   void free() {
     size = 0;
     reports.trim(0);

@@ -13,6 +13,7 @@ import throng.model.CatalogStamp;
 import throng.model.Digest;
 import throng.model.EpochTotals;
 import throng.model.Epochs;
+import throng.model.FlowProgress;
 import throng.model.Manifest;
 import throng.model.ManifestId;
 import throng.model.ManifestPart;
@@ -20,6 +21,7 @@ import throng.model.Parameters;
 import throng.model.Placement;
 import throng.model.RestoreNotes;
 import throng.model.Rules;
+import throng.model.flows.FlowPeriod;
 import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.Decision.Crowding;
 import throng.proxy.decisions.LedgerEntry.Release;
@@ -163,11 +165,26 @@ record EpochDraft(
   }
 
   Release gap(Collection<Inventory> inventories) {
+    return gap(inventories, EpochTotals.V2.ofGap(rules()));
+  }
+
+  /** A gap that also gives up each hour of flows that its epochs may have carried. */
+  Release gapAfterLoss() {
+    EpochTotals.V2 totals = EpochTotals.V2.ofGap(rules());
+    FlowProgress flows =
+        FlowCloser.progressOf(before.last())
+            .afterLoss(FlowPeriod.closedUntil(parameters.epochs().endMillis(epoch)));
+    return gap(
+        List.of(),
+        catalog.get(CatalogPart.FLOWS).isEmpty() ? totals : totals.with(ManifestPart.FLOWS, flows));
+  }
+
+  private Release gap(Collection<Inventory> inventories, EpochTotals.V2 totals) {
     // A gap counts no phones, and tells storage nothing of its sources.
     SourceMemory memory =
         judge(inventories, ScanCounts.NONE, TileCounts.NONE, List.of(), 0, Tally.GAP, Holdback.NONE)
             .memory();
-    Manifest manifest = manifest(Map.of(), EpochTotals.V2.ofGap(rules()));
+    Manifest manifest = manifest(Map.of(), totals);
     return new Release(Decision.gap(manifest, before, memory), List.of());
   }
 
@@ -185,11 +202,14 @@ record EpochDraft(
     ManifestId parent = last == null ? new ManifestId(Epochs.NONE, Digest.NONE) : last.id();
     ExpiryMark mark =
         new ExpiryMark(parameters, catalog, Math.max(leastMark, before.expiredBefore()));
+    FlowProgress flows = totals.parts().get(ManifestPart.FLOWS).orElse(FlowCloser.progressOf(last));
+    EpochTotals.V2 stated =
+        flows.equals(FlowProgress.NONE) ? totals : totals.with(ManifestPart.FLOWS, flows);
     return Manifest.of(
         epoch,
         parent,
         blocks,
-        mark.statedIn(totals, epoch, last)
+        mark.statedIn(stated, epoch, last)
             .with(ManifestPart.CATALOG, CatalogStamp.of(catalog, parameters.epochs(), epoch))
             .with(ManifestPart.ESTIMATOR, EpochTotals.estimatorUnder(catalog)),
         mark.at(epoch, last));

@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import java.security.PrivateKey;
 import java.security.interfaces.EdECPrivateKey;
 import throng.cloak.Holdback;
+import throng.model.Parameters;
 import throng.model.Rules;
 
 /**
@@ -18,12 +19,22 @@ public final class HoldbackSecret {
 
   private final byte[] secret;
 
-  public HoldbackSecret(PrivateKey signingKey) {
+  private final double usual;
+
+  public HoldbackSecret(PrivateKey signingKey, Parameters parameters) {
+    usual = parameters.holdback();
     byte[] key = ((EdECPrivateKey) signingKey).getBytes().orElseThrow();
     secret = Hashing.hmacSha256(key).hashString("throng holdback " + VERSION, UTF_8).asBytes();
   }
 
+  /** The same noise at two sizes could be solved for, so a raised holdback has its own. */
   public Holdback holdback(Rules rules) {
-    return new Holdback(secret, rules.holdback());
+    byte[] own =
+        rules.holdback() == usual
+            ? secret
+            : Hashing.hmacSha256(secret)
+                .hashLong(Double.doubleToLongBits(rules.holdback()))
+                .asBytes();
+    return new Holdback(own, rules.holdback());
   }
 }

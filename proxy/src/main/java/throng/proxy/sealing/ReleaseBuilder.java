@@ -30,6 +30,7 @@ import throng.model.ManifestPart;
 import throng.model.ManifestParts;
 import throng.model.NoVelocityPatches;
 import throng.model.Partitions;
+import throng.model.flows.FlowBlock;
 import throng.net.loop.Loop;
 import throng.proxy.catalog.Geography;
 import throng.proxy.decisions.Decision;
@@ -66,6 +67,7 @@ final class ReleaseBuilder {
   private final Collection<Inventory> inventories;
   private final Tally tally;
   private final Holdback holdback;
+  private final Optional<FlowCloser.Closed> flows;
 
   ReleaseBuilder(
       Loop loop,
@@ -76,7 +78,9 @@ final class ReleaseBuilder {
       TalliedEpoch tallied,
       Collection<Inventory> inventories,
       Tally tally,
-      Holdback holdback) {
+      Holdback holdback,
+      Optional<FlowCloser.Closed> flows) {
+    this.flows = flows;
     this.loop = loop;
     this.peers = peers;
     this.phases = phases;
@@ -196,6 +200,11 @@ final class ReleaseBuilder {
             present,
             () -> draft.judge(inventories, counts, present, byPlot, stored, tally, holdback));
     Doubts doubts = draft.terms().doubts();
+    for (FlowBlock block : flows.map(FlowCloser.Closed::blocks).orElse(List.of())) {
+      byte[] bytes = block.inEpoch(draft.epoch()).encode();
+      blocks.put(
+          block.partition(), new CloakedBlock(block.partition(), bytes, 0, 0, 0, new int[0]));
+    }
     Map<Integer, Digest> digests = new TreeMap<>();
     blocks.forEach((partition, block) -> digests.put(partition, Digest.of(block.bytes())));
     int releasingTiles = blocks.values().stream().mapToInt(CloakedBlock::releasingTiles).sum();
@@ -214,6 +223,9 @@ final class ReleaseBuilder {
     if (draft.excludesGround()) {
       int inBlankTiles = blocks.values().stream().mapToInt(CloakedBlock::inBlankTiles).sum();
       totals = VagueCloak.stateBlankTiles(totals, inBlankTiles, holdback, draft.epoch());
+    }
+    if (flows.isPresent()) {
+      totals = totals.with(ManifestPart.FLOWS, flows.get().after());
     }
     Manifest manifest = draft.manifest(digests, totals);
     ImmutableIntArray dense =

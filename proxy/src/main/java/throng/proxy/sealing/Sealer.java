@@ -3,6 +3,7 @@ package throng.proxy.sealing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -48,6 +49,7 @@ public final class Sealer {
   private final BooleanSupplier storageIsFull;
   private final StandInTurn standInTurn;
   private final Proposer proposer;
+  private final FlowCloser flows;
   private final TallyRace.Means means;
 
   private Sealing sealing;
@@ -74,13 +76,14 @@ public final class Sealer {
     parameters = context.settings().parameters();
     standInTurn = new StandInTurn(context, peers, ledgerClient.ledger(), activity);
     proposer = new Proposer(context, peers, ledgerClient, leaderCheck, this::poll);
+    flows = new FlowCloser(context, peers, ledgerClient, geographies, this::poll);
     means =
         new TallyRace.Means(
             context.self().name(),
             loop,
             peers,
             new Stragglers(context, peers),
-            new Releases(context, peers, geographies, secret, phases),
+            new Releases(context, peers, geographies, secret, phases, flows),
             new LateProxies(parameters.epochs()),
             phases);
     sealing = new Sealing(means, parameters, clock, ledgerClient);
@@ -99,6 +102,10 @@ public final class Sealer {
     return means.lateProxies().lasting(ledgerClient.now().lastEpoch());
   }
 
+  public Optional<String> flowsProblem() {
+    return flows.problem();
+  }
+
   /** Starts an attempt, if one is due and none is under way. */
   public void poll() {
     LedgerState state = ledgerClient.now();
@@ -112,7 +119,8 @@ public final class Sealer {
         // Holders may have let go of an older epoch's scans.
         .filter(release -> release.decision().epoch() > expired(clock, 0))
         .ifPresent(release -> startAfresh(proposer.append(release)));
-    if (!underWay.isDone()) {
+    flows.poll();
+    if (!underWay.isDone() || (!clock.hasDeadlines() && flows.isAwaited())) {
       return;
     }
     long through = clock.closed();
@@ -205,13 +213,16 @@ public final class Sealer {
     }
   }
 
-  /** Makes a gap of every undecided epoch up to one. */
+  /** Makes a gap of every undecided epoch up to one, which a lost decision may have cloaked. */
   CompletableFuture<?> skip(LedgerState state, long epoch) {
-    return proposer.append(gap(state, epoch));
+    return proposer.append(draftOfGap(state, epoch).gapAfterLoss());
   }
 
   private Release gap(LedgerState state, long epoch) {
-    return new EpochDraft(epoch, Shedding.ALL, parameters, ledgerClient.catalog(), state)
-        .gap(List.of());
+    return draftOfGap(state, epoch).gap(List.of());
+  }
+
+  private EpochDraft draftOfGap(LedgerState state, long epoch) {
+    return new EpochDraft(epoch, Shedding.ALL, parameters, ledgerClient.catalog(), state);
   }
 }
