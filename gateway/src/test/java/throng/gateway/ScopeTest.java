@@ -22,11 +22,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import throng.gateway.GatewayCluster.Reply;
 import throng.model.Bounds;
+import throng.model.CatalogPart;
 import throng.model.ClockSource;
+import throng.model.FlowChange;
 import throng.model.Json;
 import throng.model.KeyScope;
 import throng.model.PartnerKey;
 import throng.model.Place;
+import throng.model.Zone;
+import throng.model.Zoning;
 import throng.net.http.Request;
 
 /** Walks the gateway's own list of routes, so a new one fails here until it is held to a scope. */
@@ -35,6 +39,7 @@ class ScopeTest {
   private static final Bounds INSIDE = new Bounds(10.08, 45.055, 10.084, 45.058);
   private static final Bounds ACROSS = new Bounds(10.098, 45.055, 10.102, 45.058);
   private static final Bounds TEMPLE = new Bounds(10.15, 45.1, 10.154, 45.103);
+  private static final List<Bounds> ZONES = List.of(INSIDE, ACROSS, TEMPLE, STATION);
   private static final int STEP = 6;
 
   /** The newest epoch is in the middle of a step. */
@@ -54,7 +59,15 @@ class ScopeTest {
     /** Null for a route that gives no count of ground and time that it is given. */
     String body(String path, long now) {
       return switch (path) {
-        case "/v1/info", "/v1/places", "/v1/metrics", "/oauth2/token" -> null;
+        case "/v1/info", "/v1/places", "/v1/zones", "/v1/metrics", "/oauth2/token" -> null;
+        case "/v1/flows" ->
+            "{'origins':'z%d','destinations':'elsewhere',%s}"
+                .formatted(ZONES.indexOf(box), times("from", "to"));
+        case "/v1/dwell" ->
+            "{'places':'%s',%s}"
+                .formatted(
+                    box.equals(INSIDE) || box.equals(STATION) ? "Quay Station" : "Pier",
+                    times("from", "to"));
         case "/v1/count" -> GatewayCluster.question(box, first, end, "");
         case "/v1/counts" ->
             "{'areas':{'type':'FeatureCollection','features':[{'type':'Feature','geometry':%s}]},%s}"
@@ -85,6 +98,14 @@ class ScopeTest {
   @BeforeEach
   void publish() {
     places.add(new Place(2, "Temple", GatewayCluster.wkt(TEMPLE), START, Place.FOREVER, 0, "T1"));
+    places.add(new Place(5, "Pier", GatewayCluster.wkt(ACROSS), Place.ALWAYS, Place.FOREVER));
+    List<Zone> zones =
+        ZONES.stream()
+            .map(box -> FlowCity.zone("z" + ZONES.indexOf(box), "z" + ZONES.indexOf(box), box))
+            .toList();
+    FlowChange on = new FlowChange(Place.ALWAYS, true, Zoning.of(zones), List.of(1, 5));
+    cluster.publisher.change(places, keys);
+    cluster.publisher.edit(catalog -> catalog.with(CatalogPart.FLOWS, List.of(on)));
     cluster.publisher.publish(START, NOW);
     cluster.world.runFor(100);
   }
@@ -355,7 +376,7 @@ class ScopeTest {
 
   private void use(KeyScope scope) {
     key = "key-" + keys.size();
-    keys.add(new PartnerKey(key, PartnerKey.hashOf(key), 1e6, 1e9, false, scope));
+    keys.add(new PartnerKey(key, PartnerKey.hashOf(key), 1e6, 1e9, false, scope.withFlows()));
     cluster.publisher.change(places, keys);
   }
 

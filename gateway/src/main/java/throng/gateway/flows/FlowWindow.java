@@ -45,6 +45,7 @@ record FlowWindow(List<Period> periods, List<Integer> points, int closed, long n
       FlowCalendar calendar, Known known, FlowQuestion question, Window asked, ScopeCheck scope) {
     KeyClock clock = scope.clock();
     Epochs epochs = clock.epochs();
+    clock.requireWholeSteps("from", asked.first(), asked.end());
     long newest = known.range.newest();
     long decided =
         Math.max(known.progress.decidedUntil(), epochs.slot(newest + 1) - CARRIED_WITHIN_SLOTS);
