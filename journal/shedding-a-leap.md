@@ -50,6 +50,7 @@ So the window and the links' limit are what ended the lateness there. They were 
 - **That the cores were the cause.** The model of cores passed, and the first run with its rules was as late as before. The network was full, and only its own queue could show that.
 - **That a leap's first epoch says something of the pace.** Its time goes on phones that it adds and takes out again. The pace took 5 million reports in 10 s for its best, and shed 99%.
 - **That a small pass shows the rate.** One of under 500,000 rows ran on one thread. So 500 million network phones were cut to 23% at their start, and under an hour's carry that lasts for an hour. New phones now count sevenfold towards more threads.
+- **That any two arrivals give a rate.** One burst amid a trickle was shed to 32%, where 52% fitted, and `ReportingTogetherTest` failed. The largest arrival now counts as the next largest.
 
 ## Options that lost
 

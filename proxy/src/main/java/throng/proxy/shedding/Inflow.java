@@ -19,12 +19,12 @@ final class Inflow {
   private final Deque<Arrival> arrivals = new ArrayDeque<>();
   private double total;
 
-  private record Arrival(long ageMillis, double total) {}
+  private record Arrival(long ageMillis, double size) {}
 
   /** Takes how many have come by some age of the epoch. */
   void note(long ageMillis, double soFar) {
     if (soFar > total) {
-      arrivals.add(new Arrival(ageMillis, soFar));
+      arrivals.add(new Arrival(ageMillis, soFar - total));
     }
     total = soFar;
     if (!arrivals.isEmpty() && arrivals.getLast().ageMillis < ageMillis - ENDED_MILLIS) {
@@ -40,7 +40,12 @@ final class Inflow {
     if (span < TELLING_MILLIS) {
       return total;
     }
-    double rate = (total - arrivals.getFirst().total) / (double) span;
+    // One large arrival is no rate, so it counts as the next largest.
+    double[] sizes = arrivals.stream().mapToDouble(Arrival::size).sorted().toArray();
+    double most = sizes[sizes.length - 2];
+    double rate =
+        arrivals.stream().skip(1).mapToDouble(each -> Math.min(most, each.size)).sum()
+            / (double) span;
     return total + rate * (double) Math.max(0, ageMillis - arrivals.getLast().ageMillis);
   }
 }
