@@ -54,6 +54,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [How an epoch knew what it lacked, up to 0.4.0](coverage.md)
 - [Named sources, and when one is complete](named-sources.md)
 - [Charging each phone to its last sender](last-sender.md)
+- [The judge's time on a country](the-judges-time.md)
 - [Towns that have too few phones once their feed is back](short-towns.md)
 - [What a feed declares, and how](declarations.md)
 - [What a feed says of its rows: senders, marks and stretches](senders-and-marks.md)
@@ -443,6 +444,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [cover-90: a feed that died during the upgrade was forgotten](bug-cover-90-a-feed-that-dies-in-the-upgrade.md)
 - [cover-91: a small town that lags reads `true`](bug-cover-91-a-small-town-that-lags.md)
 - [cover-92: short counts that more memory would show](bug-cover-92-short-counts-that-could-be-seen.md)
+- [cover-94: what awaited towns miss](bug-cover-94-what-awaited-towns-miss.md)
 - [cover-93: a small source's hole made ground outside its declared area `false`](bug-cover-93-a-guess-outside-a-declared-area.md)
 
 ### Leaks and ways in

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.model.Bounds;
@@ -155,6 +156,61 @@ class ShortTownsTest extends TwoTowns {
 
     assertThat(scenario.everywhere(newest()).said()).isEqualTo(Coverage.COMPLETE);
     unseen = epochsSinceFault();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-94: after lost tables, growth elsewhere hides half a town",
+      withExceptions = AssertionError.class)
+  void growthElsewhereHidesNoTownAfterLostTables() {
+    startWithASmallEast(runOf("city"));
+    kill(west);
+    east.feed = null;
+    restart(3, false);
+    west.phones += east.phones / 2;
+    comeBack(runOf("city"), 50);
+    run(90_000);
+    unseen = epochsSinceFault();
+
+    assertNoShortCountIsComplete(east);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-94: after a surge elsewhere, a partition may return without a town",
+      withExceptions = AssertionError.class)
+  void norDoesASurge() {
+    Feed member = memberOf(FeedSource.named("city"), "log", 1);
+    startWithASmallEast(member);
+    west.phones += west.phones / 3;
+    run(30_000);
+    west.feed = null;
+    east.feed = null;
+    run(20_000);
+    comeBack(member, 100);
+    run(80_000);
+    unseen = epochsSinceFault();
+
+    assertThat(now(east).said()).isNotEqualTo(Coverage.COMPLETE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "cover-94: a stadium in which a few switch off as a run is killed stays false",
+      withExceptions = AssertionError.class)
+  void aStadiumThatEmptiesIsNotAwaitedForGood() {
+    west = town(Town.WEST, 3 * PHONES, runOf("city"));
+    east = town(Town.EAST, PHONES / 4, west.feed);
+    settle();
+    kill(west);
+    east.phones -= 20;
+    comeBack(runOf("city"), 0);
+    run(60_000);
+    east.phones = 0;
+    run(120_000);
+    unseen = epochsSinceFault();
+
+    assertThat(now(east).whole()).isTrue();
   }
 
   /** The east has under a twentieth of the phones. */
