@@ -32,6 +32,8 @@ Indexing 100,000 takes a proxy about 15 s of CPU, and half a gigabyte. So such a
 A proxy that starts is not ready until it has one. The index is not kept by sheet, so adding one place builds it all again.
 
 `place add` of 100,000 took 54 s, of which the command's own checks took 37. One more is refused in 4.6 s, nearly all of it reading the CSV. That took 9.6 s while each row was read as a place first.
+Under the wall clock with 50,000 phones, the same addition left no gap, and 99% of reports were acknowledged within 11.8 s, against 11.3. The signed catalog then had 15 KB.
+An hour of those phones at 100,000 places was compacted in storage's default heap, and backed up in 8 s and 37 MB. The board found place 99,999 by its name.
 
 ## One epoch, swept
 

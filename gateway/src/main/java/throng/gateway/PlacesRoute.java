@@ -101,7 +101,7 @@ public final class PlacesRoute implements RequestPipeline.Handler {
       return completedFuture(known);
     }
     List<Place> all = asking.places.get().all();
-    caller.charge(Math.floor(Cost.SWEPT * all.size()));
+
     return caller
         .readOn(all.size(), () -> matching(caller, all, asking.search))
         .thenCompose(
@@ -114,6 +114,7 @@ public final class PlacesRoute implements RequestPipeline.Handler {
               Footprint.reserve(
                   request.memory(),
                   shown.stream().mapToLong(each -> BYTES_PER_PLACE + each.shape().length()).sum());
+              caller.charge(Cost.ofList(all.size(), shown.size()));
               boolean whole = asking.limit == null && asking.search == null;
               String end = whole ? "]}" : "],\"numberMatched\":" + matching.size() + "}";
               return caller.readOn(() -> write(shown, frame, end));

@@ -14,6 +14,7 @@ public final class Cost {
    */
   public static final double SWEPT = 0.05;
 
+  private static final double SEARCHED_PER_UNIT = 500;
   private static final double CELL_READS_PER_UNIT = 10_000;
   private static final double EPOCHS_PER_UNIT = 500;
   private static final double POINTS_PER_UNIT = 200;
@@ -53,6 +54,11 @@ public final class Cost {
   private static final double OUTLINE_BYTES_PER_UNIT = 50_000;
 
   private Cost() {}
+
+  /** Looking through some places, and writing some of them. */
+  public static double ofList(int searched, int written) {
+    return Math.floor(searched / SEARCHED_PER_UNIT + SWEPT * written);
+  }
 
   /** Reading a body, and checking the shape in it. */
   public static double ofBody(int bytes) {
