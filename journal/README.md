@@ -29,6 +29,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Flows and dwell times](flows.md)
 - [Answering questions about flows, and the acceptance table](flow-answers.md)
 - [The privacy guarantee of flows](flows-privacy.md)
+- [A review of flows' privacy, and what they give the observer of a habit](flows-review.md)
 
 ## The trusted side
 

@@ -1,7 +1,7 @@
 # The privacy guarantee of flows
 
 **With flow places, the tables are differentially private for one phone's legs of one local day, at ε = 1.98 and δ = 10⁻⁵. With trips alone ε is 1.51.**
-`FlowBudget` works that out from the constants that the release uses, and `RationTest` holds it under 2. Nobody but its author has checked this derivation yet.
+`FlowBudget` works that out from the constants that the release uses, and `RationTest` holds it under 2. [Another model has checked](flows-review.md) this derivation and the code.
 
 It covers flows alone, not the cells' or places' counts. It is for `holdback=1`: that parameter scales the noise of flows as it does all other, and 0 gives no guarantee.
 

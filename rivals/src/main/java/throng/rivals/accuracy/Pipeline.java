@@ -48,7 +48,9 @@ final class Pipeline {
 
   Pipeline(Population population, long carryMillis) {
     parameters =
-        Parameters.defaults(population.city().bounds(), ClockSource.FEED).withCarry(carryMillis);
+        Parameters.defaults(population.city().bounds(), ClockSource.FEED)
+            .withCarry(carryMillis)
+            .withHoldback(population.holdback());
     frame = new ReferenceFrame(parameters, parameters.initialRules());
     holdback = new Holdback(Longs.toByteArray(population.seed()), parameters.holdback());
   }

@@ -75,7 +75,7 @@ public final class PlaceStudy {
           (population.seed() * population.phones() + City.CITIES.indexOf(cohort.city())) * SECRETS;
       IntStream.range(0, SECRETS)
           .parallel()
-          .forEach(i -> new PlaceTrial(places, recording, first + i, samples).run());
+          .forEach(i -> new PlaceTrial(places, recording, first + i, 1, samples).run());
     }
     addPast(cohort, samples);
     addFuture(cohort, samples);

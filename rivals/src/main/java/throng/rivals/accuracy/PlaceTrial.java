@@ -110,13 +110,18 @@ final class PlaceTrial {
   private final SplittableRandom random;
   private final Samples<Score> samples;
 
-  PlaceTrial(List<Place> places, PlaceRecording recording, long secret, Samples<Score> samples) {
+  PlaceTrial(
+      List<Place> places,
+      PlaceRecording recording,
+      long secret,
+      double scale,
+      Samples<Score> samples) {
     this.places = places;
     figures =
         new PlaceShapes(places).all().stream().map(shape -> Figure.of(shape.outline())).toList();
     this.recording = recording;
     this.samples = samples;
-    holdback = new Holdback(Longs.toByteArray(secret), 1);
+    holdback = new Holdback(Longs.toByteArray(secret), scale);
     random = new SplittableRandom(secret);
   }
 
@@ -162,7 +167,9 @@ final class PlaceTrial {
           PlaceCloak.apply(
               k, holdback, epoch, PlaceBlock.FIRST_PARTITION, index, List.of(tallies.get(i)));
       for (PlaceBlock.Entry entry : block.entries()) {
-        stored.get(entry.place() - 1).put(epoch, new PlaceSample(epoch, FIRST, entry, k, 1, 1));
+        stored
+            .get(entry.place() - 1)
+            .put(epoch, new PlaceSample(epoch, FIRST, entry, k, holdback.scale(), 1));
       }
     }
     return stored;

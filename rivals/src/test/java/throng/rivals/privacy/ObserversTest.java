@@ -17,9 +17,12 @@ import throng.city.Scenario;
 import throng.cloak.CellTally;
 import throng.cloak.Holdback;
 import throng.cloak.Spectrum;
+import throng.cloak.flows.FlowBudget;
 import throng.model.HoldbackSpec;
 import throng.model.Motions;
+import throng.model.flows.FlowRules;
 import throng.rivals.privacy.ExclusionObserver.Drawing;
+import throng.rivals.privacy.FlowObserver.Routine;
 import throng.rivals.privacy.NestedPlaces.Visit;
 
 /**
@@ -45,6 +48,18 @@ class ObserversTest {
     pools.forEach(
         (pool, users) ->
             assertThat(release.weight(pool)).as("pool %d", pool).isEqualTo(users / k * k));
+  }
+
+  /** The mean log odds are half the squared shift. The counts alone give over half of that. */
+  @Test
+  void aWholeRationOfLegsShowsNoMoreThanTheBudgetOfFlows() {
+    FlowRules rules = new FlowRules(20, 1);
+    int days = 200;
+    double most = FlowBudget.ofDay(rules, true).times(days).squaredShift() / 2;
+    FlowObserver observer = new FlowObserver(rules, Routine.WHOLE_RATION, SEED);
+
+    assertThat(observer.logOdds(days, true)).isBetween(most / 4, most);
+    assertThat(observer.logOdds(days, false)).isBetween(-most, -most / 4);
   }
 
   /** A filter with the wrong idea of the noise would predict no better than the long-run spread. */
