@@ -52,5 +52,5 @@ The next step is to judge each district by itself, side by side, since only the 
 ## A retired source's phones
 
 On real machines, a sound source read `lapsed` for 12 epochs after a larger one was retired. By reckoning, 3 to 5% of rough phones have lately been out, and so are expected back. When 67 million went at once, those were over 4% of the rest.
-The lapsed phones of senders that nobody remembers are now taken off, as if they lay like all others. Towns that were lapsing before keep all theirs. `ScatteredLapsesTest` has it in virtual time.
+The lapsed phones of senders that nobody remembers are now taken off, as if they lay like all others. Towns that were lapsing before keep all theirs. `ScatteredLapsesTest` has it in virtual time. **But a second run on real machines still read `lapsed` for 140 s,** so that is not the whole cause.
 A crowd that switches off within one source still reads `lapsed` so, as in [cover-71](bug-cover-71-needless-doubts.md).

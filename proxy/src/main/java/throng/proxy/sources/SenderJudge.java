@@ -278,10 +278,18 @@ final class SenderJudge {
 
   /**
    * Whether its phones that have not come back are being taken for switched off. Those of a surge
-   * are expected to go, so only a killed run's are looked for.
+   * are expected to go, so if it has, only a killed run's are looked for.
    */
   Optional<WriteOff> writeOff() {
-    return anyWriteOff().filter(each -> each.killed() || !last.peak().surge());
+    return anyWriteOff().filter(each -> each.killed() || !surgeHasGone());
+  }
+
+  /** Whether its source had a surge, and has since lost most of that. */
+  private boolean surgeHasGone() {
+    Fall.Usual ofSource = source.before().usual();
+    double then = (double) last.peak().ofSource();
+    return last.peak().surge()
+        && (ofSource == null || 2 * (double) source.heldPhones() < then + ofSource.counted());
   }
 
   private Optional<WriteOff> anyWriteOff() {

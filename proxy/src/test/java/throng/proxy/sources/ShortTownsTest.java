@@ -176,10 +176,7 @@ class ShortTownsTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-94: after a surge elsewhere, a partition may return without a town",
-      withExceptions = AssertionError.class)
-  void norDoesASurge() {
+  void aSurgeElsewhereHidesNoTown() {
     Feed member = memberOf(FeedSource.named("city"), "log", 1);
     startWithASmallEast(member);
     west.phones += west.phones / 3;
