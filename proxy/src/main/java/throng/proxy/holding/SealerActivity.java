@@ -11,7 +11,7 @@ public final class SealerActivity {
   private final Loop loop;
   private final Set<String> freezing = new HashSet<>();
   private final Set<String> tallying = new HashSet<>();
-  private final CompletableFuture<Void> firstTally = new CompletableFuture<>();
+  private CompletableFuture<Void> nextTally = new CompletableFuture<>();
   private int tasks;
   private long lastAt;
 
@@ -29,9 +29,9 @@ public final class SealerActivity {
     return Collections.unmodifiableSet(tallying);
   }
 
-  /** Completes when this process is first asked for a tally. */
-  public CompletableFuture<Void> firstTally() {
-    return firstTally.copy();
+  /** Completes when this process is next asked for a tally. */
+  public CompletableFuture<Void> nextTally() {
+    return nextTally.copy();
   }
 
   public boolean isWorking() {
@@ -53,7 +53,9 @@ public final class SealerActivity {
   <T> CompletableFuture<T> onTally(String sealer, CompletableFuture<T> work) {
     tallying.add(sealer);
     CompletableFuture<T> counted = during(work);
-    firstTally.complete(null);
+    CompletableFuture<Void> asked = nextTally;
+    nextTally = new CompletableFuture<>();
+    asked.complete(null);
     return counted;
   }
 

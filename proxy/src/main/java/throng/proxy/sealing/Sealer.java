@@ -87,8 +87,23 @@ public final class Sealer {
             new LateProxies(parameters.epochs()),
             phases);
     sealing = new Sealing(means, parameters, clock, ledgerClient);
-    // The rehearsal must come while the leader is as cold, however soon that epoch is decided.
-    loop.when(activity.firstTally(), begun -> poll(), failure -> {});
+    awaitRehearsal(activity);
+  }
+
+  /**
+   * The rehearsal must come while the leader is as cold, however soon that epoch is decided.
+   * Another proxy's rehearsal may ask for its tally before the leader does.
+   */
+  private void awaitRehearsal(SealerActivity activity) {
+    loop.when(
+        activity.nextTally(),
+        begun -> {
+          if (standInTurn.awaitsLeader()) {
+            awaitRehearsal(activity);
+          }
+          poll();
+        },
+        failure -> {});
   }
 
   /** The newest epoch that no sealer has asked for in the last so long, or {@link Epochs#NONE}. */

@@ -53,6 +53,11 @@ final class StandInTurn {
     dueSince = Long.MAX_VALUE;
   }
 
+  /** Whether there is a leader, and its tally has yet to arrive. */
+  boolean awaitsLeader() {
+    return ledger.leader().filter(leader -> !activity.tallying().contains(leader)).isPresent();
+  }
+
   /** To be asked several times a second while an epoch is due. */
   boolean hasCome() {
     long now = loop.elapsedMillis();
