@@ -10,6 +10,8 @@ One of the two fetched 700 MB of tables in that time, at 9 to 25 MB/s. The other
 
 [core-58](bug-core-58-a-short-pause-stops-sealing.md) cured this for a holder that pauses once, since that one catches up from the parcels. It does not help if the new standby is as slow as the old.
 
+Two later runs showed it again: 21 s after a site's loss, and 25 s at a site's return.
+
 **What to try.**
 
 - A table's copy starts again from its first piece whenever its source is silent for 700 ms. It could go on from where it was.

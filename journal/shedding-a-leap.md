@@ -28,6 +28,7 @@ Six proxies of 8 cores with `-Xmx20g`. Each row is one run on other machines, an
 | **Failed:** the rate, the timed passes and the feeds' patience | 21, 26, 25, 20, 14, and 11 for the epoch before | 30, 14, 17, 16, 15% |
 | And the window and the links' limit | 4.3, 1.8, 1.6, 2.4, 2.7 | 6, **1, 1**, 4, 6% |
 | And the pace leaves out epochs that add phones; a shed phone is settled once | 4.6, 2.7, 2.7, 4.3, 3.2 | 4, 9, 22, 21, 26% |
+| And others' smaller journals, in [the last run](where-the-time-goes.md#the-second-round) | 4.3, 3.5, 2.2, 2.7, 2.0 | Not read; 29% in the sixth |
 
 So the window and the links' limit are what ended the lateness there. They were not run apart.
 
@@ -64,7 +65,7 @@ So the window and the links' limit are what ended the lateness there. They were 
 ## The cost
 
 - A leap's first epochs take few phones, and fewer than before the leap. The estimate is scaled up as ever, but it read 13 to 24% low in the first three, while the new phones' carry filled.
-- Once the links have filled, the limit stays at 40% of them, and rises by 1% an epoch. It was 26% of the phones in the last run, where quicker hosts had taken 48%.
+- Once the links have filled, the limit stays at 40% of them, and rises by 1% an epoch. It was 22 to 38% of the phones in the last two runs, where quicker hosts had taken 48%.
 - A new source that fills the links of two sites for a second is taken for a leap, even if it is a burst that would have fitted.
 - A feed on a slow link of its own waits three times its usual delay before it passes over a dead proxy.
 - A leap in an epoch's last two seconds can still make that epoch late, since at any share its usual phones must be taken out.

@@ -164,7 +164,7 @@ The last proxy was mostly one of the four from which the hosts took most. A repo
 
 In a gateway's first two minutes of questions, p99 was still 1.0 to 1.2 s.
 
-## What stands in the way
+## What stood in the way then
 
 - **A leap is taken in before it is shed.** A proxy with room for 43 million reports held up to 152 million of several epochs, and took up to 300 MB/s. Its loop was 60% busy, and 2 of its cores were in the kernel.
   The first epoch's scans took up to 6 s, and it then waited 10 s for its standbys' parcels, behind the next epoch's.
@@ -181,3 +181,58 @@ In a gateway's first two minutes of questions, p99 was still 1.0 to 1.2 s.
 1. Does twice the capacity stay within 15 s, now that a leap is shed by its rate and its own early scans?
 2. Does a site's loss stay within 15 s, now that standbys rest?
 3. Do 500 million network phones stay in time through a whole carry of an hour?
+
+**The answers are yes, not always, and not shown.** The machines were as before, but hosts took up to 4.6 of a proxy's 8 cores, often from two proxies in two sites. Up to three of our clusters ran side by side.
+So these times can't be set against the last table's, and **no gain toward the limit is shown**. Each row is one run.
+
+The last build was main at `ae0f872ce`, with one rule that never fired and was not kept: a leader whose own tallies stay late stands aside. It lacked two later corrections to [shedding](shedding-a-leap.md).
+
+| Load | Result |
+|---|---|
+| Twice the capacity for five minutes: six proxies, whose 60 million phones leapt to 300 million. The last build. | **In time:** all 42 epochs took at most 4.3 s, and 2.4 s at the median. Its `coverage` was 0.22 to 0.38. **Answers were complete only 140 s after the surge's source was retired**, since the other was judged `lapsed`. Of 420,000 counts, **15,251 got 503**, and p99 was 1.5 s. The 100 that were checked were right. |
+| 200 million rough phones, for 18 minutes. The last build. | Of 107 epochs, **14 took over 5 s**, and the median was 3.3 s. Five of them had no fault, and took up to 9.9 s; they were not traced. **No answer was checked**, since `bench` ran out of memory on that much history, on a machine of 16 GB. |
+| Its leader's site is lost, and returns | **Missed.** The loss took 8.5 s, and the next epoch 20.9 s, with a starved proxy ([core-61](bug-core-61-an-epoch-waits-for-a-starved-standby.md)). `coverage` fell to 0.55, and answers were complete again after three minutes. The return took up to 7.5 s. |
+| The same, two builds earlier | Two losses took 5.55 and 4.8 s, and a return up to 8.4 s. One epoch with no fault took **47.8 s** (core-61). Of 61 epochs, 21 took over 5 s. |
+| 500 million network phones, one build earlier | It ran for 15 minutes. The count stopped rising after three, but **the hour's carry was not filled**. Of 92 epochs, 15 took over 5 s, and the median was 3.3 s. Of 480,000 counts, 2,407 got 503, and p99 was 952 ms. The 100 that were checked were right. |
+| Its leader's site is lost, and returns, twice | The first loss took 4.5 s, and its return 4.6 s. The second took 5.6 s, and then **a table reached the limit of memory**: phones were shed, and the count fell by 13%. That return took **25 s**. |
+
+Two cold starts of 200 million shed nothing, where the last table's shed for 80 s. A third had epochs of up to 5.7 s.
+
+These are medians of the last to finish, over epochs with no fault.
+
+| Phase | 200 million, the last build | 200 million, three builds earlier | 500 million | The limit at 200 million |
+|---|---|---|---|---|
+| Ending the epoch | 1.12 | 1.09 | | 1.00 |
+| Scan: half had finished | 1.27 | 1.26 | 1.25 | 1.12 |
+| Scan: the last | 1.78 | 2.02 | 1.68 | 1.12 |
+| Cloakers gather the tallies | 2.10 | 2.21 | 2.01 | 1.17 |
+| Cloak | 2.13 | 2.33 | 2.10 | 1.21 |
+| The sealer has judged the sources | 2.37 | 2.45 | 2.27 | 1.24 |
+| The ledger has decided | 2.97 | 2.78 | 2.58 | 1.26 |
+| Storage has the blocks | 2.93 | 2.83 | 2.52 | 1.28 |
+| **The gateway counts** | **3.17** | **2.94** | **2.64** | **1.31** |
+
+In the last build's run a proxy had 1.4 to 2.4 of its 8 cores busy, 0.6 to 1.0 of them in the kernel, and its disk under 1%. The last scan was mostly that of the proxy whose host took 3.6 cores.
+
+### What was changed
+
+| Change | Why, and its own gain |
+|---|---|
+| [A leap is shed before it is taken in](shedding-a-leap.md) | 4.3 s, against 23 |
+| A lost site's share of the cloak is spread over all the others, and blocks pass over its storage servers | Not run apart |
+| After a site's loss, a new standby no longer pulls the epoch's parcels. Feeds send again only if proxies of two sites have restarted. | One proxy had pulled 2.7 GB. The loss had taken 10.7 s, and then took 5.55 and 4.8 s, on other machines. |
+| A resting standby catches up once its tallier has missed two heartbeats | A takeover's tally took 0.13 to 0.4 s, against 0.45 to 1.1 s on other machines |
+| No padding is sent while an epoch is sealed | Not run apart. It is 18 MB an epoch. |
+
+**The epoch of 5.66 s** in the last table is traced. The leader's host took 4.2 of its cores, and the voters called an election in the middle of its commit.
+
+**Wrong guesses.** Storage is not why the last steps are slow: it uses 25 ms of CPU an epoch. And 14 scan threads were no quicker than 7.
+
+## What stands in the way
+
+- **The wait for a starved standby's tables has no bound** (core-61). It had a part in all three stalls of over 20 s.
+- **Two slow proxies in two sites are not hedged,** since a shard has no third holder. The last scan is 0.5 to 0.8 s behind the typical one.
+- **The leader's link.** It sends a release of 4 MB to 14 followers, and 12 MB to storage. From judging to counting takes 0.4 to 0.8 s, against a limit of 0.07. Nobody can race a slow leader's commit, and [core-6](bug-core-6-a-slow-leader-makes-counts-late.md) is untouched.
+- **Memory at 500 million.** Ten proxies of `-Xmx30g` are too few for their tables. We estimate that it takes 18 proxies to outlive a site, and have not run that.
+- **A source is judged `lapsed` after heavy shedding,** for about two minutes ([cover-99](bug-cover-99-lapsed-after-shedding.md)).
+- **One gateway refused 3.6% of 1,000 counts a second** in the overload. Its host took 2.3 of its cores; the cause was not traced further.
