@@ -1,6 +1,6 @@
 # A hundred million phones on eight cores
 
-**The target is missed.** It is 100 million phones with every gate held, at 25 million a core and 360 ns a report.
+**The target is missed.** It is 100 million phones with every gate held, at 25 million a core and 360 ns a report. [At 40 million](../docs/benchmarks.md#a-country-on-eight-cores), on a quiet host, a core now serves 13.4 million where it served 10.1.
 
 ## The account
 
@@ -60,8 +60,23 @@ The *ramp* admits 30% of the phones, and then a tenth more in each epoch.
 | A short cut for new phones | Not built. It would write the rule a second time, for about 120 ns of a new phone's 500 to 700. |
 | Resting on a network's feed | Following takes 110 ns and writing 120, where a second scan takes about 750, by estimate. But a takeover settles twelve phones for each report, and `Takeovers` has no measure of that. |
 
+## The second trial
+
+These are single runs on the eight EPYC cores, with all of those changes, 170 s of warm-up and the kill.
+
+| Phones | The share that it reached | Why |
+|---|---|---|
+| 50 million | 55%, with two thirds of the cores idle | It rose by 1% an epoch, as `LinkPace` does once a loop has fallen behind. That is [mended only for a cold loop](bug-core-16-four-failures-not-shown-again.md#a-stall-while-it-sheds). |
+| 65 million | 84%; the slowest report was countable in 14.1 s | Tallies took 1.4 to 2.2 s in the last epochs, and scans about 700 ns a report. The cores waited 262 s for their host. |
+| 100 million | 18% | The cores waited 3,179 s for their host, so it says nothing. |
+
+A network's feed and a paused leader were not timed on real processes.
+
 ## What stands in the way
 
+- **A takeover.** A steady epoch of 21 million reports took 9 core-seconds of scans and cloaks, and 0.4 s to tally. At 86 million the scans alone are over 30, with resting standbys, and about 50 with scanning ones, by estimate; the rest takes about 30 of the 80.
+  So standbys must rest. But a dead proxy's 17 million reports then take 5 to 8 core-seconds after the close, beside the survivors' own 5, and the tally has 2 s. `Takeovers` rightly refuses that.
+- **The cost that does not grow with the load.** The gateway, storage, heartbeats, the ledger and the compilers take about 1.3 cores, where the target allows 4 in all.
 - **The second epoch can't be whole.** A new phone takes 500 to 700 ns on each holder, on warm code and touched memory. For 86 million that is over 86 core-seconds, and an epoch has 80.
 - **The limit of memory** is a fifth of a machine for rows and tables, at 200 bytes a report. It is that low because the heap may take half, and tables, rows and undo logs can each fill their part at once.
   A smaller heap would raise it, and leave less for the visitors. That was not tried.

@@ -125,3 +125,9 @@ A proxy now [warms up](warming-up.md) before a large load. In one cold start of 
 
 That [has now been built](shedding-a-leap.md), and `RandomLeapsTest` holds leaps and cold starts to a tally of 3 s. `norOneOfALeapFromFewPhones` stays marked: its model has no early scans, as when a proxy lacks the memory for them.
 Starved cores are as they were.
+
+## A stall while it sheds
+
+`LinkPace` takes any queue that stands for 0.8 s in a shed epoch for full links, and then allows two fifths of what came through, and 1% more in each epoch. So a busy host can keep a cluster half shed for ten minutes.
+A cold loop's measure now rises quickly, but a second stall still sets it for good. [One cold start in three](a-hundred-million-phones.md#the-second-trial) showed that pattern; its pace was not logged. It has no test yet.
+Letting every measure rise quickly would fill links that are really thin every two minutes, and must be tried on separate machines first.

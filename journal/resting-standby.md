@@ -77,6 +77,17 @@ The new build also had [the quicker scan](one-loop-for-an-entry.md) and [the war
 
 No checked answer was wrong. The median is a sixth lower, but within the old runs' range. The measured 50 s include the fault, after which two fifths of the tables are copied and new standbys scan.
 
+### Its own gain
+
+One build ran in turn with and without resting: `bench --rough --city country --phones 16000000 --fault none`, on five cores of a busy Xeon.
+
+| Three runs | Scanning | Resting |
+|---|---|---|
+| The proxies' ns a report | 1,036, 1,033, 989 | 953, 916, 901 |
+| Resident bytes a phone | 633, 620, 625 | 645, 623, 621 |
+
+So it saves about 95 ns a report. A tallier writes no journal that turns out over six longs a row, as when a large source stops.
+
 ## What we guessed wrong
 
 That the takeover was a detail. It sets the whole design: the promise of 15 s leaves time for the work after one close, and not for a whole epoch's.
@@ -92,4 +103,4 @@ A resting standby lacks the newest fixes. So once a minute it writes its pending
 `SameBytesTest` has a third holder that follows either of the others, takes over, lends its table and is copied. `TallierLossTest` demands the same blocks as from scanning standbys.
 Two of four planted bugs passed 24 of its seeds, so `PendingReportsTest` compares the times of young and old entries too.
 A twentieth of `FaultSimulationTest`'s seeds rest, and `-Dresting=true` makes any simulated cluster do so. `ScarceCoresTest` charges journals and takeovers as `ScanCosts` says.
-`StarvedRestingStandbysTest` charges journals, but no tally, as its twin doesn't. Neither asserts that a standby rested, and no test in CI rests on real threads or has a journal of two pages.
+`StarvedRestingStandbysTest` charges takeovers, and asserts that standbys rested. No test in CI rests on real threads. `LostJournalsTest` has a journal of two pages.
