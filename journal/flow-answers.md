@@ -43,26 +43,26 @@ Each column is one run. Errors are a median and a 90th percentile.
 
 **The table is for a whole day of 4 million phones at 10 s, and that was not run.** It is 35 billion reports, and three cores replay 1.2 million a second. So 4 million phones ran for one hour at a report a minute, and whole days had 400,000.
 
-| | To reach | Halvern, 4 million, 17:00 | Halvern, 400,000, a day | Port Ansel, 400,000, a day | Halvern, 400,000, 17:00, at 10 s |
-|---|---|---|---|---|---|
-| Seed | | 8106 | 8102 | 8103 | 8105 |
-| Released by group/zone/region | 64/64/96% | 72/-/99% | 15/20/89% | 28/33/95% | 22/-/92% |
-| Estimates over truth, by region | 97% found, 1% false | 99.4% | 98.4% | 98.5% | 99.2% |
-| Groups' pairs of 150+ | 7/17% | 5.6/15.0% | 6.5/15.5% | 6.6/15.0% | 5.3/15.3% |
-| 300+ | 4/9% | 2.9/7.5% | **4.5/10.3%** | 3.5/**9.3%** | 3.3/**11.5%** |
-| 1,000+ | 3/5% | 1.1/3.4% | 2 pairs | 1.2/3.2% | None |
-| Zones' pairs of 150+; 300+ | 7/17%; 4/9% | | 6.1/16.6%; 3.6/8.2% | 5.9/16.0%; 3.6/**9.7%** | |
-| Median travel time, groups of 300+ | 5/12% | 5.0/**12.2%** | **5.9/16.3%** | **6.5/17.9%** | 3.7/**12.3%** |
-| Median dwell, 300+; 1,000+ | 8/50%; 7/11% | None; **13.7/20.5%** | | | **8.5**/16.5%; 6.0/**12.0%** |
-| Ranges of trips hold | 90% | 96 to 98% | 95 to 97% | 95 to 97% | 95 to 98% |
-| Stored, one copy | 250 kB a day | 11.6 kB an hour | 24 kB | 27 kB | 2 kB |
+| | To reach | Halvern, 4 million, 17:00 | Port Ansel, 4 million, 17:00 | Halvern, 400,000, a day | Port Ansel, 400,000, a day | Halvern, 400,000, 17:00, at 10 s |
+|---|---|---|---|---|---|---|
+| Seed | | 8106 | 8107 | 8102 | 8103 | 8105 |
+| Released by group/zone/region | 64/64/96% | 72/-/99% | 85/-/100% | 15/20/89% | 28/33/95% | 22/-/92% |
+| Estimates over truth, by region | 97% found, 1% false | 99.4% | 99.5% | 98.4% | 98.5% | 99.2% |
+| Groups' pairs of 150+ | 7/17% | 5.6/15.0% | 6.2/16.1% | 6.5/15.5% | 6.6/15.0% | 5.3/15.3% |
+| 300+ | 4/9% | 2.9/7.5% | 2.8/7.7% | **4.5/10.3%** | 3.5/**9.3%** | 3.3/**11.5%** |
+| 1,000+ | 3/5% | 1.1/3.4% | 0.8/2.3% | 2 pairs | 1.2/3.2% | None |
+| Zones' pairs of 150+; 300+ | 7/17%; 4/9% | | | 6.1/16.6%; 3.6/8.2% | 5.9/16.0%; 3.6/**9.7%** | |
+| Median travel time, groups of 300+ | 5/12% | 5.0/**12.2%** | **5.5/13.6%** | **5.9/16.3%** | **6.5/17.9%** | 3.7/**12.3%** |
+| Median dwell, 300+; 1,000+ | 8/50%; 7/11% | None; **13.7/20.5%** | None; **10.0/19.6%** | | | **8.5**/16.5%; 6.0/**12.0%** |
+| Ranges of trips hold | 90% | 96 to 98% | 98 to 100% | 95 to 97% | 95 to 97% | 95 to 98% |
+| Stored, one copy | 250 kB a day | 11.6 kB an hour | 8.7 kB an hour | 24 kB | 27 kB | 2 kB |
 
 The targets are for 4 million. At 400,000 a band's pairs lie near its lower end, and the study itself had 5.6/14.6% for travel times there.
 A network's events (Halvern, 400,000, two hours, seed 8104) gave 106% of the trips. Groups' pairs of 300+ were off by 4.0/12.2%, and regions' by 5.4/20.8%. Stops of 150 m got 32% of their visits.
 With the wider ranges, Port Ansel's (seed 8108) gave 105 to 107%, and 99 to 100% of its ranges held.
 
 - **Travel times miss by a little** at a report a minute, which is 8% of a usual trip. The one run at 10 s is better, but has only 26 pairs.
-- **Places miss at a report a minute.** A visit of a minute needs two reports. Legs at places were 8 to 22% short at 4 million, and their ranges held 7 to 25%. At 10 s they held 90 to 92%. The manual says so; no answer does, since manifests don't state how often phones report.
+- **Places miss at a report a minute.** A visit of a minute needs two reports. Legs at places were 8 to 22% short at 4 million, and their ranges held 0 to 25%. At 10 s they held 90 to 92%. The manual says so; no answer does, since manifests don't state how often phones report.
 - The study's 400,000 released 19/22/90%, on tiles that are a tenth larger than the squares.
 - Not run: a week's pairs, which the tool does with 168 hours; and single trips found and false, which no answer shows. [flows.md](flows.md) has those for `StayRule`.
 
