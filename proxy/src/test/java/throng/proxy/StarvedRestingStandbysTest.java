@@ -16,14 +16,16 @@ class StarvedRestingStandbysTest extends StarvedStandbysTest {
   private int followed;
   private double woken;
 
+  /** A standby gives up journals on a thin link, so the first come before any link is thinned. */
   @BeforeEach
-  void chargeTakeovers() {
+  void chargeTakeoversAndRest() {
     cluster.proxies.forEach(proxy -> proxy.workOn(new SimCore(world, this::takingOver)));
+    runTo(2, 4000);
+    assertThat(followed).as("shards that followed a journal").isPositive();
   }
 
   @AfterEach
-  void someRestedAndTookOver() {
-    assertThat(followed).as("shards that followed a journal").isPositive();
+  void someTookOver() {
     assertThat(woken).as("phones that were woken").isPositive();
   }
 
@@ -41,10 +43,18 @@ class StarvedRestingStandbysTest extends StarvedStandbysTest {
     return ProxyCluster.RESTING;
   }
 
-  /** So the standbys have followed a journal by the first fault. */
+  /** After a crowd that reports once, standbys take so long to rest. */
   @Override
   int epochsAhead() {
-    return 1;
+    return 10;
+  }
+
+  /** A shard whose journal is missed is scanned alone, and takes its part of the 45 s. */
+  @Override
+  long starved(Object result) {
+    return result instanceof EpochScanner.Output scan
+        ? (long) (super.starved(result) * Math.min(1, ScanCosts.phones(scan) * 3 / PHONES))
+        : super.starved(result);
   }
 
   @Override

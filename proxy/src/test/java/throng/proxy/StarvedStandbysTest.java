@@ -102,7 +102,7 @@ class StarvedStandbysTest {
   }
 
   /** A standby's scan of its third of the phones takes 45 s, and a journal its part of that. */
-  static long starved(Object result) {
+  long starved(Object result) {
     if (result instanceof EpochScanner.Output scan) {
       return scan.tallies().isEmpty() ? 45_000 : 0;
     }
@@ -114,7 +114,8 @@ class StarvedStandbysTest {
     List<Sent> once = cluster.sendCrowd(feed, PHONES, world.nowMillis());
     for (int i = (1 - epochsAhead()) * BUSY_PHONES; i < EPOCHS * BUSY_PHONES; i++) {
       long time = first * EPOCH_MILLIS + i * EPOCH_MILLIS / BUSY_PHONES;
-      Report report = new Report("p" + i % BUSY_PHONES, time, 45.0005, 10.0005, 0, 0);
+      String phone = "p" + Math.floorMod(i, BUSY_PHONES);
+      Report report = new Report(phone, time, 45.0005, 10.0005, 0, 0);
       world.schedule(time - world.nowMillis(), () -> cluster.send(feed, report));
     }
     runTo(1, 5000);
@@ -145,7 +146,7 @@ class StarvedStandbysTest {
         .containsOnly(PHONES);
   }
 
-  private void runTo(int epoch, long millis) {
+  void runTo(int epoch, long millis) {
     world.runFor((first + epoch) * EPOCH_MILLIS + millis - world.nowMillis());
   }
 }
