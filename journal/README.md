@@ -68,6 +68,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [The checker judges `complete` by outcomes](checking-outcomes.md)
 - [A review of the last sender's rule: where it promises less, which tests are looser, and what read `true` while short](review-of-the-last-senders-rule.md)
 - [A second review of the last sender's rule](second-review-of-the-last-senders-rule.md)
+- [A review of awaited towns, repair by digest, and sheets of places](review-of-towns-repair-and-sheets.md)
 - [An independent test of named sources](checking-sources.md)
 - [The last runs of named sources](running-the-sources-checks.md)
 - [What a proxy spends its time on](proxy-cost.md)
@@ -369,6 +370,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [ops-59: an operator could not be added again after a rotation](bug-ops-59-an-operator-after-a-rotation.md)
 - [ops-60: a feed can't connect after a restore](bug-ops-60-a-feed-cannot-connect-after-a-restore.md)
 - [ops-61: revoking the first operator locked the cluster's folder out](bug-ops-61-a-revoked-first-operator.md)
+- [ops-62: `status --check` does not read the sheets of places back](bug-ops-62-a-check-reads-no-sheets.md)
 
 ### Coverage
 
