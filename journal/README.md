@@ -149,6 +149,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Where the time goes, on 15 proxies](where-the-time-goes.md)
 - [Fault testing](fault-testing.md)
 - [Running the tests side by side](tests-side-by-side.md)
+- [Package cycles, and the gates of old versions](package-cycles-and-old-gates.md)
 - [Starting a command in 0.4 s](starting-commands.md)
 - [How `chaos` checks the promises](how-chaos-checks.md)
 - [Checking the limits, strict CSV and the changed fault tests](checking-the-limits.md)
@@ -550,6 +551,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-71: a watch says `below` while a known train is overdue](bug-est-71-a-late-train-reads-below.md)
 - [est-72: each repeat of `usual` was charged in full](bug-est-72-usual-was-charged-again.md)
 - [est-73: a stopped sender's phones were both present and missing](bug-est-73-present-and-missing.md)
+- [est-74: flows miss short visits between reports](bug-est-74-short-visits-between-reports.md)
 
 ### Alerts and the board
 

@@ -7,5 +7,6 @@ CI failed in the same test once, but its message was lost. The first guess was t
 A square's loss was shared among its tiles only if it was beyond noise, which takes 159 phones. Any count that shows has as many, but this one had shown, and then lost the phones that had switched off.
 
 **Fix.** If no child of a patch shows, its loss is no difference of noisy counts, and is always shared out. `PatchesTest` failed before.
+It now allows half a group, and not one phone, since the tile's own count corrects the guess in whole groups. That is looser, but a loss that went to empty ground would be off by 100 or more.
 
 **Cost.** None was found. The guess is made from numbers that are stated anyway.

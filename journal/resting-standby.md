@@ -104,3 +104,8 @@ A resting standby lacks the newest fixes. So once a minute it writes its pending
 Two of four planted bugs passed 24 of its seeds, so `PendingReportsTest` compares the times of young and old entries too.
 A twentieth of `FaultSimulationTest`'s seeds rest, and `-Dresting=true` makes any simulated cluster do so. `ScarceCoresTest` charges journals and takeovers as `ScanCosts` says.
 `StarvedRestingStandbysTest` charges takeovers, and asserts that standbys rested. No test in CI rests on real threads. `LostJournalsTest` has a journal of two pages.
+
+## A second look at the starved twin
+
+Once `StarvedRestingStandbysTest` really rested, one case stalled, and its model was changed: a scan of one shard is charged its phones' part of the 45 s, and no longer all of it.
+A model that did not write the change read it. The charge goes by the phones that the shards count, a woken shard's at a takeover's cost, so a standby's whole third still takes 45 s. The scanning test's charge is unchanged.
