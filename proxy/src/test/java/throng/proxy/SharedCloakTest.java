@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import throng.client.Feed;
 import throng.client.Verdict;
+import throng.proxy.phones.EpochScanner;
 import throng.proxy.wire.ProxyProtocol;
 import throng.proxy.wire.ProxyProtocol.Cloaked;
 import throng.testkit.SimCore;
@@ -63,6 +64,25 @@ class SharedCloakTest {
 
     assertAllCountedWithin(13_500);
     assertThat(cloaks[0]).isLessThanOrEqualTo(cluster.proxies.size() + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeaderWhoseTalliesStayLateStandsAside(boolean leads) {
+    String leader = cluster.ledger.leader();
+    sendAndRunUntil(5000);
+    cluster.proxies.stream()
+        .filter(proxy -> proxy.name().equals(leader) == leads)
+        .findFirst()
+        .orElseThrow()
+        .workOn(new SimCore(world, result -> result instanceof EpochScanner.Output ? 1500 : 0));
+
+    world.runFor(14_000);
+    assertThat(cluster.ledger.leader()).as("after one late tally").isEqualTo(leader);
+    world.runFor(10_000);
+
+    assertThat(cluster.ledger.leader().equals(leader)).isNotEqualTo(leads);
+    assertAllCountedWithin(15_000);
   }
 
   private void sendAndRunUntil(long millis) {

@@ -18,6 +18,7 @@ import throng.net.loop.Loop;
 import throng.net.node.NodeContext;
 import throng.proxy.catalog.GeographyCache;
 import throng.proxy.clock.ClusterClock;
+import throng.proxy.decisions.Decision;
 import throng.proxy.decisions.LedgerClient;
 import throng.proxy.decisions.LedgerEntry;
 import throng.proxy.decisions.LedgerEntry.Release;
@@ -37,6 +38,12 @@ public final class Sealer {
   /** Under the wall clock, an epoch that could not be sealed for this long becomes a gap. */
   static final long QUEUE_MILLIS = 60_000;
 
+  /** A new leader is ready within this. */
+  private static final long HAND_OVER_MILLIS = 3000;
+
+  /** Lest two slow proxies pass the lead back and forth. */
+  private static final long HAND_OVERS_APART_MILLIS = 300_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(Sealer.class);
 
   private final Loop loop;
@@ -51,6 +58,7 @@ public final class Sealer {
   private final TallyRace.Means means;
 
   private Sealing sealing;
+  private long mayStandAsideAt = Long.MIN_VALUE;
   private CompletableFuture<?> underWay = completedFuture(null);
 
   public Sealer(
@@ -127,12 +135,34 @@ public final class Sealer {
       standInTurn.reset();
       if (leading) {
         makeRoom(state);
+        standAsideIfSlow(state);
       }
     } else if (leading && state.recovered()) {
       // Any closed epoch may have been cloaked by a lost decision, so all of them become a gap.
       underWay = skip(state, through);
     } else if (mayAttempt(state, leading) && !sealing.isPaused()) {
       attempt(through, leading);
+    }
+  }
+
+  /**
+   * A machine that is slow with its tallies is as slow with a large release, and nobody can race
+   * the commit. The lead's own work comes after the tally, so it is no excuse.
+   */
+  private void standAsideIfSlow(LedgerState state) {
+    if (clock.hasDeadlines()
+        && state.unpublished().isEmpty()
+        && clock.untilNextClose() > HAND_OVER_MILLIS
+        && loop.elapsedMillis() >= mayStandAsideAt
+        && slowTalliers().contains(means.self())
+        && state.lastDecision().stream()
+                .flatMap(last -> last.shards().stream())
+                .mapToLong(Decision.Shard::phones)
+                .sum()
+            >= TallyRace.SHARED_CLOAK_PHONES) {
+      LOG.info("stands aside, since other proxies have had to do its tallies");
+      mayStandAsideAt = loop.elapsedMillis() + HAND_OVERS_APART_MILLIS;
+      ledgerClient.ledger().standAside();
     }
   }
 

@@ -48,7 +48,7 @@ final class TallyRace {
   private static final Logger LOG = LoggerFactory.getLogger(TallyRace.class);
 
   /** Fewer are cloaked at once even by cold code, and sharing them out would only add calls. */
-  private static final long SHARED_CLOAK_PHONES = 200_000;
+  static final long SHARED_CLOAK_PHONES = 200_000;
 
   private final Means means;
   private final Loop loop;
