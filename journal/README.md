@@ -240,6 +240,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [core-58: a short pause of one proxy stopped all sealing](bug-core-58-a-short-pause-stops-sealing.md)
 - [core-59: an older report counts once the newer one is forgotten](bug-core-59-an-older-report-after-lost-tables.md)
 - [core-60: late rows all over a country stop the cluster](bug-core-60-late-rows-stop-the-cluster.md)
+- [core-61: an epoch waits for a starved standby's tables](bug-core-61-an-epoch-waits-for-a-starved-standby.md)
 - [refused-slow-1: Late copies are sent on and on](bug-refused-slow-1-copies-hedged-without-end.md)
 - [refused-slow-2: A node with no file descriptors left ends when it calls another](bug-refused-slow-2-a-call-with-no-descriptors-ends-a-node.md)
 
