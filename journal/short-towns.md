@@ -14,6 +14,7 @@ The tables know where the phones were that did not return. They can't tell a tow
 - The `Census` has each patch's number. It follows the count, but never falls by phones that are missing: `max(now, min(before, now + missing))`. While tables are lost it stands still.
 - Whenever phones are given up, each patch lacks the lesser of its missing phones and what it is short of that number. If that is over 2%, and 2% for each minute away, it becomes a `ShortTown`.
 - Such a town is `false` until it has its number, if the run was killed or the town has emptied. Otherwise it is `null`, and its number falls by 2% a minute.
+- A town that reaches its least number is awaited for one more carry, unless it has all its phones. It may still be filling.
 
 So a sender is forgotten once its source has its number, and one town no longer keeps every other tile's switched-off phones missing.
 The same list has the towns of an upgrade from 0.6.0, and the whole service area after one from 0.4.0.
@@ -49,3 +50,4 @@ A healthy feed loses `true` in one new way. If over 15% of one part's phones swi
 - A surge's phones are expected to go, so I first looked for no town while the source had a surge. But another town's feed, beside a dead one's missing phones, passed for one. Only the stopped sender's last epoch counts now.
 - A dead sender seemed to vouch again when its source's doubt ended, and its town was awaited twice.
 - I let a town's number fall by 2% of what was left. A third that switched off in a deploy then read `null` for over 20 minutes. It falls by 2% of the whole.
+- A town was let go as soon as it had its least number. One whose phones were returning then read `true` for an epoch, with 14% still out.

@@ -303,8 +303,11 @@ final class Shortfall {
   /** Where a source's phones are, from the next epoch on. */
   private Set<PatchId> watch(SourceJudge source) {
     source.watched = true;
-    PatchSums theirs = patches.sum(ground(source, Group.WATCHED).standing());
-    theirs.add(ground(source, Group.QUIET).standing());
+    PatchSums theirs = patches.empty();
+    for (Group group : List.of(Group.WATCHED, Group.QUIET)) {
+      theirs.add(ground(source, group).standing());
+      theirs.add(ground(source, group).missing());
+    }
     return patches.footprint(patches.hold(Counted.PHONES, source.subject.number(), theirs).shown());
   }
 

@@ -339,18 +339,13 @@ final class SourceJudge {
     }
     double had = subject.unshed(count.neverShed() + count.missing());
     double marked = (double) count.marked() / facts.admittedShare();
-    double onTop =
-        Math.min(
-            marked,
-            had
-                + marked
-                - usual.counted()
-                - Math.min(
-                    subject.unshed(count.missing()),
-                    senders.stream().mapToDouble(each -> each.excused).sum()));
+    double owed = senders.stream().mapToDouble(SenderJudge::unexcused).sum();
+    double all =
+        subject.unshed(count.neverShed()) + Math.max(0, owed) / facts.admittedShare() + marked;
+    double onTop = Math.min(marked, all - usual.counted());
     return those(each -> each.unexcused() > 0).stream().anyMatch(SenderJudge::isGuessed)
         || Fall.isSurge(usual, had)
-        || subject.over(Counted.FIXLESS, onTop, MOST_MISSING, had);
+        || subject.over(Counted.FIXLESS, onTop, MOST_MISSING, all - onTop);
   }
 
   /**

@@ -36,9 +36,6 @@ class RandomFeedsTest extends TwoTowns {
   /** When the east has failed again before it was complete, so that its loss may have no place. */
   private final RangeSet<Long> relapsed = TreeRangeSet.create();
 
-  /** When the east's phones came and went while all its rows were late (cover-72). */
-  private final RangeSet<Long> churned = TreeRangeSet.create();
-
   private Random random;
   private boolean library;
 
@@ -83,7 +80,6 @@ class RandomFeedsTest extends TwoTowns {
         .allMatch(each -> each.said().equals(Coverage.COMPLETE));
     Predicate<Reading> shortByUnknown = each -> each.counted() < 1 - DOUBT && !each.numbered();
     disturbed.addAll(lapsing);
-    disturbed.addAll(churned);
     assertThat(undisturbed(sinceEverywhere())).as(description).noneMatch(shortByUnknown);
     disturbed.addAll(relapsed);
     assertThat(undisturbed(since(east))).as(description).noneMatch(shortByUnknown);
@@ -150,13 +146,8 @@ class RandomFeedsTest extends TwoTowns {
       lapsing.add(Range.atLeast(epoch()));
     }
     east.lagMillis = tell("behind", lagMillis);
-    long from = epoch();
     run(between(20, 90));
     east.lagMillis = 0;
-    // No sender vouches for those that switch off meanwhile, while new ones are marked.
-    if (east.churn > 0 && lagMillis > carry) {
-      churned.add(Range.closed(from, epoch() + 4));
-    }
   }
 
   private void runAgain(long pauseMillis, long lagMillis) {
