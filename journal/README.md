@@ -54,6 +54,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [How an epoch knew what it lacked, up to 0.4.0](coverage.md)
 - [Named sources, and when one is complete](named-sources.md)
 - [Charging each phone to its last sender](last-sender.md)
+- [The judge's time on a country](the-judges-time.md)
 - [Towns that have too few phones once their feed is back](short-towns.md)
 - [What a feed declares, and how](declarations.md)
 - [What a feed says of its rows: senders, marks and stretches](senders-and-marks.md)

@@ -6,12 +6,17 @@
 |---|---|---|
 | Rows with no phone | In their first epochs, in some later ones, and in all while phones come and go | `BadRowsTest.andTheyHaveACoverage`, `evenIfTheRowsHaveNoPhone` |
 | Rows with no position | Throughout | `BadRowsTest.evenIfTheRowsHaveNoPosition` |
-| All rows are late, while phones come and go | Once more phones are marked than the source had | `RunsTest.andThenTheirCoverageIsZero`. `RandomFeedsTest` excuses such epochs. |
+| All rows are late for over five minutes, while phones come and go | Once more have switched off than are excused | `RunsTest.andThenTheirCoverageIsZero` |
 | A feed is dead, and its town's phones leave for another source | From 4% of them, since as many may have entered | `OldLossesTest.andItsCoverageCountsThem` |
 | Some rows are refused while others are shed | Throughout | `ShedBadRowsTest.butOnlyAsFarAsTheyWouldHaveBeenTaken` |
 | Two proxies lose their tables, with no carry | In that epoch | `LostReportsTest.norTheCoverageOfItsOwn` |
 
 **Cause.** 0.6.0 divided the count by the source's last complete one. [The last sender's rule](last-sender.md) counts the missing phones themselves, and gives no number where it can't tell whose rows were lost.
+
+## A short lag amid turnover: fixed
+
+Marked phones on top of a source's usual number may be old copies, so over 2% of them withhold the number. But the 2% were of the phones that were *not* marked, which are none when all rows are late.
+They are now of all its phones. An excess also counts only from 6% of the lost ones, since it can put a coverage off by a quarter of that at most. `RandomFeedsTest` no longer excuses such epochs.
 
 ## The fault run's: fixed
 

@@ -26,9 +26,9 @@ The upgrade's `null`, and what it can hide, are new too. "Losses that nobody can
 | `SwitchedOffPhonesTest`, twice | Restored, and marked as [cover-71](bug-cover-71-needless-doubts.md) |
 | The numbers of `BadRowsTest`, `RunsTest`, `OldLossesTest`, `ShedBadRowsTest` and `LostReportsTest` | Restored, and marked as [cover-72](bug-cover-72-losses-with-no-coverage.md) where they still fail. What holds today has tests with no mark. |
 | `BadRowsTest`'s west, whose source failed no rule | It may fail `refused` and no other, since `source list` now names the source of a short town. The west must stay `true`, as before. |
-| `RandomFeedsTest`'s two excuses, and `RandomLivesTest`'s seeds | **Still looser.** Churn under a lag is cover-72, and the seeds are cover-67. A second fault soon after lost tables is excused for one more epoch. |
+| `RandomFeedsTest`'s two excuses, and `RandomLivesTest`'s seeds | **Still looser** in the seeds, which are cover-67, and after lost tables, where there is no `coverage` until a source has been sound for a carry. Churn under a lag has since been restored. |
 | Those whose reason the design gives | Left as they are: declared areas, lost tables, evicted surges, mirrors, Kafka's gaps, the upgrade and `StaleCensusTest`. Each old demand needs a census, or a `false` with nobody out. |
-| The checker's excuse of a carry for one epoch of late rows | **Still looser** |
+| The checker's excuse of a carry for one epoch of late rows | Since restored: only that epoch is excused, and later ones by phones that have run out. |
 
 JUnit Pioneer ignores `@ExpectedToFail` on a parameterized test, which then simply fails. cover-67's test was one.
 

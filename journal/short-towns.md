@@ -51,3 +51,8 @@ A healthy feed loses `true` in one new way. If over 15% of one part's phones swi
 - A dead sender seemed to vouch again when its source's doubt ended, and its town was awaited twice.
 - I let a town's number fall by 2% of what was left. A third that switched off in a deploy then read `null` for over 20 minutes. It falls by 2% of the whole.
 - A town was let go as soon as it had its least number. One whose phones were returning then read `true` for an epoch, with 14% still out.
+
+## A town that flaps
+
+A town of 300 whose feed stalled for 38 s in each 50 read `true` once, with 180 out. Its source was known to lack them, but neither they nor the 120 that stood showed in its tile.
+A source's ground now has its missing phones too. `FlappingTest` failed before.

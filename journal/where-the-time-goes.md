@@ -168,7 +168,7 @@ In a gateway's first two minutes of questions, p99 was still 1.0 to 1.2 s.
 
 - **A leap is taken in before it is shed.** A proxy with room for 43 million reports held up to 152 million of several epochs, and took up to 300 MB/s. Its loop was 60% busy, and 2 of its cores were in the kernel.
   The first epoch's scans took up to 6 s, and it then waited 10 s for its standbys' parcels, behind the next epoch's.
-- **The sealer judges on one thread.** That is 0.24 s at 200 million, and 0.6 s at 500 million. It was 2.3 s once the surge's 240 million phones had gone, after tallies of up to 3.3 s.
+- **The sealer judges on one thread.** That is 0.24 s at 200 million, and 0.6 s at 500 million. It was 2.3 s once the surge's 240 million phones had gone, after tallies of up to 3.3 s. [It has since been made faster](the-judges-time.md).
 - **A site that is lost in mid-cloak costs a second attempt,** since its tallies were only there.
 - **The slowest proxy** is 0.2 s behind the typical one with its scan. The steps from the ledger on take 0.4 s, against a limit of 0.07.
 - **Padding that measures links** is 8 to 38 MB of a proxy's 550 an epoch, in calls of up to 32 MB.

@@ -240,7 +240,7 @@ final class SenderJudge {
     return filling.goesOn()
         || longAgo
         || word.rhythm.usualPause() > Math.max(facts.carryMillis(), facts.epochMillis())
-        || unsure > MOST_MISSING * (double) peak.phones();
+        || unsure > MOST_MISSING * Math.max((double) peak.phones(), standing() + marked());
   }
 
   /** Its missing phones less those that would have switched off, which may be another sender's. */

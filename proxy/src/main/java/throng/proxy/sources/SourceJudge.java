@@ -340,12 +340,14 @@ final class SourceJudge {
     double had = subject.unshed(count.neverShed() + count.missing());
     double marked = (double) count.marked() / facts.admittedShare();
     double owed = senders.stream().mapToDouble(SenderJudge::unexcused).sum();
-    double all =
-        subject.unshed(count.neverShed()) + Math.max(0, owed) / facts.admittedShare() + marked;
+    double out = Math.max(0, owed) / facts.admittedShare() + marked;
+    double all = subject.unshed(count.neverShed()) + out;
     double onTop = Math.min(marked, all - usual.counted());
+    // An error in the lost phones puts no area's coverage off by over a quarter of its share.
+    boolean tells = onTop > 3 * MOST_MISSING * out;
     return those(each -> each.unexcused() > 0).stream().anyMatch(SenderJudge::isGuessed)
         || Fall.isSurge(usual, had)
-        || subject.over(Counted.FIXLESS, onTop, MOST_MISSING, all - onTop);
+        || (tells && subject.over(Counted.FIXLESS, onTop, MOST_MISSING, all - onTop));
   }
 
   /**
