@@ -314,6 +314,22 @@ final class ShortTowns {
     }
   }
 
+  /**
+   * Whether shedding has taken an unfair sample, so that the admitted share is not the coverage. In
+   * a small service area chance can do that. A difference that chance can't explain is a surge.
+   */
+  boolean sampleIsUnfair() {
+    double share = facts.admittedShare();
+    if (share == 1 || census == null) {
+      return false;
+    }
+    double all = Math.max(1, had.get().of(Patches.WHOLE));
+    long out =
+        facts.counts().senders().stream().mapToLong(each -> each.missing() + each.marked()).sum();
+    double off = Math.abs((double) (facts.stored() + out) / all - share);
+    return off > MOST_MISSING && off < 3 * Math.sqrt(share * (1 - share) / all);
+  }
+
   private State blame(ShortTown town) {
     SourceJudge source = byName.get(town.source());
     if (source != null) {

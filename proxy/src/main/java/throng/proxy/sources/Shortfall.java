@@ -118,6 +118,9 @@ final class Shortfall {
     addUndeclared();
     addUnknown();
     towns.serve(this);
+    if (refill.reached() == Completeness.WHOLE && towns.sampleIsUnfair()) {
+      serve(EVERYWHERE, State.UNKNOWN);
+    }
     // The holdback hides a few phones, but never most of them.
     if (out.of(Patches.WHOLE) > (double) phones && absent.isEmpty()) {
       serve(EVERYWHERE, State.UNKNOWN);
