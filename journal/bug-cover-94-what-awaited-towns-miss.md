@@ -18,3 +18,4 @@ Nothing else has been tried. A surge could excuse only the patches that it grew 
 
 While phones are shed, `coverage` is the admitted share. But which phones are admitted is chance: of 500, a share of 0.323 took 173, which is 0.346. Under about 9,000 phones in all, it can so be off by more than 0.02.
 `ReportingTogetherTest.soDoesSheddingThem` showed that once, under a share that was itself a mistake. The census has the number from before the shedding, so such a number could be withheld.
+Commit 1cf64c211 does that, and is only partly tested. Its history is kept, and none of its code.
