@@ -185,7 +185,7 @@ In a gateway's first two minutes of questions, p99 was still 1.0 to 1.2 s.
 **The answers are yes, not always, and not shown.** The machines were as before, but hosts took up to 4.6 of a proxy's 8 cores, often from two proxies in two sites. Up to three of our clusters ran side by side.
 So these times can't be set against the last table's, and **no gain toward the limit is shown**. Each row is one run.
 
-The last build was main at `ae0f872ce`, with one rule that never fired and was not kept: a leader whose own tallies stay late stands aside. It lacked two later corrections to [shedding](shedding-a-leap.md).
+The last build was main at `ae0f872ce`, with one rule that never fired and was not kept: a leader whose own tallies stay late stands aside (`32c8626eb`). It lacked two later corrections to [shedding](shedding-a-leap.md).
 
 | Load | Result |
 |---|---|
