@@ -109,3 +109,5 @@ A twentieth of `FaultSimulationTest`'s seeds rest, and `-Dresting=true` makes an
 
 Once `StarvedRestingStandbysTest` really rested, one case stalled, and its model was changed: a scan of one shard is charged its phones' part of the 45 s, and no longer all of it.
 A model that did not write the change read it. The charge goes by the phones that the shards count, a woken shard's at a takeover's cost, so a standby's whole third still takes 45 s. The scanning test's charge is unchanged.
+
+`chaos --full-size --flows --seed 31101` passed at `167f310d4`, in one run on 20 cores. Standbys followed 709 journals and woke 85 times, and the slowest report was countable in 12.7 s.
