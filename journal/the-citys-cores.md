@@ -115,3 +115,17 @@ Six more places took 1.1 to 1.5 s. A third of the gateway's time was their visit
 | Today's marks from the earlier days' line | It would save 3%, and misjudge a crowd that no earlier day had. Not built. |
 
 I expected one stage to be worth redesigning. No kind of arithmetic was over a sixth.
+
+## With flows and sheets of places in the build
+
+Three runs each of `74fd6d3b0` and `167f310d4`, in turn, with every answer checked. The host was very busy in the later commit's second run.
+
+| | Before | After |
+|---|---|---|
+| Gateway's cores | 1.418, 1.186, 1.321 | 0.996, 1.195, 1.200 |
+| Count p50, ms | 1.88, 1.42, 1.76 | 1.11, 1.67, 1.41 |
+| Count p99, ms | 19.2, 14.5, 28.8 | 11.1, 22.5, 16.1 |
+| Million phones a core | 1.36, 1.60, 1.42 | 1.97, 1.68, 1.70 |
+| Storage's memory, GB | 6.8 to 6.9 | 6.5, 8.9, 9.0 |
+
+The gateway is at its limit of 1.2 cores whenever the host is busy. Storage's higher memory in two runs was not traced.
