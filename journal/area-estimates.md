@@ -71,7 +71,7 @@ The third row meets more targets, but only because the simulator's fans arrive e
 
 ## The rules that were built
 
-[The manual](../docs/estimates.md) says what a partner needs to know of an estimate. These are the workings behind it.
+[The manual](../docs/reference/estimates.md) says what a partner needs to know of an estimate. These are the workings behind it.
 Each epoch's manifest names its estimator, so a later release can improve on it and leave closed answers as they are.
 The range allows for the holdback's noise, and for chance in shedding. After a fault, `high` is divided by the share that was reached. Before it is scaled, `value` is within `min` and `max`.
 
@@ -122,7 +122,7 @@ They state no returns, no uncounted phones, no edge, and no phones without a pos
 
 ## The full tables of release 0.5.0
 
-[The manual](../docs/accuracy.md) gives the worst of these figures. They are from `./study accuracy 400000/2/1301 4000000/1/1301`, with rough phones and the default settings. No tuning used these seeds.
+[The manual](../docs/reference/accuracy.md) gives the worst of these figures. They are from `./study accuracy 400000/2/1301 4000000/1/1301`, with rough phones and the default settings. No tuning used these seeds.
 
 ### People present, and visits
 

@@ -42,7 +42,7 @@ and the scrubber reads those that have changed before any other (`WriteTimes`). 
 **What is left.** `status` still passes until that read, which after a refill or a restore waits behind all the new files. And a disk that changes bytes by itself changes no time, so that waits for its turn.
 No fix of that is possible short of reading every file for each `status`, since a bit may flip just after any read. The block still has two sound copies, so the next fault within the budget loses nothing.
 
-So it is [a limit](../docs/limits.md), and `status --scrub` lets an operator pay for that reading when it matters. Each call reads for a second, so a command that is interrupted leaves no work behind.
+So it is [a limit](../docs/reference/limits.md), and `status --scrub` lets an operator pay for that reading when it matters. Each call reads for a second, so a command that is interrupted leaves no work behind.
 `DamageTest.aBitThatTheDiskFlippedIsFoundByAScrub` replaces the test that wanted `status` to know without any read.
 
 **Options that lost.** Reading everything after each start, and being unwell until then, would hold up each step of a rolling restart for as long as its disk takes to read, and find nothing that flips later.

@@ -27,7 +27,7 @@ That leaves room for the up to six phones an epoch that were not named, and does
 
 [A later run](bug-test-22-a-check-with-no-work-passes.md#all-38-planted-bugs-on-386a1fa2) on starved cores stored too few phones in two epochs. Its record was kept, and **shows that none was lost.**
 The checker handed its western feed reports up to 14 s old, under a carry of 12 s. Some went into the last epoch that could carry them, 0.2 to 0.6 s before its grace ended, and their parcels missed it.
-The good fixes in them were `late`. The poor ones kept the verdict `inaccurate` and had no effect, as [the manual says](../docs/feeds.md#verdicts).
+The good fixes in them were `late`. The poor ones kept the verdict `inaccurate` and had no effect, as [the manual says](../docs/reference/reports.md#verdicts).
 No report of those epochs was `unavailable`, and none of these was sent after the grace, so the checker took their phones for sure.
 
 The verdicts' times tell the two kinds of poor fix apart. These were answered together with the `late` rows, over 0.2 s before any feed heard `counted` for that epoch.

@@ -11,7 +11,7 @@ Each time it moves, its square's number steps by the tile's exact phones, and th
 | 20 minutes | 26 | 7.1 |
 | An hour | 74 | 6.2 |
 
-One noisy number has a deviation of 15. A tile with under k phones is never listed, so this tells of no smaller group. But [the bound](../docs/privacy.md#the-bound) does not allow for it. No observer of the study has measured what it gives away of one phone.
+One noisy number has a deviation of 15. A tile with under k phones is never listed, so this tells of no smaller group. But [the bound](../docs/reference/privacy.md#the-bound) does not allow for it. No observer of the study has measured what it gives away of one phone.
 
 | Option, on paper | Why not |
 |---|---|

@@ -9,7 +9,7 @@
 Each of [the earlier designs](coverage.md) refined that guess.
 
 **Fix.** The guesses are deleted: the shards' `forgotten`, the sampling of old tables, the scaling of new phones and the doubted share. Where the proxies can't know, the manifest
-has `reached` 0, and answers have a null `coverage` and no estimate. [feeds.md](../docs/coverage.md) lists when.
+has `reached` 0, and answers have a null `coverage` and no estimate. [feeds.md](../docs/reference/coverage.md) lists when.
 
 | Question | Choice | What lost |
 |---|---|---|

@@ -26,7 +26,7 @@ Around the emptying stadium, 15 minutes ahead at 400,000 phones, the range went 
 
 **What can't be mended.** The value can't know the minute of the whistle: the same objects are stored whether the crowd leaves then or in an hour. Nor can a crowd that was there before the data began, or five hours ago, be told from residents.
 
-**Cost.** A forecast reads two more epochs. A seated crowd, or an office district at noon, has a `low` far under its value. Wider ranges; [accuracy.md](../docs/accuracy.md) has them. Three weights went back to what `ForecastTest` first allowed, and a trend must now last, so the value follows a moving
+**Cost.** A forecast reads two more epochs. A seated crowd, or an office district at noon, has a `low` far under its value. Wider ranges; [accuracy.md](../docs/reference/accuracy.md) has them. Three weights went back to what `ForecastTest` first allowed, and a trend must now last, so the value follows a moving
 crowd a little less closely.
 
 **The demo's range, and the station's.** In four runs of `5f7e36d`, the demo's `low` 15 minutes ahead was 3,130 to 3,703, for a true 2,682. In four of `1793cd7` it was 2,464 to 3,697, and held once.

@@ -1,6 +1,6 @@
 # est-19: a named place dropped phones that had dozed six times
 
-**Fixed, up to [a limit](../docs/limits.md#estimates).** **Found by** the `t-clients` tester, a model.
+**Fixed, up to [a limit](../docs/reference/limits.md#estimates).** **Found by** the `t-clients` tester, a model.
 
 **How it showed.** 1,000 people sat in a place, and each phone was silent for three minutes, six times. Then all reported again, and the place read `null` with a `max` of 151, at a coverage of 1, for hours.
 

@@ -1,6 +1,6 @@
 # est-21: phones with coarse fixes were left out of their city, and given to empty land
 
-**Fixed, up to [a limit](../docs/limits.md#estimates).** **Found by** the `t-clients` tester, a model.
+**Fixed, up to [a limit](../docs/reference/limits.md#estimates).** **Found by** the `t-clients` tester, a model.
 
 **How it showed.** A quarter of a city's 20,000 phones had only coarse fixes. The city read 15,717 (15,128 to 16,422), and 5 km around a village of 500 read 1,380 (719 to 2,173).
 

@@ -21,7 +21,7 @@ chose these terms, which add in quadrature. The constants were then fitted so th
 As far as these explain it, the old variance's reach gives up a fifth. Coarse positions get no spill, since `AreaDoubt` allows for them; with it, a network's 1 km squares reached 62% down, for 34%.
 
 Where the contrast is clear, the range of entries goes from none to twice their value more. Those present at first and the entries may also both be at their lowest.
-[The manual](../docs/accuracy.md) has each kind's share and width, on other seeds.
+[The manual](../docs/reference/accuracy.md) has each kind's share and width, on other seeds.
 
 **Tests.** `CrowdTrialTest.soItDoesAroundRiders` and `soItDoesAlongALineOfPeople`, and `LoneCrowdTest` for visits. `./study ClusterStudy` asks a running cluster.
 

@@ -15,7 +15,7 @@ No listed phone was counted. This was one run, on a build that judges each phone
 `OptOutFollower` told of a failed fetch only until its first list had come. So a feed that could never hold the list went on for good, and lost a parcel for each listed phone.
 
 The first guess at `true` was that the lost phones' marks were left out with the listed phone's. That was wrong. The feed declares its rows, the proxies see the loss, and the source fails the rule `lost`.
-The phones were too few to show through the holdback, which hides a loss of [under about 160](../docs/coverage.md). The same run was made at two sizes, with ten listed phones:
+The phones were too few to show through the holdback, which hides a loss of [under about 160](../docs/reference/coverage.md). The same run was made at two sizes, with ten listed phones:
 
 | Phones | Others lost | The answer |
 |---|---|---|

@@ -5,7 +5,7 @@
 **Cause.** The CSV parser takes a quote after a space for text. `PhoneNames` folded only what a data frame does to a number, so as to keep the hashes of running feeds.
 
 **Fix.** `QuoteFilter` drops spaces around quotes. `PhoneNames.canonical` folds quotes, a plus, leading zeros, the case of hexadecimal ids, and the punctuation of
-UUIDs, MAC addresses, IMEIs and grouped numbers. [feeds.md](../docs/feeds.md#a-phones-id) has the rules.
+UUIDs, MAC addresses, IMEIs and grouped numbers. [feeds.md](../docs/reference/reports.md#a-phones-id) has the rules.
 
 Where it is unclear, as with `007` and `7`, the names are merged: that can lose a phone from a count, but can't break k. Folding the case of all text was rejected, since
 short base-62 ids differ only by it. For that reason a name of under 8 characters that has both cases is not taken for hexadecimal. So was dropping all punctuation, since `3-17` and `31-7` are plainly two.

@@ -1,6 +1,6 @@
 # leak-10: limits of privacy, keys and the audit log
 
-The developers, who are models, found these with the privacy study and by reading. The figures are in [privacy.md](../docs/privacy.md).
+The developers, who are models, found these with the privacy study and by reading. The figures are in [privacy.md](../docs/reference/privacy.md).
 
 ## Fixed
 

@@ -49,7 +49,7 @@ and the ration would stop counting it, and all its neighbours, after six returns
 ## Why no other rule can do better
 
 Those five might only have been badly chosen, so a second attempt looked for what all rules share. Any rule refuses a phone that is alone in its tile, and counts it among 600 others.
-An observer with 600 phones of its own, which [privacy.md](../docs/privacy.md#what-is-left) allows for, can bring about either in any epoch. `SwitchObserver` takes them away for every other report of a phone that reports each 30 s, and has them back in the next epoch.
+An observer with 600 phones of its own, which [privacy.md](../docs/reference/privacy.md#what-is-left) allows for, can bring about either in any epoch. `SwitchObserver` takes them away for every other report of a phone that reports each 30 s, and has them back in the next epoch.
 If the refused position is dropped, the phone is then out of the counts for half of each minute, at times that the observer chose. The difference between the halves has none of the slow noise that hides a stay. No threshold comes into it.
 
 ```sh
@@ -77,7 +77,7 @@ The same holds for `coverage`, where a phone's tile would be switched. That was 
 
 ## It is a limit
 
-The switching observer needs nothing but that a lone phone is refused and one among 600 is counted, which the promises require. So its 89 to 90% is what every fix would leak, and the bug is now [a limit](../docs/limits.md#privacy).
+The switching observer needs nothing but that a lone phone is refused and one among 600 is counted, which the promises require. So its 89 to 90% is what every fix would leak, and the bug is now [a limit](../docs/reference/limits.md#privacy).
 The studies were not run again for that. `RefusedPositionsTest` now holds the carry and places to what the manual says. Its case for coverage is deleted.
 
 ## The promise

@@ -5,7 +5,7 @@
 | It let pass | Now |
 |---|---|
 | Unknown coverage after any shedding, even with no fault | Shedding only prolongs a cause that the run made (`CoverageCheckTest.sheddingIsNoCauseByItself`). |
-| Unknown coverage for ten epochs, if one phone was kept out as the run began | It takes 80, as in [feeds.md](../docs/coverage.md). |
+| Unknown coverage for ten epochs, if one phone was kept out as the run began | It takes 80, as in [feeds.md](../docs/reference/coverage.md). |
 | Up to 0.5% of reports lost to a slow link on the leader | A round of slow links alone may lose none. |
 | Unknown coverage for a carry and three epochs after a round's recovery, which comes 6 to 18 s after its healing | A carry and two epochs after the nodes are ready and the feeds are back. |
 | After a lost ledger, any shortfall of 1% for an hour | Only until the count is first back. |

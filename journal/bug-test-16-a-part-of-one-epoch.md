@@ -4,7 +4,7 @@
 
 **How it showed.** A slow start made the run's first epoch the last of an hour. For that slot's visitors of a named place the gateway gave a `max` of 902, and the scan 887.
 
-**Cause.** A part with one epoch of data gets that epoch's own numbers. [counts.md](../docs/counts.md) did not say so, and the scan followed its formula, in which that epoch's ladder can give another bound. Both bounds are true.
+**Cause.** A part with one epoch of data gets that epoch's own numbers. [counts.md](../docs/reference/counts.md) did not say so, and the scan followed its formula, in which that epoch's ladder can give another bound. Both bounds are true.
 
 **Fix.** The page says so, and the scan demands exactly those numbers. Changing the gateway would have changed closed answers.
 

@@ -84,6 +84,6 @@ From commit `c855ee8`, the merge of release r2.2 (0.2.0). 17 of 21 pass.
 | 403 `PERMISSION_DENIED` | The token lacks the scope. |
 | 404 `NOT_FOUND`, 405 `METHOD_NOT_ALLOWED` | Another version or operation; another method. |
 | 413 `PAYLOAD_TOO_LARGE`, 415 `UNSUPPORTED_MEDIA_TYPE` | A body over 2 MiB; a compressed one. |
-| 429 `TOO_MANY_REQUESTS`, 503 `UNAVAILABLE` | [As in the partner API](../docs/api.md#errors), with `Retry-After`. |
+| 429 `TOO_MANY_REQUESTS`, 503 `UNAVAILABLE` | [As in the partner API](../docs/reference/api.md#errors), with `Retry-After`. |
 
 Density is rounded so that its range never narrows: `minPplDensity` down, `maxPplDensity` up, and `pplDensity` to the nearest, but at least 1.

@@ -12,7 +12,7 @@ Models ran all of these, on one machine with 32 cores. The servers of `8f3a34d6`
 | A loaded cluster of 0.5.0, upgraded by the changelog | `8f3a34d6` | No gap, but for 20 s in the optional rotation of keys. 3,408 closed answers kept their bytes, also through the restores of its backups. |
 | Every earlier stored version, and version 6 | `SavedDataIT` | All open, with their answers. |
 | [The 38 planted bugs](bug-test-22-a-check-with-no-work-passes.md) | `386a1fa2` | 36 were caught. The other two no longer took effect; they were planted again, and caught. |
-| `./study privacy` | `edca47bc` | The figures of [the manual](../docs/privacy.md). |
+| `./study privacy` | `edca47bc` | The figures of [the manual](../docs/reference/privacy.md). |
 | `./throng demo --exit`, from a fresh clone | `8f3a34d6` | It answers both questions. |
 
 The tester's record does not check opt-outs, storage's traffic or each rule of `complete`. The full-size runs harm no feed, so they check no short count.

@@ -1,7 +1,7 @@
 # Old and coarse positions
 
 On a mobile network's events, 0.4.0 read 3% of the people. A trial outside the product showed that two rules mend that: an hour's carry, and spreading each coarse fix.
-It did not measure k, and both rules put phones where they may not be. [The manual](../docs/network.md) has the rules and today's figures.
+It did not measure k, and both rules put phones where they may not be. [The manual](../docs/guides/network.md) has the rules and today's figures.
 
 Everything was tuned on Halvern with the plan `usual`. `sparse` was meant for checking, but its first run changed the ranges, so `middling` was added. One change came after that, which narrowed ranges; the manual's runs have new seeds.
 
@@ -63,7 +63,7 @@ A cluster on `sparse` that had not seen the fans arrive held 90 to 96%, and miss
 
 ## Privacy
 
-[The observer](../docs/privacy.md#network-events) that knows each event is sure of 4.3% of 8-hour stays. Of its mean log odds of 0.67, the pools give 0.39, the stated sums 0.18, and the witnesses 0.10.
+[The observer](../docs/reference/privacy.md#network-events) that knows each event is sure of 4.3% of 8-hour stays. Of its mean log odds of 0.67, the pools give 0.39, the stated sums 0.18, and the witnesses 0.10.
 Knowing only the usual regions, as the observer of GPS stays does, it gets 0.21. So most of that comes of knowing when the phone jumps between cells.
 
 That 4.3% was first held against the 0.2% of the GPS observer, which does not know its phone's errors. So the same observer was then run on both kinds, 512 trials each.
@@ -126,7 +126,7 @@ All of that is made from sums by region, which are held back by 160 ± 30.
 
 ## The runs of release 0.5.0
 
-These are match days of [simulated networks](../docs/simulator.md#network-events), against where the phones really were. No real network's events were tried. The errors are for squares of 250 m to 4 km that hold 1,000 phones or more.
+These are match days of [simulated networks](../docs/guides/simulator.md#network-events), against where the phones really were. No real network's events were tried. The errors are for squares of 250 m to 4 km that hold 1,000 phones or more.
 
 | 500,000 phones: city, plan, seed | Median error | 90th percentile | The range holds | At the emptying stadium, worst of four areas | Withheld | Regions really under k |
 |---|---|---|---|---|---|---|
@@ -140,4 +140,4 @@ Small areas err most: the median is 10 to 16% at 500 m, 4 to 6% at 1 km, 2 to 4%
 In a province of a country of 100 million, the errors are 2.2% and 11%. They grow with its phones and its cells.
 Ranges are made to hold beside a stadium, so they are wide: typically 18% down and 25% up.
 
-Each row is from `./study NetworkStudy CITY/PHONES/PLAN/SEED/17:05/70/1`. [Privacy](../docs/privacy.md#network-events) has the observers.
+Each row is from `./study NetworkStudy CITY/PHONES/PLAN/SEED/17:05/70/1`. [Privacy](../docs/reference/privacy.md#network-events) has the observers.

@@ -19,4 +19,4 @@ Every gate held, and every answer that was checked was right. The median takes 1
 | Storage | 0.31 | 0.39 |
 | Gateway | 0.73 | 0.85 |
 
-No profile was taken, so which change costs what is not known. The host was busier than that of [the manual's figures](../docs/benchmarks.md), where 0.4.0 takes 1.5 cores.
+No profile was taken, so which change costs what is not known. The host was busier than that of [the manual's figures](../docs/reference/benchmarks.md), where 0.4.0 takes 1.5 cores.

@@ -1,6 +1,6 @@
 # The formulas behind the counts
 
-[The manual](../docs/counts.md) says what each number means. This entry has the rounding, constants and corner cases of 0.5.0, which only someone who recomputes an answer needs.
+[The manual](../docs/reference/counts.md) says what each number means. This entry has the rounding, constants and corner cases of 0.5.0, which only someone who recomputes an answer needs.
 The checker's `Scan`, `VisitorScan`, `Assignment` and `SourceModel` follow them. An epoch's *reference time* is its middle.
 
 ## Pools
@@ -12,7 +12,7 @@ and deviation, and changes nothing else.
 In a tile the pools with a vector go first. What the fast ones leave joins the mixed pool. What a slow class leaves in a 400 m region joins
 the still pool of that region, unless the class released nothing in or under it: then its reports there are still, in their own cells.
 
-[Old and coarse positions](../docs/network.md#keeping-k-real) join the first still pool, from 200 m up, that may hold them and then releases. If there is none, they go to the rest object.
+[Old and coarse positions](../docs/guides/network.md#keeping-k-real) join the first still pool, from 200 m up, that may hold them and then releases. If there is none, they go to the rest object.
 
 The mixed pool leaves at most k − 1 + round(160 × `holdback`) to the rest object. A rest of 1 to k − 1 takes one more group of k,
 from the widest object of the first partition that has any; so only a rest under 2k may have done that. With under k phones in all,
@@ -72,7 +72,7 @@ and their tiles. An epoch with no trouble lists only the service area. `dump --c
 Each listed patch has its `present`, `missing` and `lapsed` phones, which are held back and include its children's. Its *rest* is its ground that is in no listed child, with its numbers less
 its children's, or 0. The patch's `state` is that of its rest:
 
-| `state` | The [sources](../docs/coverage.md) that serve there |
+| `state` | The [sources](../docs/reference/coverage.md) that serve there |
 |---|---|
 | `complete` | All are complete. |
 | `undeclared` | There is none, or one does not say how many rows it received. |
@@ -231,7 +231,7 @@ phones, less another such holdback, are under k. Every holdback changes from epo
     top(x) = max(x, k − 1) + most
 
 except that a blank `visits` bounds the day's different phones, not their visits. A block's `since` is the first epoch from which the proxies remember every visit:
-the cluster's first, that of the last loss of both copies of a shard's memory, or the last in which the visitors [filled a proxy's heap](../docs/operations.md#size). A number that reaches further back may be short, never too high.
+the cluster's first, that of the last loss of both copies of a shard's memory, or the last in which the visitors [filled a proxy's heap](../docs/guides/operations.md#size). A number that reaches further back may be short, never too high.
 
 ### Answers
 
@@ -261,7 +261,7 @@ With no `L`, the terms with `inner` and `outer` drop out, and `count` starts fro
 | Phones that wake with no visit | Neither term of `max` has them, unless it is the second and `L` is `b`. So let `x` be the highest of `inner` and the window's `present`s. Such a term that is under (x + top(x)) / 2 has top(x) added to it. |
 
 **Visitors never fall as a window grows.** `min` and `count` are raised to those of the window from `a` to the epoch before `b`, and `max` to `count`.
-Nothing after the window is used, so an answer is final as its window ends. [estimates.md](../docs/estimates.md#named-places) has their `estimate`.
+Nothing after the window is used, so an answer is final as its window ends. [estimates.md](../docs/reference/estimates.md#named-places) has their `estimate`.
 
 If `b` has no notes, its `count` is not raised, and `noise` is 0. An epoch with no notes adds its own rise of `visits` to the first band, if `visits` was not blank before,
 and `admitted` rose in that epoch or in the minute before it, after `x`.
@@ -292,7 +292,7 @@ Each stored piece but the one that starts first leaves out the `count` of its ow
 
 ## Heat maps
 
-Each cell of a heat map has the `count`, `min`, `max` and `withheld_at_most` of a question about that rectangle, for one epoch, stored or predicted. Its `estimate` [can differ](../docs/forecasts.md#heat-maps-and-large-areas). The map's cells are the
+Each cell of a heat map has the `count`, `min`, `max` and `withheld_at_most` of a question about that rectangle, for one epoch, stored or predicted. Its `estimate` [can differ](../docs/guides/forecasts.md#heat-maps-and-large-areas). The map's cells are the
 grid's squares, cut to the service area. A view over several bands has the columns of the band at its middle.
 
 ## The coverage of older epochs
@@ -303,7 +303,7 @@ An epoch's `coverage` is the share of the area's phones that no fault or overloa
 
 `admitted` is the share of phones that were not shed, and `reached` is 1, or 0 if the coverage is unknown and so `null`; `dump --epochs` prints both.
 Older epochs may have a `reached` in between: the share that was not lost in unknown places.
-The sums are over the epoch's [districts](../docs/counts.md#tiles), which `dump --coverage` prints. A district whose patches lost clearly different shares is listed several times,
+The sums are over the epoch's [districts](../docs/reference/counts.md#tiles), which `dump --coverage` prints. A district whose patches lost clearly different shares is listed several times,
 each time with some of its patches and their phones. w is the area's share of the district's served part, as of a region, but at least 2⁻³²
 if they overlap. A district also lists *patches*, each with its phones n, counted or missing, so that a crowd weighs where it is.
 A patch is a tile, a region within one, or a square of tiles with the same `c div 4` and `r div 4`. Its n leaves out the patches inside it, but it is measured whole.
@@ -328,7 +328,7 @@ A heat map has the coverage of its whole view. In version 1, coverage is one num
 
 ## The sources' rules in full
 
-A source is complete while it breaks none of these. `max-delay` is 25 s unless you [set it](../docs/cli.md#source); a silence or hole may be longer by as much as epochs are over 10 s.
+A source is complete while it breaks none of these. `max-delay` is 25 s unless you [set it](../docs/reference/cli.md#source); a silence or hole may be longer by as much as epochs are over 10 s.
 
 | Rule | It is broken when | What to do |
 |---|---|---|
@@ -343,9 +343,9 @@ A source is complete while it breaks none of these. `max-delay` is 25 s unless y
 | `unplaced` | Over 2% of its phones have only fixes that are too coarse. Only their areas become incomplete. | Send finer fixes, or raise `--max-error`. |
 | `no-fix` | Over 2% of its phones are out because their rows have no fix. | Raise `carry`, or leave out phones that never have one. |
 | `min-phones` | It has fewer phones than its `min-phones`, if you set that. | Look for a loss upstream. |
-| `shed` | The proxies [shed](../docs/feeds.md#overload) reports that could still stand. | Add proxies. |
+| `shed` | The proxies [shed](../docs/reference/reports.md#overload) reports that could still stand. | Add proxies. |
 | `table-lost` | They lost both copies of some phones' last reports. | Wait a carry. |
-| `undeclared` | A JSON client gives no `received`. By itself, this makes `complete` `null`. | [Declare it](../docs/feeds.md#json-over-https). |
+| `undeclared` | A JSON client gives no `received`. By itself, this makes `complete` `null`. | [Declare it](../docs/reference/reports.md#json-over-https). |
 
 So is an incomplete one after you raise `carry`. Once `carry` is over 30 s, a short fault need not last that long:
 

@@ -70,7 +70,7 @@ The swings had [a cause of their own](overload.md#scans-before-the-close).
 This section is of `24e4bfc`. [The release](#release-050) does better.
 
 **In phones a core, the new code is worse than release 0.4.0, and eight cores were not shown to hold any more phones.** `eaba275` and `24e4bfc` ran in turn on an otherwise idle machine, three times at each size.
-[Benchmarks](../docs/benchmarks.md#a-country-on-eight-cores) has the command. Both serve all of 25 million, both shed up to 8% of 40 million, and no run held count p99 to 20 ms.
+[Benchmarks](../docs/reference/benchmarks.md#a-country-on-eight-cores) has the command. Both serve all of 25 million, both shed up to 8% of 40 million, and no run held count p99 to 20 ms.
 
 | Each run | 25 million: 0.4.0 | New | 40 million: 0.4.0 | New |
 |---|---|---|---|---|
@@ -129,7 +129,7 @@ Three small things were changed, and not timed apart: class loading no longer se
 
 ## Release 0.5.0
 
-`eaba275` (0.4.0) and `4001243` ran in turn on an idle machine, with 40 million phones and [the same command](../docs/benchmarks.md#a-country-on-eight-cores).
+`eaba275` (0.4.0) and `4001243` ran in turn on an idle machine, with 40 million phones and [the same command](../docs/reference/benchmarks.md#a-country-on-eight-cores).
 Here and above, 0.4.0 had `THRONG_PROXY_OPTS=-Xmx8g THRONG_STORAGE_OPTS=-Xmx1g`, and phones served are the phones times `served_share`.
 Every run was correct, with no failed count and no gap.
 

@@ -1,6 +1,6 @@
 # Benchmarks before release 0.5.0
 
-These runs were not repeated on the release. [Benchmarks](../docs/benchmarks.md) has the machine and the method.
+These runs were not repeated on the release. [Benchmarks](../docs/reference/benchmarks.md) has the machine and the method.
 Unless a run says otherwise, it had five proxies, 40 storage servers and a gateway.
 
 ## A city, on `060c6a6`
@@ -83,7 +83,7 @@ a lone figure is the worse.
   [Raft's heartbeats](proxy-cost.md#the-leader-in-the-surge). The busiest storage server used 1.58 times the mean (target 2).
 - **100 million is near the limit.** The slowest report has under a second to spare. When the servers and the simulated phones shared
   16 cores of a busy machine, two epochs lost half of their reports as `unavailable`. Every answer was still right.
-- **A gateway that is asked from the cluster's first epoch** meets that load cold, and is seconds behind at first. It [warms up](../docs/api.md) only once there is data.
+- **A gateway that is asked from the cluster's first epoch** meets that load cold, and is seconds behind at first. It [warms up](../docs/reference/api.md) only once there is data.
 
 ### An hour
 

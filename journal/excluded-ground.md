@@ -25,7 +25,7 @@ Three things were not in the first plan:
 
 ## What shows
 
-[The impact assessment](../docs/impact-assessment.md#excluded-ground) has the figures. One visitor is no better seen than anywhere else. A crowd leaves its tile, and shows in the rest object instead.
+[The impact assessment](../docs/reference/impact-assessment.md#excluded-ground) has the figures. One visitor is no better seen than anywhere else. A crowd leaves its tile, and shows in the rest object instead.
 The guess was that a large city's rest object would drown 400 phones. It does not: its noise grows only with the root of the number of tiles, from 93 at 40,000 phones to 174 at 400,000 and 220 at 4 million.
 It tells nothing of which ground, so many exclusions hide each other.
 

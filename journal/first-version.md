@@ -19,7 +19,7 @@ second, on an otherwise idle machine with 32 AMD EPYC cores. Three runs:
 
 We expected ingest to be the cost. It was a fifth. Half was storage: 40 JVMs, each compiling the same query code to answer a
 few dozen small calls a second. Letting a busy gateway hold the last hour ([newest-epoch.md](newest-epoch.md)) took most of
-that away, and [count-latency.md](count-latency.md) follows the tail. [benchmarks.md](../docs/benchmarks.md) has the result.
+that away, and [count-latency.md](count-latency.md) follows the tail. [benchmarks.md](../docs/reference/benchmarks.md) has the result.
 
 At 40 million phones the proxies matter. Flight recordings of two of them put 43% and about 60% of their samples in the hash
 table that finds each phone's first row: a shard then has 312,000 phones, and its table no longer fits in cache. Duplicates are

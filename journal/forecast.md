@@ -43,7 +43,7 @@ A heat map's cells that change most have the same forecast as a question about t
 An area's earlier counts are a weighted sum of those tiles' regions, corrected by a line that is fitted to 24 of its full estimates. If the line misses them by more than chance, every epoch is estimated in full.
 
 Future `people` are those present, and those who come. At a named place they come at the middle rate of the last three five-minute spells, and the range holds all three.
-For an area, see [its windows](../docs/estimates.md#windows). The range always holds nobody else coming.
+For an area, see [its windows](../docs/reference/estimates.md#windows). The range always holds nobody else coming.
 
 ### On real series
 

@@ -10,7 +10,7 @@ The targets were: rightly sure, at 20 to 1, of a stay in at most 2% of cases and
 in 1 km squares at 4 million phones; half of all movers with a vector, and 80% of a crowd that leaves the stadium.
 
 The tables here come from one-epoch models on the simulator's reports, and from a model observer with a Kalman filter. They were not kept.
-[docs/privacy.md](../docs/privacy.md) and [docs/accuracy.md](../docs/accuracy.md) have the figures of the real code.
+[docs/privacy.md](../docs/reference/privacy.md) and [docs/accuracy.md](../docs/reference/accuracy.md) have the figures of the real code.
 
 ## How much, and at what pace
 
@@ -89,7 +89,7 @@ from the secret, the pool, the scale and the knot's number.
 | Without a vector | 80 ± 15 | 4, 2, 2, 2, 2, 2, 1, 1 |
 | With one | 54 ± 12 | 8, 4, 2, 1, 1/2, 1/4, 1/8, 1/8 |
 
-[The manual](../docs/privacy.md#the-bound) defines a claim, its two worlds, and being rightly sure.
+[The manual](../docs/reference/privacy.md#the-bound) defines a claim, its two worlds, and being rightly sure.
 
 | Claim | Pools | μ² | δ | Rightly sure, at most |
 |---|---|---|---|---|

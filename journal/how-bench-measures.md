@@ -1,6 +1,6 @@
 # How `bench` measures
 
-[Benchmarks](../docs/benchmarks.md#method) has the commands and the load.
+[Benchmarks](../docs/reference/benchmarks.md#method) has the commands and the load.
 `--board` times `{"places":"*","from":"-20m","to":"+15m","step":"5m","usual":true}`, as `board_ms`. `--samples` also scans as many answers from the 10 s after the fault.
 
 ## The stored history

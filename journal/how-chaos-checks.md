@@ -9,7 +9,7 @@ The cluster's clock is set so that an hour ends during the run, and with it a sl
 
 | Load | |
 |---|---|
-| 30,000 simulated phones | Half are [rough](../docs/simulator.md): 1 to 7 s late, with lost reports and poor fixes. Those claim 30 km, or 10 km in the one part whose `max-error` is 300 m. Two thirds are drawn into two crowds, so that the holdback leaves regions and vectors. |
+| 30,000 simulated phones | Half are [rough](../docs/guides/simulator.md): 1 to 7 s late, with lost reports and poor fixes. Those claim 30 km, or 10 km in the one part whose `max-error` is 300 m. Two thirds are drawn into two crowds, so that the holdback leaves regions and vectors. |
 | Two well-behaved sources | One has the western crowd's district, and names no part. The other has the rest, in two named parts. One phone in 17 changes source every 8 s. |
 | An unruly feed, and JSON | Each has 1% of the phones again: half with the same reports, some too late, and half with others from elsewhere. Each also has phones of its own, which fall silent after a good, poor or outside fix. Neither is ever complete, so both are declared to serve only the north-eastern tile. `--no-unruly-feeds` leaves them out. |
 | A partner | It asks each gateway for its newest epoch ten times a second, and ten more counts a second about places, circles and polygons, past and future. Every two seconds it asks for a heat map, a forecast, a series as CSV, and both CAMARA answers. |
@@ -86,8 +86,8 @@ freshness and availability broken, and says so.
 | `chaos --seed 7 --duration 7m --proxies 5 --storage 6` | Longer and larger. It takes over 5 minutes to span a whole slot. |
 | `chaos --once-each --faults lost-hour,clock-jump` | One short round of each kind, however long that takes. The first comes once the run is a `carry` old. |
 | `chaos --cold-start` | The first round strikes two epochs into the run, even if `status --check` does not pass yet. That is more than is promised. |
-| `chaos --holdback 0 --carry 30s` | Other [rules](../docs/cli.md): plain k-anonymity, and the usual carry. |
-| `chaos --min-phones 6000 --max-delay 3s` | The western source gets these [limits](../docs/cli.md#source). |
+| `chaos --holdback 0 --carry 30s` | Other [rules](../docs/reference/cli.md): plain k-anonymity, and the usual carry. |
+| `chaos --min-phones 6000 --max-delay 3s` | The western source gets these [limits](../docs/reference/cli.md#source). |
 | `chaos --network` | A mobile network's events: coarse, 5 to 20 s late, and under a carry of a minute. A quarter of the phones report only just before they would run out, so silences scale with the carry. |
 | `chaos --network --carry 1h --faults kill,site,rolling-restart` | Those phones report once, and must be counted through every fault. Faults of feeds, and `--once-each`, would wait for the carry. |
 | `chaos --full-size` | 4 million phones and the stadium on 5 proxies and 40 storage servers, for 5 minutes. Each round kills or pauses the leader and a storage server as an epoch closes. |
@@ -101,7 +101,7 @@ phones: the newest report wins, and is carried and moved. Where a fault hides a 
 
 | | Check | A planted bug that it catches |
 |---|---|---|
-| P1 | When an epoch's first acknowledgement arrives, at least two servers have confirmed each block, which is what P1 needs. The stored weights hold every phone, and no [pool](../docs/counts.md#what-an-object-holds) passes on more than it may hold back. No manifest expires anything early, whatever the clocks say. | recording a release as published when its sending starts; carrying nobody; expiring early; "all is well" before a repair |
+| P1 | When an epoch's first acknowledgement arrives, at least two servers have confirmed each block, which is what P1 needs. The stored weights hold every phone, and no [pool](../docs/reference/counts.md#what-an-object-holds) passes on more than it may hold back. No manifest expires anything early, whatever the clocks say. | recording a release as published when its sending starts; carrying nobody; expiring early; "all is well" before a repair |
 | P2 | Each gateway counts each epoch within an epoch and 5 s of its first report being sent. No answer about "now" lacks an epoch acknowledged 15 s before. A question that names an epoch, asked as it is acknowledged, gets it. | no stand-in for a leader that can't reach storage; "all is well" with one copy of some reports |
 | P3 | Every count and heat map equals a plain scan of storage, for areas and places, but for what is listed below. CSV and CAMARA restate such a count. The true number lies within `min` and `max`, and `estimate` within its own range. | summing without one partition; mapping the wrong epoch; keeping the caches of a fork |
 | | The phones fill every object, with no refused report and no phone twice. No place's number exceeds the phones that were there, or is further under them than the holdback allows. Each `duplicate`, `late`, `inaccurate` and `outside` is right. | letting an older report win; not moving a carried phone; counting visitors twice |
@@ -148,9 +148,9 @@ These promises have other evidence:
 | Replays under `--clock feed` | `FaultSimulationTest`, `ExactCountsIT` |
 | A gateway's damaged copies of past hours are dropped | `SegmentsTest`, `SegmentFilesTest` |
 | A step, and its peak, are the same in a window of any length | `LongWindowTest`, `SeriesTest` |
-| The holdback hides a phone over time | The observers of [privacy.md](../docs/privacy.md). `chaos` takes one sample of each pool. |
+| The holdback hides a phone over time | The observers of [privacy.md](../docs/reference/privacy.md). `chaos` takes one sample of each pool. |
 | A place's numbers are exact before their holdback, through a failover too | `VisitsTest`, `FaultSimulationTest`. `chaos` holds them to bounds. |
-| An estimate or forecast is close to the truth | [accuracy.md](../docs/accuracy.md) |
+| An estimate or forecast is close to the truth | [accuracy.md](../docs/reference/accuracy.md) |
 | Revoked keys and certificates stop working | `CommandsIT`, `TokenTest` |
 | Backups restore, and a lost ledger majority recovers | `BackupIT`, `OperationsIT` |
 | Stored data opens in later releases | `SavedDataIT` |

@@ -6,7 +6,7 @@ Up to 0.6.0, the sealer saw only a source's totals, and guessed from them which 
 cover-43, cover-55, cover-63 and cover-64 were open. The guessing took 43 files, and its manual 25 percentages.
 
 The phone tables can know what the sealer guessed. So each entry now holds its phone's last *sender*, in the 32 bits that held its source, and a phone that runs out is missing unless that sender vouches for the time.
-[The manual](../docs/coverage.md) has the rule.
+[The manual](../docs/reference/coverage.md) has the rule.
 
 ## The options
 

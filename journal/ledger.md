@@ -188,7 +188,7 @@ They now turn to another. A proxy with a full disk for over 20 s would have done
 | `Resume` | Decisions go on from a manifest that storage has and the ledger has lost. |
 | `NothingLost`, `StartOver` | After a recovery: no gap is needed; or the cluster's first releases are dropped. |
 
-The state, which a snapshot holds, is the catalog, the newest manifest, the last 128 decisions and the unpublished releases. Entries and state are [CBOR](../docs/storage.md#parts),
+The state, which a snapshot holds, is the catalog, the newest manifest, the last 128 decisions and the unpublished releases. Entries and state are [CBOR](../docs/developers/storage.md#parts),
 which no proxy of release 0.4.0 can read.
 
 ## A member's rules in release 0.5.0
@@ -241,7 +241,7 @@ aside. A recovery is ignored if the cluster turns out to have a leader.
 | After a recovery | The proxies |
 |---|---|
 | Under the wall clock | make a gap of every epoch that has closed. |
-| Under the feed clock | make a gap up to storage's newest [notice](../docs/ledger.md#when-every-disk-is-lost), or none if all that has a notice is published. |
+| Under the feed clock | make a gap up to storage's newest [notice](../docs/developers/ledger.md#when-every-disk-is-lost), or none if all that has a notice is published. |
 | Storage has notice of an epoch whose release is unpublished | drop those releases, since another cloak may have begun to leave. |
 
 ### After every disk is lost
@@ -252,7 +252,7 @@ publishes nothing until the ledger has got that far:
 | Storage shows | The ledger |
 |---|---|
 | A newer catalog | takes it, or only its revocations if it would alter epochs that the ledger has published. The proxy asks that catalog's servers, so its settings need name only one that is left. |
-| A catalog that lacks a change of the ledger's | goes on with the one that more servers hold, and with [all that either revoked](../docs/security.md#keys). |
+| A catalog that lacks a change of the ledger's | goes on with the one that more servers hold, and with [all that either revoked](../docs/reference/security.md#keys). |
 | Epochs that its settings, or one server's catalog, would give other places or rules | goes on with a catalog that fits the digest in the newest manifest. If it has seen none, or only settings of an earlier version, it waits, and `status` says what to do. If every copy is lost and no place or parameter had changed, raise the catalog's `version` in the proxies' `settings.json`, and revoke again what was revoked. |
 | A newest manifest of release 0.4.0 or before, which has no digest | reads which places that epoch has. Of the catalogs that fit those, it takes the one that most servers hold, or that all nodes agree on. If no server has one, it waits for `throng node recover NAME --settings`, your word that this proxy's `settings.json` has the last change. |
 | A newer manifest | goes on from it. |
@@ -264,7 +264,7 @@ The leader goes on asking, one server every 2 s, and all of them while publishin
 When all voters start together, they move on to a term that counts the seconds on their clocks. So the new history
 repeats no term of the lost one. A member that later rejoins them with a disk of that history sets it aside, whether its terms are
 earlier or later than theirs. If such a disk with later terms is put back while all are down, it wins the election, and the others set their logs aside.
-The ledger then [recovers](../docs/ledger.md#recovering-from-a-lost-majority) by itself, provided that every voter answers and none has an empty disk. What was published is in storage, and is kept.
+The ledger then [recovers](../docs/developers/ledger.md#recovering-from-a-lost-majority) by itself, provided that every voter answers and none has an empty disk. What was published is in storage, and is kept.
 
 ### Bounds
 

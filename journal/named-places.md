@@ -95,7 +95,7 @@ so "the same as now" already has it.
 
 ## The full tables of release 0.5.0
 
-[The manual](../docs/place-accuracy.md) gives the worst of these figures.
+[The manual](../docs/reference/place-accuracy.md) gives the worst of these figures.
 A place under about 220 m across has a wide range of visitors because its rim must cover the minimum area, so those who pass through look like strays.
 
 ```sh

@@ -12,7 +12,7 @@ What partners need is less: **a short count never passes for a whole one.** That
 
 ## The design
 
-A source has a name and parts, and [its feeds declare what they received](declarations.md). [feeds.md](../docs/coverage.md#the-rules) has the rules.
+A source has a name and parts, and [its feeds declare what they received](declarations.md). [feeds.md](../docs/reference/coverage.md#the-rules) has the rules.
 `Judgement` applies them as a pure function of the ledger's last `SourceMemory` and the epoch's facts, since any proxy may seal. `Shortfall` and `CompletenessBuilder` turn the result into held-back sums on fixed patches.
 
 The scan keeps nothing new for a phone. It lost the notices, the 9 bits that said for how long a late phone was on, and the five minutes of every phone that had gone. It keeps one phone in 16 for an hour after it runs out.

@@ -4,7 +4,7 @@
 
 [Version 1's observers](the-cloak.md) asked whether a weight was the one that the reports must give. Under [the holdback](holdback.md) it never
 is, so they would have failed against any noise at all, and proved nothing. New ones were written from the manual, apart from the cloak and the
-place counts. [docs/privacy.md](../docs/privacy.md) has their figures.
+place counts. [docs/privacy.md](../docs/reference/privacy.md) has their figures.
 
 ## The design
 
@@ -45,7 +45,7 @@ were one 100 m cell in three epochs, with 19 phones really in it. Its 73 to 91 s
 `./study privacy` gives these, where no other command is named. It was last run, whole, for release 0.6.0, as were `NotesStudy`, `PatchStudy` and `NetworkObserver`. Since the run before 0.5.0, the dozing phone has gone from 27% to 32%, and no other figure of that command has moved by a point.
 
 The parts are `night`, `stays`, `habits`, `gates`, `drives` and `regions`. Each observer knows the algorithm and every other report, but not the secret. It reads blocks
-that the proxies' own classes made from [rough phones](../docs/simulator.md#rough-phones), decoded from their bytes. The seeds were not used for tuning.
+that the proxies' own classes made from [rough phones](../docs/guides/simulator.md#rough-phones), decoded from their bytes. The seeds were not used for tuning.
 *Sure* means at odds of 20 to 1, by the observer's likelihood ratio. Each cell below is no holdback → **the default**; the first figure shows that the observer works.
 The study also prints a tenth of the holdback, and each row's number of trials.
 
@@ -103,7 +103,7 @@ is only 1.4 times as likely to be real as the reverse one. The quiet places are 
 
 ### What a place's notes add
 
-Three of a place's [notes](../docs/counts.md#what-is-stored) add a count to a number that is stored anyway. Fewer than k phones are stored there just as none are, even with no holdback. The other notes are blank under about 90 phones.
+Three of a place's [notes](../docs/reference/counts.md#what-is-stored) add a count to a number that is stored anyway. Fewer than k phones are stored there just as none are, even with no holdback. The other notes are blank under about 90 phones.
 The notes of the edge count phones that move in a place's rim, which covers the minimum area. A phone that has stopped is in neither.
 This observer keeps them all from being blank with phones of its own, and reads them beside the three counts of three nested places.
 Each figure is of 64 trials, from `./study NotesStudy`.

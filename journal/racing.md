@@ -166,6 +166,6 @@ An attempt that loses changes nothing, and never leaves the trusted side.
 | A storage server's links are slow | Nothing waits for it. Once its round trips have taken over 0.5 s for 8 s, `status` names it. |
 | One link between two proxies is cut | Parcels go round it, through the sealer. If it is the leader's own link, a third proxy stands by for the one that it can't reach. |
 | A follower can't reach a storage server, or another voter's ledger port | Nothing needs that link until the leader fails. `status` names it after about 10 s. |
-| Both holders of a shard are lost | Once both have been silent for 3 s (30 s under the feed clock), the epoch is released without their reports and phone table, and no area is [complete](../docs/coverage.md) for a carry. Different visitors are counted afresh from then. A holder that shows any sign of life, or is remaking the table, is waited for, until 15 s before the epoch would become a gap. |
+| Both holders of a shard are lost | Once both have been silent for 3 s (30 s under the feed clock), the epoch is released without their reports and phone table, and no area is [complete](../docs/reference/coverage.md) for a carry. Different visitors are counted afresh from then. A holder that shows any sign of life, or is remaking the table, is waited for, until 15 s before the epoch would become a gap. |
 | The leader can't reach proxies of two sites, and another voter can | That one stands in, and the leader waits for it. |
 | A proxy restarts | It copies its shards' tables and recent verdicts from their other holders. The cluster is healthy once it has, and the open epoch is published. |

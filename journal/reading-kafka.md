@@ -65,7 +65,7 @@ The second way handed over in 0.2 s with two members and eight partitions. Why i
 
 ## Speed
 
-[The manual](../docs/kafka.md#measured) has the whole member's cost. Parsing alone, with no hash, takes 650 ns for JSON, 750 for CSV, 235 for Avro and 250 for Protocol Buffers.
+[The manual](../docs/guides/kafka.md#measured) has the whole member's cost. Parsing alone, with no hash, takes 650 ns for JSON, 750 for CSV, 235 for Avro and 250 for Protocol Buffers.
 A shortcut for names that are plain numbers took the hash from 330 to 150 ns with no country, and from 190 to 160 ns with one. The JSON run that had its core to itself, at 2.08 µs, was before it; the machine was too busy afterwards to show its gain in a whole member.
 
 Two early runs counted nothing, and six partitions were silent for over a minute. The first guess was that the reader starved them. The likelier cause is the test's

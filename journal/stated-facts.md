@@ -86,7 +86,7 @@ The study has no vectors, then or now, so a gateway may do better. The worse tai
 `./study NotesStudy` gives the observer of nested places every note, and keeps them all from being blank. It is still sure of no single stay in 192 trials.
 Of 64 trials, it is sure of 28 walkers who come and go where it was sure of 20, of 47 taxis for 43, and of 26 dozing phones for 22. That is the price. Counting the refused phones that are inside *now* would be tighter, but is just what the ration hides.
 
-The two counts in the manifest have twice a still pool's deviation. By [the bound](../docs/privacy.md#the-bound), the one for positions adds about a twentieth to a stay's μ². No observer was run for them, or for the waiting phones.
+The two counts in the manifest have twice a still pool's deviation. By [the bound](../docs/reference/privacy.md#the-bound), the one for positions adds about a twentieth to a stay's μ². No observer was run for them, or for the waiting phones.
 
 ## A table of measured errors lost
 

@@ -55,10 +55,10 @@ no longer check its summaries against the chain, or repair a block without first
 |---|---|---|---|
 | 10-12, 14 | `publish-blocks`, `-manifest`, `-catalog`, `-notice` | proxy | Nothing, once synced. |
 | 13 | `publish-tip` | proxy | The newest manifest, catalog and notice. |
-| 15 | `read-clock` | proxy | The server's clock, for [proxies that all start together](../docs/operations.md#clocks). |
+| 15 | `read-clock` | proxy | The server's clock, for [proxies that all start together](../docs/guides/operations.md#clocks). |
 | 16 | `publish-expiry` | proxy | Nothing. It gives full servers the expiry mark while nothing can be published. |
 | 40 | `watch` | gateway, operator, storage | A newer manifest or catalog; otherwise a heartbeat after 1 s. |
-| 47 | `summaries` | the same, and proxy | Each epoch's rules, partitions, rest object and [parts](../docs/storage.md#parts). |
+| 47 | `summaries` | the same, and proxy | Each epoch's rules, partitions, rest object and [parts](../docs/developers/storage.md#parts). |
 | 48, 41 | `place-summaries`, `full-summaries` | gateway, operator, storage | Those, with version 1's counts of one named place, or of all. |
 | 38 | `packed-summaries` | gateway | The summaries of many finished hours. |
 | 37 | `place-columns` | gateway | Up to 64 named places' own counts in each hour. |
@@ -70,7 +70,7 @@ no longer check its summaries against the chain, or repair a block without first
 | 45 | `relay-manifest` | gateway | Nothing, once synced. It hands on a signed manifest that a failing proxy left on few servers. |
 | 49 | `last-closed` | gateway | Its newest epoch, once a proxy has sent it a manifest since its start. |
 | 46 | `read-segments` | gateway | A compacted copy's file, if it is at most 8 MiB, for a gateway to keep. |
-| 60-65 | `backup-tip`, `restore-holding`, `-head`, `-manifests`, `-segment`, `-blocks` | operator | [Backups](../docs/operations.md#back-up-and-restore). A server takes only what a signed manifest vouches for. |
+| 60-65 | `backup-tip`, `restore-holding`, `-head`, `-manifests`, `-segment`, `-blocks` | operator | [Backups](../docs/guides/operations.md#back-up-and-restore). A server takes only what a signed manifest vouches for. |
 | 50-53 | `peer-news`, `check-in`, `read-manifests`, `vouch` | storage | See [the repair](storage-repair.md). |
 | 70, 71 | `shortfall`, `holding` | operator | What the server lacks; what it has of one span. |
 | 72 | `scrub` | operator | Reads files back for a second, and says how many are left. |

@@ -199,7 +199,7 @@ class Epoch:
         return (tiles_met(box) + blank * doubted) * MOST_IN_A_TILE
 
     def scan(self, area, doubted=False):
-        """`count`, `min` and `max`, by the arithmetic of docs/counts.md over the stored objects."""
+        """`count`, `min` and `max` of the stored objects, by docs/reference/counts.md."""
         box = AREAS[area]
         count, least, most = self.scan_cells(box)
         rest = sum(stored.weight for stored in self.objects if stored.kind == "rest")

@@ -21,7 +21,7 @@ BASE_PORT = int(os.environ.get("BASE_PORT", 20000))
 PORTS = 200
 PEER, HTTP, LEDGER = range(3)  # a node's ports, from its first
 
-# Several nodes share this machine: see docs/operations.md#size.
+# Several nodes share this machine: see docs/guides/operations.md#size.
 SMALL_NODES = {
     "THRONG_PROXY_OPTS": "-Xmx320m",
     "THRONG_STORAGE_OPTS": "-Xmx288m",

@@ -42,7 +42,7 @@ import throng.model.ManifestPart;
 import throng.model.ManifestParts;
 import throng.model.Parameters;
 
-/** Saves a new {@link Fixture}. It runs only when it is asked for by name; see docs/storage.md. */
+/** Saves a new {@link Fixture}. It runs only when it is asked for by name; see CONTRIBUTING.md. */
 class FixtureWriter {
   /** With no carry, an epoch that a test adds later has only its own phones. */
   private static final Parameters PARAMETERS =

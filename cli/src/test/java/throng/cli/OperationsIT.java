@@ -32,7 +32,7 @@ import throng.model.Node;
 import throng.net.ReservedPorts;
 import throng.net.Settings;
 
-/** The steps of docs/operations.md. */
+/** The steps of docs/guides/operations.md. */
 class OperationsIT {
   private static final String DIR = "cluster";
   private static final Pattern METRIC = Pattern.compile("throng_\\w+");

@@ -18,7 +18,7 @@ import throng.model.Motions;
  * <p>From the finest regions up, each <em>pool</em> of users with one region and class holds back a
  * secret number of them, releases the whole groups of k among the others, and passes on what is
  * left. Since weights are multiples of k, the weight in and under a region depends on the users
- * only through their number there less its holdback. docs/privacy.md builds on that.
+ * only through their number there less its holdback. docs/reference/privacy.md builds on that.
  *
  * <ul>
  *   <li>The still pass up to the tile, and what the tile leaves goes to the rest object.

@@ -115,7 +115,7 @@ class PartitionCloakTest {
       return keys.build().toArray();
     }
 
-    /** The table of docs/counts.md. */
+    /** The table of docs/reference/counts.md. */
     boolean mayHold(long region, int motion, long key) {
       int level = grid.level(region);
       int own = (int) (key % Long.SIZE);

@@ -4,7 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Where the cells of each version of the {@link Grid} lie. {@code docs/counts.md} defines them. */
+/**
+ * Where the cells of each version of the {@link Grid} lie. {@code docs/reference/counts.md} defines
+ * them.
+ */
 record GridLayout(Axis eastward, Axis northward, int topLevel, CellSpacing rows, List<Band> bands) {
   /** An area of 5,000 km square has ten million tiles of the default size. */
   private static final int MAX_TILES = 1 << 24;

@@ -18,9 +18,9 @@ import throng.model.Parameters;
 import throng.model.Rules;
 
 /**
- * Deals an epoch's phones out to its stored objects, pool by pool as {@code docs/counts.md} says.
- * It knows no secret and runs no cloak: it takes each weight as stored, and demands that the pool
- * had so many users, and passed on no more than it may hold back.
+ * Deals an epoch's phones out to its stored objects, pool by pool as {@code
+ * docs/reference/counts.md} says. It knows no secret and runs no cloak: it takes each weight as
+ * stored, and demands that the pool had so many users, and passed on no more than it may hold back.
  */
 final class Assignment {
   private static final double SLOW_BELOW = 3;

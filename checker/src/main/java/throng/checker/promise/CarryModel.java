@@ -31,8 +31,8 @@ import throng.model.Grid;
 import throng.model.Parameters;
 
 /**
- * Works out each epoch's phones from the reports and verdicts alone, as {@code docs/feeds.md}
- * defines them, and checks that the newest report won (P3).
+ * Works out each epoch's phones from the reports and verdicts alone, as {@code
+ * docs/reference/reports.md} defines them, and checks that the newest report won (P3).
  */
 public final class CarryModel {
   private final Parameters parameters;

@@ -6,9 +6,9 @@ import com.google.common.math.Stats;
 import throng.model.HoldbackSpec;
 
 /**
- * Checks that pools hold back as many users as {@code docs/counts.md} says, and that the number
- * differs from pool to pool (P5). A pool's holdback changes slowly, so each is one sample. Safe for
- * many threads.
+ * Checks that pools hold back as many users as {@code docs/reference/counts.md} says, and that the
+ * number differs from pool to pool (P5). A pool's holdback changes slowly, so each is one sample.
+ * Safe for many threads.
  */
 final class HoldbackCheck {
   /** In standard errors. Chance goes beyond it less than once in a million runs. */

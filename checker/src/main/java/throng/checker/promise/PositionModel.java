@@ -11,7 +11,7 @@ import throng.model.Motions;
 import throng.model.Parameters;
 import throng.model.Wgs84;
 
-/** Where one report puts its phone in an epoch, as {@code docs/feeds.md} says. */
+/** Where one report puts its phone in an epoch, as {@code docs/reference/reports.md} says. */
 final class PositionModel {
   /** An older position has stopped moving, and is in doubt. */
   private static final long FRESH_MILLIS = 30_000;

@@ -16,7 +16,7 @@ import throng.model.Rules;
  */
 public record PlaceSample(
     long epoch, long since, Rules rules, int admitted, PlaceBlock.Entry entry) {
-  /** The stored numbers, with the holdbacks of {@code docs/counts.md}. */
+  /** The stored numbers, with the holdbacks of {@code docs/reference/counts.md}. */
   public enum Kind {
     PRESENT(66, 12),
     VISITS(99, 18),

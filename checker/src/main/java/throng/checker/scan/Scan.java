@@ -17,9 +17,9 @@ import throng.model.Wgs84;
 import throng.protocol.EpochSummary;
 
 /**
- * Counts one area object by object, as {@code docs/counts.md} defines the numbers. It skips only
- * those whose box does not meet the area's. A gap's numbers are null. It remembers what it has
- * worked out, and is for one thread.
+ * Counts one area object by object, as {@code docs/reference/counts.md} defines the numbers. It
+ * skips only those whose box does not meet the area's. A gap's numbers are null. It remembers what
+ * it has worked out, and is for one thread.
  */
 public final class Scan {
   private static final double RATE_STEPS = 1 << 20;

@@ -14,8 +14,8 @@ import throng.checker.scan.PlaceSample.Kind;
 import throng.model.Epochs;
 
 /**
- * A named place's different visitors in a window of up to a day, as {@code docs/counts.md} defines
- * them.
+ * A named place's different visitors in a window of up to a day, as {@code
+ * docs/reference/counts.md} defines them.
  */
 final class VisitorScan {
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();

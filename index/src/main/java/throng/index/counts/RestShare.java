@@ -11,7 +11,8 @@ import throng.model.PositionDoubt;
 import throng.model.Rest;
 
 /**
- * What an epoch's rest object adds to an area's numbers, as {@code docs/counts.md} defines it.
+ * What an epoch's rest object adds to an area's numbers, as {@code docs/reference/counts.md}
+ * defines it.
  *
  * @param fixedCount in units of 2<sup>-32</sup> users
  * @param withheldAtMost the most phones that the area's blank tiles can hold

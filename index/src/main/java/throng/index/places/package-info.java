@@ -1,6 +1,7 @@
 /**
  * Answers about a named place, from its own released numbers alone. {@link PlaceAnswers} counts who
- * was there, and {@link PlaceForecast} who will be. {@code docs/counts.md} defines the numbers.
+ * was there, and {@link PlaceForecast} who will be. {@code docs/reference/counts.md} defines the
+ * numbers.
  */
 @NullMarked
 package throng.index.places;

@@ -33,7 +33,7 @@ import throng.proxy.sources.SourceNoise.Counted;
 import throng.proxy.sources.SourceState.Marks;
 import throng.proxy.wire.SenderCount;
 
-/** Holds one source to the rule of {@code docs/coverage.md}, for one epoch. */
+/** Holds one source to the rule of {@code docs/reference/coverage.md}, for one epoch. */
 final class SourceJudge {
 
   /** A decision keeps so many of a source's senders. */

@@ -114,7 +114,8 @@ class SilentPhonesTest {
   }
 
   /**
-   * The times that docs/exclusions.md gives for a phone that has opted out, from its last report.
+   * The times that docs/guides/exclusions.md gives for a phone that has opted out, from its last
+   * report.
    */
   @ParameterizedTest
   @CsvSource({"1080, true", "1250, false", "1439, false"})

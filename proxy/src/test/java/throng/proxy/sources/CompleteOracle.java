@@ -13,7 +13,7 @@ import throng.model.Manifest;
 /**
  * Holds each epoch's {@code complete} and {@code coverage} to promise P3, from what phones made and
  * what befell their feeds. It was written from {@code docs/promises.md} and {@code
- * docs/coverage.md}, without sight of the proxies' rules, and must not borrow from them.
+ * docs/reference/coverage.md}, without sight of the proxies' rules, and must not borrow from them.
  */
 final class CompleteOracle {
   private static final double MOST_KEPT_OUT = 0.02;

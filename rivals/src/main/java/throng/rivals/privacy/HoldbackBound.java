@@ -10,9 +10,10 @@ import throng.cloak.Spectrum;
 import throng.model.HoldbackSpec;
 
 /**
- * Prints the bounds of docs/privacy.md. For each count that a phone is in, it finds a change of the
- * noise's knots that hides the phone exactly, and adds up their squared lengths. Any such change
- * gives a valid bound, so one that is not the shortest only makes it looser. Every start is tried.
+ * Prints the bounds of docs/reference/privacy.md. For each count that a phone is in, it finds a
+ * change of the noise's knots that hides the phone exactly, and adds up their squared lengths. Any
+ * such change gives a valid bound, so one that is not the shortest only makes it looser. Every
+ * start is tried.
  */
 public final class HoldbackBound {
   private static final double ODDS = 20;
