@@ -168,7 +168,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [The city's cores: counts, repair and idle servers](the-citys-cores.md)
 - [A period's heat map, summed by tile](heat-maps-by-tile.md)
 - [The runs behind the comparison](earlier-comparisons.md)
-- [Benchmarks before release 0.5.0](earlier-benchmarks.md)
+- [Earlier benchmarks](earlier-benchmarks.md)
 - [How `bench` measures](how-bench-measures.md)
 - [The same tally in Flink, behind Kafka](flink.md)
 - [Checking every answer of a benchmark](checking-every-answer.md)

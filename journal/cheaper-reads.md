@@ -77,7 +77,7 @@ So 50 ms needs one plan for all places, and each place's last 20 minutes kept fr
 ## Exact answers
 
 `"estimate": false` skips the outline's sums, the ranges and the forecast. Beside the full answer in `PeerBenchmark`, it made a station's series 1.4 to 1.6 times as cheap, a district's 2.6 to 2.8, and a prediction 2.5 to 2.7.
-Both had their series in columns, whose own gain was not timed. [The targets are still missed](../docs/reference/comparison.md), each by about half.
+Both had their series in columns, whose own gain was not timed. [The targets are still missed](earlier-comparisons.md), each by about half.
 An exact count still takes about 0.65 ms, and was not profiled. It works out entries and each epoch's peak, which the other databases are not asked for. Storage still adds the outline's sums to what it counts.
 
 ## Many places

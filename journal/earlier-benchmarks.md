@@ -1,6 +1,6 @@
-# Benchmarks before release 0.5.0
+# Earlier benchmarks
 
-These runs were not repeated on the release. [Benchmarks](../docs/reference/benchmarks.md) has the machine and the method.
+Up to the section on 0.7.0, these runs are from before release 0.5.0, and were not repeated on it. [Benchmarks](../docs/reference/benchmarks.md) has the machine and the method.
 Unless a run says otherwise, it had five proxies, 40 storage servers and a gateway.
 
 ## A city, on `060c6a6`
@@ -127,3 +127,132 @@ gateways, which hold the last hour.
 |---|---|
 | 40 million phones and 1,000 counts a second, no fault, on release 0.2.0. 5 proxies (2 cores; one has 4), 40 storage servers (1), 2 gateways (2) and the movers (8) each have a machine. | All gates held: 2.50 cores in all, count p99 18.4 ms, countable p99 11.6 s. |
 | 4 million phones and the stadium, under faults | See [the journal](fault-testing.md#the-runs-of-release-030). |
+
+## Builds between 0.6.0 and 0.7.0
+
+These runs were made while release 0.7.0 was being built, on a virtual machine with 32 AMD EPYC cores and OpenJDK 17. Bold figures miss their targets.
+
+### A country on eight cores
+
+Eight cores serve 40 million rough phones, whose reports may be late, lost or poor. The target of 100 million is missed: no run of 50 million or more was served in full.
+Five proxies, 12 storage servers and a gateway share the cores, with 10,000 named places. Release 0.6.0 and `1a2beed63` ran in turn.
+
+```sh
+./throng bench --rough --city country --phones 40000000 --storage 12 \
+  --server-cpus 0-7 --warmup 130s --duration 50s --samples 3   # 4 minutes
+```
+
+| Three runs | 0.6.0 | Now | Target, at 100 million |
+|---|---|---|---|
+| Seconds for which the cores waited for their host | 523, 245, 1 | 170, 1, 54 | |
+| Reports served, % | **77, 96**, 100 | **51**, 100, 100 | 99.5 |
+| Million phones a core, where all were served | **10.1** | **13.4, 11.4** | 25 |
+| The proxies' CPU for a report there, ns | **863** | **667, 789** | 360 |
+| Their resident bytes a phone there | **502** | **504, 504** | 500 |
+| Count p99, ms | **676, 48, 27** | **25**, 12, **45** | 20 |
+| The slowest report to be countable, s | **14.8, 15.4**, 12.6 | 12.1, 12.3, 12.3 | 14 |
+| The kill's epoch until countable, s | 5.4, 6.1, 3.3 | 2.8, 3.0, 2.9 | |
+
+No count failed, and every checked answer was right.
+
+**A cold cluster sheds at this size.** Two runs were whole from their fifth and fourth epochs, and their slowest verdicts took 16 and 22 s. The other [stayed half shed](../docs/known-issues.md) on idle cores.
+[The journal](a-hundred-million-phones.md) has what stands in the way.
+
+### A city
+
+This has 4 million phones, two weeks of history, five proxies and 40 storage servers. It was measured at `167f310`, before release 0.7.0. The host was very busy in the second run.
+
+```sh
+./throng bench --rough --history 14d --places 300 --board   # 5 minutes
+```
+
+| | Three runs | Target |
+|---|---|---|
+| Count p50, ms | 1.11, 1.67, 1.41 | 2 |
+| Count p99, ms | 11.1, **22.5**, 16.1 | 20 |
+| Failed counts, of 120,000 | 0, 0, 0 | 0 |
+| The gateway's cores | 1.00, 1.20, 1.20 | 1.2 |
+| Storage's | 0.40, 0.47, 0.45 | |
+| Million phones a core | **1.97, 1.68, 1.70** | 4 |
+| A board of 300 places, ms | **137, 190, 157** | 50 |
+| The first board, ms | **1,121**, **1,568**, 723 | 1,000 |
+| The city's heat map of an hour, s: the first | **0.70, 0.77, 0.71** | 0.3 |
+| The slower of two more | **0.38, 0.43, 0.35** | 0.3 |
+| The slowest of three of a day | 0.73, 0.79, 0.71 | 1 |
+
+Each run's 120,000 checked answers were right, and no count failed in the minute of warm-up.
+The heat maps are from three runs just after `5d96efe`, asked for with `curl` while the answers were being checked. Those runs' warm-up had a p99 of 0.46 to 0.57 s.
+[The journal](the-citys-cores.md) has what stands in the way.
+
+### Long windows
+
+These figures were recorded at `0aa24ed`, before the release.
+
+```sh
+./throng bench --rough --history 90d --places 300 --write-only D   # 14 GB
+./study ReadBenchmark D
+```
+
+These are milliseconds over HTTP, on 90 days of 4 million phones, with 40 servers on 32 cores and no feed. Each is the worst of three runs' medians.
+
+| Question | Never asked before | Asked again | Target |
+|---|---|---|---|
+| A gateway's first: a place's 90 days | 1,765 | | 2,000 |
+| A place's 90 days, by the hour | **211** | 35 | 50 |
+| The same, between any two epochs | **260** | **110** | 50 |
+| 300 places' day by the hour | **701** | 79 | 200 |
+| Their week of hourly visitors | 6,401 | 362 | |
+| A district's week by the hour | **132** | 12 | 100 |
+| Its 90 days | 1,000 | 28 | 1,000 |
+| The service area's 90 days, once it has been [summed](../docs/developers/storage.md#sums-in-gateways) | 27 | 27 | 200 |
+| CAMARA's density for a day | 617 | 66 | |
+| A heat map of a day | 1,487 | 59 | |
+
+[The journal](long-windows.md) has each run, and later changes.
+
+A year by the hour was timed once, with `--phones 20000 --history 366d --storage 4` on four cores of a Xeon. The gateway had finished its sums, which took it 141 s.
+The first question about a place took **1.5 s**, against a target of 1 s. That about the service area took 0.13 s, against 2 s.
+
+### Feeds
+
+This is all the CPU of one `throng feed`, with the start of Java, on three busy cores of a Xeon. It sends six million rows of 300,000 phones, 2% of which have opted out. Each figure is the range of three runs.
+
+| Input | µs a row |
+|---|---|
+| A CSV of seven values, with phone numbers; with UUIDs | 2.1 to 2.2; 2.5 to 2.8 |
+| A CSV of events, with the reading of two million cells | 2.5 to 2.7 |
+| A topic of JSON | 3.3 to 4.4 |
+
+Once warm, a CSV's row takes about 1.3 µs, and a topic's 2.3. That is more than it costs the proxies, so give the feeds more cores than those. [JSON over HTTPS](../docs/reference/reports.md#json-over-https) costs the proxies several times as much.
+
+### Larger loads
+
+These are single runs of `6c7a200f6`, on [separate virtual machines](../docs/reference/benchmarks.md#method): 15 proxies of 8 cores and 32 GB in three sites, with 1,000 counts a second.
+In each, the leader's site lost its power and returned. After the first 80 s nothing was shed, no measured count failed, and the checked answers were right.
+
+| | 200 million rough phones, 15 minutes | 500 million network phones, 8 minutes |
+|---|---|---|
+| Heap that outlives a site | `-Xmx24g` | `-Xmx30g` |
+| The largest proxy | 13 GB | 17 GB |
+| A proxy's cores, with the kernel's | 1.5 | 1.6 |
+| What it receives: usually; with a site lost | 60 MB/s; 92 | 16 MB/s; not measured |
+| All storage's cores; the gateway's | 0.2; 1.0 | 0.2; 1.0 |
+| From an epoch's end until countable: median; worst | 2.35 s; **5.7** | 3.4 s; **5.5** |
+| Count p50; p99 | 2.5 ms; 46 | 4.3 ms; 42 |
+
+In each run one epoch passed the 5 s that the promise leaves. Later builds, whose standbys rest, ran on busier hosts, which took up to 4.6 of a proxy's 8 cores. They did worse:
+
+| | 200 million rough phones, 18 minutes | 500 million network phones, 15 minutes | 60 million that leap to 300 million, for 5 minutes |
+|---|---|---|---|
+| Proxies of 8 cores and 32 GB | 15 | 15, **too few to outlive a site** | 6, at twice their capacity |
+| A proxy's memory | 11 GB; 16 with a site lost | 14 GB; 23 at most | 15 GB at most |
+| A proxy's cores, with the kernel's | 1.7 | 1.5 | 1.8 |
+| What it receives: usually; with a site lost | 70 MB/s; 115 | 17 MB/s; not measured | 82 MB/s; not run |
+| From an epoch's end until countable: median; worst | 3.3 s; **21** | 3.3 s; **25** | 2.4 s; 4.3 |
+| Epochs over 5 s | **14 of 107** | **15 of 92** | None of 42 |
+| Shed | After the site's loss | After a second loss | 62 to 78% |
+| Counts that got 503 | Not measured | 0.5% | 3.6% |
+| Wrong answers | Not checked | None of 100 | None of 100 |
+
+Give proxies cores that no other machine shares: starved ones can hold counts up for [most of a minute](../docs/known-issues.md). For 500 million phones we estimate 18 proxies, and have not run that.
+[The journal](where-the-time-goes.md#the-second-round) has each phase.

@@ -1,6 +1,6 @@
 # The runs behind the comparison
 
-[The comparison](../docs/reference/comparison.md) has the commands and the questions. All these runs are from before release 0.5.0.
+[The comparison](earlier-comparisons.md) has the commands and the questions. All these runs are from before release 0.5.0.
 
 ## Other databases
 
@@ -82,3 +82,61 @@ machine to themselves. The whole command took 7.6, 7.3 and 8.3 s, which is 1.2 t
 | | 1,000 | 3.2, 4.2, 3.3 |
 | Hand-built tables | 1 | 9.1, 14.9, 15.0 |
 | | 1,000 | 18.2, 23.5, 19.6 |
+
+## Builds between 0.6.0 and 0.7.0
+
+### PostGIS, PostgreSQL and DuckDB
+
+```sh
+apt-get install postgresql-15-postgis-3
+./study PeerBenchmark 4000000 4   # Linux, about 13 minutes; it may use 20 GB of memory
+```
+
+One cloaked hour of Halvern at 4 million phones (about 11 million objects) goes into each database. One client then asks each the
+same questions, one at a time. Every question has a new area, centred on a random phone. The run fails if two
+answers differ by more than 0.001.
+
+- Q1 counts 300 × 200 m in each of 120 epochs.
+- Q2 counts 5 × 5 km in each of 360 epochs.
+- Q3 predicts how many meet 1 × 1 km in the next 15 minutes.
+
+**Throng misses all three targets, and PostGIS still predicts more cheaply.** These are counts a CPU-second, the worst of three runs on four shared cores of a Xeon, before release 0.7.0.
+
+| | Q1 | Q2 | Q3 |
+|---|---|---|---|
+| Throng, newest hour, `"estimate": false` | 1,310 | 608 | 1,575 |
+| The same with estimates | 825 | 180 | 606 |
+| PostGIS 3.3, one plan | 430 | 2.3 | 1,782 |
+| PostgreSQL 15, B-tree | 584 | 3.2 | |
+| DuckDB 2.0, one thread | 277 | 43 | 211 |
+| Throng's worst ratio to a run's best other | 2.0 | 14 | 0.76 |
+| With estimates, which no other gives | 1.3 | 4.0 | 0.29 |
+| Target | 5 | 20 | 1.5 |
+
+Throng's CPU covers four storage servers and a gateway with the optimizing compiler, and its series come in columns. The others have one node.
+No reports arrive meanwhile, and there are no earlier days to forecast from. Questions about hours that the gateway has yet to copy cost more.
+
+### What Throng and Flink each do
+
+```sh
+rivals/flink/run --state keyed --phones 10000000 --heap 12g --epochs 4
+rivals/flink/run --state tables --phones 40000000 --heap 48g --epochs 4
+rivals/flink/run --state tables --phones 100000000 --heap 48g --epochs 4 --rows 1000
+```
+
+The country's rough phones go through one Kafka 4.3 broker into Flink 2.3, which counts them by cell and motion in each epoch. Every count is checked.
+These are three runs each on a quiet machine, by the CPU that Flink and the broker used.
+
+With its own keyed state, Flink served 3.0 to 4.2 million phones a core. With hand-built tables it served 9.1 to 15.0 million,
+or 18.2 to 23.5 million with 1,000 reports in each Kafka record.
+
+[Benchmarks](../docs/reference/benchmarks.md) has Throng's figure for the same phones. The two do not do the same work:
+
+| | Throng | Kafka with Flink |
+|---|---|---|
+| Tallies | Every report, and moves old ones along their velocity | Good fixes, where they were taken |
+| Also | Cloaks, stores, follows named places, gives verdicts, and answers counts | None of these |
+| Copies | Two proxies hold each report | One broker, and a checkpoint on disk every 10 s |
+| Links | TLS | Plain, and Flink's tasks share one process |
+| Faults in the run | A proxy and a storage server are killed | None |
+| Left out of the CPU | The feeds, and Kafka if [they read from it](../docs/guides/kafka.md) | The producers |

@@ -4,7 +4,7 @@
 That sketch had its own traffic, 4 million phones, and Kafka's cost measured apart.
 
 **What was built.** `rivals/flink` reads the benchmark's rough country from a real broker, through Flink's Kafka connector. It uses Throng's own cells and motion classes. Each measured epoch is checked against a recount that goes phone by phone.
-[The comparison](../docs/reference/comparison.md#kafka-with-flink) has the figures, and what each side leaves out.
+[The comparison](earlier-comparisons.md#what-throng-and-flink-each-do) has the figures, and what each side leaves out.
 
 | Choice | Taken | Why |
 |---|---|---|

@@ -73,7 +73,7 @@ At 4 million phones an epoch has 103,000 objects.
 |---|---|---|---|
 | Blocks | 2.14 | 79 MB | 474 |
 | Live history (heap, estimated from its arrays) | 0.64 | 24 MB | |
-| Segments, roll-ups included | [measured in storage](../docs/reference/comparison.md#long-histories) | 13 MB | 76 |
+| Segments, roll-ups included | [measured in storage](earlier-comparisons.md#long-histories) | 13 MB | 76 |
 
 Adding an epoch to live histories takes 14 ms for all 16 partitions, and compacting an hour 0.55 s.
 

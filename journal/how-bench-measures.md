@@ -53,3 +53,44 @@ figures worse. Each has `n`, `p50`, `p99` and `worst`. What was not measured is 
 During the run, answers go to a compressed temporary file, at about 170 bytes each. The checks start after it, on all cores.
 An answer takes 3 to 5 ms of CPU at 4 million phones, and about 20 ms at 40 million.
 [promises.md](../docs/promises.md) lists the little that the scan can't see.
+
+## The load and the gates
+
+Reports are spread evenly over each epoch. Questions are asked at fixed intervals, whether or not
+earlier ones have been answered, over up to 256 connections.
+
+| | Questions |
+|---|---|
+| Window | A third each: the last 20 minutes by the minute; the newest epoch; the next 15 minutes by five minutes. |
+| Area | Two thirds from 1,000 regular areas, by Zipf's law with Quay Station first. One third never asked before. |
+| Shape | Circles, rectangles and ragged polygons of 5 to 16 corners, 200 m to 5 km across, each around a random phone. |
+
+The fault strikes the leading proxy and the storage server that has used the most CPU, 20 ms after
+the middle epoch closes, while it is being sealed. They stay dead or paused to the end.
+
+The last line of output is JSON. Every time runs from when a report or question was due, so a driver that falls behind makes the figures worse.
+What was not measured is `null`. These are the main fields.
+
+- `correct`: nothing checked was wrong, and no node crashed. Answers are compared with an independent scan of the stored objects.
+- `phones_per_core`: the phones divided by the cores that all servers used.
+- `served_share`: the share of reports that were `counted` or `duplicate`, the `sparse` and `inaccurate` aside.
+- `send_to_countable_s`: for each counted report, the time until every gateway has answered from its epoch.
+- `count_ms`: the time to answer over HTTP, failed questions included.
+- `gates`: whether each target held. They ask for 99.5% of reports served, 99% of phones counted in every epoch, and every counted report countable in 15 s.
+  They also ask for a count p99 within 20 ms, no failed count, and no epoch without data.
+
+## On separate machines
+
+With `--dir`, `bench` drives a running wall-clock cluster that nothing else feeds, and fails none of
+its nodes. It reads each node's CPU time and memory from `/metrics` every 10 s; if one never answers,
+`unmetered` names it and `server_cores` is null. An operator's folder needs a partner key in `partner.key`.
+
+```sh
+throng bench --dir operator --feed feed            # phones and questions from this machine
+
+throng simulate --dir feed --phones 40000000 --duration 10m \
+  --start 2027-01-05T12:00:00Z --machines 4 --machine 0    # and 1, 2, 3 elsewhere
+throng bench --dir operator --questions-only --phones 40000000
+```
+
+`--network` sets a carry of an hour, and needs `--warmup 3m`. `--history` takes up to `366d`, and `--places` up to 3,000.

@@ -1,7 +1,7 @@
 # Measuring against other databases
 
 The aim was 5 times the best other database's counts a CPU-second for Q1 and Q2, with half its p99, and twice for Q3.
-[docs/comparison.md](../docs/reference/comparison.md) has the method and the result.
+[docs/comparison.md](earlier-comparisons.md) has the method and the result.
 
 ## Making it a fair race
 
@@ -121,7 +121,7 @@ Counts a CPU-second in three runs, with p99 in brackets, on 6 shared cores and w
 | Compacted hour against each run's best other | 6.7, 11, 7.4 times (0.28) | 36, 24, 32 times (0.27) | |
 | Target | 5 times (0.5) | 5 times (0.5) | 2 times |
 
-The ratios are now 1.7, 5.3 and 0.2 ([the comparison](../docs/reference/comparison.md)). An hour has 10.8 million objects, not 36.9, which with prepared statements made the others 1.7 to 3 times as fast.
+The ratios are now 1.7, 5.3 and 0.2 ([the comparison](earlier-comparisons.md)). An hour has 10.8 million objects, not 36.9, which with prepared statements made the others 1.7 to 3 times as fast.
 Throng became about a third as fast. Its answers now carry an estimate for each epoch, and a forecast; no profile of these runs says how much of the loss is theirs.
 PostgreSQL's parallel workers lost on CPU in every run but one, so those rows are no longer run.
 
