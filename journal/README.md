@@ -178,6 +178,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [A review of ids, inputs and the partner's fields](review-of-ids-and-inputs.md)
 - [Real input, from end to end](real-input-from-end-to-end.md)
 - [Alerts and reports, from the manual alone](alerts-and-reports-from-the-manual.md)
+- [A short manual: what moved where](a-short-manual.md)
 
 ## Bugs
 

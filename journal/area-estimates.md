@@ -184,3 +184,16 @@ Figures are for Halvern and Port Ansel.
 | What 150 walkers add to a 300 by 200 m area, against 150 who stand | 97%, 97% | 99%, 99% |
 | The same, if all head one way | 56%, 60% | 100%, 87% |
 | Bytes a phone-day in segments, all copies | 127, 111 | 134, 128 |
+
+## Drawn areas in release 0.7.0
+
+A drawn area's estimate is worked out from the stored regions. Its range is calibrated in simulated cities, by the area's size and people, and widens with each region that the outline cuts.
+An area has no estimate if all its tiles are *blank*, with too few phones to release.
+
+Movers and small crowds are stored only in wide regions, which reach over the outline. So each region that the outline cuts is compared with its neighbours.
+As far as it is heavier, the range allows for its people being all inside, or all outside.
+
+If those regions are heavy in proportion to their shares of the area, the outline was most likely drawn around a crowd. `value` then has all of it, unless the area is a strip under about 50 m wide.
+
+Where one side of the outline is clearly denser, `value` also takes the crowd to end there, unless the area is no broader than a cell.
+So the parts of a packed crowd can add up to more than the whole.

@@ -100,3 +100,33 @@ byte of its answer is sent, for its body, the reports that are parsed from it, t
 | The areas of requests under way, by the vertices that they really have | A 16th, and a quarter of that for one key | That key's next body waits to be read |
 | Repeated answers; named places' areas | An eighth; a 16th | The least recently used is dropped |
 | Audit lines that wait to be written | A 32nd, up to 32 MiB, shared among keys | Lines are dropped, and counted |
+
+## Messages, connections and shares in release 0.7.0
+
+### Limits
+
+Past these limits, a call fails or its connection is closed:
+
+- A message may be 64 MiB between proxies, 4 MiB from a feed, and otherwise 16 MiB. A role that may call nothing on a node may send 16 KiB.
+- Storage's reply to a proxy may be 1 KiB, or 4 MiB for a block, 5 for a sheet of places, or 6.5 MiB for its newest manifest and catalog.
+- The *catalog*, which lists nodes, places, keys and settings, may have 4 MiB. Most places are in [sheets](../docs/developers/formats.md) that it only names. Beyond that it has room for its audit trail, 256 KiB of other changes, and as much again of revocations.
+- A connection may have 4,096 unanswered calls, and twice its longest message waiting each way. It closes after 60 to 90 s without calls.
+- A node takes 1,024 connections for each role, and 512 handshakes at once, of 20 s each.
+
+An HTTP request may have a first line of 8 KiB (414), 100 headers of 16 KiB (431), and a body of 2 MiB (413).
+A node takes one HTTP connection for each 256 KiB of memory, up to 4,096. Past that, the client with the most loses one, but never a watch.
+Watches may take fifteen sixteenths of them, and one key's at most eight times what is left. A further one gets 503.
+A connection that finishes no request closes after 60 to 120 s.
+
+### Memory
+
+HTTP requests and unread answers may take an eighth of a node's memory, which here means its heap or its direct memory, whichever is smaller.
+A client, which is a key or a certificate's name, gets more only while it holds less than is still free.
+So one alone stops at about half, and room is kept for small requests.
+
+A request or an answer with no room gets 429 if its client holds over an eighth of that budget, and otherwise 503. Both have `Retry-After`.
+Clients with no key or certificate count as one.
+
+A gateway gives a quarter of its memory to questions under way, and half of that to one key. Further questions wait their turn.
+Audit lines that wait to be written may take a 32nd, up to 32 MiB. Past that they are dropped, and counted.
+[The journal](#every-budget) has the inner budgets.

@@ -13,7 +13,7 @@ The range then holds that share of the spill, times 3, being on the other side. 
 
 It needs no motion classes, so it serves standing, walking and riding alike, and heat maps and forecasts get it too. It is not free of fitted constants: there are five.
 They were chosen on seeds 1 and 2, for 100,000 to 4 million phones, so that each kind of area held and squares of 1 km grew by under a quarter.
-[The manual](../docs/reference/accuracy.md#moving-and-small-crowds) has the figures on other seeds.
+[The manual](estimator-3.md#moving-and-small-crowds) has the figures on other seeds.
 
 New epochs name estimator 2 once the cluster's version is 6. A gateway asks storage for the spills only about such epochs, by two new calls, so it still works with servers of 0.5.0.
 
@@ -45,7 +45,7 @@ Moving `value` by the excess had failed, because an area beside a crowd has the 
 What tells is the correlation between the 200 m regions' extra users and their shares of the area: 0.99 for a platform, 0.63 for a strip beside it, and 0.2 for a random square.
 
 `OutlineFit` turns that into a belief, and moves `value` towards all the extra users of the cut 400 m regions being inside. An area within one region fits any crowd, so belief also needs its shares to be spread.
-Its constants were chosen on seeds 1 to 4. [The manual](../docs/reference/accuracy.md#moving-and-small-crowds) has the result on others. Squares of 1 km kept their median error.
+Its constants were chosen on seeds 1 to 4. [The manual](estimator-3.md#moving-and-small-crowds) has the result on others. Squares of 1 km kept their median error.
 
 | Median error | Before | 200 m regions alone | With the cells' misfit too |
 |---|---|---|---|

@@ -10,7 +10,7 @@
 
 **Tests.** `LearnedForecastTest.aDeviceCountLearnsFromTheSameDays` and `LoneCrowdTest.aDeviceCountIsGivenOnlyIfItCanStandWithoutItsRange`.
 
-**Cost.** Many areas under 500 m across get `TIME_INTERVAL_NO_DATA_FOUND`. [The manual](../docs/reference/accuracy.md#through-a-running-cluster) has the share for each kind.
+**Cost.** Many areas under 500 m across get `TIME_INTERVAL_NO_DATA_FOUND`. [The manual](estimator-3.md#through-a-running-cluster) has the share for each kind.
 
 **The first rule withheld too much.** A village in a quiet square has a range that is wide only upwards, and a good value. In cities of 200,000 it withheld 12% of 1 km squares and 13% of 2 km squares, none of which was off by a factor of two.
 The range must now also reach under half the value. That withholds 0 and 1% of them, and let no more counts through that were so far off.

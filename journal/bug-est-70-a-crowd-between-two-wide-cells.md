@@ -19,7 +19,7 @@
   Each choice is made on held-back numbers. No stored format changes.
 - `Strays` takes the squares within 2.3 accuracies of an area, and the named crowds beside it. It allows for the blur's noise, and for the positions that no square states.
 
-On a real cluster, the tester's 3,000 now read 221 (25 to 4,412). [The manual](../docs/guides/network.md#measured) has the study.
+On a real cluster, the tester's 3,000 now read 221 (25 to 4,412). [The manual](coarse-positions.md#the-runs-of-release-070) has the study.
 
 **Tests.** `CellTrialTest`, `NetworkStudyTest`, `DoubtedAnswersTest`, and `WitnessesTest` for the new sum. `ManifestPartCheck` allows a square that one more term.
 

@@ -11,7 +11,7 @@
 **Cause.** `Replay` counted rows and measured holes. A phone that reports throughout leaves no hole, so it passed for the recording's thin end. A jump was weighed only against
 the same file's other rows, so a whole file was believed at any distance. And proxies keep the feed clock in memory, so after a restart `feed` took the cluster for a new one.
 
-**Fix.** `CrowdFollower` holds one rule, in phones and not rows, for pauses, full buffers and the end alike. [cli.md](../docs/reference/cli.md#replaying-a-recording) states it. `Feed.clockEpoch` is
+**Fix.** `CrowdFollower` holds one rule, in phones and not rows, for pauses, full buffers and the end alike. [cli.md](../docs/guides/sending-reports.md#replaying-a-recording) states it. `Feed.clockEpoch` is
 never before the last published epoch. A late row that the open epoch would take now waits for a crowd too, since sending it closed that epoch.
 
 | Option | Why not, or why |

@@ -54,3 +54,58 @@ In three runs of `CellPlanBenchmark`, with two plans and even and uneven traffic
 The library's list took 94 to 233 ns a report, typically 130, with the making of the report. **That misses the 100.** A lone one took 283 to 358.
 A lone `report` still waits for memory, and no layout of two million cells would fit a cache.
 Huge pages were left off, since they would swell a small feed's memory.
+
+## The runs of release 0.7.0
+
+`./study SectorStudy 500000/1/7101` counts circles around random phones, in two simulated cities with three networks each. No real network's events were tried.
+
+| Radius | Median error | 90th percentile | Ranges that hold | No estimate |
+|---|---|---|---|---|
+| 500 m | 7 to 10% | 21 to 34% | All | 2 to 3% |
+| 1 km | 2.7 to 4.5% | 9 to 17% | All | 1 to 3% |
+| 2 km | 1.4 to 2.6% | 5 to 8% | All | Up to 1% |
+
+`./study CellPlanBenchmark` was run three times on a busy Xeon. A plan of two million cells is read in 3.3 to 4.9 s.
+A row of a CSV or a topic then takes from 50 ns less to 80 more than one with a position. In the library, a report takes about 130 ns in a list, and 280 to 360 alone.
+
+`broker/run cells` feeds over a million events from a file and from a broker, with opt-outs and unknown cells, and checks the verdicts and the count.
+
+## Every column and rule
+
+### The plan
+
+It is a CSV, which may be a `.gz`. The columns of Eurostat's multimno and of OpenCelliD are read, and OpenCelliD's files need no header.
+
+| Column | Also named | If it is absent or empty |
+|---|---|---|
+| `cell_id` | `cell`, `cgi`, `ecgi`, `eci`, `ci`, `id` | The row is left out |
+| `latitude`, `longitude` | `lat`, `lon` | The row is left out |
+| `azimuth_angle`, clockwise from north | `azimuth`, `bearing` | The cell serves all around, as with `directionality` 0 |
+| `horizontal_beam_width` | `beam_width` | 120° |
+| `range`, in metres | `radius`, `range_km` | `--cell-range METRES`. Without that, its events are `inaccurate`. A range under 10 m is none. |
+| `valid_date_start`, `valid_date_end` | `valid_from`, `valid_to` | Always valid |
+| `mcc`, `net`, `area` | `mnc`, `lac`, `tac` | The id is the cell's alone |
+
+An event is put in the middle of its sector, with the radius that holds two thirds to three quarters of the sector as its accuracy. A narrow beam serves twice its width, up to 120°.
+Give `range` as far as the cell really serves, not as far as it can be heard.
+
+A cell may have a row for each period, and the one that began last stands. Dates are in `--zone`, or UTC. An end that is only a date includes that day.
+A row that can't be read refuses the plan, by its line. `feed` says which columns it read, and which rows it left out.
+
+A changed plan is read within a second, and the old one stands until that has succeeded. Replace the file by renaming. A million cells need 400 MB of heap.
+
+### Events
+
+`user_id` is read as the phone, and the plan's names for a cell as the cell. Name any other with `--column cell=NAME`. Letter case, leading zeros and separators in an id make no difference.
+If the plan has `mcc`, `net` and `area`, an event gives them in columns too, or as `222-1-10-7`. The last number alone does if no other cell has it.
+
+An event with a position of its own goes by that if it has an accuracy (`loc_error`), or no cell.
+One whose cell is unknown, out of date, or in two places is `invalid`, and [counts against its source](../docs/reference/coverage.md).
+
+```java
+try (CellPlan plan = CellPlan.watch(Path.of("plan.csv"), CellPlan.Options.DEFAULT, System.err::println)) {
+  feed.send(1, plan.report("+15550100", System.currentTimeMillis(), "222010012345678"));
+}
+```
+
+With a large plan, give `plan.reports` a list of events. It waits for memory once for many.

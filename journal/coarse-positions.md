@@ -141,3 +141,36 @@ In a province of a country of 100 million, the errors are 2.2% and 11%. They gro
 Ranges are made to hold beside a stadium, so they are wide: typically 18% down and 25% up.
 
 Each row is from `./study NetworkStudy CITY/PHONES/PLAN/SEED/17:05/70/1`. [Privacy](../docs/reference/privacy.md#network-events) has the observers.
+
+## The runs of release 0.7.0
+
+No real network's events were tried. `./study NetworkStudy CITY/PHONES/PLAN/SEED/17:05/70/1` [simulates](../docs/guides/simulator.md#network-events) a match day, and asks about squares that hold at least 1,000 phones.
+
+| Run | Error: median / 90th percentile | Withheld |
+|---|---|---|
+| Port Ansel, 500,000, `usual`, 2401 | 1.9 / 7.7% | 0.1% |
+| Halvern, 500,000, `sparse`, 2402 | 3.3 / 12.7% | 6.1% |
+| Halvern, 4 million, `usual`, 2403, every other minute | 2.7 / 14.1% | 0.4% |
+
+In these runs, no region really held under k phones. The median error is 8 to 25% at 500 m, and 2 to 4% at 2 km.
+Ranges are wide, typically 25 to 33% down and 30 to 50% up. They held over 99% of the time, and always at the emptying stadium.
+
+`./study MastStudy` asks about circles in towns whose phones report their nearest mast, under `--carry 5m`. Each figure is the median error / the share of ranges that hold / their median width, as a share of the truth.
+
+| Masts apart | A circle of 1 km | 3 km | 5 km |
+|---|---|---|---|
+| 400 m | 6 / 100 / 92% | 1 / 100 / 29% | 1 / 100 / 21% |
+| 700 m | 16 / 96 / 206% | 4 / 100 / 43% | 1 / 100 / 21% |
+| 1 km | 26 / 98 / 465% | 6 / 98 / 61% | 2 / 100 / 35% |
+| 2.5 km | 38 / 100 / 7,800% | 20 / 100 / 476% | 11 / 100 / 185% |
+
+`./study CellStudy 10000/1/3201` asks about circles of 300 m to 3 km around a crowd of 700 to 10,000, which reports the points of one to three cells. Each figure is the share of ranges that hold the truth.
+
+| Around the crowd | Accuracy of 500 m | 1 km | 3 km | 6 km |
+|---|---|---|---|---|
+| Nobody | 98% | 100% | No estimate | Mostly no estimate |
+| 500 phones a km² on like cells | 98% | 100% | No estimate | No estimate |
+| 300 with GPS | 96% | 99% | 97% | 98% |
+| 1,500 with GPS | 98% | 100% | 98% | 96% |
+
+On cells of 6 km, [the range can miss a crowd of under 1,000](../docs/reference/limits.md).

@@ -152,3 +152,12 @@ prediction, what remains is the shares that are really partial, at 30 to 45 ns e
 
 A gateway keeps the last hour's objects in at most a quarter of its heap (`throng_gateway_held_objects`), and tiles' earlier days in at most a third
 (`throng_gateway_forecast_tile_bytes`). It copies at most 8,192 segments to its disk (`throng_gateway_held_segments`).
+
+## What common questions cost
+
+Cost grows with an area's outline and the epochs that are read. A station over 20 minutes costs about 1.5, and a board of 300 places about 2,000.
+A 5 km square costs about 10 over an hour, and 1,300 over a week. A repeated count costs 1 while its epochs are the same. One stored epoch of many places costs 1 for 20.
+One epoch's heat map costs at least 20, or 240 if it is predicted. That of a stored period costs about 1 for 1,000 cells times epochs.
+A first forecast also pays for reading up to 420 earlier hours.
+
+A count that costs 200 or more is *heavy*. A gateway works on four of those at a time, and on two for one key.

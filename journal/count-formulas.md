@@ -343,9 +343,9 @@ A source is complete while it breaks none of these. `max-delay` is 25 s unless y
 | `unplaced` | Over 2% of its phones have only fixes that are too coarse. Only their areas become incomplete. | Send finer fixes, or raise `--max-error`. |
 | `no-fix` | Over 2% of its phones are out because their rows have no fix. | Raise `carry`, or leave out phones that never have one. |
 | `min-phones` | It has fewer phones than its `min-phones`, if you set that. | Look for a loss upstream. |
-| `shed` | The proxies [shed](../docs/reference/reports.md#overload) reports that could still stand. | Add proxies. |
+| `shed` | The proxies [shed](../docs/guides/sending-reports.md#overload) reports that could still stand. | Add proxies. |
 | `table-lost` | They lost both copies of some phones' last reports. | Wait a carry. |
-| `undeclared` | A JSON client gives no `received`. By itself, this makes `complete` `null`. | [Declare it](../docs/reference/reports.md#json-over-https). |
+| `undeclared` | A JSON client gives no `received`. By itself, this makes `complete` `null`. | [Declare it](../docs/guides/sending-reports.md#json-over-https). |
 
 So is an incomplete one after you raise `carry`. Once `carry` is over 30 s, a short fault need not last that long:
 
@@ -355,3 +355,33 @@ So is an incomplete one after you raise `carry`. Once `carry` is over 30 s, a sh
 | A `hole` of up to a third of the carry | For as long again as the hole. It holds for the carry only if 1% of the phones then run out, and the hole is long enough to have kept 2% out. That takes at least 36 s, and longer if few phones are idle. |
 | An overload | While it lasts. It holds for the carry if over 36 s' worth of reports were shed, or those of new or idle phones that are 1% of a source, or if the phone tables were full. |
 
+
+## The columns of `dump`
+
+`dump` prints what storage holds, as CSV. By default a row is a cloaked object: `epoch,west,south,east,north,east_mps,north_mps,weight,kind`.
+
+- `--epochs` prints `epoch,version,west,south,east,north,k,holdback,carry_s,gap,rest,releasing_tiles,admitted,reached,coverage,complete`.
+- `--coverage` prints where epochs are incomplete: `epoch,west,south,east,north,present,missing,patch_phones,patch,state,lapsed,spread`.
+  `patch` is `whole`, `district`, `square` or `tile`. Only epochs of 0.4.0 have `patch_phones`.
+- `--flows` prints the rows that those epochs released, about 21 minutes after their hours: `epoch,from,to,level,kind,origin,destination,stored,median_seconds,p90_seconds,partial_shards`.
+- `--places` prints `slot,place,since,new_visitors,epoch,present,visits,visitors,depth,memory_from`, where 0 means withheld.
+  A five-minute slot's last epoch has extra rows, with the different `visitors` from `since` on.
+  `memory_from` is the first epoch that the proxies remembered in full.
+  Epochs with notes add `settled,with_uncounted,spent,with_at_edge,with_edge_visits,returns_0m,returns_5m,returns_15m,returns_1h,returns_5h,returns_25h,excluded`.
+  Epochs of 0.3.0 and earlier have only the first four columns.
+
+## An area's limits
+
+An area is a GeoJSON Polygon or MultiPolygon, the union of the polygons in a Feature or collection, or a Circle. A circle goes by geodesic distance on WGS84.
+Other geometry is planar in degrees, with vertices rounded to 0.1 mm. The area is cut to the service area.
+
+Winding, heights, repeated vertices, an unclosed ring and a `crs` that names WGS84 change nothing. A Feature with a `null` geometry is skipped.
+Members of your own are allowed only in a Feature or FeatureCollection. A ring that crosses itself, a hole outside its polygon, and a ring inside a hole are refused.
+So is an edge that spans over 180 degrees of longitude, unless it runs from -180 to 180. These are the limits:
+
+- An area may have 10,000 vertices, and 10,000 places where different rings meet.
+- It may have 200,000 pairs of edges of different rings that meet. A corner of four squares has 20.
+- It may have 1,000,000 pairs of edges that lie close enough to need comparing. Only hundreds of slivers side by side come near that.
+- If it reaches outside the service area, it may have 2,000 pairs of edges within 0.1 mm of each other, apart from at a shared vertex.
+- A polygon's outline may be 50,000 cell sides long, or 5,000 km by default. What runs along the service area's edge is free.
+- A radius is at least 0.1 m. Over 1,000 km or over a pole, a polygon stands for the circle, to about 6 cm.

@@ -95,3 +95,50 @@ An area is swept once for each half degree of latitude within reach. That is 24 
 2,000 vertices. Finding a position's cell takes 7 to 11 ns.
 
 A prediction needs the partitions within reach of the fastest vector, in its window or in 15 minutes if that is more.
+
+## Partitions and memory in release 0.7.0
+
+### Partitions
+
+A *partition* is a set of tiles, or of named places, and is the unit by which storage is spread. Squares of 64 cells a side are dealt out to the partitions
+in a repeating pattern, counting from the equator and the prime meridian. So a small area meets few partitions, and a city is spread over many.
+
+| Service area, at 100 m | Pattern | Partitions |
+|---|---|---|
+| Up to 2²¹ cells, about 145 km square | 4 × 4 | 16 to 31 |
+| Up to 2²⁴ cells, about 410 km square | 8 × 8 | 16 to 79 |
+| Larger | 16 × 16 | 16 to 271 |
+
+[Other numbers](../docs/developers/formats.md) are for old data and named places.
+
+### Who holds what
+
+A gateway keeps the partitions that are asked about most, as far as they fit. Storage counts or predicts the others, and the answer is the same to the bit.
+
+- The last hour's histories take up to a quarter of a gateway's heap.
+- The newest epoch's index for predictions takes up to a sixteenth, and three times that with other epochs.
+- A heat map fetches the partitions that the gateway lacks, 16 at a time.
+
+### A country
+
+These sizes are of a simulated country 1,000 km across, in 256 partitions. They were measured on a build between 0.3.0 and 0.4.0.
+The hour is extrapolated from 12 and 6 epochs.
+
+```sh
+JAVA_OPTS=-Xmx8g ./study CountryBenchmark 100000000 12 /tmp/country-100
+JAVA_OPTS=-Xmx8g ./study CountryBenchmark 400000000 6 /tmp/country-400
+```
+
+| | 100 million phones | 400 million |
+|---|---|---|
+| An epoch's blocks | 1.6 MB | 5.3 MB |
+| Its index for predictions | 5.7 MB | 18 MB |
+| An hour of live history | 260 MB | 940 MB |
+| The heap for each of 12 storage servers | 0.5 GB | 1.7 GB |
+
+Each of n storage servers holds 3/n of the partitions, and keeps two hours of them in 2/7 of its heap.
+With a smaller heap it stays within that bound, and rebuilds indexes from its log when they are asked for.
+A gateway with 1 GB holds every partition for predictions at both sizes.
+
+The journal has the times of [past counts](history-segments.md#sizes-and-times-before-040),
+[predictions](moving-object-index.md#times-by-shape-before-040) and [a country](#sizes-and-times-before-040).

@@ -204,7 +204,7 @@ These are milliseconds over HTTP, on 90 days of 4 million phones, with 40 server
 | Their week of hourly visitors | 6,401 | 362 | |
 | A district's week by the hour | **132** | 12 | 100 |
 | Its 90 days | 1,000 | 28 | 1,000 |
-| The service area's 90 days, once it has been [summed](../docs/developers/storage.md#sums-in-gateways) | 27 | 27 | 200 |
+| The service area's 90 days, once it has been [summed](long-windows.md#sums-in-release-070) | 27 | 27 | 200 |
 | CAMARA's density for a day | 617 | 66 | |
 | A heat map of a day | 1,487 | 59 | |
 
@@ -223,7 +223,7 @@ This is all the CPU of one `throng feed`, with the start of Java, on three busy 
 | A CSV of events, with the reading of two million cells | 2.5 to 2.7 |
 | A topic of JSON | 3.3 to 4.4 |
 
-Once warm, a CSV's row takes about 1.3 µs, and a topic's 2.3. That is more than it costs the proxies, so give the feeds more cores than those. [JSON over HTTPS](../docs/reference/reports.md#json-over-https) costs the proxies several times as much.
+Once warm, a CSV's row takes about 1.3 µs, and a topic's 2.3. That is more than it costs the proxies, so give the feeds more cores than those. [JSON over HTTPS](../docs/guides/sending-reports.md#json-over-https) costs the proxies several times as much.
 
 ### Larger loads
 

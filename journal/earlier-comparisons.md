@@ -19,7 +19,7 @@ In brackets is the worst run's 99th percentile, in milliseconds.
 | Newest hour, against each run's best other | **1.7, 1.7, 1.8 times** | **5.7, 5.9, 5.3 times** | **0.22, 0.21, 0.25 times** |
 | Target | 5 times | 20 times | 2 times |
 
-A busy gateway holds the newest hour, and [copies the segments](../docs/developers/storage.md#copies-in-gateways) of older ones. Questions that are spread over hours which it has yet to copy cost more.
+A busy gateway holds the newest hour, and [copies the segments](old-hours.md#copies-in-release-070) of older ones. Questions that are spread over hours which it has yet to copy cost more.
 [journal/peers.md](peers.md) has those, earlier releases' figures, and the options that were tried.
 
 | | Throng | The others |
@@ -60,7 +60,7 @@ for one hour. These runs are of release 0.2.0. [Long windows](../docs/reference/
 | Restart of a server until ready: empty, loaded | 1.5 s, 4.1 s | 0.9 s, 4.2 s | |
 | From a kill to three copies, with the wait until it is absent | 44 s, for 188 MB | 185 s, for 79 MB | |
 
-A loaded server's restart includes [a wait of 3 s](../docs/developers/storage.md#starting). Bytes an object
+A loaded server's restart includes [a wait of 3 s](storage-layout.md#starting). Bytes an object
 depend on how much weights change from one epoch to the next, and real phones may change more.
 
 ## Feed from a CSV

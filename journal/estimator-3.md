@@ -95,3 +95,117 @@ A study of reads proposed working out an outline's sums once a minute. Replayed 
 It was not built: a train's crowd comes and goes within a minute, and an epoch's answer would need another epoch, which may be a gap or outside the window.
 
 The reused columns are a thread's own, and each shape keeps its regions' neighbours. With them, all of 12,000 answers kept their bits.
+
+## The full tables of release 0.7.0
+
+All figures are of simulated phones, at the default settings, on seeds that no tuning used. A *range* is the share of answers that hold the truth / their median width, as a share of the truth.
+Those of visits, of outlines and of the running cluster were measured on release 0.6.0, whose ranges are [up to a fifth narrower](#gains-and-costs).
+
+### How often a range holds
+
+```sh
+./study SquareStudy    # a few minutes
+```
+
+The study asks about some 75,000 random squares. Each figure is the worst of two cities, at 400,000 and 4 million phones.
+
+| Square | Under 100 people | 100 to 499 | 500 to 2,999 | More |
+|---|---|---|---|---|
+| 125 m | 100 / 5,425% | 98 / 843% | 98 / 406% | |
+| 250 m | 98 / 1,669% | 96 / 269% | 96 / 143% | 99 / 93% |
+| 500 m | 96 / 1,377% | 94 / 97% | 96 / 61% | 95 / 24% |
+| 1 km | 92 / 938% | 95 / 82% | 94 / 32% | 95 / 15% |
+| 2 km | 99 / 558% | 92 / 272% | 91 / 27% | 92 / 10% |
+| 4 km | | 97 / 199% | 94 / 33% | 92 / 8% |
+
+### People present, and visits
+
+```sh
+./study accuracy 400000/1/2401 4000000/1/2401   # PHONES/SEEDS/FIRST; over an hour of CPU
+```
+
+The study asks about random squares for 20 minutes of a match day. Quiet squares hold 100 to 499 people, and the others at least 500.
+Each figure is the worst of two cities, at 400,000 and 4 million phones. Errors are the median / 95th percentile.
+
+| Square | Error of people present | Error of visits | Range of visits |
+|---|---|---|---|
+| 250 m | 9.3 / 33.0% | 54 / 411% | 99 / 376% |
+| 500 m | 9.6 / 22.6% | 41 / 296% | 99 / 217% |
+| 1 km | 4.1 / 12.7% | 14 / 61% | 98 / 132% |
+| 2 km | 2.4 / 8.8% | 10 / 55% | 97 / 99% |
+| 1 km, quiet | 11.6 / 39.0% | 63 / 208% | 100 / 232% |
+
+The quiet squares' worst figures for visits rest on about 20 squares.
+
+### Outlines along a crowd's edge
+
+The study also adds venues of 500 to 30,000 people to the cities of 400,000. Each figure is the worse city's.
+
+| Area | Median error | Range |
+|---|---|---|
+| An evenly filled venue | 3% | 100 / 111% |
+| A venue with an empty middle | 16% | 100 / 127% |
+| The ground around a venue | 56% | 97 / 389% |
+| A venue's inner half | 31% | 100 / 221% |
+| A quarter of a venue | 37% | 100 / 295% |
+
+### Moving and small crowds
+
+```sh
+./study CrowdStudy 400000/1/2401 4000000/1/2401    # a few minutes
+```
+
+The study adds crowds to both cities, at 400,000 and 4 million phones. Each range rests on about 200 answers or more, about at least 100 people, and has the widest of its medians.
+In a crowd that walks or rides, three in four do.
+
+| Range | Standing | Walking | Riding at 10 m/s |
+|---|---|---|---|
+| A platform | 100 / 228% | 100 / 301% | 100 / 270% |
+| A venue | 100 / 120% | 100 / 143% | 96 / 159% |
+| The ground around it | 100 / 722% | 99 / 1,164% | 96 / 930% |
+| A square beside it | 99 / 263% | 96 / 828% | 97 / 684% |
+| 150 to 3,000 people on empty ground | 100 / 95% | 100 / 100% | |
+| Among 100 phones a km² | 100 / 192% | 100 / 195% | |
+| Among 500 | 96 / 176% | 98 / 187% | |
+
+A corridor along a road has 100 / 592%. The denser the city, the lower a platform reads:
+
+| Median error | Standing | Walking | Riding |
+|---|---|---|---|
+| A platform | −24 to +1% | −46 to +0% | −72 to −64% |
+| A venue | −1 to +0% | −19 to −12% | −61 to −48% |
+
+It also puts lines of 800 to 2,500 people in towns of 300, 1,500 and 5,000 phones a km².
+
+| Range | Motorway | Queue | March | Train |
+|---|---|---|---|---|
+| 1 km, beside it | 99 / 624% | 99 / 564% | 100 / 1,345% | 98 / 784% |
+| 1 km, just holding it | 96 / 210% | 99 / 157% | 100 / 174% | 95 / 219% |
+| 100 m around it | 100 / 194% | 100 / 190% | 100 / 181% | 100 / 247% |
+
+### Through a running cluster
+
+```sh
+./study ClusterStudy 400000/2/2401    # about ten minutes
+```
+
+Each city is fed to a real cluster with 70 towns, of 0 to 4,000 phones a km². Each town has one crowd, which keeps moving. Reports have GPS error, and none is lost.
+The window is five minutes, and the forecast is five minutes ahead, with no earlier day. The last column is the share of instants that pass [CAMARA's rule](../docs/reference/camara.md) for a device count.
+
+| Range | Areas | An instant | A mean | Visits | A forecast | CAMARA |
+|---|---|---|---|---|---|---|
+| A square of 250 m in the city | 162 | 96 / 276% | 98 / 272% | 97 / 322% | 96 / 258% | 38% |
+| A square of 500 m in the city | 389 | 94 / 70% | 97 / 74% | 99 / 180% | 96 / 72% | 91% |
+| A square of 1,000 m in the city | 548 | 98 / 40% | 98 / 41% | 100 / 94% | 96 / 39% | 100% |
+| A square of 2,000 m in the city | 590 | 96 / 18% | 98 / 19% | 99 / 49% | 96 / 18% | 99% |
+| A line's corridor | 112 | 100 / 189% | 100 / 190% | 100 / 516% | 100 / 192% | 11% |
+| A platform, riding | 28 | 100 / 137% | 100 / 137% | 100 / 807% | 100 / 138% | 21% |
+| A platform, standing | 28 | 100 / 139% | 100 / 138% | 100 / 504% | 100 / 139% | 100% |
+| A platform, walking | 28 | 100 / 136% | 100 / 137% | 100 / 496% | 100 / 136% | 82% |
+| A venue, riding | 28 | 93 / 125% | 93 / 123% | 100 / 636% | 93 / 123% | 29% |
+| A venue, standing | 28 | 100 / 104% | 100 / 104% | 100 / 251% | 100 / 104% | 89% |
+| A venue, walking | 28 | 100 / 126% | 100 / 127% | 100 / 241% | 100 / 129% | 75% |
+| Around a venue | 60 | 97 / 353% | 97 / 358% | 92 / 598% | 97 / 383% | 33% |
+| 1 km beside a line | 80 | 99 / 185% | 100 / 188% | 96 / 346% | 100 / 202% | 59% |
+| 500 m across a line | 112 | 100 / 146% | 100 / 145% | 92 / 166% | 100 / 155% | 65% |
+| 500 m beside a venue | 36 | 100 / 200% | 100 / 208% | 100 / 232% | 100 / 210% | 58% |

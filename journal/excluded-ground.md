@@ -64,3 +64,20 @@ the hour with those before and after. It *notices* a rise that comes by chance o
 | It is noticed there | 0 → **82%** | 7% → **71%** | 0 → **26%** |
 
 A phone is never moved off excluded ground along its velocity, and no other is moved onto it.
+
+## The observers in release 0.7.0
+
+With a building of 30 m square excluded, the observer was never sure of one visitor's hour there at night.
+A second observer knows no reports, and looks for a crowd of 400 by comparing hours.
+It notices the crowd this often, where 5% is luck:
+
+| Phones in the city | 40,000 | 400,000 | 4 million |
+|---|---|---|---|
+| In its 1,600 m tile, on open ground | 100% | 100% | 100% |
+| In its tile, once excluded | 24% | 26% | 6% |
+| Among the phones in no region, once excluded | 82% | 71% | 26% |
+
+So **a large crowd on excluded ground still shows, though not on which ground,** to storage and to a key for the whole service area.
+With the totals of withheld tiles, which storage also has, the 82% becomes 99%.
+With only one exclusion the partner also knows where, so exclude all places of a kind.
+A margin of 50 m takes the tile's 26% to 8%. The figures are from `./study ExclusionStudy PHONES TRIALS`, with 200 trials, or 50 at 4 million.

@@ -27,3 +27,7 @@ is not compared, so a release can add one.
 0.3.0 recorded nothing. If every folder is given the same wrong `bounds` before its first start on a later release, nothing is left to tell by.
 Two empty nodes with the same mistake may confirm each other; the rest still refuse them, and they must be emptied again. A wrong proxy that starts while no storage server is up
 can join the ledger until two nodes have answered it, and can seal nothing.
+
+## The one case that is missed
+
+If every folder is edited before the first start after 0.3.0, only the size of the area and its cells is checked. Delete any `data/parameters` when you undo that edit.

@@ -123,3 +123,15 @@ Closed answers kept their bytes through the loss of the leader and a storage ser
 Five keys' scopes, an opt-out list, hostile names in CSV, 34 odd questions and 66 odd zones files gave no wrong answer.
 
 **Wrong guesses.** That the cells would lose a sixth of their evidence to the raise, as 1.1² says. They lost 11 to 21%, and least for the stay that matters most. And that a zone smaller than a cell gets no ground: it takes a cell that it touches, if no other zone holds that cell's middle.
+
+## The observer of a habit, in release 0.7.0
+
+While flows are on, every other holdback is 1.1 times as large. At 400,000 phones, that adds about half a point to a square kilometre's error, and **does not make up for flows to every observer.** After 30 days, the observer of a habit is rightly sure this often:
+
+| A daily stay at a known address | Flows off | On, with 2 trips a day | By train | With every leg that is allowed |
+|---|---|---|---|---|
+| None | 0 | 0 | 1% | 39% |
+| 20 minutes | 28% | 25% | 32% | 60% |
+| 8 hours | 69% | 70% | 72% | 84% |
+
+These are from `./study HabitStudy 400000 30 24`, with 192 trials in [other tiles](#is-any-observer-better-off) than those below. Differences under 6 points may be chance.

@@ -268,3 +268,82 @@ days happened to arrive would differ between gateways, and nobody could tell why
 
 It can't foresee the final whistle without a like day, and it makes a main station worse, where trains fill and empty the
 hall every five minutes.
+
+## The method and its figures in release 0.7.0
+
+### How it is made
+
+A forecast starts from the newest estimate, and follows the most similar moments of the last 84 days, or of 20 earlier events.
+With no such moment, as on a first day, it carries a clear trend on for 15 minutes. Its range also allows for crowds that are approaching or starting to leave.
+Beyond 15 minutes, the range holds that a place which has begun to fill or empty goes on doing so. With four days of history, it also holds any crowd that followed two of the similar moments.
+Every gateway of one release gives the same forecast.
+
+Those moments lie five minutes apart. What happens between them, such as a train, is learned from the last three days with the same weekday, and from the latest other day.
+The range holds a train that any of those had. On a first day, it holds one only for five minutes after the last.
+A train that two days and half of all had may also be a minute early, five late, or cancelled. Once it is overdue, the range holds it until it has been, for up to half an hour.
+
+An event comes on top of the daily pattern. Each earlier event has the usual crowd of its own weekday and time taken out, and today's put in. Both are learned from days with no declared event.
+
+It learns nothing from gaps, incomplete epochs, [unproved stays](../docs/reference/estimates.md#phones-that-a-place-may-lack), or the time before a place was named or redrawn.
+If the newest epoch's `coverage` is under 0.875, shedding aside, it uses no past at all.
+
+An area that is *blank*, with too few phones to count, has a forecast only if it is expected to fill.
+
+#### Heat maps and large areas
+
+Some forecasts are rougher, because they use only 1, 7 and 14 days ago, and three earlier events. The first two kinds also miss daily trains. This applies to:
+
+- An area whose outline is over 256 cells (25 km) long, or that spans over four partitions.
+- CAMARA's density cells, which use no events.
+- A heat map's cells, except those that change most and are at most 6.4 km wide. There are 64 such exceptions, falling to 8 as history grows.
+
+Cells need not add up to the place that holds them. When a crowd leaves for the first time, a named place shows the fall minutes before its cells do.
+
+#### Drawn areas
+
+A gateway keeps each tile's earlier days, and all areas share them. So an area that was never asked about takes only milliseconds.
+Its earlier counts are summed roughly, and corrected by a few full estimates.
+A city of 4 million takes about 90 MB with two weeks of history. Whatever exceeds a third of the heap is read from storage again.
+
+A forecast starts from the present estimate, so it reads low where that does. Its range reaches as high as that of a like moment on the latest days. Name the place instead.
+
+### On real series
+
+```sh
+./study SeriesStudy gym.csv    # time,place,count; gym-events.csv holds place,start,end
+```
+
+The study treats real counts as a named place's, with a simulated holdback and four weeks of history (two in Hangzhou).
+*Error* is the mean absolute error, divided by that of guessing "the same as now", so under 1 is better. Figures are for 15 / 60 minutes ahead.
+
+| Series | Error | In range |
+|---|---|---|
+| Car parks at three German arenas | 0.65 / 0.51 | 96% / 92% |
+| A ramp by Dodger Stadium | 0.80 / 0.62 | 89% / 91% |
+| A campus gym | 0.81 / 0.69 | 93% / 90% |
+| 16 metro stations in Hangzhou | 0.53 / 0.35 | 95% / 92% |
+| Four car parks in Münster | 0.63 / 0.40 | 96% / 93% |
+| Cologne stadium's car park | 0.91 / 0.76 | 97% / 93% |
+| Cologne's matches, without `events` | 0.93 / 0.77 | 91% / 82% |
+| Cologne's matches, with `events` | 0.48 / 0.28 | 96% / 94% |
+
+- On the first day the error is 0.97 to 1.00, and the range holds 87 to 100% of the time. On the second the error is 0.73 to 1.07.
+- Once a place has begun to fill on its first day, the range for an hour ahead holds 89 to 100% of the time.
+- The table leaves out blank places. When one fills within the hour, its range holds only 74 to 93% of the time.
+- Most series count cars or passages, with no trains or GPS error. The method was drafted on all of them. They are not shipped.
+
+### On a simulated match day
+
+These figures are from `./study accuracy 400000/1/2401` and `./study PlaceStudy 400000/4/2301`, whose seeds no tuning used. They are for 5 / 15 minutes ahead, in the worse of two cities.
+[Accuracy](estimator-3.md#through-a-running-cluster) has more kinds of drawn area.
+
+| Area | Error on a first day | In range | Error after a similar day |
+|---|---|---|---|
+| The named stadium | 0.22 / 0.32 | 98% / 100% | 0.10 / 0.05 |
+| The stadium, drawn | 0.41 / 0.50 | 100% / 92% | 0.20 / 0.10 |
+| Circles around it, with no match | 1.00 / 1.00 | 90% / 96% | 1.00 / 1.00 |
+| The named main station | 1.00 / 1.00 | 98% / 96% | 0.98 / 0.79 |
+| The main station, drawn | 1.00 / 1.00 | 100% / 100% | 1.02 / 0.93 |
+| Steady squares of 1 and 2 km | 1.00 / 1.00 | 94% / 97% | 1.00 / 0.93 |
+
+Most rows rest on a few areas. [The journal](#the-method-of-release-050) has more of the method.

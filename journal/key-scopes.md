@@ -49,3 +49,16 @@ Calls did not tell a handler who had made them, only the role; `Router.onCaller`
 
 The trail rides in every catalog, so it is capped at 768 KiB. A wrong first version refused a revocation in a full catalog, since its line needed room. Now a change that needs no room of its own pushes old lines out instead.
 An operator can still flush the trail by 5,000 changes, which then fill it under that operator's name. And whoever holds the authority's key can sign a certificate without any command.
+
+## The log's fields in release 0.7.0
+
+Each gateway logs each request and stream event as a line of JSON, in `data/audit/questions.jsonl`:
+
+- `time`, `path`, `status`, `cost` and `millis` describe the request. After a wrong path or method, `path` is `other` and there is no `question`.
+- `key` is the key's name. `client` is the caller's address, or the load balancer's.
+- `from`, `to` and `bounds` are the window and the box around its ground, if the request was understood.
+- `question` is the first 2,048 bytes. A token request's body is left out, and a CAMARA question is cut before anything that may be a `sink`.
+- `unlogged` counts the key's other requests that have no line. Refused requests get five lines a second for each key, and five for all unknown callers. One more line counts the rest.
+
+The gateway keeps eight files of 32 MiB, and a busy key pushes out only its own lines, which its oldest line then counts. To keep more, use a log shipper.
+A crash can lose the last second's lines. A full disk loses lines, not answers, and `throng status` says so. They are counted in `unlogged` once there is room.

@@ -94,3 +94,21 @@ A fixed line, and a text that is refused, still go through the library.
 
 An older key pays for both the parser and `PlainIds`. That still goes by blocks, since the earlier hashes did, and remembering a block changes no result.
 With an object for each block it cost two to four times what 0.6.0 did. One `long` for each brought that to the figures above.
+
+## Every spelling that a later kind refuses
+
+```sh
+./throng set --dir c ids=number country=IT      # or ids=imsi, or ids=text 'id-pattern=u[0-9]+'
+```
+
+This needs no restart, and changes no phone's hash. A phone with two hashes would be two of a group's k users, so hashes change only with the phone key.
+A key that was made before the kind was stated, or by 0.6.0 or earlier, therefore keeps the rules for no kind. Where those would make a second phone, reports are `invalid`:
+
+- an IMEI without its check digit;
+- a number in a form that those rules don't join to its form with a plus, such as Russia's `8 912…` in a cluster that was made with no `--country`;
+- a rare wrapping, such as `phone-context`. Under a key from 0.5.0 or earlier, also bytes, a SIP address with no plus, and the three countries' second forms.
+
+Under such a key, a few roamers' numbers are also two phones with and without their plus. An opt-out covers both.
+
+Lists may use all of these. If your reports do, state `text` with a pattern of just their form, such as `\d{14}`, and write the list in that form.
+Or upgrade every feed, and [rotate the keys](../docs/guides/certificates.md#rotate-the-keys), which stops the cluster. The new key takes every spelling of the stated kind, and no other kind.

@@ -188,7 +188,7 @@ They now turn to another. A proxy with a full disk for over 20 s would have done
 | `Resume` | Decisions go on from a manifest that storage has and the ledger has lost. |
 | `NothingLost`, `StartOver` | After a recovery: no gap is needed; or the cluster's first releases are dropped. |
 
-The state, which a snapshot holds, is the catalog, the newest manifest, the last 128 decisions and the unpublished releases. Entries and state are [CBOR](../docs/developers/storage.md#parts),
+The state, which a snapshot holds, is the catalog, the newest manifest, the last 128 decisions and the unpublished releases. Entries and state are [CBOR](../docs/developers/formats.md#parts),
 which no proxy of release 0.4.0 can read.
 
 ## A member's rules in release 0.5.0
@@ -241,7 +241,7 @@ aside. A recovery is ignored if the cluster turns out to have a leader.
 | After a recovery | The proxies |
 |---|---|
 | Under the wall clock | make a gap of every epoch that has closed. |
-| Under the feed clock | make a gap up to storage's newest [notice](../docs/developers/ledger.md#when-every-disk-is-lost), or none if all that has a notice is published. |
+| Under the feed clock | make a gap up to storage's newest [notice](#when-every-disk-is-lost), or none if all that has a notice is published. |
 | Storage has notice of an epoch whose release is unpublished | drop those releases, since another cloak may have begun to leave. |
 
 ### After every disk is lost
@@ -264,7 +264,7 @@ The leader goes on asking, one server every 2 s, and all of them while publishin
 When all voters start together, they move on to a term that counts the seconds on their clocks. So the new history
 repeats no term of the lost one. A member that later rejoins them with a disk of that history sets it aside, whether its terms are
 earlier or later than theirs. If such a disk with later terms is put back while all are down, it wins the election, and the others set their logs aside.
-The ledger then [recovers](../docs/developers/ledger.md#recovering-from-a-lost-majority) by itself, provided that every voter answers and none has an empty disk. What was published is in storage, and is kept.
+The ledger then [recovers](../docs/guides/recovery.md#recover-from-a-lost-ledger-majority) by itself, provided that every voter answers and none has an empty disk. What was published is in storage, and is kept.
 
 ### Bounds
 
@@ -278,3 +278,66 @@ The log is in segments of 8 MiB.
 | Silence before an election | 400 to 800 ms; up to eight times that on a member that is starved of CPU |
 | A leader that most voters find [slow or gone](racing.md#each-case-in-release-050) | is replaced at once: one of them calls an election |
 | A leader whose disk is slow | hands over once a majority has had an entry for half a second that it has not synced; if it can't, it stops after 10 s without a sync |
+
+## The ledger in release 0.7.0
+
+### What it survives
+
+A committed entry is never lost or replaced while one member at a time comes back with an old, empty or damaged disk.
+If more do, entries may be lost, but [storage](#when-every-disk-is-lost) still keeps an epoch from being cloaked twice.
+
+| | 3 voters | 5 voters |
+|---|---|---|
+| Voters that may be down | 1 | 2 |
+| Voters needed for a cold start | 3 | 4 |
+
+Use five in production. With three, restart a voter only while the other two are up, or commits stop until all are back.
+
+### The start gate
+
+A member can't tell whether its disk is yesterday's. So at every start it waits until both other voters of three, or three others of five, have said
+how far their logs go. It also waits 0.8 s, or 6.4 s if a voter is silent. Afterwards it votes only for a log that goes as far as theirs.
+
+### Files
+
+In `data/ledger`, `raft/` holds the log, the vote and one snapshot, and the file `recover` asks for a recovery.
+A member that finds `raft/` damaged moves it to `set-aside/`, and rejoins empty. You may delete `set-aside/` once the member is up.
+Deleting `data/ledger` on one member at a time is safe. An [entry](../docs/developers/formats.md#parts) may have 48 MiB.
+
+### Revoked proxies
+
+A proxy can be revoked only after it has given its vote to another. From then on it is sent no entry, snapshot or vote, and its own are refused.
+A proxy that starts takes no reports until most of storage, or else the ledger, has told it who is revoked.
+
+To move a proxy to another address, add it under a new name.
+
+### Recovering from a lost majority
+
+If most voters' disks are gone, committed entries may be gone too. The ledger then waits for you to
+[run `throng node recover`](../docs/guides/recovery.md#recover-from-a-lost-ledger-majority), and resumes from the newest log that any proxy has.
+It waits for a proxy that may have that log until `--without` names it, or for a minute if that proxy gives no sign of life.
+If that proxy has no vote, or the others' settings don't name it, the voters first copy its log.
+If most of that log's voters are revoked, the newest catalog's voters take it over, once most of them run.
+A recovery is ignored if the cluster has a leader.
+
+Epochs that may already have been decided become gaps. Under the wall clock, those are all unpublished epochs that have closed.
+Under the feed clock, they go up to storage's newest notice.
+
+### When every disk is lost
+
+The ledger can't tell empty disks from a new cluster, or a backup from the present. Storage can: before any byte of an epoch leaves the proxies,
+most storage servers have synced a signed *notice* that it is decided. So the proxies go on from storage's newest manifest and catalog.
+An epoch with a notice but no manifest, not even a prepared one, becomes a gap. This needs no command, except where `status` says that the proxies wait:
+
+- **A storage server does not answer.** A majority's word is enough, except before `upgrade finish`, or after further losses. Start the server, or remove it.
+- **No catalog fits the newest manifest.** If every copy is lost, and no place or parameter had changed, raise the catalog's `version` in the proxies'
+  `settings.json`. Then revoke again what was revoked.
+- **That manifest is of 0.4.0 or before, and no server has its catalog.** Run `throng node recover NAME --settings`,
+  which is your word that this proxy's `settings.json` has the last change.
+- **A replaced key has signed more than the ledger has.** [Take it or give it up](../docs/guides/certificates.md#backups-from-before-a-rotation).
+- **The cluster runs on the feed clock,** which goes back with the disks. The proxies refuse feeds until
+  [`throng reopen`](../docs/guides/recovery.md) says how far the cluster had been fed. They also wait whenever the disks may have been put back.
+  Each notes the newest epoch in `/dev/shm`, and they go on only if one has that note and no note is ahead of the disks.
+  `reopen` closes every noted epoch, even one from before `cert rotate`, whatever time it is given.
+
+[The journal](ledger.md) has the members' exact rules, and how they were tested.

@@ -108,3 +108,12 @@ A district's replies were decoded on the loop, which took about a quarter as lon
 - The benchmark found an older bug. A moment months before the next stored epoch overflowed the stack once the empty hours were cached, and gave 500. `SummaryPagesTest` has it.
 
 No sum is stored, and none is used after a restore or a declared gap.
+
+## Sums in release 0.7.0
+
+A window with three or more finished hours is read by the hour. If its steps start on five-minute marks, the gateway keeps each hour's sums in an eighth
+of its heap, so a later question reads only the new hours. A named place's visitors are counted again for each new window.
+A place is quickest in a closed window after it was named, with no step under an hour and no `blur`.
+
+After it starts, a gateway sums the whole service area in the background, for as many hours as fill three quarters of that room. By default that is over a year.
+This also reads the manifests that every long question needs.

@@ -95,7 +95,7 @@ so "the same as now" already has it.
 
 ## The full tables of release 0.5.0
 
-[The manual](../docs/reference/place-accuracy.md) gives the worst of these figures.
+[The manual](../docs/reference/accuracy.md) gives the worst of these figures.
 A place under about 220 m across has a wide range of visitors because its rim must cover the minimum area, so those who pass through look like strays.
 
 ```sh
@@ -145,3 +145,30 @@ At 400,000:
 | Present | 58 | 99% | 1 | 18% |
 | Visitors | 114 | 99% | 0 | 35% |
 | Stayers | 108 | 100% | 0 | 22% |
+
+## The table of release 0.7.0
+
+```sh
+./study PlaceStudy 400000/4/2301 4000000/1/2301   # about 40 minutes of CPU
+```
+
+The study asks about windows of 2 minutes to 24 hours, on seeds that no tuning used. *Landmarks* are the station and the stadium. *Streets* are seven squares of 110 and 220 m.
+*Stayers* are visitors with a `min_stay` of one minute.
+
+Each figure is the worst of two cities at two sizes, [as for areas](../docs/reference/accuracy.md), and rests on few places. The quiet day is of 400,000 phones only.
+
+| Question | True number | Error: median / 95th percentile | In range | Width |
+|---|---|---|---|---|
+| Landmarks: present | 500+ | 1.2 / 6.1% | 99% | 20% |
+| Landmarks: present | 150–499 | 5.1 / 15.2% | 100% | 56% |
+| Landmarks: visitors | 500+ | 4.3 / 13.4% | 100% | 55% |
+| Landmarks: stayers | 500+ | 1.1 / 5.4% | 100% | 31% |
+| Landmarks: stayers | 150–499 | 8.4 / 26.4% | 99% | 80% |
+| Streets: present | 150+ | 10.7 / 21.1% | 100% | 101% |
+| Streets: visitors | 500+ | 10.0 / 707.8% | 100% | 186% |
+| Streets: stayers | 500+ | 25.3 / 31.4% | 100% | 299% |
+| Quiet day: visitors | 400–1,200 | 6.3 / 22.9% | 100% | 194% |
+| Quiet day: stayers | 400–1,200 | 7.9 / 27.4% | 100% | 299% |
+
+`./study PlaceErrorStudy 400000/1/2401` places squares with no regard to roads, and counts them with no holdback. Their ranges hold about 99% of the time.
+At one place of 104, the range of stayers holds under 70% of the time.

@@ -150,3 +150,52 @@ The target is none. The three are one 100 m cell with 19 phones in it, and over 
 | 8 hours at an address that it surrounds with 600 phones of its own | 0.8% | 0 | 0.4% | 0 |
 | 8 hours at one address every day, after 7 days (64 trials) | 28% | 27% | | |
 | After 30 days (32 trials) | 88% | 84% | | |
+
+## The other tables of release 0.7.0
+
+### Network events
+
+An [old or coarse position](../docs/guides/network.md) is also in the counts of witnesses, and in sums that manifests state. This observer is given each region's numbers,
+even those that storage lacks. It reads no named place, nor a square's sum of its thin tiles, and the other observers have not been run on such a feed.
+The figures are from `./study NetworkObserver 400000 512`.
+
+| It is rightly sure of | Knowing the phone's usual regions | Each of its events | Its keyed hash too |
+|---|---|---|---|
+| A 30-minute drive | 0 | 0 | 0.8% |
+| A stay of 5 minutes, or an hour | 0 | 0 | 0 |
+| 8 hours | 0 | 6.3% | 6.8% |
+| A GPS phone's hour, for comparison | 0 | 0.4% | 0.4% |
+| Its 8 hours | 0 | 6.4% | 6.4% |
+
+A resting phone of either kind jumps between cells. The observers above do not know when. Jumps at known times add up, as comings and goings do.
+
+### What is left
+
+**What is repeated adds up.** The observer must know the pattern to test, and every other report for as long. It is then rightly sure this often:
+
+| Claim | Rightly sure |
+|---|---|
+| Which of two known addresses a night was spent at | 0.7 to 2.1% |
+| 8 hours in nested places, when the phone would otherwise be at a known home | 2.7 to 6.9% |
+| Walking in and out of nested places 60 times in 8 hours, from place counts alone | 43 to 59% |
+| Driving in 24 times | 58 to 70% |
+| 8 hours at one address every day, after 7 days | 27 to 28% |
+| The same after 30 days | 84 to 88% |
+
+- **A phone that dozes** comes and goes in its named places. With 48 silences in 8 hours, the observer was sure of 32 to 38% of stays.
+  Those last two and a half minutes each. [With five minutes](bug-leak-31-repeated-visits-add-up.md#one-stay-of-a-dozing-phone), it was 47%.
+  It must know when the phone is silent, which the exact total tells it.
+- **A place's [notes](../docs/reference/counts.md#what-is-stored) add to repeated visits.** In `./study NotesStudy`, they took the walker from 31% to 42%,
+  the driver from 67% to 78%, and the dozing phone from 52% to 56%, in 64 trials each. They made the observer sure of no single stay.
+- **The service area's total is exact.** Whoever knows how many others reported learns that a phone was on and heard, though not where.
+  That includes a phone whose position was refused.
+- **A position that was refused as `sparse` is [still used](../docs/reference/limits.md#privacy).** It joins a region if others come within the carry.
+  It counts in named places and in `coverage`. Each of those numbers has its holdback and k.
+- **The observer's own phones count towards k.** They can make a lonely address as visible as one in a city, but [the bound](../docs/reference/privacy.md#the-bound) still holds.
+  With 600 of them, it was sure of up to 0.8% of 8-hour stays.
+- **k counts reported positions.** [A few regions in a million](../docs/reference/limits.md#privacy) really hold under k phones.
+- **Whoever has the secret** can take the holdback away from all that was stored under it. Only proxies have it.
+- **A group can share a secret.** That a hundred people were at a clinic at night is published, unless you [exclude the ground](../docs/guides/exclusions.md#excluded-ground).
+
+The figures are for simulated cities and these observers, so they are lower bounds on what can be learned. No observer used shedding, the timing of messages,
+or the spread of a loss within a tile. None used the `complete` flag of a source with only a few phones, which shows whether it is sending.

@@ -80,3 +80,11 @@ the old cost. That was not measured. Each gateway also fills its own folder, and
 | Damaged or gone | The gateway drops the copy, and storage counts that part of the question. |
 | The disk hangs | After 2 s storage counts every old hour, until the disk answers again. The gateway's status says so after 5 s. |
 | Can't be written | The gateway logs it and tries again after 10 s. Storage counts meanwhile. |
+
+## Copies in release 0.7.0
+
+A gateway copies the segments that it is often asked about into its own `data/segments/`. It uses them for questions of up to 8,000 cells of outline
+times hours, such as a district's day. They are only a cache, and need no backup. If a copy is damaged, or the disk hangs or is full, storage counts instead.
+
+The copies take up to 4 GiB, or a quarter of the disk's free space if that is less. They are at most 8,192 segments.
+They are deleted when their hour expires, after a restore, and when the gateway starts. **A stopped gateway keeps its copies, even expired ones.**

@@ -72,4 +72,4 @@ The two larger loads never got past the cold start, in which each rise of the sh
 A warm build has not been run at those sizes.
 
 Feeds cost far more than proxies. `feed` took 6.3 µs a row for a CSV of 6 million, in one run on a busy Xeon: 1.9 to split and parse it, 1.2 to follow each phone's silences, and 1.4 in the compilers and the collector.
-[From Kafka](../docs/guides/kafka.md#measured) it takes 1.5 to 2 µs. Neither was improved, and the JSON route was not timed.
+[From Kafka](reading-kafka.md#measured) it takes 1.5 to 2 µs. Neither was improved, and the JSON route was not timed.

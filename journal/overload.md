@@ -173,3 +173,18 @@ Counting more has its price. A leap is now late for five to ten epochs and its v
 The last row halves the delay, but fails three of `LargeEpochsPaceTest`'s cases by shedding more. Cheaper new phones would help both. The first epoch after the fall is still shed by the old forecast.
 
 That was release 0.5.0. A leap is now [shed by the cost of its new phones](bug-core-16-four-failures-not-shown-again.md#a-leap-and-the-cost-of-new-phones).
+
+## The limit of a proxy in release 0.7.0
+
+Each report is on two proxies. The cluster [sheds](../docs/guides/sending-reports.md#overload) phones when a proxy is offered more than its limit, which `throng_capacity_reports` shows.
+
+- **Memory.** A proxy takes one report an epoch for every 500 bytes of heap, and carries 1.75 times as many phones.
+- **Cores.** It takes what it can scan in three quarters of an epoch and tally within 2 s, and at least 100,000.
+  With over four cores, it scans on all but one; `-Dthrong.proxy.scanThreads=N` leaves more for other nodes.
+  A tally of 5 s, or scans of 20 s, lower it at once. This limit holds only when proxies of two sites reach it.
+- **The network.** If an overload fills its links, it takes 40% of what they carried. To set a limit yourself: `THRONG_PROXY_OPTS=-Dthrong.proxy.maxReports=20000000`.
+
+At the start, a proxy takes a million reports for each core, and at least 4 million, until its first scans show time for more.
+If the last load was large, or a new cluster serves a country, a proxy first warms up for about 10 s, and is not ready meanwhile.
+Proxies with a twelfth of a core each keep working. With a thirtieth, epochs are a minute late or become gaps.
+`-XX:+UseTransparentHugePages` gives the heap huge pages. A proxy's warning about `ThreadPriorityPolicy` is harmless.

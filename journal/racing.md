@@ -169,3 +169,16 @@ An attempt that loses changes nothing, and never leaves the trusted side.
 | Both holders of a shard are lost | Once both have been silent for 3 s (30 s under the feed clock), the epoch is released without their reports and phone table, and no area is [complete](../docs/reference/coverage.md) for a carry. Different visitors are counted afresh from then. A holder that shows any sign of life, or is remaking the table, is waited for, until 15 s before the epoch would become a gap. |
 | The leader can't reach proxies of two sites, and another voter can | That one stands in, and the leader waits for it. |
 | A proxy restarts | It copies its shards' tables and recent verdicts from their other holders. The cluster is healthy once it has, and the open epoch is published. |
+
+## The thresholds in release 0.7.0
+
+When one proxy's work is late, the sealer asks another proxy for it too, and takes the first result. The losing attempt never leaves the trusted side.
+Work is *late* when every other site is done, and the last has had half as long again, and at least 300 ms.
+While two sites are still at work nobody is late, so an overload adds no work.
+A holder that is passed over for a moment gets its parcels afterwards, before the close.
+
+If the release itself is late, another proxy stands in as sealer. It does so at once if no leader is up, and otherwise once no follower has had work for 1 s.
+Another proxy also publishes a release that has waited 1 s, unless its publisher is only waiting for storage's disks.
+
+No failure feeds itself: messages, retries and hedges have [bounds that a backlog can't raise](no-failure-feeds-itself.md#every-bound).
+So the cluster is on time again within a minute of an overload or a stall, by itself.

@@ -77,3 +77,31 @@ A crowd counts as stopping when k more phones stop than just before and after, h
   epochs lack verdicts, or two if that is over a million reports.
 - A replay keeps proxies busy, so feeds and proxies wait eight times as long for a silent one.
 - A proxy that starts gives feeds 2.5 s to come back.
+
+## The rules of release 0.7.0
+
+Under the wall clock, rows must be [recent](../docs/reference/reports.md#which-epoch-a-report-counts-in). To replay older ones, create the cluster with `--clock feed`.
+A closed epoch never reopens, so `feed` reads a file twice. It first checks every line, and finds where the recording starts and ends. Only then does it send the rows and move time.
+
+- Up to 2 million rows may come in any order. In a longer file, rows must be less than a million out of place.
+  If more phones' rows are further out than wrong clocks explain, `feed` sends nothing of a file, and exits with 2. Sort it by time.
+- Rows of a closed epoch go into the open one if they are within `carry`, and are otherwise `late`.
+- A phone that runs out between two of its rows, up to an hour apart, counts as [missing](../docs/reference/coverage.md) meanwhile. So a spell of wrong clocks makes its own epochs incomplete.
+- A stretch with no rows becomes a gap, unless 99% of the phones are carried through it.
+- Rows that are `outside`, `inaccurate` or `excluded` never move time. Nor does a recording that never has k phones in five minutes.
+
+A recording runs from the first to the last epoch with over 4% of the phones of its busiest time, leaving aside the 4% that report most. It runs further while its crowd only fades, or k phones report for longer.
+Rows outside it are taken for wrong clocks, and are `late` or `future`. `feed` says how many they are, and which ends it found.
+If the rows after it end within five minutes and never have k phones at once, they may be its own last few, so `feed` exits with 1.
+
+In these cases, time is in doubt. `feed` then sends nothing of a file, names the cause, and prints the command to run:
+
+- A quarter of the phones stop or start at once, and no k phones last long enough to show that this is true. Many wrong clocks would look the same.
+- Clearly over 2% of the phones, or a tenth of the rows, are before the recording, or after it, and include k phones in five minutes.
+- The recording starts over a day after the cluster's time, it has a hole longer than `retention`, or a cluster's first recording is over five years ahead.
+
+With `--from` and `--to`, every time between the two is believed.
+
+A pipe can't be read twice, and nothing of it may go to disk. So at a doubt, it is counted as far as is safe either way, and the rest is `future`. If its names never repeat, that is one minute.
+At its end, whenever 2 million rows wait, or when it pauses for a second, or for ten in all, the rows so far decide, and the epochs that their crowd has passed close.
+A later cut or doubt can't undo that. With `--rows`, pauses close nothing.

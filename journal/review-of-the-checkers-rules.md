@@ -24,7 +24,7 @@ The three losses above came before it, in b2859448. That also added rules: distr
 | File | What would now pass | Stated in |
 |---|---|---|
 | `CoverageCheck`, now `CompletenessCheck` and `CountedCheck` | An uneven loss's coverage that is off by 0.05, not 0.02. One in 20, and one more in each run, may be off by any amount. A short area's `null`, unless the area lost over 2% and is inside an even loss or is the whole service area; even then, if it was never complete or a source may have grown. A needless `false` where the record leaves the rule open. The rule that 99% are counted is unchanged. | P3. The "one more" is the checker's own. |
-| `CarryModel` | A coarse fix that counts where it is spread to. A position over 30 s old that stops moving. Either one withheld. An opted-out phone in no count, and an excluded position only in the total. A shed phone's earlier report that counts again, under a carry of over 30 s. But for the withholding, these are demanded, and not just allowed. | P3, P5, P8 and [feeds.md](../docs/reference/reports.md#overload) |
+| `CarryModel` | A coarse fix that counts where it is spread to. A position over 30 s old that stops moving. Either one withheld. An opted-out phone in no count, and an excluded position only in the total. A shed phone's earlier report that counts again, under a carry of over 30 s. But for the withholding, these are demanded, and not just allowed. | P3, P5, P8 and [feeds.md](../docs/guides/sending-reports.md#overload) |
 | `PlaceCheck` | One visit beyond a phone's ration each time that it returns from being shed. A place that lacks a phone which has been on excluded ground. The check of notes is new. | [counts.md](../docs/reference/counts.md), and P8 |
 | `ReportCheck` | The verdict `excluded`. `ExclusionCheck` runs beside it, and fails a wrong one. It takes positions as `CarryModel` does. The check of vague phones is new. | P8 |
 | `ServiceCheck` | `excluded` reports are left out of the 99.5%. | "available" |

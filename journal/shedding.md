@@ -70,3 +70,18 @@ The limit of cores holds only when proxies of two sites reach it. The others tal
 An epoch may be half as large again as any that was in time, as when a proxy dies. It is shed only once that proves slow.
 
 A feed learns the share within a second, and then refuses shed phones itself.
+
+## What a feed sees, in release 0.7.0
+
+When more phones report than [the proxies can take](../docs/guides/operations.md#how-much-the-proxies-take), they *shed* the same share everywhere, and count the rest.
+Say that 20 million phones report to a cluster that takes 6 million. About 70% of the reports are `overloaded`, and `status` says so.
+Answers have `complete: false` and a `coverage` near 0.3, and their `estimate` is scaled up.
+The same phones are always shed first, so sampling errors don't average out.
+
+Shedding starts in the epoch that overflows. It ends one epoch after the load falls, or within three after scarce cores return.
+A new phone costs about seven known ones. So after a leap of millions, the first epoch takes few phones, and the share rises over several more.
+A single backlog makes no later epoch shed.
+
+Proxies forget a shed phone's last report, unless `carry` is over 30 s and memory allows.
+A forgotten phone's late reports, up to the end of the epoch that first shed it, are `overloaded` too.
+Under `--clock feed` nothing is shed: feeds wait for room, and are refused if none comes.

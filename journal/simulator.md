@@ -157,3 +157,32 @@ positions. `visits` goes by real ones, so that GPS error on a boundary makes no 
 `new Truth(phones, epochs, true)` is for rough phones. It goes by where those that are on really are in each epoch's middle.
 
 `RoughPhones` says whether a phone is on, and which report a cluster should count it by.
+
+## A network's plans, and the truth
+
+### Network events
+
+`--network` sends a [mobile network's events](../docs/guides/network.md) in place of GPS reports. The cluster needs `--carry 1h`.
+Events come in bursts, 5 to 20 s late, with no velocity. An idle phone can be silent for 54 minutes. Most fixes only name the network's cell.
+
+| Plan | An event every | A cell's accuracy, from town to country | Fixes that are the phone's own |
+|---|---|---|---|
+| `usual` | 2 minutes | 190 to 3,100 m | 15% |
+| `middling` | 2.5 minutes | 220 to 3,500 m | 10% |
+| `sparse` | 3 minutes | 250 to 4,000 m | 5% |
+
+Only in `usual` does the stadium have its own cells.
+
+`simulate --cell-events FOLDER` needs no cluster. It writes `events.csv`, whose rows [name only a cell](../docs/guides/network.md), and `plan.csv`, with three sectors on each mast.
+
+### The truth
+
+Where a phone is depends only on the city, scenario, seed, its number and the time.
+So the `city` module can give the true answer to any question, refused phones included:
+
+```java
+Simulation phones = new Simulation(City.HALVERN, Scenario.RUSH, seed, 4_000_000, startMillis);
+Truth truth = new Truth(phones, parameters.epochs());  // add `true` for rough phones
+truth.present(Area.circle(10.0, 45.0, 500), epoch);
+truth.visitors(City.HALVERN.station(), firstEpoch, endEpoch);
+```

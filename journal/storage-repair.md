@@ -109,7 +109,7 @@ server.
 A start, a change of servers, an absence, a new manifest or a lost file marks the spans concerned as unchecked at once, and an unchecked span is a problem.
 `status` also wants each server to have the newest catalog and epoch that any other has.
 
-Gateways learn the newest manifest from a majority of ready servers. A server that [becomes ready](../docs/developers/storage.md#starting) by half of the servers, or one more, must have asked
+Gateways learn the newest manifest from a majority of ready servers. A server that [becomes ready](storage-layout.md#starting) by half of the servers, or one more, must have asked
 at least 3 s after its start, when no proxy can still be counting what it confirmed before. Under the feed clock, the leader sends the newest manifest to one server every 2 s.
 
 Servers are added and removed one at a time. Proxies put the newest manifest on a majority of the new

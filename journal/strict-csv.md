@@ -34,3 +34,25 @@ A tester, a model, ran 124 files through the old reader and the new.
 | `accuracy_at_fix_time` and `converted_accuracy` were ignored, since they hold `time` and `vert`. `acc_x` stopped the run. | The other quantity must be a word beside the hint. |
 | A last name that a spreadsheet had wrapped, `"speed⏎(km/h)"`, was read as m/s. It was so before, too. | The header is the parser's first record, not the first line. |
 | Spark's backslashes before quotes now stop a file, in an unused column too. | None. The message names them. |
+
+## When `feed` stops or fails, in release 0.7.0
+
+A bad row is refused alone, as `invalid`, and the first 20 are shown with their causes. But `feed` stops, and names the line, at what could be read in two ways:
+
+- a header that is unclear or has rows above it, or a line of words that may be a new header;
+- a stray quote;
+- a unit or hemisphere that it does not read, such as `speed (cm/s)`;
+- input that is damaged, or visibly cut short.
+
+It then closes no epoch that may lack rows, so you can feed the mended file again.
+Plain CSV has no end mark, so a cut at a line's end [can't be seen](../docs/reference/limits.md#input). Gzip the file at its source, or state its length with `--rows N`, not counting headers and blank lines.
+
+`feed` exits with 2 if a line stopped it, no row could be read, or every row is `inaccurate`. It exits with 1 in these cases:
+
+- The input broke off, or a fault or an overload lost a row.
+- k phones' rows were `late` or `future`, over 1% were `late`, or all were `future`. In a replay, one such row from inside the recording is enough.
+- A recording's time is in doubt.
+- In some stretch, unreadable or swapped rows outnumber the others by 100. Or 100 rows needed `--zone`.
+- Over half of the rows are `inaccurate`, or `carry` is too short for over half of the phones.
+
+Rows beyond `--from` and `--to`, or outside a recording, don't fail the run. Those that are over a minute off, amid taken rows in time order, still count against [their source](../docs/reference/coverage.md).

@@ -41,3 +41,27 @@ The catalog's digest was meant only to be compared, but working out when it coul
 They can't tell that from a change that empties the last part. The call that proposes a catalog has a new id, so a command and a proxy of different releases now refuse each other.
 
 **Old readers** are in `model.legacy` and `proxy.decisions.legacy`. One package can't hold both, since the untrusted side may not depend on the ledger's types.
+
+## What versions 6 and 7 add
+
+Version 6 adds what follows. This release writes it in a cluster of any version.
+
+- to manifests, estimator 2, the state `fallen`, and the lag of expiry after skipped epochs;
+- to the catalog, `jsonOptOutChosen`, `timeZoneChanges` and `countsFromSlot`, and an audit trail that operators share;
+- to the ledger, each source's usual number of phones, its trend and opening, how its ground moves, the rule `fallen`, and the Kafka cluster of each part;
+- to storage, the file `prepared`, which version 2 of the notice announces;
+- to a new `phone.pem`, a 17th byte, which names its rules of spelling. A key of 16 bytes keeps its hashes.
+
+A feed's `settings.json` has only the catalog's nodes, revocations and rules, so that an old feed can still read it.
+
+Version 7 adds:
+
+- to a manifest, tag 14, bounded completeness, in place of tag 3 when patches are listed;
+- to the ledger, the entry `expired`, which makes room in full storage during a replay; each source's senders, each patch's held-back number of phones, the towns that are awaited, and a scan's doubts and crowding;
+- to manifests, estimator 3;
+- to the catalog's `timeZoneChanges`, newer [rules of time zones](../docs/reference/cli.md#time-zones);
+- to the catalog, `scales`, which are in the digest of tag 1 from their slots on;
+- to the catalog, `flows`, which are likewise in that digest, and `flows` in a key's scope; to a manifest, tag 15, how far flows are decided;
+- to the catalog, `placeSheets`, which names the places beyond its first MiB, and is in that digest too. Places' ids have 17 bits;
+- to the catalog, `ids`. At any version, a line of the audit trail may state the kind of id, and the newest holds;
+- to a new `phone.pem`, the kind of id that it was made for, if one is stated.
