@@ -1,4 +1,4 @@
-"""Moves every node to another release, one at a time, as docs/guides/operations.md has it."""
+"""Moves every node to another release, one at a time, as docs/guides/upgrade.md has it."""
 
 import time
 

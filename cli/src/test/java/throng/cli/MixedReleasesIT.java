@@ -121,7 +121,7 @@ class MixedReleasesIT {
     }
   }
 
-  /** As docs/guides/operations.md has it. */
+  /** As docs/guides/upgrade.md has it. */
   private void restart(NodeProcess node, LaunchOptions release) throws IOException {
     NodeAdmin admin = new NodeAdmin(cluster.admin());
     boolean gateway = node.node().role() == Role.GATEWAY;

@@ -41,9 +41,7 @@ public final class TopicSettings {
   private static final Pattern SCHEMA_OF_ID =
       Pattern.compile("schema\\.(?!(?:registry|reflection|format|id)\\b)([\\w.-]+)");
 
-  /**
-   * Where Kafka's own defaults would cost counts. {@code docs/guides/kafka.md} gives the reasons.
-   */
+  /** Where Kafka's own defaults would cost counts. {@code journal/reading-kafka.md} says why. */
   private static final Map<String, String> DEFAULTS =
       Map.ofEntries(
           Map.entry(ConsumerConfig.GROUP_PROTOCOL_CONFIG, "classic"),

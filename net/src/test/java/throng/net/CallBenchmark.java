@@ -16,7 +16,7 @@ import throng.net.rpc.Network;
 
 /**
  * Measures the CPU that a node's process spends on starting, handshakes, idling and calls. The
- * arguments are that process's JVM options; see docs/reference/security.md.
+ * arguments are that process's JVM options.
  */
 final class CallBenchmark {
   private static final int CALLERS = 45;

@@ -32,8 +32,7 @@ import throng.net.http.Request;
 
 /**
  * The scenarios that both APIs share, and the world that they are asked about. A number in a test's
- * name is its scenario's in the API's own test definitions; docs/reference/camara.md lists them
- * all.
+ * name is its scenario's in the API's own test definitions; journal/camara-hours.md lists them all.
  */
 abstract class OperationTest {
   static final String CORRELATOR = "trip-7:{leg/2}";
