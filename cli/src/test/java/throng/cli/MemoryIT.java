@@ -13,7 +13,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -39,6 +41,12 @@ class MemoryIT {
       """
       {"area": {"type": "Circle", "center": [10, 45], "radius": 100}, "from": "-1d", "to": "now", "step": "10s"}
       """;
+
+  private static final BodyHandler<String> TEXT_OF_REFUSALS =
+      head ->
+          head.statusCode() == 200
+              ? BodySubscribers.replacing("")
+              : BodySubscribers.ofString(UTF_8);
 
   @TempDir static Path home;
   static Installed throng;
@@ -74,15 +82,16 @@ class MemoryIT {
     URI proxy = proxy();
     HttpClient eager = feed("feed");
     HttpRequest large = reports(proxy, "eager", 15_000);
-    List<CompletableFuture<HttpResponse<Void>>> responses =
+    List<CompletableFuture<HttpResponse<String>>> responses =
         IntStream.range(0, CLIENTS)
-            .mapToObj(i -> eager.sendAsync(large, BodyHandlers.discarding()))
+            .mapToObj(i -> eager.sendAsync(large, TEXT_OF_REFUSALS))
             .toList();
     CompletableFuture.anyOf(responses.toArray(CompletableFuture<?>[]::new)).join();
 
     assertCounted(proxy, "modest");
 
-    assertThat(responses.stream().map(response -> response.join().statusCode()))
+    assertThat(responses.stream().map(response -> response.join().statusCode()).distinct())
+        .as("%s", responses.stream().map(response -> response.join().body()).distinct().toList())
         .contains(200, 429)
         .containsOnly(200, 429);
   }

@@ -15,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import throng.model.Role;
 import throng.net.http.Admission;
 import throng.net.http.HttpServer;
@@ -113,6 +115,81 @@ class HttpIdleTest extends AbstractNetTest {
     overdue.get(19).complete("too slow");
 
     assertThat(flood.get(19).<ByteBuf>readOutbound().toString(UTF_8)).startsWith("HTTP/1.1 429");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 503", "40, 200"})
+  void anOverdueBodyIsAwaitedIfTheLinkHasCarriedOthersQuickly(int largeBodies, int status)
+      throws IOException {
+    CompletableFuture<String> overdue = new CompletableFuture<>();
+    Routes routes = new Routes();
+    for (String path : List.of("/slow", "/large")) {
+      routes.on(
+          "POST", path, request -> completedFuture(Response.of(200, "text/plain", new byte[0])));
+    }
+    routes.admit(
+        "/slow",
+        new Admission() {
+          @Override
+          public CompletableFuture<String> whenOverdue(Request head) {
+            return overdue;
+          }
+        });
+    Credentials credentials = fixture.endpoint("g1", Role.GATEWAY).credentials();
+    HttpServer server =
+        new HttpServer(routes, Tls.forHttp(credentials), true, credentials, 1 << 24);
+    server.accept(channel);
+    channel.writeInbound(
+        Unpooled.copiedBuffer("POST /slow HTTP/1.1\r\nContent-Length: 2\r\n\r\n{", UTF_8));
+    EmbeddedChannel other = new EmbeddedChannel();
+    server.accept(other);
+    int length = Request.MAX_BODY_BYTES - 100;
+    for (int i = 0; i < largeBodies; i++) {
+      String head = "POST /large HTTP/1.1\r\nContent-Length: " + length + "\r\n\r\n";
+      other.writeInbound(
+          Unpooled.copiedBuffer(head, UTF_8), Unpooled.wrappedBuffer(new byte[length]));
+    }
+
+    overdue.complete("too slow");
+    channel.writeInbound(Unpooled.copiedBuffer("}", UTF_8));
+
+    assertThat(channel.<ByteBuf>readOutbound().toString(UTF_8)).startsWith("HTTP/1.1 " + status);
+  }
+
+  @Test
+  void aClientPastItsShareIsToldSoThoughItHoldsNothingOnceItsBodyHasCome() throws IOException {
+    CompletableFuture<Response> answer = new CompletableFuture<>();
+    Routes routes = new Routes();
+    routes.on("POST", "/", request -> answer);
+    routes.admit(
+        "/",
+        new Admission() {
+          @Override
+          public String client(Request head) {
+            return "greedy";
+          }
+
+          @Override
+          public long bytesFor(int bodyBytes) {
+            return 1 << 20;
+          }
+        });
+    Credentials credentials = fixture.endpoint("g1", Role.GATEWAY).credentials();
+    HttpServer server =
+        new HttpServer(routes, Tls.forHttp(credentials), true, credentials, 1 << 24);
+    List<EmbeddedChannel> flood = Stream.generate(EmbeddedChannel::new).limit(20).toList();
+    for (EmbeddedChannel each : flood) {
+      server.accept(each);
+      each.writeInbound(
+          Unpooled.copiedBuffer("POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\n{", UTF_8));
+    }
+    answer.complete(Response.of(200, "text/plain", new byte[0]));
+
+    flood.forEach(each -> each.writeInbound(Unpooled.copiedBuffer("}", UTF_8)));
+
+    assertThat(flood)
+        .extracting(each -> each.<ByteBuf>readOutbound().toString(0, 12, UTF_8))
+        .containsOnly("HTTP/1.1 200", "HTTP/1.1 429");
   }
 
   @Test

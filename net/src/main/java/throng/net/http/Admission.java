@@ -31,7 +31,7 @@ public interface Admission {
 
   /**
    * Completes, on the server's loop, with the detail of a 503 if the rest of a body is not to be
-   * waited for. The server cancels it once the body has come.
+   * waited for. The server cancels it once the body has come, and waits on if its link is quick.
    */
   default CompletableFuture<String> whenOverdue(Request head) {
     return NEVER_OVERDUE;

@@ -24,6 +24,7 @@ import io.netty.util.NetUtil;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -71,9 +72,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     CLOSING
   }
 
-  /** A request whose head has arrived. With no {@code body}, it got no room and is skipped. */
+  /**
+   * A request whose head has arrived. With no {@code body}, it got no room and is skipped. Its
+   * {@code refusal} is made then, since others may hold the memory by the time that it is sent.
+   */
   private record Arriving(
-      Request head, Admission admission, boolean keepAlive, @Nullable ByteBuf body) {}
+      Request head,
+      Admission admission,
+      boolean keepAlive,
+      @Nullable ByteBuf body,
+      @Nullable Response refusal) {}
 
   private final HttpServer server;
   private final Routes routes;
@@ -205,8 +213,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       } else if (part instanceof HttpRequest request) {
         begin(request);
       }
-      if (arriving != null && arriving.body != null && part instanceof HttpContent content) {
-        append(arriving, arriving.body, content.content());
+      if (arriving != null && part instanceof HttpContent content) {
+        server.inflow().add(content.content().readableBytes());
+        if (arriving.body != null) {
+          append(arriving, arriving.body, content.content());
+        }
       }
       if (arriving != null && part instanceof LastHttpContent) {
         answer(arriving);
@@ -258,22 +269,29 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean room =
         reserve(admission, HttpUtil.isTransferEncodingChunked(request) ? SHORT_BODY_BYTES : length);
     ByteBuf body = room ? Unpooled.buffer(0, length) : null;
+    Response refusal = room ? null : noRoom(admission, head);
     boolean keepAlive = HttpUtil.isKeepAlive(request) && !caller.needsHandshake();
-    arriving = new Arriving(head, admission, keepAlive, body);
+    arriving = new Arriving(head, admission, keepAlive, body, refusal);
+    Inflow.Mark began = server.inflow().mark();
     overdue = admission.whenOverdue(head);
-    overdue.thenAccept(
-        why ->
-            refuse(
-                arriving != null && arriving.body == null
-                    ? noRoom(admission, head)
-                    : admission.refuse(head, 503, why).withHeader("Retry-After", "1")));
+    overdue.thenAccept(why -> giveUp(why, began));
     if (HttpUtil.is100ContinueExpected(request)) {
-      if (room) {
+      if (refusal == null) {
         channel.writeAndFlush(
             new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
       } else {
-        refuse(noRoom(admission, head));
+        refuse(refusal);
       }
+    }
+  }
+
+  /** Over a link that is quick, a slow body is its client's doing, at any other server too. */
+  private void giveUp(String why, Inflow.Mark began) {
+    if (arriving != null && !server.inflow().wasQuickSince(began)) {
+      refuse(
+          arriving.refusal != null
+              ? arriving.refusal
+              : arriving.admission.refuse(arriving.head, 503, why).withHeader("Retry-After", "1"));
     }
   }
 
@@ -288,8 +306,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } else if (length <= SHORT_BODY_BYTES || reserve(request.admission, body.maxCapacity())) {
       body.writeBytes(content);
     } else {
-      memory.release();
-      arriving = new Arriving(request.head, request.admission, request.keepAlive, null);
+      Response refusal = noRoom(request.admission, request.head);
+      arriving = new Arriving(request.head, request.admission, request.keepAlive, null, refusal);
     }
   }
 
@@ -302,7 +320,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     Admission admission = whole.admission;
     boolean keepAlive = whole.keepAlive;
     if (whole.body == null) {
-      send(noRoom(admission, head), keepAlive);
+      send(Objects.requireNonNull(whole.refusal), keepAlive);
       return;
     }
     byte[] body = ByteBufUtil.getBytes(whole.body, 0, whole.body.readableBytes(), false);

@@ -49,6 +49,7 @@ public final class HttpServer {
 
   private final HttpConnections connections = new HttpConnections();
 
+  private final Inflow inflow = new Inflow();
   private long refusals;
 
   /**
@@ -106,6 +107,10 @@ public final class HttpServer {
         .help("HTTP requests and answers for which there was no memory.")
         .callback(counter -> counter.call((double) refusals))
         .register(metrics);
+  }
+
+  Inflow inflow() {
+    return inflow;
   }
 
   void used(HttpConnection connection, String client) {
