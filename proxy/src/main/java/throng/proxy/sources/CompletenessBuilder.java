@@ -102,8 +102,7 @@ final class CompletenessBuilder {
         || out.any(this::mayBeCrowded)
         || matters(out)) {
       out.forEach(missing::addTo);
-      patches
-          .hiddenBeside(absent, present)
+      HiddenPhones.of(patches, shortfall.grounds.held(), present, absent)
           .forEach((key, phones) -> hidden.put(key, shortfall.unplaced.of(key) > 0 ? 0 : phones));
     }
   }

@@ -256,33 +256,4 @@ public final class Patches {
     return difference > noise.floor()
         && difference > DEVIATIONS * noise.patchSd() * Math.sqrt(1 + others);
   }
-
-  /**
-   * Guesses the counted phones of patches that show only missing ones, if they may have lost the
-   * same share as those beside them. Otherwise an even loss would seem to have taken all there, and
-   * none in the rest of their parent. The guess is made from numbers that are stated anyway.
-   */
-  PatchSums hiddenBeside(PatchSums missing, PatchSums present) {
-    PatchSums shown = present.ofChildren((key, phones) -> phones);
-    PatchSums lost = present.ofChildren((key, phones) -> missing.of(key));
-    double mostHidden = noise.floor() + DEVIATIONS * noise.patchSd();
-    PatchSums alike = empty();
-    missing.forEach(
-        (key, phones) -> {
-          double left = shown.of(key.parent()) / Math.max(1, lost.of(key.parent()));
-          if (!key.equals(WHOLE) && !present.has(key) && left * phones <= mostHidden) {
-            alike.put(key, phones);
-          }
-        });
-    PatchSums together = alike.ofChildren((key, phones) -> phones);
-    PatchSums guesses = empty();
-    alike.forEach(
-        (key, phones) -> {
-          PatchId parent = key.parent();
-          double left = shown.of(parent) / Math.max(1, lost.of(parent));
-          double rest = Math.max(0, present.of(parent) - shown.of(parent));
-          guesses.put(key, phones * Math.min(left, rest / Math.max(1, together.of(parent))));
-        });
-    return guesses;
-  }
 }

@@ -9,8 +9,8 @@ import throng.proxy.wire.PlotCounts;
 
 /** Measures how unevenly a tile's missing phones lie among its counted ones. */
 final class Spread {
-  /** Chance passes this in about one tile of 300. */
-  private static final double DEVIATIONS = 4;
+  /** Chance passes this about once in 100,000 tries. Each time, it withholds a promised number. */
+  private static final double DEVIATIONS = 4.25;
 
   /** A result is rounded up to this, so that it says next to nothing of one phone. */
   private static final double STEP = 0.05;
@@ -33,8 +33,11 @@ final class Spread {
     double[] counted =
         noise.noisyPlots(Counted.PRESENT, ground, PlotCounts.within(facts.byPlot(), tile.id()));
     // The tables keep no plots of the phones that have been missing for an hour.
-    double due = loss * inPlots(counted) * facts.leastAdmitted() / Math.max(1, facts.admitted());
-    if (patches.beyondNoise(due / 2 - inPlots(out), PlotCounts.PLOTS)) {
+    double halfDue = loss / 2 * facts.leastAdmitted() / Math.max(1, facts.admitted());
+    // In a heavy loss each counted phone stands for many, and so does its noise.
+    double noiseOfSum = noise.patchSd() * Math.sqrt(PlotCounts.PLOTS * (1 + halfDue * halfDue));
+    double unplotted = halfDue * inPlots(counted) - inPlots(out);
+    if (unplotted > Math.max(noise.floor(), DEVIATIONS * noiseOfSum)) {
       return 1;
     }
     double spread =
@@ -66,7 +69,12 @@ final class Spread {
       chiSquared += squared / byChance;
       variance += (squared - byChance) / phones / all;
     }
-    boolean uneven = chiSquared > plots.length - 1 + DEVIATIONS * Math.sqrt(2.0 * plots.length);
-    return uneven ? Math.sqrt(Math.max(0, variance)) : 0;
+    return chiSquared > mostByChance(plots.length - 1) ? Math.sqrt(Math.max(0, variance)) : 0;
+  }
+
+  /** By Wilson and Hilferty's cube root, since the tail is long if the plots are few. */
+  private static double mostByChance(int degreesOfFreedom) {
+    double variance = 2.0 / (9 * degreesOfFreedom);
+    return degreesOfFreedom * Math.pow(1 - variance + DEVIATIONS * Math.sqrt(variance), 3);
   }
 }
