@@ -13,6 +13,12 @@ These causes are from reading: none of the three was seen to fail in this way.
 `PromisesIT.stoppedFeeds…` also failed now and then, for real bugs. Its kept record showed [cover-60](bug-cover-60-thin-tiles-make-an-even-loss-uneven.md).
 Its load then ran 10 times on three cores, and failed once, for [cover-61](bug-cover-61-a-feeds-own-stall-reads-as-a-hole.md). The 3 runs with both fixes passed, which is too few to show a rate.
 
+`PromisesIT.coverageShows…` failed once on shared cores, for reports that were shed after its surge. The record showed the checker's own sender 6 s behind: the cluster had two quiet epochs, `status` was well, and then the rest of the surge came.
+The fault now ends when its last report has been sent. On time, that is the end of the epoch, and the next is shed anyway.
+
+The load of a checked run changed with the hour, since each report's luck was drawn from its epoch's number. It now follows from the seed alone (`PopulationTest`), and `-Dseed=N` tries others in the ITs.
+The cluster's secrets are still random, and so is the holdback: a way to make keys from a seed does not belong in a release. [cover-60](bug-cover-60-thin-tiles-make-an-even-loss-uneven.md) turned on those, so `EvenLossTest` tries hundreds.
+
 **Still open.** `PromisesIT` fails on shared cores, since the cluster is then really late. At a load average of about 140 on 32 cores, its larger night counted two epochs 22 s late, with no fault.
 The record check can raise a false alarm at a tile's edge. Why [a ledger's segment was once missing](bug-test-20-a-member-stopped-between-two-segments.md) is only reasoned.
 No test is marked, since these fail only now and then.

@@ -133,9 +133,9 @@ final class CheckedWorkload implements Closeable, LoadControl {
     places = admin.sheets().places(catalog);
 
     exchanges = new Log<>(folder.resolve("answers.jsonl"), Exchange.class);
+    long now = clock.now();
     population =
-        new Population(
-            parameters, plan.scenario(), plan.seed(), plan.phones(), surgePhones, clock.now());
+        new Population(parameters, plan.scenario(), plan.seed(), plan.phones(), surgePhones, now);
     if (plan.network()) {
       population.useNetworkEvents();
     }
@@ -154,7 +154,7 @@ final class CheckedWorkload implements Closeable, LoadControl {
     for (Node gateway : catalog.nodes(Role.GATEWAY)) {
       gateways.put(gateway.name(), access.partners().apply(Addresses.url(gateway)));
     }
-    questions = new Questions(plan.seed(), parameters, places, population, clock.now());
+    questions = new Questions(plan.seed(), parameters, places, population, now);
     questions.alsoAsk(corner.south());
     partnerLoad = new PartnerLoad(plan.seed(), gateways, questions, epochs, clock, exchanges);
   }
@@ -230,6 +230,10 @@ final class CheckedWorkload implements Closeable, LoadControl {
   @Override
   public void setSurging(boolean surging) {
     population.setSurging(surging);
+    if (!surging) {
+      long due = epochs.endMillis(epochs.at(clock.now()));
+      feeds.forEach(feed -> feed.awaitSent(due));
+    }
   }
 
   @Override

@@ -17,7 +17,9 @@ import throng.model.Parameters;
 
 /** Runs of {@code chaos} that must break no promise. */
 final class CheckedRuns {
-  static final long SEED = 1;
+  /** It gives the same load and faults at any hour. {@code -Dseed=N} tries others. */
+  static final long SEED = Long.getLong("seed", 1);
+
   static final int PHONES = 30_000;
 
   /** The longest that a report may take from being sent to being counted. */

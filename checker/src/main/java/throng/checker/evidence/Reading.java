@@ -38,6 +38,11 @@ public record Reading(
         timeMillis, snap(longitude), snap(latitude), speed, heading, poor, true, noFix);
   }
 
+  public Reading later(long millis) {
+    return new Reading(
+        timeMillis + millis, longitude, latitude, speed, heading, poor, coarse, noFix);
+  }
+
   public Reading withNoFix() {
     return new Reading(timeMillis, longitude, latitude, speed, heading, false, false, true);
   }

@@ -23,6 +23,6 @@ public interface LoadControl {
   /** Silences a seventh of the station's crowd, or ends that. */
   void setDozing(boolean dozing);
 
-  /** Makes many more phones report, or ends that. */
+  /** Makes many more phones report, or ends that and returns once their last report is sent. */
   void setSurging(boolean surging);
 }

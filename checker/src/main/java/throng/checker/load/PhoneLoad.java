@@ -50,6 +50,7 @@ public final class PhoneLoad {
   private volatile LongConsumer onAcknowledged = epoch -> {};
   private volatile long newestAcknowledged = Epochs.NONE;
   private volatile long newestAnswered = Epochs.NONE;
+  private volatile long sentUntilMillis;
   private volatile long lastEpoch = Long.MAX_VALUE;
   private CompletableFuture<Void> sending = CompletableFuture.completedFuture(null);
 
@@ -98,6 +99,13 @@ public final class PhoneLoad {
     return newestAnswered;
   }
 
+  /** Waits until the feed has been given all that was due by some time. It may be behind. */
+  public void awaitSent(long millis) {
+    while (sentUntilMillis < millis && !sending.isDone()) {
+      clock.sleep(STEP_MILLIS);
+    }
+  }
+
   /** Sends nothing after this epoch, and then disconnects. */
   public void stopAfter(long epoch) {
     lastEpoch = epoch;
@@ -126,6 +134,7 @@ public final class PhoneLoad {
         tick.sendUntil(now);
       }
       arriving.removeIf(Tick::done);
+      sentUntilMillis = now;
       clock.sleep(STEP_MILLIS);
     }
   }

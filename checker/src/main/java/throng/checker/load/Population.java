@@ -31,9 +31,15 @@ import throng.model.Parameters;
  * <p>A small city fills no region beyond the holdback, so some phones are drawn together into two
  * crowds: at the station, and in a district to the west. Half of each marches. The western district
  * has a feed of its own, so that a dead feed costs each area another share.
+ *
+ * <p>The load follows from the seed alone. It is worked out in the scenario's own time, in which
+ * the run's first tick is always the same one, and then moved to the run's.
  */
 public final class Population implements CountedCheck.DuePhones {
   private static final int PHONES_PER_FEED = 1_000_000;
+
+  /** In the scenario's time. Any would do. */
+  private static final long FIRST_TICK = 1_000_000;
 
   /** Of the first so many phones, one in three is in each crowd. */
   private static final int CROWDED_PHONES = 90_000;
@@ -78,7 +84,10 @@ public final class Population implements CountedCheck.DuePhones {
   private final int westernDistrict;
   private final int surgePhones;
   private volatile @Nullable EventTimes events;
-  private volatile long firstTick;
+
+  /** By how many ticks the run's time is ahead of the scenario's. */
+  private volatile long shift;
+
   private volatile boolean takenOver;
   private volatile boolean surging;
   private volatile boolean fixless;
@@ -96,9 +105,12 @@ public final class Population implements CountedCheck.DuePhones {
     grid = parameters.grid(parameters.initialRules());
     twice = IntMath.divide(phones, UNRULY_ONE_IN, RoundingMode.UP);
     jsonPhones = Math.min(MAX_JSON_PHONES, phones / UNRULY_ONE_IN);
-    city = new RoughPhones(new Simulation(City.HALVERN, scenario, seed, phones, now), epochs);
+    shift = epochs.at(now) - FIRST_TICK;
+    long opening = epochs.startMillis(FIRST_TICK);
+    city = new RoughPhones(new Simulation(City.HALVERN, scenario, seed, phones, opening), epochs);
     elsewhere =
-        new RoughPhones(new Simulation(City.HALVERN, scenario, ~seed, phones + twice, now), epochs);
+        new RoughPhones(
+            new Simulation(City.HALVERN, scenario, ~seed, phones + twice, opening), epochs);
     Landmark station = City.HALVERN.station();
     westernDistrict = district(station.longitude() - WEST_DEGREES, station.latitude());
   }
@@ -112,7 +124,7 @@ public final class Population implements CountedCheck.DuePhones {
       int first = part * each;
       feeds.put(
           new FeedSpec(FeedSpec.MAIN, part, parts, first, Math.min(each, phones - first), false),
-          new Regular(false));
+          new Shifted(new Regular(false)));
     }
     return feeds;
   }
@@ -120,17 +132,18 @@ public final class Population implements CountedCheck.DuePhones {
   public Map.Entry<FeedSpec, Traffic> westernFeed() {
     return Map.entry(
         new FeedSpec("western-feed", 0, Math.min(PHONES_PER_FEED, phones), false),
-        new Regular(true));
+        new Shifted(new Regular(true)));
   }
 
   public Map.Entry<FeedSpec, Traffic> unrulyFeed() {
     return Map.entry(
-        new FeedSpec("unruly-feed", phones - twice, 2 * twice + surgePhones, true), new Unruly());
+        new FeedSpec("unruly-feed", phones - twice, 2 * twice + surgePhones, true),
+        new Shifted(new Unruly()));
   }
 
   /** It has no phones in a very small run. */
   public Map.Entry<FeedSpec, Traffic> jsonFeed() {
-    return Map.entry(new FeedSpec(FeedSpec.JSON, 0, jsonPhones, true), new Unruly());
+    return Map.entry(new FeedSpec(FeedSpec.JSON, 0, jsonPhones, true), new Shifted(new Unruly()));
   }
 
   /** Has the regular phones report as a mobile network does. */
@@ -138,9 +151,16 @@ public final class Population implements CountedCheck.DuePhones {
     events = new EventTimes(parameters);
   }
 
-  /** In this tick all are punctual, so that the run has all its phones from the start. */
+  /**
+   * Opens the scenario anew. In this tick all are punctual, so that the run has all its phones from
+   * the start.
+   */
   public void start(long firstTick) {
-    this.firstTick = firstTick;
+    shift = firstTick - FIRST_TICK;
+  }
+
+  private long shiftMillis() {
+    return shift * epochs.lengthMillis();
   }
 
   /** Moves the western feed's phones to the main one, or back. */
@@ -167,7 +187,7 @@ public final class Population implements CountedCheck.DuePhones {
 
   /** Switches a tenth of the regular phones off for good, unless they are off already. */
   public void switchOff(long now) {
-    switchedOffMillis.accumulateAndGet(now, Math::min);
+    switchedOffMillis.accumulateAndGet(now - shiftMillis(), Math::min);
   }
 
   /** They go in pairs, so that the rough and the punctual lose the same share. */
@@ -177,7 +197,8 @@ public final class Population implements CountedCheck.DuePhones {
 
   /** Whether a well-behaved feed carries a phone, and it is switched on. */
   @Override
-  public boolean isDue(int phone, long millis) {
+  public boolean isDue(int phone, long runMillis) {
+    long millis = runMillis - shiftMillis();
     return isRegular(phone)
         && !optedOut.test(phone)
         && !isSwitchedOff(phone, millis)
@@ -194,8 +215,12 @@ public final class Population implements CountedCheck.DuePhones {
     return phones;
   }
 
-  /** What a phone would report in a tick. */
-  Reading reading(int phone, long tick) {
+  /** What a phone would report in a tick of the run. */
+  Reading reading(int phone, long runTick) {
+    return report(phone, runTick - shift).later(shiftMillis());
+  }
+
+  private Reading report(int phone, long tick) {
     return asSent(phone, ownFix(phone, tick));
   }
 
@@ -253,7 +278,7 @@ public final class Population implements CountedCheck.DuePhones {
     EventTimes network = events;
     if (network != null) {
       return network.arrivalMillis(
-          phone, tick - firstTick, city.simulation().dueMillis(simulated(phone), epochs, tick));
+          phone, tick - FIRST_TICK, city.simulation().dueMillis(simulated(phone), epochs, tick));
     }
     return isRough(phone, tick)
         ? city.arrivalMillis(simulated(phone), tick)
@@ -269,7 +294,7 @@ public final class Population implements CountedCheck.DuePhones {
   }
 
   private boolean isRough(int phone, long tick) {
-    return events == null && phone % 2 == 1 && tick > firstTick;
+    return events == null && phone % 2 == 1 && tick > FIRST_TICK;
   }
 
   /** The others report only by the unruly feed, or only as JSON. */
@@ -280,6 +305,27 @@ public final class Population implements CountedCheck.DuePhones {
   private int district(double longitude, double latitude) {
     long cell = grid.cellAt(ReportSheet.units(longitude), ReportSheet.units(latitude));
     return cell < 0 ? -1 : grid.district(grid.tileOfCell(cell));
+  }
+
+  /** Moves some traffic from the scenario's time to the run's. */
+  private final class Shifted implements Traffic {
+    private final Traffic traffic;
+
+    Shifted(Traffic traffic) {
+      this.traffic = traffic;
+    }
+
+    @Override
+    public long arrivalMillis(int phone, long tick) {
+      long arrival = traffic.arrivalMillis(phone, tick - shift);
+      return arrival == RoughPhones.NEVER ? arrival : arrival + shiftMillis();
+    }
+
+    @Override
+    public @Nullable Reading reading(int phone, long tick) {
+      Reading read = traffic.reading(phone, tick - shift);
+      return read == null ? null : read.later(shiftMillis());
+    }
   }
 
   /** Each report once, by the feed of the district that it is from. */
@@ -297,7 +343,7 @@ public final class Population implements CountedCheck.DuePhones {
 
     @Override
     public @Nullable Reading reading(int phone, long tick) {
-      Reading read = Population.this.reading(phone, tick);
+      Reading read = report(phone, tick);
       if (isSwitchedOff(phone, read.timeMillis()) || (dozing && phone % DOZING_ONE_IN == 1)) {
         return null;
       }
@@ -338,7 +384,7 @@ public final class Population implements CountedCheck.DuePhones {
             ? first
             : first + new SplittableRandom(tick * phones + phone).nextLong(longest);
       }
-      return tick > firstTick && (isRegular(phone) || tickOfCycle(phone, tick) < BURST_TICKS)
+      return tick > FIRST_TICK && (isRegular(phone) || tickOfCycle(phone, tick) < BURST_TICKS)
           ? elsewhere.arrivalMillis(phone, tick)
           : RoughPhones.NEVER;
     }
@@ -346,7 +392,7 @@ public final class Population implements CountedCheck.DuePhones {
     @Override
     public Reading reading(int phone, long tick) {
       if (repeats(phone)) {
-        return Population.this.reading(phone, tick);
+        return report(phone, tick);
       }
       if (phone >= phones + twice) {
         // A surge is as large in every area. Its phones are beside regular ones, and punctual.
