@@ -28,7 +28,7 @@ The same test then failed in CI, on the same circle, at a loss of 91%. Its recor
 It had, but that was not the cause: the cluster's random secret was, and which share of the loss an epoch happened to catch.
 
 So the test's own phones were put through `Judgement` directly, under hundreds of secrets for each share. That takes seconds, where a run takes two minutes and gives one secret.
-At a loss of 90% the circle had no coverage for 59 secrets of 600, and at any loss for about one in 200. Other towns showed a third flaw, and the worst.
+At a loss of 90% the circle had no coverage for 59 secrets of 600, and at any loss for about one in 300. Other towns showed a third flaw, and the worst.
 
 | Flaw | Cause | Fix |
 |---|---|---|
