@@ -95,7 +95,7 @@ final class OldSources {
               double half = (patch.path("own").asDouble() + patch.path("others").asDouble()) / 2;
               Box box = grid.servedTileBox(patch.path("id").asInt());
               return ShortTown.in(
-                  grid, PatchLevel.TILE, box, name(old), ShortTown.Kind.INHERITED, half, 0, 0);
+                  grid, PatchLevel.TILE, box, name(old), ShortTown.Kind.INHERITED, half, 0, 0, 0);
             });
   }
 

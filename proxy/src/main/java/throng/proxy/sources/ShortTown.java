@@ -15,6 +15,7 @@ import throng.proxy.sources.Patches.PatchLevel;
  * @param least it is awaited until it has so many phones
  * @param lacking those that the tables knew it to lack; 0 if they could not tell
  * @param due it would have so many with those
+ * @param kept it had so many without them
  * @param reachedMillis since then it has had the least; 0 if it has fewer
  */
 public record ShortTown(
@@ -26,13 +27,18 @@ public record ShortTown(
     double least,
     double lacking,
     double due,
+    double kept,
     long reachedMillis) {
 
   /** What is known of its phones. */
   public enum Kind {
-    /** They may have switched off. It is {@code null}, and its number follows a night's fall. */
+    /**
+     * They may have switched off. It is {@code null} for as long as a night would take to do that.
+     */
     DOUBTED,
-    /** Their run was killed, or left next to nobody there. It is {@code false}. */
+    /**
+     * They are many and their run was killed, or it left next to nobody there. It is {@code false}.
+     */
     LOST,
     /** They were there before an upgrade, and nobody knows who sent them. It is {@code null}. */
     INHERITED
@@ -41,7 +47,7 @@ public record ShortTown(
   /** Of a ledger that names no sources, and whose last epoch had so many phones. */
   static ShortTown everywhere(long phones) {
     double least = (1 - Completeness.MOST_MISSING) * (double) phones;
-    return new ShortTown("", Kind.INHERITED, PatchLevel.WHOLE, 0, 0, least, 0, 0, 0);
+    return new ShortTown("", Kind.INHERITED, PatchLevel.WHOLE, 0, 0, least, 0, 0, 0, 0);
   }
 
   static ShortTown in(
@@ -52,10 +58,11 @@ public record ShortTown(
       Kind kind,
       double least,
       double lacking,
-      double due) {
+      double due,
+      double kept) {
     double longitude = grid.longitude((box.west() + (double) box.east()) / 2);
     double latitude = grid.latitude((box.south() + (double) box.north()) / 2);
-    return new ShortTown(source, kind, level, longitude, latitude, least, lacking, due, 0);
+    return new ShortTown(source, kind, level, longitude, latitude, least, lacking, due, kept, 0);
   }
 
   /** Nothing if its ground is no longer served. */
@@ -70,7 +77,23 @@ public record ShortTown(
 
   ShortTown with(String source, double least, long reachedMillis) {
     return new ShortTown(
-        source, kind, level, longitude, latitude, least, lacking, due, reachedMillis);
+        source, kind, level, longitude, latitude, least, lacking, due, kept, reachedMillis);
+  }
+
+  ShortTown asDoubted() {
+    return new ShortTown(
+        source, Kind.DOUBTED, level, longitude, latitude, least, lacking, due, kept, reachedMillis);
+  }
+
+  /** Having lost more, so that it has only so many. */
+  ShortTown keeping(double phones) {
+    return new ShortTown(
+        source, kind, level, longitude, latitude, least, lacking, due, Math.min(kept, phones), 0);
+  }
+
+  /** With the higher number of the two, and the longer wait. */
+  ShortTown and(ShortTown other) {
+    return least >= other.least ? keeping(least - (other.least - other.kept)) : other.and(this);
   }
 
   private static int units(double degrees) {

@@ -36,6 +36,9 @@ final class ShortTowns {
   /** However long a feed was away, a patch that lacks this share has been left behind. */
   private static final double DESERTED = 0.9;
 
+  /** One that is down to this share of the phones that it kept has emptied of the others too. */
+  private static final double EMPTIED = 0.25;
+
   /** More are awaited in the patches that hold them. */
   private static final int MOST = Completeness.MAX_TILES;
 
@@ -46,6 +49,7 @@ final class ShortTowns {
   private final Map<String, SourceJudge> byName;
   private final @Nullable Census census;
   private final Supplier<PatchSums> had;
+  private final Supplier<PatchSums> marked;
   private Map<Key, ShortTown> towns = new LinkedHashMap<>();
 
   private record Key(String source, Kind kind, PatchId patch) {}
@@ -78,10 +82,14 @@ final class ShortTowns {
     Census valid = last != null && last.isOf(patches.grid()) ? last : null;
     census = valid;
     had = Suppliers.memoize(() -> valid == null ? patches.empty() : valid.numbers(patches));
+    marked = Suppliers.memoize(() -> patches.sum(facts.counts().marked()));
     grounds.held().draw(grounds.present().those(grounds.held()::mayShow));
     memory.townsIn(facts).forEach(this::keep);
     for (SourceJudge source : sources) {
       source.writeOffs().forEach(each -> find(source, each));
+    }
+    if (towns.size() > MOST) {
+      towns.entrySet().removeIf(each -> !isShort(each.getKey().patch, each.getValue()));
     }
     for (PatchLevel level : List.of(PatchLevel.TILE, PatchLevel.SQUARE, PatchLevel.DISTRICT)) {
       if (towns.size() > MOST) {
@@ -110,15 +118,36 @@ final class ShortTowns {
             && source != null
             && facts.countOf(source.subject.number()).phones() > 0;
     town.patch(patches)
+        .filter(patch -> !hasEmptied(patch, town))
         .ifPresent(
             patch -> {
               long since = town.reachedMillis() > 0 ? town.reachedMillis() : facts.endMillis();
-              boolean reached = now(patch) >= least || 2 * least < patches.noise().floor();
+              boolean reached =
+                  now(patch) >= least
+                      || (town.kind() == Kind.DOUBTED && town.kept() >= least)
+                      || 2 * least < patches.noise().floor();
               ShortTown next = town.with(name, least, reached ? since : 0);
               if (early || facts.shed() || isShort(patch, next)) {
-                towns.put(new Key(name, town.kind(), patch), next);
+                await(patch, next);
+              } else if (town.kind() != Kind.INHERITED
+                  && facts.endMillis() < since + EpochFacts.WATCH_MILLIS) {
+                // Those that made up its number may only be passing through.
+                await(patch, next.asDoubted());
               }
             });
+  }
+
+  private void await(PatchId patch, ShortTown town) {
+    towns.merge(new Key(town.source(), town.kind(), patch), town, ShortTown::and);
+  }
+
+  /** Whether most of those that it kept have since left it, or switched off, with no fault. */
+  private boolean hasEmptied(PatchId patch, ShortTown town) {
+    if (census == null || facts.shed() || town.kept() <= (1 - DESERTED) * town.due()) {
+      return false;
+    }
+    double left = Math.max(had.get().of(patch), nowWith(patch, marked.get().of(patch)));
+    return left < EMPTIED * town.kept() && patches.beyondNoise(town.kept() - left, 1);
   }
 
   private String fullestSource() {
@@ -165,29 +194,34 @@ final class ShortTowns {
     } else if (census != null) {
       allowed = MOST_MISSING + Fall.drift(facts.endMillis() - census.millis());
       alone = sources.stream().flatMap(each -> each.senders.stream()).noneMatch(SenderJudge::isOut);
-      // Without the tables, only the total tells a town that is lacking from one that has moved.
+      // Without the tables, only the total tells a few that are lacking from a few that have moved.
       double inAll = had.get().of(Patches.WHOLE) - now(Patches.WHOLE);
-      boolean deserts = alone && writeOff.replaced();
       dents = fewer(source);
       dents.forEach(
           (key, dent) ->
-              dents.put(key, deserts && isDeserted(key, dent) ? dent : Math.min(dent, inAll)));
+              dents.put(key, dent > Fall.LARGE * had.get().of(key) ? dent : Math.min(dent, inAll)));
     } else {
       return;
     }
-    for (PatchId patch : where(dents, Math.min(DESERTED, allowed))) {
+    towns.replaceAll(
+        (key, town) ->
+            key.kind == Kind.LOST && patches.beyondNoise(dents.of(key.patch), 1)
+                ? town.keeping(now(key.patch))
+                : town);
+    List<PatchId> ground = where(dents, Math.min(DESERTED, allowed));
+    double inTowns = ground.stream().mapToDouble(dents::of).sum();
+    boolean ofSource = inTowns > Subject.SLACK * (double) source.subject.heldPhones();
+    for (PatchId patch : ground) {
       double dent = dents.of(patch);
       double due = now(patch) + dent;
+      boolean many = ofSource || dent > Fall.drift(EpochFacts.WATCH_MILLIS) * due;
       boolean lost =
-          (writeOff.killed() && group != null)
+          (writeOff.killed() && group != null && many)
               || (writeOff.replaced() && alone && isDeserted(patch, dent));
       double slack = Math.max(patches.noise().floor() / 3, Math.min(Fall.LARGE, allowed) * due);
       Kind kind = lost ? Kind.LOST : Kind.DOUBTED;
       double known = group == null || group == Group.FORMER ? 0 : dent;
-      towns.merge(
-          new Key(source.name(), kind, patch),
-          town(source.name(), kind, patch, due - Math.min(slack, dent / 2), known, due),
-          (one, other) -> one.least() >= other.least() ? one : other);
+      await(patch, town(source.name(), kind, patch, due - Math.min(slack, dent / 2), known, due));
     }
   }
 
@@ -261,7 +295,15 @@ final class ShortTowns {
   private ShortTown town(
       String source, Kind kind, PatchId patch, double least, double lacking, double due) {
     return ShortTown.in(
-        patches.grid(), patch.level(), patches.box(patch), source, kind, least, lacking, due);
+        patches.grid(),
+        patch.level(),
+        patches.box(patch),
+        source,
+        kind,
+        least,
+        lacking,
+        due,
+        now(patch));
   }
 
   /** Awaits those of a level in their parents, which must gain as many phones. */

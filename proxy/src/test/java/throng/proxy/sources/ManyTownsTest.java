@@ -59,12 +59,13 @@ class ManyTownsTest {
     assertThat(later.completeness().squares())
         .hasSameSizeAs(later.memory().towns())
         .allMatch(each -> each.state() == State.UNKNOWN);
-    assertThat(back.memory().towns()).isEmpty();
+    assertThat(back.completeness().squares()).isEmpty();
+    assertThat(judge(back.memory(), 33, tiles, 1200).memory().towns()).isEmpty();
   }
 
   private ShortTown awaited(int tile) {
     return ShortTown.in(
-        grid, PatchLevel.TILE, grid.servedTileBox(tile), "", Kind.LOST, 980, 0, 1000);
+        grid, PatchLevel.TILE, grid.servedTileBox(tile), "", Kind.LOST, 980, 0, 1000, 500);
   }
 
   private Judgement judge(SourceMemory memory, long epoch, int tiles, int phonesOfEach) {

@@ -159,9 +159,6 @@ class ShortTownsTest extends TwoTowns {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "cover-94: after lost tables, growth elsewhere hides half a town",
-      withExceptions = AssertionError.class)
   void growthElsewhereHidesNoTownAfterLostTables() {
     startWithASmallEast(runOf("city"));
     kill(west);
@@ -193,21 +190,98 @@ class ShortTownsTest extends TwoTowns {
 
   @Test
   @ExpectedToFail(
-      value = "cover-94: a stadium in which a few switch off as a run is killed stays false",
+      value = "cover-94: under a long carry, phones that run out slowly pass for switched off",
       withExceptions = AssertionError.class)
-  void aStadiumThatEmptiesIsNotAwaitedForGood() {
+  void norDoPhonesThatReportSeldomUnderALongCarry() {
+    use(ProxyCluster.withCarry(600_000, 30, Long.MAX_VALUE));
+    west = town(Town.WEST, 4 * PHONES, runOf("city"));
+    east = town(Town.EAST, 2 * PHONES, west.feed);
+    scenario.towns.forEach(each -> each.periodMillis = 240_000);
+    run(600_000);
+    settle();
+    kill(west);
+    comeBack(runOf("city"), 7);
+    run(700_000);
+    unseen = epochsSinceFault();
+
+    assertThat(now(east).said()).isNotEqualTo(Coverage.COMPLETE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, false", "45, false", "45, true"})
+  void aStadiumThatEmptiesIsNotAwaitedForGood(int switchOff, boolean closes) {
     west = town(Town.WEST, 3 * PHONES, runOf("city"));
     east = town(Town.EAST, PHONES / 4, west.feed);
     settle();
-    kill(west);
-    east.phones -= 20;
+    stop(west, closes);
+    east.phones -= switchOff;
     comeBack(runOf("city"), 0);
     run(60_000);
     east.phones = 0;
-    run(120_000);
+    run(60_000);
     unseen = epochsSinceFault();
 
-    assertThat(now(east).whole()).isTrue();
+    assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  /** They are 4% of the town, and under 1% of the feed. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void norIsOneInWhichAFewSwitchOffAsItsRunIsKilled(int leaveInAnEpoch) {
+    use(ProxyCluster.lifeSize(1, new Bounds(10, 45, 10.2, 45.01), Long.MAX_VALUE));
+    west = town(Town.WEST, 26_000, runOf("city"));
+    east = town(10.15, 6000, west.feed);
+    settle();
+    kill(west);
+    east.phones -= 240;
+    comeBack(runOf("city"), 0);
+    run(70_000);
+    assertThat(now(east).said()).isEqualTo(Coverage.FALLEN);
+    for (int epoch = 0; epoch < 10; epoch++) {
+      east.phones -= leaveInAnEpoch;
+      run(10_000);
+    }
+    unseen = epochsSinceFault();
+
+    assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  @Test
+  void aTownIsNotTakenToEmptyByASecondFault() {
+    startWithASmallEast(runOf("city"));
+    kill(west);
+    comeBack(runOf("city"), 40);
+    run(70_000);
+    east.feed = null;
+    close(west);
+    comeBack(runOf("city"), 88);
+    run(360_000);
+    comeBack(west.feed, 40);
+    run(60_000);
+    unseen = epochsSinceFault();
+
+    assertThat(now(east).said().isIncomplete()).isTrue();
+  }
+
+  @Test
+  void aTrainThatPassesThroughDoesNotEndTheWait() {
+    startWithASmallEast(runOf("city"));
+    kill(west);
+    comeBack(runOf("city"), 35);
+    run(70_000);
+    Town train = town(Town.EAST + 1e-5, east.phones / 2, east.feed);
+    run(30_000);
+    train.phones = 0;
+    run(40_000);
+    before = released().size();
+    run(90_000);
+
+    assertNoShortCountIsComplete(east);
+    assertCompleteThroughout(west);
+    east.dropped = 0;
+    run(40_000);
+    assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
+    unseen = lastEpochs(released().size());
   }
 
   /** The east has under a twentieth of the phones. */
