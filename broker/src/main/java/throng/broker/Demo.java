@@ -17,6 +17,10 @@ public final class Demo {
     Path folder = Files.createTempDirectory("throng-broker");
     Broker broker = new Broker(folder, args.length == 0 ? 9092 : Integer.parseInt(args[0]), "");
     Runtime.getRuntime().addShutdownHook(new Thread(() -> end(broker, folder)));
+    // A test that is killed would otherwise leave this running.
+    ProcessHandle.current()
+        .parent()
+        .ifPresent(parent -> parent.onExit().thenRun(() -> System.exit(1)));
     broker.createTopic("locations", 8);
     try (Phones phones = new Phones(broker, "locations", PHONES, Format.Kind.JSON)) {
       System.out.printf(
