@@ -7,7 +7,7 @@ if ! { command -v black && command -v flake8; } >/dev/null && [ "${CI:-}" != tru
   echo "SKIPPED: linting the Python files needs black and flake8" >&2
   exit 0
 fi
-folders="checker/record config/suites examples"
+folders="checker/record checker/upgrade config/suites examples"
 mode="--check --diff"
 [ "${1:-}" != --write ] || mode=
 # shellcheck disable=SC2086 # lists of words
