@@ -68,7 +68,7 @@ class FixtureWriter {
        {"area": %1$s, "from": "2027-01-05T17:00:30Z"},
        {"area": %1$s, "from": "2027-01-05T16:45:00Z", "to": "2027-01-05T17:01:00Z", "step": "4m"},
        {"area": %1$s, "from": "2027-01-04T12:00:00Z", "to": "2027-01-05T17:01:00Z"},
-       {"place": "Café Square", "from": "2027-01-05T16:50:00Z", "to": "2027-01-05T17:00:00Z"},
+       {"place": "Café Square", "from": "2027-01-05T16:55:00Z", "to": "2027-01-05T17:00:00Z"},
        {"area": %1$s, "from": "now", "to": "+15m"},
        {"area": {"type": "Circle", "center": [9.84, 44.85], "radius": 900},
         "from": "now", "to": "+6m", "step": "2m", "forecast": false},
@@ -106,6 +106,8 @@ class FixtureWriter {
         cluster.start(progress -> {});
         throng.ok("feed", "--dir", dir, Crowd.write(home, Crowd.rows(LONG_AGO, LONG_AGO + 1)));
         throng.ok("set", "--dir", dir, "retention=96d");
+        FixtureEvening evening = new FixtureEvening(throng, cluster, dir, home);
+        evening.write();
         Path first = Crowd.write(home, rows(-90, -89));
         throng.ok("feed", "--dir", dir, "--from", Fixture.FROM, "--to", Crowd.epoch(-89), first);
         Path square = Files.writeString(home.resolve("square.json"), Crowd.SQUARE);
@@ -118,9 +120,9 @@ class FixtureWriter {
         throng.ok("feed", "--dir", dir, Crowd.write(home, rows(-60, -20)));
         // While ground is excluded, the crowd that a test adds later would not be counted exactly.
         throng.ok("exclusion", "remove", "--dir", dir, "Clinic");
+        evening.scaleByZone(4, 5);
         throng.ok("feed", "--dir", dir, Crowd.write(home, rows(-20, 3)));
         Installed.await("compaction", () -> compacted(dir));
-
       } finally {
         cluster.stop();
       }
@@ -133,7 +135,7 @@ class FixtureWriter {
       try {
         cluster.start(progress -> {});
         throng.ok("reopen", "--dir", dir, "--after", Crowd.epoch(2));
-        String key = throng.ok("key", "create", "--dir", dir, "test-only").out().strip();
+        String key = throng.ok("key", "create", "--dir", dir, "test-only", "--flows").out().strip();
         Files.writeString(fixture.testKey("partner.key"), key + "\n");
         feedAFairAndDie(dir, 3);
         throng.ok("feed", "--dir", dir, Crowd.write(home, rows(4, 6)));
@@ -145,11 +147,14 @@ class FixtureWriter {
         fixture.saveDump(SavedDataIT.dump(throng, dir));
         Files.writeString(fixture.placesDump(), SavedDataIT.dump(throng, dir, "--places"));
         saveAnswers(cluster.partner(), fixture.answers());
-        JsonNode bodies = new Fixture(Fixture.ALL.resolve("version-5")).bodies();
+        ArrayNode bodies = (ArrayNode) new Fixture(Fixture.ALL.resolve("version-5")).bodies();
+        bodies.addAll(FixtureEvening.questions());
+        GatewayClient partner = new GatewayClient(cluster.partner().url(), key);
         for (JsonNode each : bodies) {
-          ((ObjectNode) each).put("body", SavedDataIT.bodyFor(each, cluster.partner()));
+          ((ObjectNode) each).put("body", SavedDataIT.bodyFor(each, partner));
         }
         fixture.saveBodies(bodies);
+        FixtureEvening.requireEveryNumber(bodies);
       } finally {
         cluster.stop();
       }
@@ -196,6 +201,7 @@ class FixtureWriter {
         "retention=100d",
         "time-zone=Europe/Rome",
         "ids=text",
+        "id-pattern=[a-z]+[0-9]+",
         "opt-out=/etc/throng/opt-outs.txt",
         "base-map=https://tiles.example.org/{z}/{x}/{y}.png",
         "base-map-credit=Example");

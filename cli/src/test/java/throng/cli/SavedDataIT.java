@@ -30,6 +30,7 @@ import throng.cluster.folder.ClusterSpec;
 import throng.cluster.partner.GatewayClient;
 import throng.model.Catalog;
 import throng.model.CatalogPart;
+import throng.model.IdKind;
 import throng.model.Json;
 import throng.model.Node;
 import throng.model.Role;
@@ -52,8 +53,12 @@ class SavedDataIT {
 
   @TempDir Path home;
 
+  /** All of them, or the one that {@code -Dfixture} names. */
   static Stream<Fixture> fixtures() throws IOException {
-    return MoreFiles.listFiles(Fixture.ALL).stream().filter(Files::isDirectory).map(Fixture::new);
+    String named = System.getProperty("fixture");
+    return MoreFiles.listFiles(Fixture.ALL).stream()
+        .filter(folder -> Files.isDirectory(folder) && (named == null || folder.endsWith(named)))
+        .map(Fixture::new);
   }
 
   @ParameterizedTest
@@ -93,7 +98,11 @@ class SavedDataIT {
         if (!settings.catalog().get(CatalogPart.JSON_OPT_OUT).isEmpty()) {
           // The saved list is not on this machine, and proxies take no reports without theirs.
           Path list = Files.writeString(home.resolve("opt-outs.txt"), "# end\n");
-          throng.ok("set", "--dir", dir, "ids=text", "opt-out=" + list);
+          // A list is refused until the kind of id is stated, so a saved kind must still hold.
+          if (settings.catalog().get(CatalogPart.CLUSTER_VERSION) < IdKind.FIRST_VERSION) {
+            throng.ok("set", "--dir", dir, "ids=text");
+          }
+          throng.ok("set", "--dir", dir, "opt-out=" + list);
         }
         goesOnInTheSameHour(throng, dir, partner);
         if (!fixture.bodies().isEmpty()) {
@@ -249,7 +258,8 @@ class SavedDataIT {
     // An operator that learned of a newer catalog would write its addresses into every folder.
     Catalog last = settings.catalog();
     Catalog current =
-        new Catalog(last.version(), fresh.nodes(), last.places(), List.of(), List.of());
+        new Catalog(last.version(), fresh.nodes(), last.places(), List.of(), List.of())
+            .with(CatalogPart.PLACE_SHEETS, last.get(CatalogPart.PLACE_SHEETS));
     adapt(fixture, dir.resolve("operator"), current, routes);
     adapt(fixture, dir.resolve("feed"), fresh, routes);
   }

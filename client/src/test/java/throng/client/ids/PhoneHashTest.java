@@ -224,6 +224,23 @@ class PhoneHashTest {
     assertThat(hash.listed(other)).isEqualTo(hash.of(plain));
   }
 
+  /** A key has the bytes that version 7 stores. The last column is the text that it hashes. */
+  @ParameterizedTest
+  @CsvSource({
+    "number IT, +39 347 123 4567, 3471234567",
+    "number IT, 00447400123456, 447400123456",
+    "imsi, imsi-222011234567890, 222011234567890",
+    "imei, 35209900176148, 352099001761481",
+    "uuid, {6D92078A-8246-4BA4-AE5B-76104861E7DC}, 6d92078a82464ba4ae5b76104861e7dc",
+    "text, 007aB, 007aB"
+  })
+  void aStoredKeyOfAKindKeepsItsHashes(String kind, String text, String hashed) {
+    byte[] key = ("\0".repeat(16) + "\3" + kind).getBytes(UTF_8);
+
+    assertThat(new PhoneHash(key, "", IdKind.UNSTATED).of(text))
+        .isEqualTo(Hashing.sipHash24(0, 0).hashString(hashed, UTF_8).asLong());
+  }
+
   @Test
   void aKeyKeepsTheKindThatItWasMadeFor() {
     byte[] key = PhoneKey.of(new byte[16], IdKind.FIRST_VERSION, IdKind.parse("imei"));
