@@ -61,7 +61,12 @@ public final class PhoneDriver implements AutoCloseable {
 
   /** Takes its reports from a simulation, beginning with an epoch. */
   public void start(SimulationSpec spec, long firstEpoch) {
-    traffic = spec.traffic(slice, epochs, firstEpoch);
+    start(spec, firstEpoch, epochs);
+  }
+
+  /** The same, with phones that report once in each of some other epochs. */
+  public void start(SimulationSpec spec, long firstEpoch, Epochs reports) {
+    traffic = spec.traffic(slice, reports, reports.at(epochs.startMillis(firstEpoch)));
     nextEpoch = firstEpoch;
   }
 

@@ -49,10 +49,12 @@ import throng.rivals.flows.TrueLegs.RowKey;
  * Replays match days to a real cluster with flows on, asks its gateway for every table, and holds
  * the answers against the truth. Every railway stop is a flow place. Each argument is
  * CITY/PHONES/SEED/FEED/EPOCH/FIRST_HOUR/HOURS, such as halvern/4000000/8101/gps/10/0/24. The feed
- * is gps, for rough phones that report once an epoch, or a plan of a network's events.
+ * is gps, for rough phones that report once an epoch; gps-60, for a report every 60 s; or a plan of
+ * a network's events.
  */
 public final class FlowStudy {
   private static final long MIDNIGHT = Instant.parse("2027-02-02T00:00:00Z").getEpochSecond();
+  private static final String GPS = "gps-";
   private static final double STOP_METRES = 150;
 
   /** Nearly every trip that ends in the first hour began since. A match is longer. */
@@ -61,6 +63,7 @@ public final class FlowStudy {
   private static final int PHONES_A_FEED = 500_000;
 
   private final SimulationSpec story;
+  private final Epochs reports;
   private final Parameters parameters;
   private final List<Landmark> places;
   private final long from;
@@ -70,8 +73,8 @@ public final class FlowStudy {
 
   private FlowStudy(List<String> words) {
     City city = City.valueOf(constant(words.get(0)));
-    NetworkPlan network =
-        words.get(3).equals("gps") ? null : NetworkPlan.valueOf(constant(words.get(3)));
+    String feed = words.get(3).equals("gps") ? GPS + words.get(4) : words.get(3);
+    NetworkPlan network = feed.startsWith(GPS) ? null : NetworkPlan.valueOf(constant(feed));
     story =
         new SimulationSpec(
             city,
@@ -83,6 +86,9 @@ public final class FlowStudy {
             true,
             network);
     long epochMillis = 1000L * Integer.parseInt(words.get(4));
+    reports =
+        new Epochs(
+            network == null ? 1000L * Integer.parseInt(feed.substring(GPS.length())) : epochMillis);
     parameters =
         new Parameters(
                 city.bounds(),
@@ -94,7 +100,7 @@ public final class FlowStudy {
                 Parameters.DEFAULT_GRACE_MILLIS,
                 Parameters.DEFAULT_RETENTION_MILLIS,
                 ClockSource.FEED)
-            .withCarry(network == null ? 3 * epochMillis : Parameters.MAX_CARRY_MILLIS);
+            .withCarry(network == null ? 3 * reports.lengthMillis() : Parameters.MAX_CARRY_MILLIS);
     places =
         Stream.concat(Stream.of(city.station(), city.stadium()), city.stops(STOP_METRES).stream())
             .toList();
@@ -182,7 +188,7 @@ public final class FlowStudy {
             new PhoneDriver(
                 scratch.cluster().feedFolder(), FeedSource.DEFAULT, slice, (epoch, outcome) -> {});
         closer.register(driver::close);
-        driver.start(story, first);
+        driver.start(story, first, reports);
         drivers.add(driver);
       }
       for (long epoch = first; epoch < end; epoch++) {
