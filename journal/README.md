@@ -372,7 +372,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [ops-59: an operator could not be added again after a rotation](bug-ops-59-an-operator-after-a-rotation.md)
 - [ops-60: a feed can't connect after a restore](bug-ops-60-a-feed-cannot-connect-after-a-restore.md)
 - [ops-61: revoking the first operator locked the cluster's folder out](bug-ops-61-a-revoked-first-operator.md)
-- [ops-62: `status --check` does not read the sheets of places back](bug-ops-62-a-check-reads-no-sheets.md)
+- [ops-62: `status --check` did not read the sheets of places back](bug-ops-62-a-check-reads-no-sheets.md)
 
 ### Coverage
 

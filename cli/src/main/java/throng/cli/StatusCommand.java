@@ -20,6 +20,7 @@ import throng.cluster.admin.ClusterStatus;
 import throng.cluster.admin.ClusterStatus.Member;
 import throng.cluster.admin.FlowAdmin;
 import throng.cluster.admin.ProxyScrub;
+import throng.cluster.admin.SheetScrub;
 import throng.cluster.admin.SourceAdmin;
 import throng.cluster.admin.StorageScrub;
 import throng.cluster.folder.Addresses;
@@ -51,7 +52,7 @@ final class StatusCommand extends ClusterCommand {
           "First have every storage server and proxy read all its files back, to find damage.")
   private boolean scrub;
 
-  private Optional<String> ledgerDamage = Optional.empty();
+  private Optional<String> damage = Optional.empty();
 
   @Override
   public void run() throws IOException {
@@ -66,8 +67,8 @@ final class StatusCommand extends ClusterCommand {
       }
     }
     output.print(view.json(), view.text());
-    if (ledgerDamage.isPresent()) {
-      throw new IOException(ledgerDamage.get());
+    if (damage.isPresent()) {
+      throw new IOException(damage.get());
     }
     if (check && !view.status().healthy()) {
       throw new IOException("the cluster is not healthy");
@@ -83,7 +84,8 @@ final class StatusCommand extends ClusterCommand {
     // No server knows of damage to a file until it reads that file.
     if (scrub || (check && status.healthy())) {
       StorageScrub.run(admin);
-      ledgerDamage = ProxyScrub.run(admin);
+      Optional<String> sheets = SheetScrub.run(admin, OutputOption::note);
+      damage = ProxyScrub.run(admin).or(() -> sheets);
       ProxyScrub.measureLinks(admin);
       status = ask.run();
     }

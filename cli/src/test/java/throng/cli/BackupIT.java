@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -147,6 +148,37 @@ class BackupIT {
     assertThat(countSquare(8)).isEqualTo(answer);
     assertThat(countSquare(11).at("/people/count").asInt()).isGreaterThan(Crowd.LARGE / 2);
     assertThat(throng.ok("place", "list", "--dir", OPERATOR).out()).isEqualTo(listed);
+  }
+
+  @Test
+  void aScrubReplacesEachNodesDamagedSheetAndNamesOneThatItCannot() throws Exception {
+    feed(0, 2);
+    throng.ok("place", "add", detailedPlaces(), "--dir", OPERATOR);
+    feed(2, 4);
+    Path own = MoreFiles.listFiles(home.resolve(OPERATOR).resolve("places")).get(0);
+    byte[] sound = Files.readAllBytes(own);
+    Installed.await("three proxies and four servers have it", () -> copiesOf(own).size() == 7);
+    List<Path> copies = copiesOf(own);
+    for (Path copy : copies) {
+      Files.write(copy, new byte[sound.length]);
+    }
+
+    assertThat(throng.ok("status", "--scrub", "--dir", DIR).err()).contains("sheet of places");
+    assertThat(copies).allSatisfy(copy -> assertThat(copy).hasBinaryContent(sound));
+
+    // No file can take the place of a folder that holds another.
+    Path ofProxy = home.resolve(DIR + "/nodes/proxy-1/data/places").resolve(own.getFileName());
+    Files.delete(ofProxy);
+    Files.createDirectories(ofProxy.resolve("in the way"));
+    assertThat(failed("status", "--scrub", "--dir", DIR)).contains("missing on proxy-1, and");
+  }
+
+  private List<Path> copiesOf(Path sheet) throws IOException {
+    return MoreFiles.listFiles(home.resolve(DIR).resolve("nodes")).stream()
+        .flatMap(node -> Stream.of(node.resolve("data"), node.resolve("data/places")))
+        .map(folder -> folder.resolve(sheet.getFileName()))
+        .filter(Files::exists)
+        .toList();
   }
 
   private JsonNode countSquare(int epoch) throws Exception {

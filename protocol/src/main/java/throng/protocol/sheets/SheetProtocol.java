@@ -41,6 +41,11 @@ public final class SheetProtocol {
       RpcMethod.of(182, "lacking-sheets", Empty.class, Lacking.class, Role.PROXY, Role.OPERATOR)
           .replyingWithin(MAX_LACKING * MAX_DIGEST_BYTES + ENVELOPE_BYTES);
 
+  /** The same, once the node has read all of them back. They take 96 MiB at most. */
+  public static final RpcMethod<Empty, Lacking> SCRUB =
+      RpcMethod.of(184, "scrub-sheets", Empty.class, Lacking.class, Role.OPERATOR)
+          .replyingWithin(MAX_LACKING * MAX_DIGEST_BYTES + ENVELOPE_BYTES);
+
   /** Succeeds once it is synced. Storage takes only one that its catalog names. */
   public static final RpcMethod<File, Empty> WRITE =
       RpcMethod.of(183, "write-sheet", File.class, Empty.class, Role.PROXY, Role.OPERATOR);

@@ -39,6 +39,7 @@ public final class SheetServer {
       Function<byte[], CompletableFuture<?>> write) {
     router.on(read, sheet -> read(sheet).thenApply(SheetProtocol.File::new));
     router.on(SheetProtocol.LACKING, empty -> lacking());
+    router.on(SheetProtocol.SCRUB, empty -> lackingAfterReading(catalog.get().sheets()));
     router.on(
         SheetProtocol.WRITE,
         file -> {
@@ -63,7 +64,9 @@ public final class SheetServer {
     return loop.offload(() -> folder.read(sheet))
         .thenApply(
             found -> {
-              if (found.isEmpty() && isNamed(sheet)) {
+              if (found.isPresent()) {
+                damaged.remove(sheet);
+              } else if (isNamed(sheet)) {
                 damaged.add(sheet);
               }
               return found.orElseThrow(
@@ -73,15 +76,19 @@ public final class SheetServer {
 
   /** Each call also reads one sheet back, in turn, so that damage is found before it matters. */
   private CompletableFuture<SheetProtocol.Lacking> lacking() {
+    List<PlaceSheet> sheets = catalog.get().sheets();
+    return lackingAfterReading(
+        sheets.isEmpty() ? sheets : List.of(sheets.get(Math.floorMod(checked++, sheets.size()))));
+  }
+
+  private CompletableFuture<SheetProtocol.Lacking> lackingAfterReading(List<PlaceSheet> sheets) {
     Catalog now = catalog.get();
-    List<PlaceSheet> sheets = now.sheets();
-    CompletableFuture<?> scrubbed =
-        sheets.isEmpty()
-            ? CompletableFuture.completedFuture(null)
-            : read(sheets.get(Math.floorMod(checked++, sheets.size())).digest());
+    CompletableFuture<?> scrubbed = CompletableFuture.completedFuture(null);
+    for (PlaceSheet sheet : sheets) {
+      scrubbed = scrubbed.thenCompose(done -> read(sheet.digest()).handle((read, failure) -> now));
+    }
     return scrubbed
-        .handle((read, failure) -> now)
-        .thenCompose(same -> loop.offload(() -> folder.lacking(same)))
+        .thenCompose(done -> loop.offload(() -> folder.lacking(now)))
         .thenApply(
             missing -> {
               damaged.removeIf(sheet -> !isNamed(sheet));
