@@ -15,9 +15,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import throng.client.Feed;
 import throng.client.wire.Shards;
+import throng.model.Catalog;
+import throng.model.CatalogPart;
+import throng.model.ClockSource;
+import throng.model.FlowChange;
 import throng.model.FlowProgress;
 import throng.model.ManifestPart;
+import throng.model.ZoneGrid;
+import throng.model.Zoning;
 import throng.model.flows.FlowBlock;
 import throng.model.flows.FlowLevel;
 import throng.model.flows.FlowPairs;
@@ -93,6 +100,33 @@ class FlowClosingTest {
         .filteredOn(block -> block.period().equals(FIRST))
         .map(FlowBlock::epoch)
         .containsOnly(lost);
+  }
+
+  @Test
+  void anHourFromBeforeTheFirstReportIsNotOverdue() {
+    ProxyCluster cluster = ProxyCluster.withDefaults(1, 3, 10_000, ClockSource.FEED);
+    Catalog first = cluster.world.catalog();
+    Zoning zones = Zoning.of(new ZoneGrid(10, 45, 0.005, 0.01, 4, 1));
+    cluster.propose(
+        first
+            .withVersion(first.version() + 1)
+            .with(
+                CatalogPart.FLOWS,
+                List.of(new FlowChange(FlowStory.SLOT - 600, true, zones, List.of()))));
+    Feed feed = cluster.feed("feed");
+    long time = World.START_MILLIS + 40 * 60_000;
+    long epoch = cluster.parameters.epochs().at(time);
+    feed.advanceTo(epoch);
+    cluster.sendCrowd(feed, PHONES, time);
+    feed.advanceTo(epoch + 1);
+
+    for (int step = 0; step < 2000; step++) {
+      cluster.world.runFor(2);
+      assertThat(cluster.proxies)
+          .flatMap(proxy -> proxy.service().status().problems())
+          .noneMatch(problem -> problem.contains("overdue"));
+    }
+    assertThat(cluster.archive.manifests()).isNotEmpty();
   }
 
   private static void loseTheNextDecisionAsItsBlocksLeave(ProxyCluster cluster) {

@@ -71,7 +71,12 @@ final class FlowCloser {
   /** Whether an attempt is under way that has found an hour to close. */
   private boolean awaited;
 
+  /** For how long the last attempt's hour had been closed. */
+  private long waitedMillis;
+
+  /** The same, unless that hour turned out to have nothing to lose, as before the first report. */
   private long overdueMillis;
+
   private int partialShards;
 
   /** Blocks that may follow one progress, and give another. */
@@ -164,12 +169,14 @@ final class FlowCloser {
         made -> {
           ready = made.orElse(null);
           failures = 0;
+          overdueMillis = ready == null || ready.blocks.isEmpty() ? 0 : waitedMillis;
           made.ifPresent(closed -> partialShards = closed.partialShards());
           end();
         },
         failure -> {
           LOG.warn("an attempt to close flows failed: {}", failure.getMessage());
           failures++;
+          overdueMillis = waitedMillis;
           end();
         });
   }
@@ -191,7 +198,7 @@ final class FlowCloser {
     long now = epochs.startMillis(previous == Epochs.NONE ? state.lastEpoch() : previous);
     FlowPeriod hour = schedule.nextDue(progress.decidedUntil(), now, carry).orElse(null);
     List<String> proxies = peers.all().stream().filter(peers::up).map(Node::name).toList();
-    overdueMillis = hour == null ? 0 : now - hour.closesMillis(carry);
+    waitedMillis = hour == null ? 0 : now - hour.closesMillis(carry);
     if (hour == null || proxies.isEmpty()) {
       return completedFuture(Optional.empty());
     }
