@@ -1,6 +1,7 @@
 package throng.gateway.camara;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static throng.gateway.GatewayCluster.START;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -68,14 +69,41 @@ class DensityV1Test extends DensityTest {
     GatewayCluster.Reply scaled = send(GatewayCluster.KEY, body(area, hour, hour + 1, ""));
 
     assertThat(scaled.response().headers()).containsEntry("Throng-Unit", "people");
-    Envelope box = Geohashes.box(CROWD).getEnvelopeInternal();
-    Bounds cell = new Bounds(box.getMinX(), box.getMinY(), box.getMaxX(), box.getMaxY());
-    JsonNode phones = cluster.count(GatewayCluster.question(cell, hour, hour + 1, "")).json();
     assertThat(scaled.json().findValue("pplDensity").asInt())
         .isPositive()
-        .isEqualTo(3 * phones.at("/mean/estimate/value").asInt());
+        .isEqualTo(3 * (int) phonesInTheCrowdsCell(hour, hour + 1));
     assertThat(send(GatewayCluster.KEY, body(area, START, NOW, "")).response().headers())
         .containsEntry("Throng-Unit", "phones");
+  }
+
+  @Test
+  void acrossAChangeOfScaleAnHourHasTheMeanOfItsPartsInPeople() {
+    long hour = START + 360;
+    cluster.publisher.addScale(ScaleChange.everywhere(START / 30 + 1, 6));
+    cluster.publisher.addScale(ScaleChange.everywhere(hour / 30 + 1, 2));
+    for (long epoch = hour; epoch < hour + 60; epoch++) {
+      cluster.publisher.publish(epoch, crowds(epoch < hour + 30 ? NOW : NOW + 100));
+    }
+    cluster.world.runFor(100);
+    double few = phonesInTheCrowdsCell(hour, hour + 30);
+    double many = phonesInTheCrowdsCell(hour + 30, hour + 60);
+    String area = "{'areaType':'GEOHASHLIST','geohashes':['%s']}".formatted(CROWD);
+
+    JsonNode answer = send(GatewayCluster.KEY, body(area, hour, hour + 60, "")).json();
+
+    assertThat(many).isGreaterThan(3 * few);
+    assertThat(answer.findValue("pplDensity").asDouble())
+        .isCloseTo((6 * few + 2 * many) / 2, withinPercentage(1));
+  }
+
+  private double phonesInTheCrowdsCell(long first, long end) {
+    Envelope box = Geohashes.box(CROWD).getEnvelopeInternal();
+    Bounds cell = new Bounds(box.getMinX(), box.getMinY(), box.getMaxX(), box.getMaxY());
+    return cluster
+        .count(GatewayCluster.question(cell, first, end, ""))
+        .json()
+        .at("/mean/estimate/value")
+        .asDouble();
   }
 
   @Test
