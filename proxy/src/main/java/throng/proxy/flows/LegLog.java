@@ -2,10 +2,10 @@ package throng.proxy.flows;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongConsumer;
 
 /**
  * One shard's legs of one day, which never changes. It is both what is counted and what each phone
@@ -63,8 +63,13 @@ record LegLog(List<Run> runs) {
     return found;
   }
 
-  void forEachRecord(LongConsumer action) {
-    runs.forEach(run -> Arrays.stream(run.records).forEach(action));
+  /** Gives each phone and record. */
+  void forEach(LongLongBiConsumer action) {
+    for (Run run : runs) {
+      for (int i = 0; i < run.phones.length; i++) {
+        action.accept(run.phones[i], run.records[i]);
+      }
+    }
   }
 
   long size() {

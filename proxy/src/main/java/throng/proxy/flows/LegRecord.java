@@ -1,5 +1,6 @@
 package throng.proxy.flows;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import throng.cloak.flows.Leg;
 import throng.model.Epochs;
 import throng.model.flows.FlowDay;
@@ -15,6 +16,7 @@ import throng.model.flows.FlowPairs;
 final class LegRecord {
   static final int TICKS_PER_SLOT = (int) (Epochs.SLOT_MILLIS / Fix.TICK_MILLIS);
 
+  private static final int DITHER_SECONDS = StayRule.SWEEP_MILLIS / 1000;
   private static final int LENGTH_BITS = 13;
   private static final int LONGEST = (1 << LENGTH_BITS) - 1;
   private static final int TIME_SHIFT = LENGTH_BITS + FlowPairs.BITS;
@@ -49,10 +51,15 @@ final class LegRecord {
     return (int) record & LONGEST;
   }
 
-  static Leg toLeg(FlowDay day, long record) {
+  /**
+   * Its length is dithered over a minute. Sweeps, and many feeds, see a phone once a minute, and
+   * the median of whole minutes would be one too. The dither goes by this phone's leg alone.
+   */
+  static Leg toLeg(FlowDay day, long phone, long record) {
+    int dither = Math.floorMod(HashCommon.murmurHash3(phone ^ record), DITHER_SECONDS);
     return new Leg(
         pair(record),
         day.hourOf(slot(time(day, record))),
-        length(record) * (Fix.TICK_MILLIS / 1000));
+        length(record) * (Fix.TICK_MILLIS / 1000) + dither - DITHER_SECONDS / 2);
   }
 }

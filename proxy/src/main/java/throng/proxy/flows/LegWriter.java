@@ -48,7 +48,10 @@ final class LegWriter {
     all.add(record);
     if (Ration.allows(
         day.zones().get().tree(),
-        all.longStream().sorted().mapToObj(each -> LegRecord.toLeg(calendar, each)).toList())) {
+        all.longStream()
+            .sorted()
+            .mapToObj(each -> LegRecord.toLeg(calendar, phone, each))
+            .toList())) {
       added
           .computeIfAbsent(calendar.fromSlot(), unused -> new Long2ObjectOpenHashMap<>())
           .computeIfAbsent(phone, unused -> new LongArrayList())

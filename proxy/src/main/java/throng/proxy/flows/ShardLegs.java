@@ -49,10 +49,10 @@ public final class ShardLegs {
     FlowDay calendar = day.calendar();
     ZoneTree zones = day.zones().get().tree();
     log(calendar.fromSlot())
-        .forEachRecord(
-            record -> {
+        .forEach(
+            (phone, record) -> {
               if (period.holds(LegRecord.slot(LegRecord.time(calendar, record)))) {
-                FlowTally.count(parts, period, zones, LegRecord.toLeg(calendar, record));
+                FlowTally.count(parts, period, zones, LegRecord.toLeg(calendar, phone, record));
               }
             });
   }

@@ -95,7 +95,7 @@ class FlowSweepTest {
   @Test
   void aRideToTheMatchGivesEveryKindOfLeg() {
     stay(35, HOME);
-    ride(3, 10.015);
+    ride(4, 10.015);
     stay(8, QUAY);
     stay(2, KIOSK);
     ride(4, 10.065);
@@ -107,7 +107,7 @@ class FlowSweepTest {
     assertThat(rows(DAY))
         .extracting(FlowRow::pair, FlowRow::stored, FlowRow::median)
         .containsExactlyInAnyOrder(
-            tuple(FlowPairs.of(1, 9), 160, DurationBins.of(17 * 60)),
+            tuple(FlowPairs.of(1, 9), 160, DurationBins.of(18 * 60)),
             tuple(FlowPairs.of(1, quay), 160, DurationBins.NONE),
             tuple(FlowPairs.of(1, stadium), 160, DurationBins.NONE),
             tuple(FlowPairs.of(quay, stadium), 160, DurationBins.of(6 * 60)));
