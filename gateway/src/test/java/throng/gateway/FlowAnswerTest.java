@@ -124,7 +124,7 @@ class FlowAnswerTest {
                 "/visits/estimate/value",
                 "/median_seconds",
                 "/p90_seconds"))
-        .containsExactly("Quay Station 4165 277 613");
+        .containsExactly("Quay Station 4490 277 613");
   }
 
   @Test
@@ -140,11 +140,11 @@ class FlowAnswerTest {
             "time,origin,origin_name,origin_type,destination,destination_name,destination_type,estimate,"
                 + "low,high,count,min,max,median_seconds,withheld_at_most,data_share,complete,closed,blur,unit,scale",
             time(0)
-                + ",west,west,group,s2,'=Stadium,place,465,405,539,300,300,630,,0,1,true,true,,phones,",
+                + ",west,west,group,s2,'=Stadium,place,522,377,762,300,300,630,,0,1,true,true,,phones,",
             time(0) + ",east,east,group,s2,'=Stadium,place,,,,,,369,,369,1,true,true,,phones,");
     assertThat(city.get("/v1/dwell?format=csv&time_zone=Europe/Rome").text().lines().skip(1))
         .containsExactly(
-            "2027-01-04T01:00:00+01:00,Quay Station,Quay Station,4165,4105,4350,4000,4000,4330,277,613,0,1,true,true,,phones,");
+            "2027-01-04T01:00:00+01:00,Quay Station,Quay Station,4490,3818,4868,4000,4000,4330,277,613,0,1,true,true,,phones,");
     JsonNode zones = city.get("/v1/zones").json();
     assertThat(zones.findValuesAsText("id")).containsExactly("west", "east");
     assertThat(zones.get("places").toString()).isEqualTo("[\"Quay Station\",\"s2\"]");
@@ -245,6 +245,47 @@ class FlowAnswerTest {
     assertThat(
             rows(city.flows(PAIR + between(0, 180) + ",'step':'1h'"), "/median_seconds", "/blur"))
         .containsExactly("547 ", "null 700", "547 ");
+  }
+
+  @Test
+  void legsAtPlacesMakeUpForTheVisitsBetweenReports() {
+    FlowRow[] rows = {
+      COMMUTE,
+      row(GROUP, WEST, QUAY, 835, NONE),
+      row(GROUP, WEST, STADIUM, 835, NONE),
+      row(GROUP, QUAY, STADIUM, 835, NONE),
+      new FlowRow(GROUP, FlowPairs.visit(1), 835, 9, NONE),
+      new FlowRow(GROUP, FlowPairs.visit(2), 835, 45, NONE)
+    };
+    city.release(0, rows);
+    city.publisher.state(doubt(25, 0));
+    city.release(1, rows);
+    city.carry(
+        1461,
+        0,
+        new FlowPeriod(slot(0), slot(1440), true),
+        row(ZONE, 1, QUAY, 835, NONE),
+        row(ZONE, 1, STADIUM, 835, NONE));
+    String hours = between(0, 120) + ",'step':'1h'";
+    String value = "/trips/estimate/value";
+
+    // Half of the quay's visits last under 157 s, and of the stadium's under 2.6 hours.
+    assertThat(rows(city.dwell(hours), "/place", "/visits/estimate/value"))
+        .containsExactly("Quay Station 1142", "s2 1002", "Quay Station 1191", "s2 1003");
+    assertThat(rows(city.flows(hours + ",'destinations':'Quay Station'"), value))
+        .containsExactly("1142", "1191");
+    assertThat(rows(city.flows(between(0, 60) + ",'origins':'Quay Station'"), value))
+        .containsExactly("1144");
+    assertThat(rows(city.flows(between(0, 60) + ",'destinations':'east'"), value))
+        .containsExactly("610");
+    String day = between(0, 1440) + ",'level':'zone','origins':'a','destinations':";
+    assertThat(rows(city.flows(day + "['Quay Station','s2']"), "/destination", value))
+        .containsExactly("Quay Station 1158", "s2 1002");
+
+    city.use(new KeyScope(GatewayCluster.wkt(FlowCity.A), List.of(), 0, 0, 0, List.of()));
+    assertThat(rows(city.flows(day + "'s2'"), value))
+        .as("it does not give away the dwell time of a place outside the key's area")
+        .containsExactly("1136");
   }
 
   @Test

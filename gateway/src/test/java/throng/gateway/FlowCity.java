@@ -68,15 +68,16 @@ final class FlowCity {
         new GatewayCluster(
             1,
             new Parameters(
-                BOUNDS,
-                20,
-                100,
-                1600,
-                List.of(1.4),
-                60_000,
-                500,
-                92 * 86_400_000L,
-                ClockSource.FEED));
+                    BOUNDS,
+                    20,
+                    100,
+                    1600,
+                    List.of(1.4),
+                    60_000,
+                    500,
+                    92 * 86_400_000L,
+                    ClockSource.FEED)
+                .withCarry(180_000));
     publisher = cluster.publisher;
     publisher.expiredBefore = MIDNIGHT - 100_000;
     publisher.completeness = Completeness.COMPLETE;

@@ -16,6 +16,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.question.Unit;
 import throng.gateway.scale.Factor;
+import throng.index.flows.Correction;
 import throng.index.flows.FlowSum;
 import throng.model.flows.LegKind;
 
@@ -53,13 +54,21 @@ public record FlowAnswer(
     private static final double BLURRED_ERROR = 0.2;
 
     /** The estimate is in people, if there is a factor. */
-    public static Legs of(FlowSum sum, LegKind kind, boolean blurred, @Nullable Factor factor) {
+    public static Legs of(
+        FlowSum sum,
+        LegKind kind,
+        Correction correction,
+        boolean blurred,
+        @Nullable Factor factor) {
       Estimate estimate =
           sum.estimate()
               .map(
                   own ->
                       new Estimate(
-                          (double) own.value(), (double) own.low(), (double) own.high(), 0))
+                          own.value() * correction.value(),
+                          own.low() * correction.least(),
+                          own.high() * correction.most(),
+                          0))
               .map(own -> blurred ? widened(own, kind) : own)
               .map(phones -> factor == null ? phones : phones.times(factor))
               .orElse(null);

@@ -21,6 +21,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import throng.gateway.answer.Decimals;
 import throng.gateway.answer.FlowAnswer;
@@ -30,7 +31,9 @@ import throng.gateway.question.FlowQuestion;
 import throng.gateway.question.Limits;
 import throng.gateway.question.Unit;
 import throng.gateway.read.FlowReader;
+import throng.gateway.read.FlowSlot.Carrier;
 import throng.gateway.scale.Factor;
+import throng.index.flows.Correction;
 import throng.index.flows.FlowSum;
 import throng.index.geometry.ReferenceFrames;
 import throng.model.Epochs;
@@ -66,6 +69,7 @@ final class FlowMatrix {
   private final FlowWindow window;
   private final List<Evidence> evidence;
   private final ReferenceFrames frames;
+  private final Corrections corrections;
   private final Map<Key, Cell> cells = new HashMap<>();
   private final Map<FlowRules, BitSet> periodsByRules = new HashMap<>();
   private final BitSet partial = new BitSet();
@@ -82,6 +86,7 @@ final class FlowMatrix {
     this.evidence = evidence;
     this.frames = frames;
     window = plan.window();
+    corrections = new Corrections(plan, evidence, frames);
     for (int step = 0; step < window.steps(); step++) {
       for (Pair pair : plan.listed()) {
         cells.computeIfAbsent(new Key(step, pair), Cell::new);
@@ -91,15 +96,26 @@ final class FlowMatrix {
 
   /** The blocks that a closed period needs. */
   List<FlowReader.Part> parts(int period) {
-    return evidence.get(period).carrier().stream()
-        .flatMap(
-            carrier ->
-                plan.parts(layout(period)).stream().map(part -> new FlowReader.Part(carrier, part)))
+    Evidence known = evidence.get(period);
+    return Stream.concat(
+            known.carrier().stream().flatMap(own -> parts(own, plan.parts(layout(period)))),
+            known.hours().stream().flatMap(hour -> parts(hour, plan.partsOfVisits(layout(period)))))
+        .distinct()
         .toList();
   }
 
+  private static Stream<FlowReader.Part> parts(Carrier carrier, List<Integer> parts) {
+    return parts.stream().map(part -> new FlowReader.Part(carrier, part));
+  }
+
   /** Takes all of a period's blocks. One that was too large has a higher k, which bounds all. */
-  void add(int period, List<FlowBlock> blocks) {
+  void add(int period, List<FlowBlock> all) {
+    List<FlowBlock> blocks =
+        all.stream().filter(block -> block.period().daily() == window.isDaily()).toList();
+    for (FlowBlock block : all) {
+      rowsRead += block.rows().size();
+      corrections.add(window.stepOf(period), layout(period), block);
+    }
     blocks.stream()
         .map(FlowBlock::rules)
         .max(Comparator.comparingInt(FlowRules::k))
@@ -117,7 +133,6 @@ final class FlowMatrix {
     if (block.partialShards() > 0) {
       partial.set(period);
     }
-    rowsRead += block.rows().size();
     Layout layout = layout(period);
     int step = window.stepOf(period);
     Numbering numbering = new Numbering(layout, step);
@@ -216,6 +231,7 @@ final class FlowMatrix {
         IntStream.concat(
                 origin.blur(key.step, hours).stream(), destination.blur(key.step, hours).stream())
             .max();
+    Correction correction = blur.isPresent() ? Correction.NONE : corrections.of(key.step, key.pair);
     Factor factor = factors == null ? null : factors.of(key.pair, from, until);
     return new FlowAnswer.Row(
         window.start(from),
@@ -223,7 +239,7 @@ final class FlowMatrix {
         stated(key.pair.destination()),
         counted.isEmpty()
             ? null
-            : FlowAnswer.Legs.of(sum, key.pair.kind(), blur.isPresent(), factor),
+            : FlowAnswer.Legs.of(sum, key.pair.kind(), correction, blur.isPresent(), factor),
         blur.isPresent() ? OptionalLong.empty() : sum.medianSeconds(),
         blur.isPresent() ? OptionalLong.empty() : sum.ninetiethPercentileSeconds(),
         sum.withheldAtMost(),

@@ -48,6 +48,7 @@ final class FlowPlan {
   private final long mostRows;
   private final Map<End, Boolean> inScope = new HashMap<>();
   private final Map<Layout, List<Integer>> parts = new HashMap<>();
+  private final Map<Layout, List<Integer>> partsOfVisits = new HashMap<>();
 
   /** Throws a {@link Problem} if the question can't be answered, or not for this key. */
   FlowPlan(FlowQuestion question, FlowWindow window, Caller caller) {
@@ -120,6 +121,19 @@ final class FlowPlan {
     return isListed() ? parts.computeIfAbsent(layout, this::listedParts) : ALL_PARTS;
   }
 
+  /** The parts of an hour's tables that have the visits to the asked pairs' places. */
+  List<Integer> partsOfVisits(Layout layout) {
+    boolean anyPlace =
+        origins.allPlaces()
+            || destinations.allPlaces()
+            || (origins.hasPlaces() && destinations.allZones());
+    return anyPlace ? ALL_PARTS : partsOfVisits.computeIfAbsent(layout, this::partsOfNamedVisits);
+  }
+
+  long minStayMillis(End place) {
+    return places.one(place.id()).minStayMillis();
+  }
+
   static Problem tooManyRows(FlowQuestion question) {
     boolean stepped = question.terms().stepMillis() > 0;
     return Problem.invalid(
@@ -138,6 +152,15 @@ final class FlowPlan {
       }
     }
     return found.isEmpty() ? List.of(0) : List.copyOf(found);
+  }
+
+  private List<Integer> partsOfNamedVisits(Layout layout) {
+    return named().stream()
+        .filter(End::isPlace)
+        .flatMap(place -> layout.numbers(place).stream())
+        .map(place -> FlowPairs.part(FlowPairs.of(FlowPairs.NO_ORIGIN, place)))
+        .distinct()
+        .toList();
   }
 
   private String field() {
@@ -196,7 +219,7 @@ final class FlowPlan {
     return pairs;
   }
 
-  private boolean isInScope(End end) {
+  boolean isInScope(End end) {
     return !caller.key().scope().limitsGround()
         || inScope.computeIfAbsent(
             end, absent -> layouts.stream().allMatch(layout -> layout.isIn(caller.ground(), end)));

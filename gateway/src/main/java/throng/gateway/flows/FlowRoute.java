@@ -33,6 +33,7 @@ import throng.index.zones.TimeZones;
 import throng.model.Catalog;
 import throng.model.Place;
 import throng.model.flows.FlowBlock;
+import throng.model.flows.LegKind;
 import throng.net.http.Request;
 import throng.net.http.Response;
 
@@ -40,8 +41,10 @@ import throng.net.http.Response;
 public final class FlowRoute implements RequestPipeline.Handler {
   private static final List<AnswerFormat> FORMATS = List.of(AnswerFormat.JSON, AnswerFormat.CSV);
 
-  /** The blocks of so many hours are held at once, or of a quarter as many days. */
+  /** The blocks of so many hours are held at once. A day's own count as four. */
   private static final int PAGE_HOURS = 48;
+
+  private static final int HOURS_A_DAY = 24;
 
   private final StorageReaders readers;
   private final FlowReader flows;
@@ -120,7 +123,10 @@ public final class FlowRoute implements RequestPipeline.Handler {
             ? new FlowFactors(scales.get().required(), window, frames.epochs())
             : null;
     long slots = window.slot(window.periods().size()) - window.followedFrom();
-    int parts = plan.parts(window.layouts().get(0)).size();
+    Layout layout = window.layouts().get(0);
+    int parts =
+        plan.parts(layout).size()
+            + (window.isDaily() ? HOURS_A_DAY * plan.partsOfVisits(layout).size() : 0);
     return caller.spend(
         Cost.ofFlows(slots, window.closed() * parts),
         Footprint.ofFlows(slots, plan.mostRows()),
@@ -128,7 +134,7 @@ public final class FlowRoute implements RequestPipeline.Handler {
             matrix(plan, worker.offLoop())
                 .thenCompose(
                     matrix ->
-                        fill(matrix, window, worker.offLoop())
+                        fill(matrix, plan, worker.offLoop())
                             .thenCompose(
                                 done ->
                                     worker
@@ -152,8 +158,10 @@ public final class FlowRoute implements RequestPipeline.Handler {
                 () -> new FlowMatrix(plan, Evidence.of(window, all, frames.epochs()), frames)));
   }
 
-  private CompletableFuture<?> fill(FlowMatrix matrix, FlowWindow window, QuestionWorker worker) {
-    int page = window.periods().get(0).time().daily() ? PAGE_HOURS / 4 : PAGE_HOURS;
+  private CompletableFuture<?> fill(FlowMatrix matrix, FlowPlan plan, QuestionWorker worker) {
+    FlowWindow window = plan.window();
+    int days = PAGE_HOURS / (plan.widestKind() == LegKind.TRIP ? 4 : HOURS_A_DAY);
+    int page = window.isDaily() ? days : PAGE_HOURS;
     CompletableFuture<?> filled = completedFuture(null);
     for (List<Integer> periods :
         Lists.partition(IntStream.range(0, window.closed()).boxed().toList(), page)) {

@@ -137,6 +137,10 @@ record FlowWindow(List<Period> periods, List<Integer> points, int closed, long n
     return FlowCalendar.start(slot(period));
   }
 
+  boolean isDaily() {
+    return periods.get(0).time().daily();
+  }
+
   int steps() {
     return points.size() - 1;
   }
