@@ -116,17 +116,20 @@ class FlowClosingTest {
     Feed feed = cluster.feed("feed");
     long time = World.START_MILLIS + 40 * 60_000;
     long epoch = cluster.parameters.epochs().at(time);
-    feed.advanceTo(epoch);
-    cluster.sendCrowd(feed, PHONES, time);
-    feed.advanceTo(epoch + 1);
 
-    for (int step = 0; step < 2000; step++) {
-      cluster.world.runFor(2);
-      assertThat(cluster.proxies)
-          .flatMap(proxy -> proxy.service().status().problems())
-          .noneMatch(problem -> problem.contains("overdue"));
+    for (int next = 0; next < 4; next++) {
+      feed.advanceTo(epoch + next);
+      cluster.sendCrowd(feed, PHONES, time + 10_000L * next);
+      feed.advanceTo(epoch + next + 1);
+      for (int step = 0; step < 1000; step++) {
+        cluster.world.runFor(2);
+        assertThat(cluster.proxies)
+            .flatMap(proxy -> proxy.service().status().problems())
+            .noneMatch(problem -> problem.contains("overdue"));
+      }
     }
-    assertThat(cluster.archive.manifests()).isNotEmpty();
+    assertThat(cluster.archive.manifests())
+        .anyMatch(each -> each.totals().parts().get(ManifestPart.FLOWS).isPresent());
   }
 
   private static void loseTheNextDecisionAsItsBlocksLeave(ProxyCluster cluster) {

@@ -176,7 +176,8 @@ final class FlowCloser {
         failure -> {
           LOG.warn("an attempt to close flows failed: {}", failure.getMessage());
           failures++;
-          overdueMillis = waitedMillis;
+          // A cluster's first attempt fails, since no holder has kept a table yet.
+          overdueMillis = failures > 1 ? waitedMillis : overdueMillis;
           end();
         });
   }

@@ -99,7 +99,7 @@ class FlowSweepTest {
     stay(8, QUAY);
     stay(2, KIOSK);
     ride(4, 10.065);
-    stay(30, STADIUM);
+    stay(32, STADIUM);
     ride(2, 10.1);
     int quay = FlowPairs.place(1);
     int stadium = FlowPairs.place(2);
@@ -116,7 +116,7 @@ class FlowSweepTest {
         .extracting(FlowRow::pair, FlowRow::stored, FlowRow::median)
         .containsExactlyInAnyOrder(
             tuple(FlowPairs.visit(1), 160, DurationBins.of(8 * 60)),
-            tuple(FlowPairs.visit(2), 160, DurationBins.of(30 * 60)));
+            tuple(FlowPairs.visit(2), 160, DurationBins.of(32 * 60)));
     assertThat(rows(hour(0)))
         .filteredOn(row -> row.level() == FlowLevel.REGION)
         .extracting(FlowRow::pair)
@@ -200,6 +200,25 @@ class FlowSweepTest {
     stay(20, 10.145);
 
     assertThat(rows(DAY)).extracting(FlowRow::stored).containsExactly(160);
+  }
+
+  @Test
+  void aMedianFallsBetweenTheWholeMinutesThatWereSeen() {
+    stay(35, HOME);
+    for (int minute = 0; minute < 4; minute++) {
+      Map<Long, Double> reports = new HashMap<>();
+      for (int i = 0; i < PHONES.length; i++) {
+        reports.put(PHONES[i], minute < (i % 5 < 3 ? 2 : 3) ? QUAY : HOME);
+      }
+      for (long end = epoch + 6; epoch < end; epoch++) {
+        table = scan(table, reports, 0);
+      }
+    }
+
+    assertThat(rows(hour(0)))
+        .as("three in five stay for two minutes, and the others for three")
+        .extracting(FlowRow::pair, FlowRow::median)
+        .containsExactly(tuple(FlowPairs.visit(1), DurationBins.of(140)));
   }
 
   @Test
