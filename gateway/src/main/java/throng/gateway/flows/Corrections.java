@@ -67,7 +67,7 @@ final class Corrections {
   /** The mean over the step's hours. One whose manifests state no doubt has the epochs' length. */
   private double intervalSeconds(int step) {
     FlowWindow window = plan.window();
-    long epochMillis = frames.epochs().lengthMillis();
+    double epochMillis = (double) frames.epochs().lengthMillis();
     double beyondEpoch = 0;
     int hours = 0;
     for (int period = window.points().get(step);
@@ -76,7 +76,7 @@ final class Corrections {
       Evidence known = evidence.get(period);
       hours += Math.max(known.hours().size(), known.doubts().size());
       for (EpochTotals totals : known.doubts()) {
-        long carryMillis = frames.of(totals).rules().carryMillis();
+        double carryMillis = (double) frames.of(totals).rules().carryMillis();
         beyondEpoch +=
             ReportInterval.millis(PositionDoubt.of(totals), epochMillis, carryMillis) - epochMillis;
       }

@@ -21,7 +21,7 @@ public final class ReportInterval {
    * It goes by the busiest square, whose share the holdback changes least. It is at least an epoch,
    * since a phone counts once in each, and no position is older than the carry.
    */
-  public static double millis(PositionDoubt doubt, long epochMillis, long carryMillis) {
+  public static double millis(PositionDoubt doubt, double epochMillis, double carryMillis) {
     PositionDoubt.Square busiest =
         doubt.squares().values().stream()
             .max(Comparator.comparingInt(PositionDoubt.Square::phones))
@@ -29,7 +29,7 @@ public final class ReportInterval {
     double old = busiest.percent() / 100.0 * busiest.phones() / (busiest.phones() + FEW);
     // Each report keeps its phone fresh for so long, unless the next comes sooner. While few are
     // old, most do come sooner, and only lost reports show.
-    double fresh = Math.max(epochMillis, FRESH_MILLIS + epochMillis / 2.0);
+    double fresh = Math.max(epochMillis, FRESH_MILLIS + epochMillis / 2);
     double covered = epochMillis + (fresh - epochMillis) * Math.min(1, 2 * old);
     return Math.max(epochMillis, Math.min(carryMillis, covered / (1 - old)));
   }

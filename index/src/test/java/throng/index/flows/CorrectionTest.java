@@ -65,7 +65,7 @@ class CorrectionTest {
   @ParameterizedTest
   @CsvSource({"10, 10, 0", "30, 30, 10", "60, 60, 20", "10, 60, 57"})
   void theShareOfOldPositionsGivesTheInterval(int epoch, int interval, int percent) {
-    assertThat(ReportInterval.millis(doubt(percent), 1000L * epoch, 3000L * interval))
+    assertThat(ReportInterval.millis(doubt(percent), 1000.0 * epoch, 3000.0 * interval))
         .isCloseTo(1000.0 * interval * 7 / 6, withinPercentage(20));
   }
 
