@@ -33,7 +33,6 @@ final class ScanSums {
   // to the next.
   final TileSum unplaced = new TileSum();
   final TileSum withoutVelocity = new TileSum();
-  final TileSum lapsed = new TileSum();
   final TileSum marked = new TileSum();
   final TileSum outByPlot = new TileSum();
   final TileSum nameless = new TileSum();
@@ -94,7 +93,6 @@ final class ScanSums {
     other.senders().forEach(sum -> of(sum.sender).addStandings(sum));
     unplaced.add(other.unplaced);
     withoutVelocity.add(other.withoutVelocity);
-    lapsed.add(other.lapsed);
     marked.add(other.marked);
     outByPlot.add(other.outByPlot);
     nameless.add(other.nameless);
@@ -114,9 +112,9 @@ final class ScanSums {
   /** {@linkplain TileSum#settle Settles} its counts by tile. */
   void settle() {
     senders().forEach(sum -> sum.missingByTile.settle());
+    senders().forEach(sum -> sum.lapsedByTile.settle());
     carried.forEach(TileSum::settle);
-    List.of(unplaced, withoutVelocity, lapsed, marked, outByPlot, nameless)
-        .forEach(TileSum::settle);
+    List.of(unplaced, withoutVelocity, marked, outByPlot, nameless).forEach(TileSum::settle);
   }
 
   /** Drops the senders of which it has nothing, once it is no mere change. */

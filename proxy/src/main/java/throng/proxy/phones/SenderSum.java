@@ -21,6 +21,7 @@ final class SenderSum {
   long nowhere;
   long lapsed;
   final TileSum missingByTile = new TileSum();
+  final TileSum lapsedByTile = new TileSum();
 
   // The rest is the news of one epoch.
   long ranOut;
@@ -73,6 +74,7 @@ final class SenderSum {
     nowhere += other.nowhere;
     lapsed += other.lapsed;
     missingByTile.add(other.missingByTile);
+    lapsedByTile.add(other.lapsedByTile);
   }
 
   void addNews(SenderSum other) {

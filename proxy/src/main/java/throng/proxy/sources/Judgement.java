@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -49,7 +50,8 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
               List.of(),
               List.of(),
               null,
-              memory.towns()));
+              memory.towns(),
+              List.of()));
     }
     Grounds grounds = new Grounds(memory, facts, patches);
     List<SourceJudge> judges = new Sources(memory, facts, patches).judge(grounds);
@@ -96,7 +98,33 @@ public record Judgement(Completeness completeness, SourceMemory memory) {
     }
     return new Judgement(
         completeness,
-        new SourceMemory(List.of(), entering, shed, shedMillis, states, lapsing, census, awaited));
+        new SourceMemory(
+            List.of(),
+            entering,
+            shed,
+            shedMillis,
+            states,
+            lapsing,
+            census,
+            awaited,
+            retired(memory, facts, states)));
+  }
+
+  /** A sender with new reports may only have yet to declare them. */
+  private static List<Integer> retired(
+      SourceMemory memory, EpochFacts facts, List<SourceState> states) {
+    Set<Integer> known = new HashSet<>();
+    states.forEach(source -> source.senders().forEach(each -> known.add(each.id())));
+    Stream<Integer> silent =
+        facts.counts().senders().stream()
+            .filter(
+                each -> each.reporting() == 0 && each.phones() + each.missing() + each.lapsed() > 0)
+            .sorted(Comparator.comparingLong(each -> -each.lapsed()))
+            .map(SenderCount::sender);
+    return (facts.gap() ? memory.retired().stream() : silent)
+        .filter(each -> !known.contains(each))
+        .limit(SourceJudge.MAX_SENDERS)
+        .toList();
   }
 
   /** Finds the sources that there are, and what each is judged from. */

@@ -383,7 +383,7 @@ final class Shortfall {
 
   /** The phones that are out between two of their reports, if they are too many anywhere. */
   private Layer lapsed() {
-    PatchSums sums = withoutRetired(patches.sum(counts.lapsed()));
+    PatchSums sums = patches.sum(counts.lapsed());
     Layer lapsed = patches.hold(Counted.LAPSED, ALL_SOURCES, sums);
     if (lapsed.isEmpty() && wereLapsing.isEmpty()) {
       return lapsed;
@@ -418,27 +418,6 @@ final class Shortfall {
             .max()
             .orElseThrow();
     blame(SenderCount::lapsed, SourceRule.LAPSED, worst);
-    return lapsed;
-  }
-
-  /**
-   * Nobody waits for a retired source's phones. The tables don't say which tiles' those are, so
-   * they are taken to lie like all others, except in the towns that were lapsing before.
-   */
-  private PatchSums withoutRetired(PatchSums lapsed) {
-    double retired =
-        lapsed.of(Patches.WHOLE)
-            - (double) sources.stream().mapToLong(each -> each.subject.count().lapsed()).sum();
-    if (retired > 0) {
-      double share = retired / Math.max(1, grounds.present().of(Patches.WHOLE));
-      lapsed.forEach(
-          (key, all) -> {
-            boolean known =
-                key.level() == Patches.PatchLevel.TILE && wereLapsing.contains(patches.ground(key));
-            lapsed.put(key, known ? all : Math.max(0, all - share * grounds.present().of(key)));
-          });
-      patches.raiseParents(lapsed);
-    }
     return lapsed;
   }
 

@@ -37,7 +37,7 @@ import throng.proxy.wire.SenderCount;
 final class SourceJudge {
 
   /** A decision keeps so many of a source's senders. */
-  private static final int MAX_SENDERS = 2 * Origin.MAX_PARTS;
+  static final int MAX_SENDERS = 2 * Origin.MAX_PARTS;
 
   final Subject subject;
   final List<SenderJudge> senders;

@@ -37,6 +37,7 @@ import throng.proxy.wire.SenderCount;
  * @param lapsing some {@linkplain throng.model.Grid#globalTile tiles} with too many lapsed phones
  * @param census null until cluster version 7
  * @param towns those that are awaited
+ * @param retired the senders that are of no source, while the tables have phones of theirs
  */
 public record SourceMemory(
     List<ObjectNode> sources,
@@ -49,7 +50,9 @@ public record SourceMemory(
         List<Long> lapsing,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Census census,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<ShortTown> towns) {
+        List<ShortTown> towns,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Integer> retired) {
   public static final SourceMemory NONE = awaiting(List.of());
 
   /** In place of the memory of a release that had no sources, and last counted so many phones. */
@@ -58,7 +61,8 @@ public record SourceMemory(
   }
 
   private static SourceMemory awaiting(List<ShortTown> towns) {
-    return new SourceMemory(List.of(), List.of(), List.of(), 0, List.of(), List.of(), null, towns);
+    return new SourceMemory(
+        List.of(), List.of(), List.of(), 0, List.of(), List.of(), null, towns, List.of());
   }
 
   /** The towns that are awaited, with those that release 0.6.0 remembered. */
@@ -132,6 +136,7 @@ public record SourceMemory(
         }
       }
     }
+    retired.forEach(each -> doubts.add(Doubt.retired(each)));
     return new Doubts(doubts);
   }
 
@@ -172,7 +177,8 @@ public record SourceMemory(
         states.stream().map(each -> numbers.contains(each.number()) ? each.ended() : each).toList(),
         lapsing,
         census,
-        towns);
+        towns,
+        retired);
   }
 
   /** The next version of a catalog, if some sources enter it; else the same. */

@@ -23,6 +23,9 @@ public record Doubts(@JsonValue List<Doubt> senders) {
   /** In place of a time, for a sender that vouches for none. */
   public static final long NEVER = Long.MIN_VALUE;
 
+  /** The group of those that are of no source. */
+  private static final int RETIRED = -1;
+
   /**
    * One sender.
    *
@@ -31,7 +34,12 @@ public record Doubts(@JsonValue List<Doubt> senders) {
    *     changes no table.
    * @param quiet its standing phones are summed there too. It changes no table.
    */
-  public record Doubt(int sender, long throughMillis, int group, boolean quiet) {}
+  public record Doubt(int sender, long throughMillis, int group, boolean quiet) {
+    /** Nobody waits for its phones. */
+    public static Doubt retired(int sender) {
+      return new Doubt(sender, Long.MAX_VALUE, RETIRED, false);
+    }
+  }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public Doubts {
@@ -41,6 +49,10 @@ public record Doubts(@JsonValue List<Doubt> senders) {
   public Optional<Doubt> find(int sender) {
     int at = Collections.binarySearch(senders, new Doubt(sender, 0, 0, false), BY_SENDER);
     return at < 0 ? Optional.empty() : Optional.of(senders.get(at));
+  }
+
+  public boolean isRetired(int sender) {
+    return find(sender).filter(each -> each.group == RETIRED).isPresent();
   }
 
   /** The time up to which a sender vouches. One that is in no doubt vouches for any. */

@@ -19,7 +19,8 @@ import java.util.function.Function;
  * @param outByPlot the marked and the unvouched missing phones that were still, by {@linkplain
  *     PlotCounts#byPlot plot}
  * @param nameless where the last carry's rows were that name no phone
- * @param lapsed where the {@linkplain SenderCount#lapsed lapsed} phones were
+ * @param lapsed where the {@linkplain SenderCount#lapsed lapsed} phones were, but for those of
+ *     {@linkplain Doubts#isRetired retired} senders
  * @param unplaced roughly where the counted phones are that have no position
  * @param withoutVelocity where those are that have a position but no velocity
  * @param carriedUnshed while shedding eases, where the counted phones are that have no new report

@@ -46,7 +46,8 @@ class ManyTownsTest {
     int tiles = 2 * Completeness.MAX_TILES;
     List<ShortTown> towns = IntStream.range(0, tiles).mapToObj(this::awaited).toList();
     SourceMemory memory =
-        new SourceMemory(List.of(), List.of(), List.of(), 0, List.of(), List.of(), null, towns);
+        new SourceMemory(
+            List.of(), List.of(), List.of(), 0, List.of(), List.of(), null, towns, List.of());
 
     Judgement merged = judge(memory, 1, tiles, 500);
     Judgement later = judge(merged.memory(), 2, tiles, 800);

@@ -58,4 +58,50 @@ class ScatteredLapsesTest extends TwoTowns {
     unseen = epochsSinceFault();
     assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
   }
+
+  /** Some of the surge's phones keep running out, and its town has few others. */
+  @ParameterizedTest
+  @ValueSource(longs = {2500, Long.MAX_VALUE})
+  void evenWhereTheyWereTooManyOrShed(long maxReports) {
+    use(ProxyCluster.lifeSize(1, new Bounds(10, 45, 10.2, 45.01), maxReports));
+    west = town(Town.WEST, 3000, cluster.feed("sound"));
+    east = town(10.15, 500, west.feed);
+    settle();
+    Town steady = town(10.1501, 6000, cluster.feed("surge"));
+    Town seldom = town(10.1502, 6000, steady.feed);
+    seldom.periodMillis = 60_000;
+    run(200_000);
+    assertThat(now(east).whole()).isFalse();
+    kill(steady);
+    seldom.feed = null;
+    steady.phones = 0;
+    seldom.phones = 0;
+    run(60_000);
+
+    retire("surge");
+    run(50_000);
+
+    unseen = epochsSinceFault();
+    assertThat(failed("sound")).isEmpty();
+    assertThat(now(east).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  @Test
+  void butAnotherSourcesAreInTheSameTown() {
+    west = town(Town.WEST, PHONES, cluster.feed("west"));
+    town(Town.WEST + 1e-5, PHONES / 6, west.feed).periodMillis = 60_000;
+    east = town(Town.EAST, PHONES, cluster.feed("surge"));
+    east.periodMillis = 60_000;
+    run(150_000);
+    kill(east);
+    east.phones = 0;
+    run(40_000);
+    retire("surge");
+    run(20_000);
+    unseen = epochsSinceFault();
+    before = released().size();
+    run(60_000);
+
+    assertThat(since(west)).noneMatch(Scenario.Reading::whole);
+  }
 }
