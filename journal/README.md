@@ -57,6 +57,7 @@ of the time. [The manual](../README.md#docs) has today's.
 - [Charging each phone to its last sender](last-sender.md)
 - [The judge's time on a country](the-judges-time.md)
 - [Towns that have too few phones once their feed is back](short-towns.md)
+- [When a town stops being awaited](ending-a-towns-wait.md)
 - [What a feed declares, and how](declarations.md)
 - [What a feed says of its rows: senders, marks and stretches](senders-and-marks.md)
 - [Reading a Kafka topic](reading-kafka.md)

@@ -1,5 +1,7 @@
 package throng.proxy.sources;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -15,28 +17,42 @@ import throng.proxy.sources.Patches.PatchLevel;
  * @param millis when it was taken
  * @param levels one for each {@link PatchLevel}. For each patch, it has the step from the last
  *     one's id, which mostly takes a byte in the ledger, and then its phones.
+ * @param gains likewise, those of its phones that a patch has gained in the last minute or so, or
+ *     in a surge that goes on
  */
-public record Census(long grid, long millis, List<ImmutableIntArray> levels) {
+public record Census(
+    long grid,
+    long millis,
+    List<ImmutableIntArray> levels,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<ImmutableIntArray> gains) {
   /** Of a level; about a megabyte. The emptiest are left to the patches that hold them. */
   static final int MOST_PATCHES = 1 << 18;
 
-  static Census of(PatchSums phones, Patches patches, long millis) {
+  /** Likewise, of those that have gained. */
+  private static final int MOST_GAINS = 1 << 14;
+
+  static Census of(PatchSums phones, PatchSums gains, Patches patches, long millis) {
     double floor = patches.noise().floor();
     return new Census(
         name(patches.grid()),
         millis,
-        Arrays.stream(PatchLevel.values())
-            .map(level -> phones.at(level, key -> phones.of(key) >= floor))
-            .map(keys -> pack(fullest(keys, phones), phones))
-            .toList());
+        pack(phones, floor, MOST_PATCHES),
+        pack(gains, floor / 2, MOST_GAINS));
   }
 
-  private static List<PatchId> fullest(List<PatchId> keys, PatchSums phones) {
-    return keys.size() <= MOST_PATCHES
+  private static List<ImmutableIntArray> pack(PatchSums phones, double least, int most) {
+    return Arrays.stream(PatchLevel.values())
+        .map(level -> phones.at(level, key -> phones.of(key) >= least))
+        .map(keys -> pack(fullest(keys, phones, most), phones))
+        .toList();
+  }
+
+  private static List<PatchId> fullest(List<PatchId> keys, PatchSums phones, int most) {
+    return keys.size() <= most
         ? keys
         : keys.stream()
             .sorted(Comparator.comparingDouble(key -> -phones.of(key)))
-            .limit(MOST_PATCHES)
+            .limit(most)
             .sorted(Comparator.comparingInt(PatchId::id))
             .toList();
   }
@@ -52,8 +68,17 @@ public record Census(long grid, long millis, List<ImmutableIntArray> levels) {
   }
 
   /** It must be {@linkplain #isOf of their grid}. */
-  @SuppressWarnings("EnumOrdinal") // The levels are fixed.
   PatchSums numbers(Patches patches) {
+    return unpack(levels, patches);
+  }
+
+  /** Likewise. */
+  PatchSums gained(Patches patches) {
+    return unpack(gains, patches);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The levels are fixed.
+  private static PatchSums unpack(List<ImmutableIntArray> levels, Patches patches) {
     PatchSums phones = patches.empty();
     for (int level = 0; level < levels.size(); level++) {
       ImmutableIntArray packed = levels.get(level);

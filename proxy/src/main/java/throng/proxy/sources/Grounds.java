@@ -4,10 +4,12 @@ import static throng.model.Completeness.MOST_MISSING;
 
 import com.google.common.collect.Maps;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import throng.proxy.sources.Patches.PatchLevel;
 import throng.proxy.sources.Sender.Group;
 import throng.proxy.sources.SourceNoise.Counted;
@@ -18,6 +20,9 @@ import throng.proxy.wire.TileCounts;
 final class Grounds {
   private static final Ground NOWHERE = new Ground(0, TileCounts.NONE, TileCounts.NONE);
 
+  /** A stadium or airport may lie across so many. */
+  private static final int TILES_OF_TOWN = 4;
+
   final EpochFacts facts;
   final Patches patches;
 
@@ -26,7 +31,10 @@ final class Grounds {
   private final PatchSums present;
   private final Layer held;
   private final boolean burst;
-  private final Map<String, Double> mostLeft = new HashMap<>();
+  private final Map<String, List<Left>> left = new HashMap<>();
+
+  /** The phones that replaced senders have left behind in a tile, and their share of its own. */
+  private record Left(double phones, double share) {}
 
   /** Takes the memory that the scan's terms were made from. */
   Grounds(SourceMemory memory, EpochFacts facts, Patches patches) {
@@ -67,7 +75,21 @@ final class Grounds {
 
   /** The greatest share of any tile's phones that a source's replaced senders have left behind. */
   double mostLeft(String source) {
-    return mostLeft.computeIfAbsent(source, this::findMostLeft);
+    return left(source).mapToDouble(Left::share).max().orElse(0);
+  }
+
+  /** How many they have left in one town, of which that is over some share. */
+  double leftInATown(String source, double share) {
+    return left(source)
+        .filter(each -> each.share > share)
+        .sorted(Comparator.comparingDouble(each -> -each.phones))
+        .limit(TILES_OF_TOWN)
+        .mapToDouble(Left::phones)
+        .sum();
+  }
+
+  private Stream<Left> left(String source) {
+    return left.computeIfAbsent(source, this::findLeft).stream();
   }
 
   private boolean findBurst() {
@@ -80,24 +102,21 @@ final class Grounds {
     return ranOut.any(key -> ranOut.of(key) > MOST_MISSING * present.of(key));
   }
 
-  private double findMostLeft(String source) {
+  private List<Left> findLeft(String source) {
     TileCounts lost = of(source, Group.REPLACED).missing();
     TileCounts stale = of(source, Group.REPLACED).standing();
     TileCounts silent = sum(Ground::standing, Group.REPLACED, Group.TAKEN, Group.QUIET);
-    PatchSums left = patches.sum(TileCounts.sum(List.of(lost, stale)));
-    return patches
-        .hold(Counted.LEFT, Shortfall.ALL_SOURCES, left)
-        .shown()
-        .at(PatchLevel.TILE)
-        .stream()
-        .map(Patches.PatchId::id)
-        .mapToDouble(
-            tile -> {
+    PatchSums sums = patches.sum(TileCounts.sum(List.of(lost, stale)));
+    Layer shown = patches.hold(Counted.LEFT, Shortfall.ALL_SOURCES, sums);
+    return shown.shown().at(PatchLevel.TILE).stream()
+        .map(
+            key -> {
+              int tile = key.id();
               double gone = lost.in(tile) + stale.in(tile) / 10.0;
-              return gone / Math.max(1, gone + facts.present().in(tile) - silent.in(tile));
+              double others = facts.present().in(tile) - silent.in(tile);
+              return new Left(shown.of(key), gone / Math.max(1, gone + others));
             })
-        .max()
-        .orElse(0);
+        .toList();
   }
 
   private TileCounts sum(Function<Ground, TileCounts> part, Group... groups) {

@@ -276,14 +276,6 @@ final class SenderJudge {
         && !word.forNobody();
   }
 
-  /**
-   * Whether its phones that have not come back are being taken for switched off. Those of a surge
-   * are expected to go, so if it has, only a killed run's are looked for.
-   */
-  Optional<WriteOff> writeOff() {
-    return anyWriteOff().filter(each -> each.killed() || !surgeHasGone());
-  }
-
   /** Whether its source had a surge, and has since lost most of that. */
   private boolean surgeHasGone() {
     Fall.Usual ofSource = source.before().usual();
@@ -292,10 +284,11 @@ final class SenderJudge {
         && (ofSource == null || 2 * (double) source.heldPhones() < then + ofSource.counted());
   }
 
-  private Optional<WriteOff> anyWriteOff() {
+  /** Whether its phones that have not come back are being taken for switched off. */
+  Optional<WriteOff> writeOff() {
     boolean over = last.forgotten() ? last.group() == Group.FORMER : wasReplaced();
     if (last.blindMillis() > 0 && !last.forgotten() && (over || blindMillis == 0)) {
-      return Optional.of(new WriteOff(null, false, over, 0));
+      return Optional.of(new WriteOff(null, false, over, surgeHasGone(), 0));
     }
     if (handover != null && (over || mayBeOff())) {
       return Optional.of(writeOff(over && !closed, true, handover.pauseMillis()));
@@ -313,7 +306,7 @@ final class SenderJudge {
         longCarry()
             ? Succession.MOST_LACKING_LATELY + Fall.drift(pauseMillis)
             : MOST_MISSING + Math.max(Fall.drift(pauseMillis), usually);
-    return new WriteOff(last.group(), killed, replaced, allowed);
+    return new WriteOff(last.group(), killed, replaced, !killed && surgeHasGone(), allowed);
   }
 
   /** Whether it is forgotten because others have its phones. */

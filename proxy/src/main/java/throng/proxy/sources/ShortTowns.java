@@ -39,6 +39,9 @@ final class ShortTowns {
   /** One that is down to this share of the phones that it kept has emptied of the others too. */
   private static final double EMPTIED = 0.25;
 
+  /** A surge is known as one within about so long. */
+  private static final double GAINS_MILLIS = 60_000;
+
   /** More are awaited in the patches that hold them. */
   private static final int MOST = Completeness.MAX_TILES;
 
@@ -60,14 +63,17 @@ final class ShortTowns {
    * @param group where the tables have summed them; null if the tables were lost
    * @param killed its run ended with no word, and another has taken its place
    * @param replaced another sender has taken its place
+   * @param surgeGone they may be those of a surge, which are expected to go
    * @param allowed the share of any patch's phones that may have switched off meanwhile
    */
-  record WriteOff(@Nullable Group group, boolean killed, boolean replaced, double allowed) {
+  record WriteOff(
+      @Nullable Group group, boolean killed, boolean replaced, boolean surgeGone, double allowed) {
     WriteOff and(WriteOff other) {
       return new WriteOff(
           group,
           killed || other.killed,
           replaced || other.replaced,
+          surgeGone && other.surgeGone,
           Math.max(allowed, other.allowed));
     }
   }
@@ -203,6 +209,11 @@ final class ShortTowns {
     } else {
       return;
     }
+    if (writeOff.surgeGone()) {
+      PatchSums calm = beforeSurge();
+      dents.forEach((key, dent) -> dents.put(key, Math.min(dent, calm.of(key) - now(key))));
+      allowed = Math.max(allowed, Fall.LARGE);
+    }
     towns.replaceAll(
         (key, town) ->
             key.kind == Kind.LOST && patches.beyondNoise(dents.of(key.patch), 1)
@@ -223,6 +234,31 @@ final class ShortTowns {
       double known = group == null || group == Group.FORMER ? 0 : dent;
       await(patch, town(source.name(), kind, patch, due - Math.min(slack, dent / 2), known, due));
     }
+  }
+
+  /**
+   * Each patch's number less its gains, and less all that were too thin to place within its
+   * parents.
+   */
+  private PatchSums beforeSurge() {
+    PatchSums gains = gains();
+    PatchSums placed = gains.ofChildren((key, phones) -> phones);
+    PatchSums calm = patches.empty();
+    had.get()
+        .forEach(
+            (key, phones) -> {
+              double thin =
+                  key.andAbove()
+                      .skip(1)
+                      .mapToDouble(each -> Math.max(0, gains.of(each) - placed.of(each)))
+                      .sum();
+              calm.put(key, phones - gains.of(key) - thin);
+            });
+    return calm;
+  }
+
+  private PatchSums gains() {
+    return census == null ? patches.empty() : census.gained(patches);
   }
 
   private boolean isDeserted(PatchId patch, double dent) {
@@ -287,9 +323,23 @@ final class ShortTowns {
           }
         });
     return patches.footprint(clear).stream()
-        .filter(key -> clear.of(key) > allowed * (now(key) + clear.of(key)))
+        .filter(
+            key ->
+                clear.of(key) > allowed * (now(key) + clear.of(key))
+                    || lacksWhereThin(key, clear, allowed))
         .sorted(Comparator.comparing(PatchId::level).thenComparingInt(PatchId::id))
         .toList();
+  }
+
+  /** Whether a patch lacks that share without those of its children that would show it alone. */
+  private boolean lacksWhereThin(PatchId patch, PatchSums dents, double allowed) {
+    double floor = patches.noise().floor();
+    List<PatchId> full =
+        patches.children(patch).stream().filter(key -> allowed * now(key) > floor).toList();
+    double dent =
+        dents.of(patch) - full.stream().mapToDouble(key -> Math.max(floor, dents.of(key))).sum();
+    double phones = now(patch) - full.stream().mapToDouble(this::now).sum();
+    return patches.beyondNoise(dent, full.size()) && dent > allowed * (phones + dent);
   }
 
   private ShortTown town(
@@ -384,7 +434,20 @@ final class ShortTowns {
       double kept = StrictMath.exp(-Fall.drift(facts.millisSince(facts.previous())));
       had.get().forEach((key, phones) -> raise(next, key, kept * phones));
     }
-    return Census.of(next, patches, facts.endMillis());
+    return Census.of(next, nextGains(next), patches, facts.endMillis());
+  }
+
+  /** They add up during a surge, and else fade. Another town's feed is no surge. */
+  private PatchSums nextGains(PatchSums next) {
+    PatchSums gains = patches.empty();
+    boolean surge = anySender(each -> each.peak.surge() && !each.forgotten());
+    if (surge || !anySender(SenderJudge::fills)) {
+      PatchSums last = gains();
+      double left = surge ? 1 : StrictMath.exp(-facts.millisSince(facts.previous()) / GAINS_MILLIS);
+      next.forEach(
+          (key, phones) -> gains.put(key, left * last.of(key) + phones - had.get().of(key)));
+    }
+    return gains;
   }
 
   private static void raise(PatchSums sums, PatchId key, double least) {

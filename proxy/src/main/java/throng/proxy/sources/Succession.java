@@ -44,6 +44,9 @@ final class Succession {
   /** Its phones that nobody has taken, whether they still stand or not. */
   private final double left;
 
+  /** Those of them that are one town's trouble. {@link ShortTowns} can tell when that empties. */
+  private final double ofATown;
+
   /** Takes the other running senders of its name. */
   Succession(Subject source, SenderJudge sender, List<SenderJudge> others, Grounds grounds) {
     this.source = source;
@@ -62,6 +65,12 @@ final class Succession {
     Handover open = sender.replaced() ? sender.handover : opened(others);
     double ofATile = blind || open == null ? 0 : grounds.mostLeft(source.before().name());
     emptied = ofATile > EMPTIED;
+    double out = Math.max(left, (double) source.count().missing());
+    double evenly = out / Math.max(1, out + (double) SourceJudge.sum(others, SenderCount::phones));
+    ofATown =
+        ofATile == 0 || emptied || longCarry
+            ? 0
+            : grounds.leftInATown(source.before().name(), 2 * evenly);
     handover = open == null ? null : judged(open, ofATile);
   }
 
@@ -131,7 +140,8 @@ final class Succession {
     // Growth elsewhere does not make up for much of one town.
     double fewer =
         brief && !longCarry && ofATile > DENTED ? left : lacking() * (double) peak.ofSource();
-    boolean lacks = Math.min(left - sender.switchedOff, fewer) > slack * (double) peak.phones();
+    boolean lacks =
+        Math.min(left - ofATown - sender.switchedOff, fewer) > slack * (double) peak.phones();
     boolean givenUp =
         sender.closed
             && end > open.replacedMillis() + facts.watchMillis() + EpochFacts.WATCH_MILLIS;

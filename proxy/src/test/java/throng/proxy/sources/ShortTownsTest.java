@@ -12,7 +12,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import throng.client.Feed;
 import throng.client.FeedSource;
 import throng.model.Bounds;
+import throng.model.Box;
 import throng.model.Coverage;
+import throng.model.Grid;
 import throng.model.SourceRule;
 import throng.proxy.ProxyCluster;
 import throng.proxy.sources.Scenario.Reading;
@@ -172,25 +174,76 @@ class ShortTownsTest extends TwoTowns {
     assertNoShortCountIsComplete(east);
   }
 
-  @Test
-  void aSurgeElsewhereHidesNoTown() {
+  /** The smaller surge is under twice the town. */
+  @ParameterizedTest
+  @CsvSource({"800, false", "800, true", "500, false"})
+  void aSurgeElsewhereHidesNoTown(int surge, boolean ends) {
     Feed member = memberOf(FeedSource.named("city"), "log", 1);
-    startWithASmallEast(member);
-    west.phones += west.phones / 3;
+    west = town(Town.WEST, 2 * PHONES, member);
+    east = town(Town.EAST, surge == 500 ? PHONES / 2 : PHONES / 8, member);
+    settle();
+    west.phones += surge;
     run(30_000);
     west.feed = null;
     east.feed = null;
+    west.phones -= ends ? surge : 0;
     run(20_000);
     comeBack(member, 100);
     run(80_000);
     unseen = epochsSinceFault();
 
     assertThat(now(east).said()).isNotEqualTo(Coverage.COMPLETE);
+    assertThat(now(west).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  /** No tile gains enough in an epoch to show. */
+  @Test
+  void aSlowAndThinSurgeThatEndsInAPauseIsNotAwaited() {
+    use(ProxyCluster.lifeSize(1, new Bounds(10, 45, 10.3, 45.01), Long.MAX_VALUE));
+    Feed member = memberOf(FeedSource.named("city"), "log", 1);
+    IntStream.range(0, 12).forEach(at -> east = town(10.01 + 0.022 * at, 400, member));
+    settle();
+    for (int epoch = 0; epoch < 12; epoch++) {
+      scenario.towns.forEach(each -> each.phones += 35);
+      run(10_000);
+    }
+    scenario.towns.forEach(each -> each.feed = null);
+    scenario.towns.forEach(each -> each.phones = 400);
+    run(20_000);
+    scenario.towns.forEach(each -> each.feed = member);
+    run(80_000);
+    unseen = epochsSinceFault();
+
+    assertThat(scenario.everywhere(newest()).said()).isEqualTo(Coverage.COMPLETE);
+  }
+
+  /** Each lacks too few to show, and together they lack under 2% of their square. */
+  @Test
+  void norDoesACityHideTheThinTilesBesideIt() {
+    use(ProxyCluster.lifeSize(1, new Bounds(10, 45, 10.2, 45.1), Long.MAX_VALUE));
+    Grid grid = cluster.parameters.grid(cluster.parameters.initialRules());
+    Box square = grid.patchBox(grid.quarterPatch(grid.nearestTile(grid.x(10.1), grid.y(45.05))));
+    Feed old = runOf("city");
+    for (int at = 0; at < 13; at++) {
+      double x = square.west() + (at % 4 + 0.5) * (square.east() - square.west()) / 4;
+      double y = square.south() + (at / 4 + 0.5) * (square.north() - square.south()) / 4;
+      east = town(grid.longitude(x) + 1e-6 * at, at == 0 ? 36_000 : 700, old);
+      east.latitude = grid.latitude(y);
+    }
+    settle();
+    cluster.crash(old);
+    Feed next = runOf("city");
+    scenario.towns.forEach(each -> each.feed = next);
+    scenario.towns.stream().skip(1).forEach(each -> each.dropped = 56);
+    run(120_000);
+    unseen = lastEpochs(released().size());
+
+    assertThat(scenario.coverage(newest(), square)).isNotEqualTo(Coverage.COMPLETE);
   }
 
   @Test
   @ExpectedToFail(
-      value = "cover-94: under a long carry, phones that run out slowly pass for switched off",
+      value = "cover-94: under a long carry, a loss of phones that report seldom shows late",
       withExceptions = AssertionError.class)
   void norDoPhonesThatReportSeldomUnderALongCarry() {
     use(ProxyCluster.withCarry(600_000, 30, Long.MAX_VALUE));
@@ -200,15 +253,18 @@ class ShortTownsTest extends TwoTowns {
     run(600_000);
     settle();
     kill(west);
-    comeBack(runOf("city"), 7);
+    comeBack(runOf("city"), 12);
     run(700_000);
     unseen = epochsSinceFault();
 
-    assertThat(now(east).said()).isNotEqualTo(Coverage.COMPLETE);
+    assertThat(since(east))
+        .filteredOn(each -> each.counted() < 0.94)
+        .extracting(Reading::said)
+        .doesNotContain(Coverage.COMPLETE);
   }
 
   @ParameterizedTest
-  @CsvSource({"20, false", "45, false", "45, true"})
+  @CsvSource({"20, false", "45, false", "45, true", "70, false", "70, true"})
   void aStadiumThatEmptiesIsNotAwaitedForGood(int switchOff, boolean closes) {
     west = town(Town.WEST, 3 * PHONES, runOf("city"));
     east = town(Town.EAST, PHONES / 4, west.feed);

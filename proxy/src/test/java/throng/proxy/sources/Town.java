@@ -17,6 +17,7 @@ final class Town {
   static final long STEP_MILLIS = 500;
 
   final double longitude;
+  double latitude = LATITUDE;
 
   /** Without one, its phones are still on, and their reports are lost. */
   @Nullable Feed feed;
@@ -65,7 +66,7 @@ final class Town {
       if ((polled ? 0 : phone * 17 % turns) == now / STEP_MILLIS % turns) {
         reporting.accept(phone);
         Report report =
-            new Report(longitude + "p" + phone, now - lagMillis, LATITUDE, longitude, 0, 0);
+            new Report(longitude + "p" + phone, now - lagMillis, latitude, longitude, 0, 0);
         if (feed != null && phone < first + phones - dropped) {
           // The stride spreads them evenly over the turns.
           held.add(phone * 37 % 101 < spoiledPercent ? spoil.apply(report) : report);

@@ -168,6 +168,30 @@ class UnseenLossesTest {
         towns.run(400_000);
       }
     },
+    /** They are under a tenth of the town, and under 1% of the feed. */
+    A_KILLED_RUNS_SUCCESSOR_LACKS_A_FEW_OF_ONE_TOWN {
+      @Override
+      void tell(TwoTowns towns, IntConsumer remove) {
+        towns.west = towns.town(Town.WEST, 5 * PHONES, towns.runOf("city"));
+        towns.east = towns.town(Town.EAST, PHONES / 2, towns.west.feed);
+        towns.settle();
+        replaceTheRunOfBoth(towns, remove, PHONES / 32);
+        towns.run(250_000);
+      }
+    },
+    /** They run out no faster than a night's phones do. */
+    OR_SOME_THAT_REPORT_SELDOM_UNDER_A_LONG_CARRY {
+      @Override
+      void tell(TwoTowns towns, IntConsumer remove) {
+        towns.use(ProxyCluster.withCarry(600_000, 30, Long.MAX_VALUE));
+        towns.west = towns.town(Town.WEST, 4 * PHONES, towns.runOf("city"));
+        towns.east = towns.town(Town.EAST, 2 * PHONES, towns.west.feed);
+        towns.scenario.towns.forEach(each -> each.periodMillis = 240_000);
+        towns.run(660_000);
+        replaceTheRunOfBoth(towns, remove, 2 * PHONES * 7 / 100);
+        towns.run(700_000);
+      }
+    },
     A_BRIEF_HOLE_TAKES_FIRST_REPORTS {
       @Override
       void tell(TwoTowns towns, IntConsumer remove) {
@@ -265,6 +289,13 @@ class UnseenLossesTest {
     story.accept(twins.get(1), false);
     assertThat(reports(twins.get(0))).isEqualTo(reports(twins.get(1)));
     return twins;
+  }
+
+  private static void replaceTheRunOfBoth(TwoTowns towns, IntConsumer remove, int phones) {
+    towns.kill(towns.west);
+    remove.accept(phones);
+    towns.west.feed = towns.runOf("city");
+    towns.east.feed = towns.west.feed;
   }
 
   private static void runWith(Town garbled, TwoTowns towns, int steps) {
