@@ -8,8 +8,6 @@ Heavy losses in thin towns are off about as often. The areas of `chaos` were not
 **Cause.** A tile's missing phones show from about 160. If another tile of its square shows, `Layer.spread` gives it the square's rest only if that is over 160 too.
 So an area can lose up to that many in each square. Where many thin tiles are guessed, their noise adds up too.
 
-A run of `chaos` with the fault `no-fix` once read 0.9999 for 0.9797, with 200 phones out. That is most likely the same limit: the loss did not show at all.
-
 **Why it is not fixed.** Sharing out every rest would put noise on sound tiles, and the same numbers decide `complete`. That needs the healthy lives measured again.
 
 **Test.** `EvenLossTest.aLightLossAcrossTwoSquaresIsRightToo`.

@@ -46,6 +46,13 @@ final class Layer {
     return shown;
   }
 
+  /** Has the service area's count show though it is small, where it is known to stand for some. */
+  void showWhole() {
+    if (noisy(Patches.WHOLE) >= patches.noise().floor() / 2) {
+      shown().put(Patches.WHOLE, noisy(Patches.WHOLE));
+    }
+  }
+
   double of(PatchId key) {
     return shown().of(key);
   }

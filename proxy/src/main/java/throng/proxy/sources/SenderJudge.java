@@ -470,7 +470,9 @@ final class SenderJudge {
     } else if (word.silence() + facts.epochMillis() > source.longestPause()) {
       return succession != null && succession.taken ? Group.TAKEN : Group.QUIET;
     }
-    // The first phones that a pause keeps out may be too few to show where they are.
-    return watched || (!word.wentOn && word.behind()) ? Group.WATCHED : Group.RUNNING;
+    // The first phones that a pause keeps out may be too few to show where they are, as may the
+    // last.
+    boolean paused = !word.wentOn || (last.group() != Group.RUNNING && unexcused() > 0);
+    return watched || (paused && word.behind()) ? Group.WATCHED : Group.RUNNING;
   }
 }

@@ -122,6 +122,10 @@ final class Shortfall {
     if (out.of(Patches.WHOLE) > (double) phones && absent.isEmpty()) {
       serve(EVERYWHERE, State.UNKNOWN);
     }
+    // Too few to show may be just over 2% of an area, whose coverage must then allow for them.
+    if (senderLacks && served.stream().anyMatch(each -> each.state() == State.SHORT)) {
+      absent.showWhole();
+    }
   }
 
   /** States it for each patch. */

@@ -1,6 +1,7 @@
 package throng.proxy.sources;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import throng.proxy.wire.SenderCount;
 
@@ -15,14 +16,29 @@ public record Turnover(List<Integer> runOuts, double seldom) {
 
   private static final int EPOCHS = 31;
   private static final int LATE_EPOCHS = 5;
+  private static final int FIRST_EPOCHS = 3;
+  private static final int YOUNG_EPOCHS = 8;
   private static final double MILLION = 1e6;
+
+  /** A burst has over so many times the median. */
+  private static final int BURST = 3;
 
   /**
    * The share that usually runs out in an epoch. A new source's first samples have all the phones
    * that it heard only once, so a few count for no more than the last.
    */
   double share() {
-    return runOuts.size() > LATE_EPOCHS ? median(runOuts) : Math.min(median(runOuts), ofLast(1));
+    double usual = median(runOuts.size() > YOUNG_EPOCHS ? runOuts : withoutFirstBursts());
+    return runOuts.size() > LATE_EPOCHS ? usual : Math.min(usual, ofLast(1));
+  }
+
+  /** Among so few they would raise the median, and the last may be of a fault's first epoch. */
+  private List<Integer> withoutFirstBursts() {
+    double most = BURST * median(runOuts) * MILLION;
+    return IntStream.range(0, runOuts.size())
+        .filter(at -> at >= FIRST_EPOCHS || runOuts.get(at) <= most)
+        .mapToObj(runOuts::get)
+        .toList();
   }
 
   private double ofLast(int epochs) {
