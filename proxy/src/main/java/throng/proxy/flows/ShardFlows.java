@@ -27,6 +27,7 @@ public final class ShardFlows {
   /** What the last table's visitors took of the heap. */
   private long visitorBytes;
 
+  /** The middle of the last epoch with a sweep, which is when its fixes were taken, on average. */
   private long sweptMillis;
 
   /**
@@ -37,7 +38,12 @@ public final class ShardFlows {
    *     served or are excluded
    */
   public record Epoch(
-      int shard, long millis, long carryMillis, FlowSchedule schedule, LongBinaryOperator cells) {}
+      int shard,
+      long millis,
+      long lengthMillis,
+      long carryMillis,
+      FlowSchedule schedule,
+      LongBinaryOperator cells) {}
 
   /** Begins with an epoch that starts at some time. */
   public ShardFlows(long sinceMillis) {
@@ -77,7 +83,9 @@ public final class ShardFlows {
             open.begin(phone, place, Fix.ticks(epoch.millis - epoch.schedule.minStayMillis(place)));
           }
         });
-    if (minute(epoch.shard, epoch.millis) != minute(epoch.shard, sweptMillis)) {
+    long minute = minute(epoch.shard, epoch.millis);
+    long sweptMinute = minute(epoch.shard, sweptMillis - epoch.lengthMillis / 2);
+    if (minute != sweptMinute) {
       TripLegs trips =
           new TripLegs(
               epoch.schedule,
@@ -85,12 +93,11 @@ public final class ShardFlows {
               open,
               fix -> epoch.cells.applyAsLong(Fix.longitude(fix), Fix.latitude(fix)));
       StayRule rule = new StayRule(Fix.ticks(sweptMillis), now, trips::add);
-      if (minute(epoch.shard, epoch.millis) / FORGETS_EVERY_MINUTES
-          != minute(epoch.shard, sweptMillis) / FORGETS_EVERY_MINUTES) {
+      if (minute / FORGETS_EVERY_MINUTES != sweptMinute / FORGETS_EVERY_MINUTES) {
         absent.forget(rule);
       }
       sweep.accept(rule);
-      sweptMillis = epoch.millis;
+      sweptMillis = epoch.millis + epoch.lengthMillis / 2;
     }
     legs = writer.finish(otherBytes());
     visitorBytes = visits.heapBytes();

@@ -81,6 +81,7 @@ final class FlowSweep {
         new ShardFlows.Epoch(
             shard,
             context.epochs().startMillis(context.epoch()),
+            context.epochs().lengthMillis(),
             positions.carryMillis(),
             context.geography().flows(),
             (longitude, latitude) ->
