@@ -20,7 +20,7 @@ public record Turnover(List<Integer> runOuts, double seldom) {
   private static final int YOUNG_EPOCHS = 8;
   private static final double MILLION = 1e6;
 
-  /** A burst has over so many times the median. */
+  /** A burst has over so many times the usual share. */
   private static final int BURST = 3;
 
   /**
@@ -28,17 +28,23 @@ public record Turnover(List<Integer> runOuts, double seldom) {
    * that it heard only once, so a few count for no more than the last.
    */
   double share() {
-    double usual = median(runOuts.size() > YOUNG_EPOCHS ? runOuts : withoutFirstBursts());
-    return runOuts.size() > LATE_EPOCHS ? usual : Math.min(usual, ofLast(1));
+    double all = median(runOuts);
+    double usual = runOuts.size() > LATE_EPOCHS ? all : Math.min(all, ofLast(1));
+    return runOuts.size() > YOUNG_EPOCHS ? usual : Math.min(usual, withoutFirstBursts(usual));
   }
 
-  /** Among so few they would raise the median, and the last may be of a fault's first epoch. */
-  private List<Integer> withoutFirstBursts() {
-    double most = BURST * median(runOuts) * MILLION;
-    return IntStream.range(0, runOuts.size())
-        .filter(at -> at >= FIRST_EPOCHS || runOuts.get(at) <= most)
-        .mapToObj(runOuts::get)
-        .toList();
+  /**
+   * Among so few samples they raise the median. The last may be of a fault's first epoch, so this
+   * is the lower median of the others.
+   */
+  private double withoutFirstBursts(double usual) {
+    int[] rest =
+        IntStream.range(0, runOuts.size())
+            .filter(at -> at >= FIRST_EPOCHS || runOuts.get(at) <= BURST * usual * MILLION)
+            .map(runOuts::get)
+            .sorted()
+            .toArray();
+    return rest.length == runOuts.size() ? usual : rest[(rest.length - 1) / 2] / MILLION;
   }
 
   private double ofLast(int epochs) {

@@ -58,6 +58,7 @@ class LastPhonesTest {
     Turnover turnover = new Turnover(List.of(0, 6175, 4540, 100, 899), 0);
 
     assertThat(turnover.share()).isEqualTo(100 / 1e6);
+    assertThat(new Turnover(List.of(6175, 4540, 100, 899), 0).share()).isEqualTo(100 / 1e6);
   }
 
   private static void run(
