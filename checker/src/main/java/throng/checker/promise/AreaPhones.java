@@ -1,5 +1,7 @@
 package throng.checker.promise;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -13,13 +15,17 @@ import throng.model.Grid;
 /**
  * The phones that belong in one area and epoch, and how many of them were kept out.
  *
- * @param even whether each tile that the area's phones are in lost the same share as the area
+ * @param even whether each tile that the area's phones are in lost the same share as the area, and
+ *     it reaches into no district that was spared
  * @param inside whether all the tiles of the districts that it meets did too. Otherwise it may be
  *     at the edge of a loss, as far as the stored patches can tell.
  */
 record AreaPhones(BitSet phones, long fewestOut, long mostOut, boolean even, boolean inside) {
   /** How far the tiles of an even loss differ from it, beyond chance, as a root mean square. */
   private static final double MOST_UNEVEN = 0.01;
+
+  /** A district with fewer phones does not show, and so has no weight in a coverage. */
+  private static final int SHOWING = 160;
 
   private static final class Tally {
     int all;
@@ -45,6 +51,7 @@ record AreaPhones(BitSet phones, long fewestOut, long mostOut, boolean even, boo
     Tally in = new Tally();
     Tally out = new Tally();
     Map<Integer, Tally> tiles = new HashMap<>();
+    Map<Integer, Tally> byDistrict = new HashMap<>();
     BitSet met = new BitSet();
     for (int row = 0; row < rows.rows(); row++) {
       if (rows.is(EpochPhones.FIRST, row)) {
@@ -53,6 +60,9 @@ record AreaPhones(BitSet phones, long fewestOut, long mostOut, boolean even, boo
         phones.set(rows.phone(row), inside);
         int tile = grid.nearestTile(grid.x(rows.longitude(row)), grid.y(rows.latitude(row)));
         tiles.computeIfAbsent(tile, unused -> new Tally()).add(rows.presence(row));
+        byDistrict
+            .computeIfAbsent(grid.district(tile), unused -> new Tally())
+            .add(rows.presence(row));
         met.set(tile, inside || met.get(tile));
       }
     }
@@ -61,9 +71,20 @@ record AreaPhones(BitSet phones, long fewestOut, long mostOut, boolean even, boo
     long fewest = in.keptOut + Math.max(0, missing - out.unknown - in.optional - out.optional);
     long most = in.keptOut + Math.max(0, Math.min(in.unknown, missing));
     BitSet districts = area.districts(grid);
-    boolean even = isEven(Maps.filterKeys(tiles, met::get).values(), in);
+    boolean even =
+        isEven(Maps.filterKeys(tiles, met::get).values(), in)
+            && met.stream()
+                .map(grid::district)
+                .distinct()
+                .noneMatch(district -> isSpared(requireNonNull(byDistrict.get(district)), in));
     tiles.keySet().removeIf(tile -> !districts.get(grid.district(tile)));
     return new AreaPhones(phones, fewest, most, even, even && isEven(tiles.values(), in));
+  }
+
+  /** Whether it lost under a tenth of the area's share. The area is then across the loss's edge. */
+  private static boolean isSpared(Tally district, Tally area) {
+    return district.all >= SHOWING
+        && 10.0 * district.keptOut / district.all < (double) area.keptOut / area.all;
   }
 
   private static boolean isEven(Iterable<Tally> tiles, Tally area) {
