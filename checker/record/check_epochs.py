@@ -4,12 +4,13 @@ import collections
 
 import numpy as np
 
+from check_crowd import tile_of
 from world import AREAS, COUNTED, DUPLICATE, FEED, FEEDS, NONE, OUTSIDE, PLACES, SPARSE, VERDICTS
 from world import EXCLUDED, TILE_HEIGHT, TILE_WIDTH, K, sides
 
 EDGE = 2e-5  # degrees: a phone this near an edge may be on either side
-MOST_IN_A_TILE = 179  # of the rest object's phones
 SMALLEST_SIDE = 100  # of a region, in metres
+RECOVERY = 60  # seconds from the end of an overload or a stall
 ANCHOR_EPOCHS = 12
 SETTLED_EPOCHS = 4  # every source has then sent for a carry
 LONGEST_PERIOD = 32  # seconds between reports, beyond which phones are out over 5% of the time
@@ -62,6 +63,8 @@ class Epoch:
         self.counted = self.judged & (history.verdict == COUNTED)
         self.sparse = self.judged & (history.verdict == SPARSE)
         self.verdicts = collections.Counter(VERDICTS[v] for v in history.verdict[self.judged])
+        self.crowd_verdicts = history.crowd_tables.verdicts_of(number)
+        self.verdicts += self.crowd_verdicts
         self.gap = number not in history.published
         self.total = self.sent_to_count = self.lag = None
         self.coverage = {}  # for each area: `complete`, `coverage`, and the least that is true
@@ -70,6 +73,7 @@ class Epoch:
         self.history.report(promise, f"{self.name}: {text}")
 
     def check(self, countable_at, memory):
+        self.check_crowds_verdicts()
         if self.gap:
             self.check_gap()
             return
@@ -82,10 +86,30 @@ class Epoch:
         self.check_winners()
         self.check_tiles()
         self.check_objects()
+        self.check_crowd()
         for area in AREAS:
             self.check_area(area, memory)
         for place in PLACES:
             self.check_place(place, memory)
+
+    def check_crowds_verdicts(self):
+        verdicts, start = self.crowd_verdicts, self.number * 10
+        lost = sum(verdicts.values()) - verdicts["counted"] - verdicts["duplicate"]
+        if verdicts.keys() - {
+            "counted",
+            "duplicate",
+            "unknown",
+            "late",
+            "overloaded",
+            "unavailable",
+        }:
+            self.report("F1", f"the crowd's verdicts are {dict(verdicts)}")
+        if self.within_budget and lost > 0.005 * sum(verdicts.values()):
+            self.report("C22 reports", f"the crowd's verdicts are {dict(verdicts)}")
+        faults = self.history.faults
+        calm = all(f["start"] > start + 12 or f["healed"] < start - RECOVERY for f in faults)
+        if calm and self.verdicts["overloaded"]:
+            self.report("C25", f"still shedding: {dict(self.verdicts)}")
 
     def check_gap(self):
         if self.counted.any():
@@ -111,9 +135,12 @@ class Epoch:
         sure = history.tallied & (history.epoch <= number)
         possible = sure | (history.perhaps_tallied & (history.soonest_epoch <= number))
         due = (history.ideal_epoch <= number) & (history.own_epoch <= history.when // 10 + 1)
-        self.least, self.most = history.crowd(number, sure), history.crowd(number, possible)
-        self.ideal = history.crowd(number, due)
-        self.acknowledged = history.crowd(number, self.counted | self.sparse)
+        choices = zip(
+            (sure, possible, due, self.counted | self.sparse), history.crowd_tables.phones(number)
+        )
+        self.least, self.most, self.ideal, self.acknowledged = (
+            history.crowd(number, *each) for each in choices
+        )
         doubtful = possible & ~sure & history.is_recent(number)
         self.exact = not doubtful.any()
         self.slack = int((doubtful & history.outside).sum())  # each may take a phone away
@@ -179,11 +206,26 @@ class Epoch:
         if not self.exact:
             return
         boxes = np.array([cell.box for cell in self.cells]).reshape(-1, 4)
-        for box in {cell.box for cell in self.cells}:
+        for box in {cell.box for cell in self.cells if tile_of(cell.box) is None}:
             within = (boxes[:, :2] >= box[:2]).all(axis=1) & (boxes[:, 2:] <= box[2:]).all(axis=1)
             held = self.weights[within].sum()
             if held > self.most.inside(box, EDGE).sum():
                 self.report("V2", f"{box} holds fewer phones than its weight {held}")
+
+    def check_crowd(self):
+        """A phone whose fate is in doubt may be in either of two tiles."""
+        stored = np.zeros(len(self.most.by_tile) + 1, int)
+        for cell in self.cells:
+            stored[-1 if (tile := tile_of(cell.box)) is None else tile] += cell.weight
+        doubtful = sum(
+            self.history.crowd_tables.verdicts_of(self.number - n)[v]
+            for n in range(4)
+            for v in ("unknown", "none")
+        )
+        least = self.surely.by_tile - self.history.most_in_a_tile - doubtful
+        most = self.most.by_tile + doubtful
+        if (stored[:-1] < least).any() or (stored[:-1] > most).any():
+            self.report("T1", f"the crowd's tiles store {stored[:-1]}, of {self.least.by_tile}")
 
     def scan_cells(self, box):
         shares, weights = np.array([share(cell.box, box) for cell in self.cells]), self.weights
@@ -196,7 +238,7 @@ class Epoch:
     def room(self, box, doubted):
         """The most that the box's tiles can leave to the rest object, if none withholds anybody."""
         blank = tiles_met(box) - sum(share(tile_box(*tile), box) > 0 for tile in self.releasing)
-        return (tiles_met(box) + blank * doubted) * MOST_IN_A_TILE
+        return (tiles_met(box) + blank * doubted) * self.history.most_in_a_tile
 
     def scan(self, area, doubted=False):
         """`count`, `min` and `max` of the stored objects, by docs/reference/counts.md."""
@@ -222,11 +264,11 @@ class Epoch:
         return least == 0 and -0.02 <= count <= most + 0.02 and most <= room
 
     def check_area(self, area, memory):
-        box, point, scan = AREAS[area], self.history.series[area][self.number], self.scan(area)
+        point, scan = self.history.series[area][self.number], self.scan(area)
         answered = point["count"], point["min"], point["max"]
         if self.total and not self.equals_scan(area, answered):
             self.report("C8", f"{area}: {answered} for a scan of {scan}")
-        least, most = self.surely.inside(box, -EDGE).sum(), self.most.inside(box, EDGE).sum()
+        least, most = self.surely.count(area, -EDGE), self.most.count(area, EDGE)
         if self.exact and (least > point["max"] or most < point["min"]):
             self.report(
                 "C10", f"{area}: {least}..{most} phones, bounds {point['min']}..{point['max']}"
@@ -235,7 +277,7 @@ class Epoch:
 
     def check_coverage(self, area, point, least, most, memory):
         """Coverage is the counted phones over those that would have been counted with no fault."""
-        on = due = self.ideal.inside(AREAS[area]).sum()
+        on = due = self.ideal.count(area)
         if area == "all":
             least, most, due = self.total, self.total, self.ideal.total
         elif not self.whole or self.most.total - self.least.total >= 100:

@@ -6,7 +6,9 @@ import json
 import numpy as np
 
 from check_answers import check_failure
+from check_exports import RULES
 from crosscheck import Probe
+from crowd import is_commuter
 from world import AREAS, CLINIC, COARSE_METRES, COUNTED, DUPLICATE, EXCLUDED, INACCURATE, SPARSE
 from world import sides
 
@@ -22,6 +24,11 @@ def check_probes(history):
             checked["S1"] += 1
         elif probe.status != 200:
             check_failure(history, probe, probe.what)
+        elif probe.label in RULES:
+            if probe.plain:
+                checked[probe.label] += 1
+                if not RULES[probe.label](history, probe.body, probe.plain):
+                    history.report(probe.label, f"{name}:\n {probe.body}\n {probe.plain}")
         else:
             for answer, plain in pairs(probe):
                 # An epoch may have closed between two questions about the future.
@@ -69,6 +76,23 @@ def check_exclusions(history):
     for epoch, stored in regions_in(history, CLINIC):
         if epoch >= history.excluded_from:
             history.report("X2", f"{history.name(epoch)}: {stored} is on excluded ground")
+
+
+def check_flows(history):
+    """Gives how many numbers were held against the commuters."""
+    commuters, bodies = is_commuter(np.arange(history.record["options"]["crowd"])).sum(), {}
+    for _, gateway, route, question, status, body in history.record["flows"]:
+        if bodies.setdefault((route, str(question)), body) != body or status != 200:
+            history.report("C16", f"{gateway} {route} {question}: {status} {body[:300]}")
+    if not any("hour" in spec for spec in history.record["options"]["faults"]):
+        return 0
+    for (route, question), body in bodies.items():
+        rows = json.loads(body).get("rows", [])
+        numbers = [row.get("trips") or row.get("visits") for row in rows]
+        print(f"{route} {question}, for {commuters} commuters: {numbers}")
+        if not numbers or not all(n and n["min"] <= commuters <= n["max"] for n in numbers):
+            history.report("D1", f"{route} {question}, for {commuters} commuters: {body[:600]}")
+    return len(bodies)
 
 
 def check_coarse(history):

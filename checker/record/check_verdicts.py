@@ -16,10 +16,12 @@ def check_verdicts(history):
     unanswered = (history.verdict == NONE).sum()
     if unanswered and not any("stop:" in f["spec"] or "die:" in f["spec"] for f in history.faults):
         history.report("F1", f"{unanswered} reports got no verdict")
+    if (history.misnamed & (history.verdict != INVALID) & (history.verdict < NONE)).any():
+        history.report("I1", "an id of another kind was not `invalid`")
     deserved = {
         INACCURATE: ~history.positioned,
         OUTSIDE: history.outside,
-        INVALID: np.False_,
+        INVALID: history.misnamed,
         FUTURE: history.own_epoch > (history.when - 0.5) // 10 + 1,
     }
     for verdict, rightly in deserved.items():

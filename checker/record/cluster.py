@@ -13,6 +13,7 @@ import threading
 import time
 from pathlib import Path
 
+from ids import is_of_another_kind, name_of
 from util import HERE, say
 from world import AREAS, CLINIC, GATEWAYS, OPTED_OUT_ONE_IN, PLACES, epoch_of, polygon
 
@@ -43,6 +44,7 @@ class Cluster:
         self.has_disk_faults = any("disk:" in fault for fault in options.faults)
         self.processes, self.spawned, self.status = {}, [], ""
         self.opt_outs = []  # files
+        self.more_places, self.settings = {}, list(options.set)
         self.relay_lock = threading.Lock()
         self.program, self.programs = THRONG, dict.fromkeys(self.nodes, THRONG)
         self.drained = None  # the gateway whose questions go to the other
@@ -58,7 +60,7 @@ class Cluster:
             text=True,
         )
         if not self.options.direct:
-            for name in self.nodes + ["csv", "lib"]:
+            for name in self.nodes + ["csv", "lib", "crowd"]:
                 self.route_through_relay(name)
         self.json_ports = [self.link("json", proxy, HTTP) for proxy in self.proxies]
         self.set_links([])
@@ -68,17 +70,21 @@ class Cluster:
         for node in self.nodes:
             self.set_disk(node)
             self.start(node)
-        assert self.await_health(180), "the cluster did not start"
+        end = time.time() + 180
+        while not all(map(self.is_ready, self.nodes)):
+            assert time.time() < end, "the cluster did not start"
+            time.sleep(0.3)
 
     def write_cluster_file(self):
         features = [
             {"type": "Feature", "properties": {"name": name}, "geometry": polygon(box)}
-            for name, box in PLACES.items()
+            for name, box in (PLACES | self.more_places).items()
         ]
         places = {"type": "FeatureCollection", "features": features}
         (self.work / "places.geojson").write_text(json.dumps(places))
-        lines = [f"bbox: {list(AREAS['all'])}", "places: places.geojson", "feeds: [csv, lib, json]"]
-        lines += self.options.set
+        lines = [f"bbox: {list(AREAS['all'])}", "places: places.geojson"]
+        lines += ["feeds: [csv, lib, json, crowd]"]
+        lines += self.settings
         roles = {"proxies": self.proxies, "storage": self.storage, "gateways": GATEWAYS}
         for role, nodes in roles.items():
             lines.append(role + ":")
@@ -200,23 +206,46 @@ class Cluster:
         feature = {"type": "Feature", "properties": {"name": "Clinic"}, "geometry": polygon(CLINIC)}
         ground.write_text(json.dumps(feature))
         added = self.operate("exclusion", "add", "--margin=0", ground)
-        names.write_text("".join(f"p{n}\n" for n in range(0, phones, OPTED_OUT_ONE_IN)) + "# end\n")
-        self.opt_outs = [names]
-        self.operate("set", "ids=text", f"opt-out={names}")
+        numbers = self.options.numbers
+        listed = [n for n in range(0, phones, OPTED_OUT_ONE_IN) if not is_of_another_kind(n)]
+        names.write_text("".join(name_of(n, n, numbers) + "\n" for n in listed) + "# end\n")
+        if numbers:  # the feeds must fetch the list from the proxies
+            self.operate("set", f"opt-out={names}")
+        else:
+            self.opt_outs = [names]
+            self.operate("set", "ids=text", f"opt-out={names}")
         return epoch_of(re.search(r"\d\S+Z", added)[0])
 
     def connect(self, node, timeout):
         return http.client.HTTPConnection("127.0.0.1", self.port[node] + HTTP, timeout=timeout)
 
-    def has_metric(self, node, line):
+    def get(self, node, path):
         connection = self.connect(node, timeout=1)
         try:
-            connection.request("GET", "/metrics")
-            return bool(re.search("^" + line, connection.getresponse().read().decode(), re.M))
+            connection.request("GET", path)
+            response = connection.getresponse()
+            return response.status, response.read().decode()
         except (OSError, http.client.HTTPException):
-            return False
+            return 0, ""
         finally:
             connection.close()
+
+    def is_ready(self, node):
+        return self.get(node, "/readyz")[0] == 200
+
+    def metrics(self, node):
+        return self.get(node, "/metrics")[1]
+
+    def has_metric(self, node, line):
+        return bool(re.search("^" + line, self.metrics(node), re.M))
+
+    def rests(self):
+        """How many shards each proxy's process has rested for, by how that ended."""
+        return {
+            (self.processes[proxy].pid, end): float(count)
+            for proxy in self.proxies
+            for end, count in re.findall(r'rests_total{end="(\w+)"} (\S+)', self.metrics(proxy))
+        }
 
     def check_status(self):
         return self.command("status", "--check", "--dir", self.dir)

@@ -23,6 +23,7 @@ FORBIDDEN = [
     ("station", "grid", {}),
     ("west", "count", EAST),
     ("west", "count", STATION),
+    ("recent", "flows", {}),
     ("west", "grid", {"bbox": AREAS["east"]}),
     ("west", "grid", {"bbox": AREAS["slice"], "regions": True}),
     ("recent", "count", WEST | {"from": "-2h", "to": "now"}),

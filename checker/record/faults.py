@@ -10,8 +10,10 @@ import subprocess
 import threading
 import time
 
+import flows
 import upgrade
 from cluster import THRONG
+from exports import LATER_SCALE
 from util import in_background, say
 from world import FEEDS, GATEWAYS
 
@@ -27,7 +29,7 @@ class Faults:
         self.chance, self.history = random.Random(run.options.seed), []
 
     def save_disks_if_needed(self):
-        if any(re.search("old:|random", spec) for spec in self.options.faults):
+        if any(re.search("old:|random|takeover|hour", spec) for spec in self.options.faults):
             old = self.cluster.work / "old"
             old.mkdir()
             for node in self.cluster.site:
@@ -44,9 +46,21 @@ class Faults:
         phases = [chance.uniform(0, 10), chance.uniform(0.6, 1.3), chance.uniform(0.98, 1.15)]
         return f"{spec}@{chance.choice(phases):.2f}+{chance.choice([0.4, 1.5, 4, 12])}"
 
+    def draw_takeover(self):
+        """Strikes around an epoch's close, or as its journals are fetched."""
+        chance = self.chance
+        kind = chance.choice(["kill", "kill", "pause", "pause", "isolate", "empty", "old", "mute"])
+        target = chance.choice(
+            ["owner", "owner", "returned", "ownersite"][: 3 + self.options.sites]
+        )
+        phase = chance.choice(
+            [chance.uniform(0.7, 1.0), chance.uniform(1.0, 1.1), chance.uniform(1.1, 1.6)]
+        )
+        return f"{kind}:{target}@{phase:.2f}+{chance.choice([0.6, 2, 4, 11])}/12"
+
     def cause(self, spec):
         cluster = self.cluster
-        spec = self.draw() if spec == "random" else spec
+        spec = {"random": self.draw, "takeover": self.draw_takeover}.get(spec, lambda: spec)()
         parts, phase, lasts, rest = SPEC.fullmatch(spec).groups()
         if phase == "now":
             phase = (time.time() + 0.4) % 10
@@ -55,6 +69,11 @@ class Faults:
         lasts = float(lasts or 4)
         if parts == "wait":
             time.sleep(lasts)
+        elif parts == "scale":
+            self.run.exports.set_scale(LATER_SCALE)
+        elif parts == "hour":
+            while time.time() < flows.released_at(self.run) + 30:
+                self.cause("takeover")
         elif parts == "pair":
             sites = [cluster.site[proxy] for proxy in cluster.proxies]
             while sites.count(cluster.site[cluster.leader()]) < 2:
@@ -76,7 +95,7 @@ class Faults:
         at = time.time() + 0.3
         at += (phase - at) % 10
         time.sleep(max(0, at - 0.3 - time.time()))
-        fault = Fault(self.run, self.chance)
+        fault, rests = Fault(self.run, self.chance), cluster.rests()
         time.sleep(max(0, at - time.time()))
         fault.strike(parts)
         hit, budget = sorted(set(fault.hit)), fault.is_within_budget()
@@ -89,7 +108,13 @@ class Faults:
         healed = time.time()
         healthy = cluster.await_health(120)
         times = {"start": fault.start, "healed": healed, "well": time.time()}
-        self.history.append(dict(spec=spec, hit=hit, leader=fault.leader, budget=budget, **times))
+        woke = sum(
+            n - rests.get(key, 0) for key, n in cluster.rests().items() if "followed" not in key
+        )
+        self.history.append(
+            dict(spec=spec, hit=hit, leader=fault.leader, budget=budget, woke=int(woke), **times)
+        )
+        say(f"  well after {times['well'] - healed:.1f} s; {woke:.0f} resting shards woke")
         for node in cluster.nodes:
             if (code := cluster.processes[node].poll()) is not None:
                 self.run.note("C23", f"{node} exited by itself with {code} after {spec}")
@@ -146,7 +171,14 @@ class Fault:
     def named(self, targets):
         cluster, site = self.cluster, self.cluster.site
         other_site = next(site[p] for p in self.followers if site[p] != site[self.leader])
+        struck = [n for f in self.run.faults.history for n in f["hit"] if n in cluster.proxies]
+        latest = list(dict.fromkeys([*reversed(struck), *self.followers, self.leader]))
+        owner = latest[-1]
         roles = {
+            "owner": [owner],
+            "standby": [p for p in reversed(latest) if site[p] != site[owner]][:1],
+            "ownersite": [node for node in site if site[node] == site[owner]],
+            "returned": latest[:1],
             "leader": [self.leader],
             "follower": self.followers[:1],
             "follower2": self.followers[1:2],
@@ -172,16 +204,17 @@ class Fault:
         elif re.fullmatch("isolate|mute|deafen|rate|(cut|slow).*", kind):
             self.spoil_links(kind, names, arg)
         elif kind in ("stop", "die", "drop", "lag", "deploy"):
+            others = {"crowd": self.run.crowd, "watch": self.run.alerts}
             for name in names:
-                self.spoil_feed(kind, self.run.feeds[name], arg)
+                self.spoil_feed(kind, (self.run.feeds | others)[name], arg)
         else:
             for name in names:
                 self.spoil_node(kind, name, arg)
 
     def spoil_links(self, kind, names, arg):
-        cluster = self.cluster
-        sides = {"peers": cluster.proxies, "storage": cluster.storage, "feeds": FEEDS}
-        side = sides.get(re.sub("^(cut|slow)", "", kind), cluster.nodes + FEEDS)
+        cluster, feeds = self.cluster, FEEDS + ["crowd"]
+        sides = {"peers": cluster.proxies, "storage": cluster.storage, "feeds": feeds}
+        side = sides.get(re.sub("^(cut|slow)", "", kind), cluster.nodes + feeds)
         far = [
             name for name in (self.named(arg) if kind == "cutfrom" else side) if name not in names
         ]
@@ -267,7 +300,7 @@ class Fault:
 
     def is_within_budget(self):
         """One proxy and one storage server, or one site."""
-        cluster, hit = self.cluster, set(self.hit)
+        cluster, hit = self.cluster, set(self.hit) - {"watch"}
         proxies, servers = hit & set(cluster.proxies), hit & set(cluster.storage)
         one_site = cluster.options.sites and len({cluster.site[n] for n in proxies | servers}) == 1
         return hit == proxies | servers and (one_site or (len(proxies) <= 1 and len(servers) <= 1))

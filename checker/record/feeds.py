@@ -11,17 +11,24 @@ import subprocess
 import time
 
 from cluster import THRONG
+from ids import name_of
 from util import HERE, in_background
-from world import VERDICTS, epoch_of
+from world import ACCURACY, COARSE_METRES, LAT, LON, MAST, VERDICTS, epoch_of
 
 POST_ROWS = 10_000  # a body may have 2 MiB
 CLOSE_SECONDS = 130
-CSV_ROW = "p%d,%d,%.7f,%.7f,%.2f,%.2f,%d\n"
+CSV_ROW = "%s,%d,%.7f,%.7f,%.2f,%.2f,%d\n"
+CELL_ROW = "%s,%d,,,,,,222-1-10-7\n"
+PLAN = "mcc,net,area,cell,lon,lat,range\n222,1,10,7,%s,%s,350\n" % MAST
 JSON_ROW = (
-    '{"phone":"p%d","time":%d,"lat":%.7f,"lon":%.7f,"speed":%.2f,"heading":%.2f,"accuracy":%d}'
+    '{"phone":"%s","time":%d,"lat":%.7f,"lon":%.7f,"speed":%.2f,"heading":%.2f,"accuracy":%d}'
 )
 
-cached_epoch = functools.cache(epoch_of)
+
+@functools.cache
+def cached_epoch(text):
+    """An unreadable report has none."""
+    return epoch_of(text) if text else 0
 
 
 class Feed:
@@ -41,6 +48,9 @@ class Feed:
     def enqueue(self, ids, rows):
         self.run.sent.append((ids, time.time()))
         self.queue.put((ids, rows))
+
+    def named(self, report, row):
+        return name_of(int(row[0]), report, self.run.options.numbers), *row[1:]
 
 
 class ProcessFeed(Feed):
@@ -108,16 +118,24 @@ class CsvFeed(ProcessFeed):
             self.run.sent.append((some_ids, time.time()))
             target.put((some_ids, some_rows))
 
-    def line(self, _, row):
-        return CSV_ROW % row
+    def line(self, report, row):
+        named = self.named(report, row)
+        if self.run.options.cells and (row[LON], row[LAT], row[ACCURACY]) == (*MAST, COARSE_METRES):
+            return CELL_ROW % named[:2]
+        return (CSV_ROW % named).replace("\n", ",\n" if self.run.options.cells else "\n")
 
     def start(self):
         file, order = self.cluster.work / f"verdicts-{len(self.files)}.csv", []
         lists = [f"--opt-out={each}" for each in self.cluster.opt_outs]
+        header = "phone,time,lat,lon,speed,heading,accuracy"
+        if self.run.options.cells:
+            (self.cluster.work / "plan.csv").write_text(PLAN)
+            header += ",cell"
+            lists.append(f"--cells={self.cluster.work / 'plan.csv'}")
         self.launch(
             [THRONG, "feed", "--dir", self.cluster.dir / "csv", *lists, "--verdicts", file, "-"]
         )
-        print("phone,time,lat,lon,speed,heading,accuracy", file=self.process.stdin, flush=True)
+        print(header, file=self.process.stdin, flush=True)
         self.files.append((file, order))
         in_background(self.pipe, self.process, self.queue, order)
         self.on = True
@@ -140,7 +158,7 @@ class LibraryFeed(ProcessFeed):
         self.program = [java, *flags, "-cp", classpath, HERE / "LibFeed.java"]
 
     def line(self, report, row):
-        return f"{report},{CSV_ROW % row}"
+        return f"{report},{CSV_ROW % self.named(report, row)}"
 
     def start(self):
         self.launch(
@@ -201,7 +219,7 @@ class JsonFeed(Feed):
                 self.posts.append(in_background(self.deliver, turn, ids[part], rows[part]))
 
     def deliver(self, turn, ids, rows):
-        reports = ",".join(JSON_ROW % row for row in rows)
+        reports = ",".join(JSON_ROW % self.named(*each) for each in zip(ids, rows))
         body = '{"received":%d,"reports":[%s]}' % (len(rows), reports)
         proxies = self.cluster.proxies
         for attempt in range(600):

@@ -13,13 +13,17 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from check_crowd import NO_CROWD, CrowdTables
+from ids import is_of_another_kind
 from world import ACCURACY, AREAS, DUE, FEED, FEEDS, HEADING, LAT, LON, PHONE, SPEED, TIME
 from world import COUNTED, DUPLICATE, INACCURATE, NONE, OUTSIDE, SPARSE, UNKNOWN, UNSENT
 from world import CLINIC, COARSE_METRES, EXCLUDED, OPTED_OUT_ONE_IN
-from world import TILE_HEIGHT, TILE_WIDTH, epoch_of, start_of
+from world import TILE_HEIGHT, TILE_WIDTH, K, epoch_of, start_of
 
 CARRY_MS = 25000  # before an epoch's start: 30 s from its middle
 SPREAD = 5 * COARSE_METRES / 1.51 / 78000  # degrees: five deviations of a coarse fix's offset
+
+CROWD_AREAS = {"all": slice(None), "crowd": slice(None), "arena": [-1]}  # their tiles
 
 Answer = collections.namedtuple(
     "Answer", "asked answered gateway why what start end more status body"
@@ -38,7 +42,13 @@ class Crowd:
     lon: np.ndarray
     lat: np.ndarray
     spread: np.ndarray  # how far each may be from there
-    total: int  # with the phones that have no position
+    total: int  # with the phones that have no position, and those of crowd.py
+    by_tile: np.ndarray  # the latter
+
+    def count(self, area, margin=0.0):
+        return (
+            self.inside(AREAS[area], margin).sum() + self.by_tile[CROWD_AREAS.get(area, [])].sum()
+        )
 
     def inside(self, box, margin=0.0):
         west, south, east, north = box
@@ -61,6 +71,7 @@ class History:
         self.lost_ledger = any(
             re.search("(empty|old):(proxies|everything)", fault["spec"]) for fault in self.faults
         )
+        self.crowd_tables = CrowdTables(record["crowd"] or NO_CROWD)
         self.read_reports()
         self.work_out_fates()
         self.read_storage()
@@ -94,6 +105,8 @@ class History:
         self.coarse = reports[:, ACCURACY] == COARSE_METRES
         self.excluded_from = self.record["excluded_from"]
         self.opted_out = (self.phone % OPTED_OUT_ONE_IN == 0) & self.record["options"]["exclusions"]
+        self.misnamed = is_of_another_kind(self.phone) & self.record["options"]["numbers"]
+        self.opted_out &= ~is_of_another_kind(self.phone)
         positions = reports[:, [LON, LAT]]
         self.at_clinic = ((positions > CLINIC[:2]) & (positions < CLINIC[2:])).all(axis=1)
         self.sent = self.record["sent"]
@@ -136,6 +149,8 @@ class History:
                 Stored(box, int(row["weight"]), row["kind"])
             )
         self.published = {epoch_of(row["epoch"]) for row in dumps["epochs"] if row["gap"] != "true"}
+        holdback = max(float(row["holdback"] or 0) for row in dumps["epochs"])
+        self.most_in_a_tile = K - 1 + round(160 * holdback)  # of the rest object's phones
         self.stored_present = {
             (row["place"], epoch_of(row["epoch"])): int(row["present"])
             for row in dumps["places"]
@@ -145,9 +160,9 @@ class History:
     def is_recent(self, epoch):
         return self.time >= epoch * 10000 - CARRY_MS
 
-    def crowd(self, epoch, taken):
+    def crowd(self, epoch, taken, by_tile):
         """The epoch's phones, if it took just these reports. An older one is carried along."""
-        ids = np.nonzero(taken & self.is_recent(epoch) & ~self.opted_out)[0]
+        ids = np.nonzero(taken & self.is_recent(epoch) & ~self.opted_out & ~self.misnamed)[0]
         good = ids[self.positioned[ids]]
         good = good[np.lexsort((-self.epoch[good], self.time[good], self.phone[good]))]
         phones = self.phone[good]
@@ -160,9 +175,8 @@ class History:
         lat = rows[:, LAT] + metres * np.cos(heading) / 111132
         lon = rows[:, LON] + metres * np.sin(heading) / (111507 * np.cos(np.radians(rows[:, LAT])))
         total = len(np.unique(self.phone[ids])) - (len(winners) - len(inside))
-        return Crowd(
-            winners, placed, self.phone[placed], lon, lat, SPREAD * self.coarse[placed], total
-        )
+        spread, total = SPREAD * self.coarse[placed], total + int(by_tile.sum())
+        return Crowd(winners, placed, self.phone[placed], lon, lat, spread, total, by_tile)
 
     def faults_between(self, start, end):
         def felt_until(fault):

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from world import COARSE_METRES, DUE, FEED, FEEDS
+from world import COARSE_METRES, DUE, FEED, FEEDS, MAST
 
 METRES_PER_LON, METRES_PER_LAT = 78850, 111130
 ORBIT = 400  # metres: a moving phone circles its home
@@ -20,7 +20,7 @@ def groups(options):
         (10.3, 45.05, 40, 1000, "csv"),  # Station
         (10.0, 44.82, 4000, 200, "lib"),  # the scatter
         (9.85, 45.0, 700, options.spare, "lib"),
-        (9.7143, 45.1115, 60, options.coarse, "csv"),  # the village, in the middle of a tile
+        (*MAST, 60, options.coarse, "csv"),  # the village
         (10.3, 44.85, 60, 600 * options.exclusions, "json"),  # the clinic
     ]
 
@@ -39,6 +39,8 @@ class Phones:
             columns.append(home + [np.full(size, group), np.full(size, feed)])
         self.lon, self.lat, self.group, self.feed = map(np.concatenate, zip(*columns))
         n = self.size = len(self.lon)
+        by_cell = (self.group == VILLAGE) & (np.arange(n) % 2 == 0)
+        self.lon[by_cell], self.lat[by_cell] = MAST
         in_town = self.group < TOWNS
         self.speed = np.where(in_town, random.choice([0, 1.4, 12], n, p=[0.7, 0.2, 0.1]), 0)
         self.angle, self.phase = random.uniform(0, 6.283, n), random.uniform(0, options.period, n)

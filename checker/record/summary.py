@@ -25,7 +25,7 @@ def print_epoch(epoch):
 
 
 def print_faults(history, epochs):
-    print(f"{'fault':58} budget  sent-to-count  epoch-lag  lost  slowest-answer  well-after")
+    print(f"{'fault':58} budget  sent-to-count  epoch-lag  lost  slowest-answer  well-after  woke")
     calls = history.answers + history.polls
     for fault in history.faults:
         start, well = fault["start"], fault["well"]
@@ -38,6 +38,7 @@ def print_faults(history, epochs):
             f"{fault.get('lost', '-'):>5}",
             f"{max(waits, default=0):12.1f} s",
             f"{well - fault['healed']:9.1f} s",
+            f"{fault['woke']:5}",
         )
 
 
@@ -48,6 +49,7 @@ def print_totals(history, epochs, closed):
     stalls = [(start_of(int(at) // 10)[11:19], round(s, 1)) for at, s in history.record["stalls"]]
     print(
         f"{len(history.reports)} reports {verdicts}",
+        f"the crowd's {dict(sum((e.crowd_verdicts for e in epochs), collections.Counter()))}",
         f"{len(epochs)} epochs, {exact} with the model's exact total",
         f"{len(history.polls) + len(history.answers)} answers, {closed} closed",
         f"JSON {dict(statuses)}",

@@ -28,10 +28,21 @@ AREAS = {
 PLACES = {"Stadium": (9.755, 44.9565, 9.765, 44.9635), "Station": (10.296, 45.047, 10.304, 45.053)}
 CLINIC = (10.294, 44.845, 10.306, 44.855)  # the ground that a run may exclude
 OPTED_OUT_ONE_IN = 97
+MAST = (9.7143, 45.1115)  # the village's, in the middle of a tile
 COARSE_METRES = 300  # the accuracy of the village's fixes
 
 K = 20
 TILE_WIDTH, TILE_HEIGHT = 16 * 14038e-7, 16 * 9044e-7  # degrees, in this service area
+CROWD_TILES = 8  # side by side
+
+
+def crowd_tile(tile):
+    west, south = (431 + tile) * TILE_WIDTH, 3094 * TILE_HEIGHT
+    return west, south, west + TILE_WIDTH, south + TILE_HEIGHT
+
+
+AREAS["crowd"] = (9.66, 44.75, 9.88, 44.80)  # around those tiles
+AREAS["arena"] = (9.8385, 44.772, 9.8596, 44.7853)  # around the phones of the last
 
 
 def polygon(box):
