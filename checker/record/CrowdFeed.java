@@ -33,7 +33,7 @@ public final class CrowdFeed {
       OUT.writeByte(0);
       DataInputStream in = new DataInputStream(new BufferedInputStream(System.in, 1 << 16));
       for (long tag = in.readLong(); tag >= 0; tag = in.readLong()) {
-        long phone = phones[(int) (tag % phones.length)];
+        long phone = phones[(int) (tag % phones.length)] + in.readLong();
         feed.sendAt(tag, phone, in.readLong(), in.readDouble(), in.readDouble(), 0, 0, 10);
       }
     } finally {

@@ -287,7 +287,8 @@ class Epoch:
         self.coverage[area] = (point["complete"], coverage, low)
         in_doubt = point["complete"] is None and coverage is None
         excused = in_doubt and self.history.may_have_switched_off(area, self.number * 10)
-        if not excused and (coverage == 1) == (point["complete"] is False):
+        surged = self.history.follows_a_surge(self.number * 10)
+        if not (excused or in_doubt and surged) and (coverage == 1) == (point["complete"] is False):
             self.report("C21", f"{area}: coverage {coverage} beside complete {point['complete']}")
         if not self.fully_loaded:
             return
@@ -303,7 +304,8 @@ class Epoch:
         if point["complete"] is not False and high < 0.98:
             self.report("C18", f"{area}: complete is {point['complete']} for {truth}")
         elif coverage is None:
-            if high < 0.98 and area in memory.was_complete and not self.history.lost_ledger:
+            unknown = surged or self.history.lost_ledger
+            if high < 0.98 and area in memory.was_complete and not unknown:
                 self.report("C19", f"{area}: no coverage for {truth}")
         elif not low - 0.02 <= coverage <= high + 0.02:
             self.report("C19", f"{area}: coverage {coverage} for {truth}")

@@ -13,7 +13,7 @@ from feeds import CLOSE_SECONDS
 from util import HERE, in_background
 from world import CROWD_TILES, NONE, TILE_HEIGHT, TILE_WIDTH, UNSENT, crowd_tile
 
-ROW = np.dtype([("tag", ">i8"), ("time", ">i8"), ("lat", ">f8"), ("lon", ">f8")])
+ROW = np.dtype([("tag", ">i8"), ("salt", ">i8"), ("time", ">i8"), ("lat", ">f8"), ("lon", ">f8")])
 VERDICT = np.dtype([("tag", ">i8"), ("epoch", ">i8"), ("verdict", "i1")])
 SLICES = 50  # of a cycle
 
@@ -86,6 +86,8 @@ class CrowdFeed:
                 if self.on and self.run.loading:
                     rows = np.zeros(len(phones), ROW)
                     rows["tag"], rows["time"] = cycle * self.size + phones, round(due * 1000)
+                    # Each surge has new phones. Those that came back would rightly be `lapsed`.
+                    rows["salt"] = (phones >= self.regulars) * self.run.surges
                     rows["lon"] = west[tiles[phones]] + self.offsets[0, phones] * TILE_WIDTH
                     rows["lat"] = south[tiles[phones]] + self.offsets[1, phones] * TILE_HEIGHT
                     verdicts[phones] = NONE

@@ -196,6 +196,7 @@ class Fault:
 
     def apply(self, kind, names, arg):
         if kind == "surge":
+            self.run.surges += 1
             self.set_until_healed(self.run, "surge", True, usual=False)
         elif kind == "starve":
             self.starve(names, int(arg))

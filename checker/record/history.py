@@ -97,6 +97,10 @@ class History:
             if not any("die:" in each["spec"] for each in begun)
         )
 
+    def follows_a_surge(self, time):
+        """Its phones have gone at once, and the missing may be among them."""
+        return any("surge" in f["spec"] and -10 < time - f["healed"] < 60 for f in self.faults)
+
     def read_reports(self):
         reports = self.reports = self.record["reports"]
         self.phone, self.time = reports[:, PHONE].astype(int), reports[:, TIME]

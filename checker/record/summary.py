@@ -19,8 +19,8 @@ def print_epoch(epoch):
         words.append(f"on {epoch.ideal.total}")
         words.append(f"fresh {epoch.sent_to_count or 0:.1f} lag {epoch.lag or 0:.1f}")
     for area, (complete, answered, true) in epoch.coverage.items():
-        if area != "slice" and (not complete or true < 0.995):
-            words.append(f"{area}={answered}/{true:.3f}")
+        if area != "slice" and (not complete or 0 < true < 0.995):
+            words.append(f"{area}={complete}/{answered and round(answered, 3)}/{true:.3f}")
     print(*words, {name: n for name, n in epoch.verdicts.items() if name in TROUBLE} or "")
 
 
