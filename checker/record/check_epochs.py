@@ -304,7 +304,7 @@ class Epoch:
         if point["complete"] is not False and high < 0.98:
             self.report("C18", f"{area}: complete is {point['complete']} for {truth}")
         elif coverage is None:
-            unknown = surged or self.history.lost_ledger
+            unknown = surged or self.history.may_lack_tables(self.number * 10)
             if high < 0.98 and area in memory.was_complete and not unknown:
                 self.report("C19", f"{area}: no coverage for {truth}")
         elif not low - 0.02 <= coverage <= high + 0.02:

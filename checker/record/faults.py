@@ -114,6 +114,7 @@ class Faults:
         self.history.append(
             dict(spec=spec, hit=hit, leader=fault.leader, budget=budget, woke=int(woke), **times)
         )
+        self.history[-1]["lost_tables"] = fault.loses_tables()
         say(f"  well after {times['well'] - healed:.1f} s; {woke:.0f} resting shards woke")
         for node in cluster.nodes:
             if (code := cluster.processes[node].poll()) is not None:
@@ -139,6 +140,7 @@ class Fault:
         self.followers = chance.sample(followers, len(followers))
         self.servers = chance.sample(cluster.storage, 2)
         self.rules, self.cures, self.hit, self.over = [], [], [], threading.Event()
+        self.dead = []
 
     def strike(self, parts):
         self.start = time.time()
@@ -245,6 +247,7 @@ class Fault:
     def spoil_node(self, kind, node, arg):
         process = self.cluster.processes[node]
         if kind in ("kill", "term", "empty", "old"):
+            self.dead.append(node)
             process.send_signal(signal.SIGTERM if kind == "term" else signal.SIGKILL)
             self.on_healing(self.restart, node, kind)
         elif kind == "pause":
@@ -298,6 +301,11 @@ class Fault:
         self.cluster.set_links([])
         for cure in self.cures:
             cure()
+
+    def loses_tables(self):
+        cluster = self.cluster
+        dead = set(self.dead) & set(cluster.proxies)
+        return len({cluster.site[n] for n in dead} if cluster.options.sites else dead) > 1
 
     def is_within_budget(self):
         """One proxy and one storage server, or one site."""

@@ -68,9 +68,6 @@ class History:
         self.record, self.faults, self.broken = record, record["faults"], {}
         self.answers = [Answer(*answer) for answer in record["answers"]]
         self.polls = [Poll(*poll) for poll in record["polls"]]
-        self.lost_ledger = any(
-            re.search("(empty|old):(proxies|everything)", fault["spec"]) for fault in self.faults
-        )
         self.crowd_tables = CrowdTables(record["crowd"] or NO_CROWD)
         self.read_reports()
         self.work_out_fates()
@@ -100,6 +97,13 @@ class History:
     def follows_a_surge(self, time):
         """Its phones have gone at once, and the missing may be among them."""
         return any("surge" in f["spec"] and -10 < time - f["healed"] < 60 for f in self.faults)
+
+    def may_lack_tables(self, time):
+        """Proxies of two sites have died, so phones may be unknown."""
+        lost_ledger = re.compile("(empty|old):(proxies|everything)")
+        return any(lost_ledger.search(fault["spec"]) for fault in self.faults) or any(
+            fault["lost_tables"] for fault in self.faults_between(time, time + 12)
+        )
 
     def read_reports(self):
         reports = self.reports = self.record["reports"]
