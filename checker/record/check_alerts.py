@@ -32,7 +32,7 @@ def check_alerts(history):
     def value(point):
         return (point.get("estimate") or {"value": point["max"]})["value"]
 
-    over = {e for e, point in series.items() if (value(point) or 0) > limit}
+    over = {e for e, point in series.items() if point.get("estimate") and value(point) > limit}
     whole = {e for e, point in series.items() if point["complete"]}
     calm = {e for e in whole if value(series[e]) <= CLEAR * limit}
     check_kind(history, messages, "crowd", over, calm)
