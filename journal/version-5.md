@@ -57,7 +57,7 @@ A feed's `settings.json` has only the catalog's nodes, revocations and rules, so
 Version 7 adds:
 
 - to a manifest, tag 14, bounded completeness, in place of tag 3 when patches are listed;
-- to the ledger, the entry `expired`, which makes room in full storage during a replay; each source's senders, each patch's held-back number of phones, the towns that are awaited, and a scan's doubts and crowding;
+- to the ledger, the entry `expired`, which makes room in full storage during a replay; each source's senders, each patch's held-back number of phones, the towns that are awaited, the sources that were lately retired, and a scan's doubts and crowding. `LedgerNamesTest` lists every field;
 - to manifests, estimator 3;
 - to the catalog's `timeZoneChanges`, newer [rules of time zones](../docs/reference/cli.md#time-zones);
 - to the catalog, `scales`, which are in the digest of tag 1 from their slots on;
