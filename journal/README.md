@@ -557,7 +557,7 @@ Each file says who found the bug, how it showed, its cause, the fix, the test an
 - [est-71: a watch says `below` while a known train is overdue](bug-est-71-a-late-train-reads-below.md)
 - [est-72: each repeat of `usual` was charged in full](bug-est-72-usual-was-charged-again.md)
 - [est-73: a stopped sender's phones were both present and missing](bug-est-73-present-and-missing.md)
-- [est-74: flows miss short visits between reports](bug-est-74-short-visits-between-reports.md)
+- [est-74: flows missed short visits between reports](bug-est-74-short-visits-between-reports.md)
 
 ### Alerts and the board
 

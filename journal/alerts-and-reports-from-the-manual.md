@@ -47,4 +47,16 @@ The manual now says the first two.
 - As the stadium filled, it had 9,300 arrivals (8,680 to 9,846) for 6,541 visitors. A later run of 100,000 phones was compared with the simulation's true paths.
   In 80 minutes 1,644 phones made 2,338 entries, since 499 came in more than once. The estimates were 1,631 (1,533 to 1,769) and 2,254 (2,101 to 2,446), so both are right.
 - `throng watch --help` lists options of `count`, such as `--grid`, which it refuses, and `--no-estimate`, which changed nothing. It now has only its own.
-- Not tried: the wall clock, the skip after 10 minutes without counts, a change to winter time, and a real Prometheus.
+- Not tried: the skip after 10 minutes without counts, and a report of counts across a change to winter time.
+
+## A real Prometheus, and a month of 10 s epochs
+
+Another model ran these later, once each, on three cores. It had read the code of flows.
+
+Prometheus 2.42 took the manual's `scrape_configs` as they are, and `promtool check metrics` had no complaint. On the wall clock it scraped 252 times in 42 minutes, through two rolling restarts of the proxies, and none failed.
+A crowd of 200 phones at a scale of 2.5 read 500 people. A rule on `throng_place_present` paged once through Alertmanager, and gave one all-clear.
+So did `throng watch` beside it: the alert was for the epoch of 12:00:20, and reached the receiver at 12:00:36, after Alertmanager's own wait of 5 s.
+
+`throng bench --rough --phones 400000 --history 41d --places 300 --proxies 3 --storage 4 --write-only D` took 95 s. The manual's command then gave December for all 300 places in 27 s, and the same bytes again in 20 s. By the day it took 34 s.
+Every estimate in people was 2.6 times that in phones, to the rounding. At 266 of the 273 places with arrivals, the days' added up to the month's within 1%. The other seven had blank days.
+At 42 quiet places the visitors' value was above the arrivals' `high`, though the two ranges always overlapped.

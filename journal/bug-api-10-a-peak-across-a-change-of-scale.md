@@ -12,7 +12,7 @@ An area's zones are followed in up to 400 slices of its window, and its peak's f
 
 Scaling each epoch inside the sums would need no second count. It lost because hourly sums, their caches and every estimator would have to know of scales, and visitors are no sum of epochs.
 
-**Tests.** Four in `PeopleTest` failed first. CAMARA's weighting shares their code, and has no test of its own.
+**Tests.** Four in `PeopleTest` failed first. `DensityV1Test` has CAMARA's hour across a change. It was written after the fix.
 
 **Cost.** A question in people across a change is counted twice. An area in zones reads a series of each piece, where it read a total.
 Over more than 400 epochs a slice is five minutes or more, so a shorter rush into a zone of a higher factor is averaged.

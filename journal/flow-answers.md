@@ -62,7 +62,7 @@ A network's events (Halvern, 400,000, two hours, seed 8104) gave 106% of the tri
 With the wider ranges, Port Ansel's (seed 8108) gave 105 to 107%, and 99 to 100% of its ranges held.
 
 - **Travel times miss by a little** at a report a minute, which is 8% of a usual trip. The one run at 10 s is better, but has only 26 pairs.
-- **Places miss at a report a minute.** A visit of a minute needs two reports. Legs at places were 8 to 22% short at 4 million, and their ranges held 0 to 25%. At 10 s they held 90 to 92%. The manual says so; no answer does, since manifests don't state how often phones report.
+- **Places missed at a report a minute.** A visit of a minute needs two reports. Legs at places were 8 to 22% short at 4 million, and their ranges held 0 to 25%. At 10 s they held 90 to 92%. [est-74](bug-est-74-short-visits-between-reports.md) has the correction, and these rows and the times as they are now.
 - The study's 400,000 released 19/22/90%, on tiles that are a tenth larger than the squares.
 - Not run: a week's pairs, which the tool does with 168 hours; and single trips found and false, which no answer shows. [flows.md](flows.md) has those for `StayRule`.
 
@@ -87,6 +87,19 @@ A month's first answer also reads 260,000 summaries. Blocks are cached as stored
 
 An hour closes 21 minutes late, and the demo's match is still on. So it shows the earlier match, whose samples of four epochs in five minutes now run from 16:55 to 19:30. That is 84 epochs more, on top of 371.
 Stays outlast the gaps: 4,158 trips showed of about 4,500 fans. The answer rightly says that it is not complete. Replaying only the fans without gaps would have taught the forecast an empty city.
+
+## Restarts, rotation, restores and the clocks
+
+Each was tried once on real processes, with no holdback, so that every number is known.
+
+| | How | What happened |
+|---|---|---|
+| Rolling restart | The wall clock, in Kathmandu's zone. 1,200 phones rode through a station. Every proxy and storage server was restarted during the trips, and every proxy again as the hour closed. | 1,200 trips, legs to the station and visits |
+| Summer and winter time | The feed clock, in Berlin's zone, with a crowd of another size in each hour | 23 and 25 hourly rows, each right and complete. The day's table was their sum. |
+| `cert rotate` at 22:40 | The same, in UTC | The closed hour kept its bytes. The next two hours and the whole day's table of zones were gaps. Numbers were right from midnight, and complete from 03:00. |
+| Backup at 07:30, an hour more, every disk lost, restore | The same cluster | The backup's closed hours kept their numbers. The rest of the day and its table were gaps, and the next day was right and complete. |
+
+No answer was wrong. A new cluster with no feed was unwell, since the hour before it existed was "overdue". An hour now is so only if it has blocks to lose, or two attempts have failed (`FlowClosingTest`).
 
 ## Wrong guesses
 
